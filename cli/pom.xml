@@ -1,0 +1,32 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.sablewire</groupId>
+    <artifactId>sablewire</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>sablewire-cli</artifactId>
+
+  <properties>
+    <allowed.modules>*:sablewire-core,*:sablewire-runtime,*:sablewire-zonedb,*:sablewire-changelog,*:sablewire-store-client,*:sablewire-api,*:sablewire-builder,*:sablewire-edge</allowed.modules>
+  </properties>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.sablewire</groupId>
+      <artifactId>sablewire-api</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.sablewire</groupId>
+      <artifactId>sablewire-builder</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.sablewire</groupId>
+      <artifactId>sablewire-edge</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+  </dependencies>
+</project>

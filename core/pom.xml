@@ -1,0 +1,25 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.sablewire</groupId>
+    <artifactId>sablewire</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>sablewire-core</artifactId>
+
+  <properties>
+    <allowed.modules>*:sablewire-none</allowed.modules>
+  </properties>
+
+  <dependencies>
+    <dependency>
+      <groupId>dnsjava</groupId>
+      <artifactId>dnsjava</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.fasterxml.jackson.core</groupId>
+      <artifactId>jackson-databind</artifactId>
+    </dependency>
+  </dependencies>
+</project>
