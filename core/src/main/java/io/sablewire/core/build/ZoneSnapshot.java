@@ -1,0 +1,84 @@
+package io.sablewire.core.build;
+
+import io.sablewire.core.keys.KeyRange;
+import io.sablewire.core.model.Bytes;
+import io.sablewire.core.model.Change;
+import io.sablewire.core.model.DnsName;
+import io.sablewire.core.model.DomainVersion;
+import io.sablewire.core.model.NameKey;
+import io.sablewire.core.model.NameRecords;
+import io.sablewire.core.model.Zone;
+import io.sablewire.core.model.ZoneTraits;
+import java.util.Collection;
+import java.util.List;
+
+/**
+ * One snapshot of one database shard. Each method is one round trip, and its results follow the
+ * order of its queries. A failed read throws; it never looks like missing data.
+ */
+public interface ZoneSnapshot extends AutoCloseable {
+  boolean isPrimary();
+
+  /** Reads domains. One that does not exist has {@link DomainVersion#INITIAL} and no zones. */
+  List<DomainRow> readDomains(List<ChangeQuery> queries);
+
+  /** Reads a page of the retained changes, in version order. It is empty only if there are none. */
+  List<Change> readChanges(ChangeQuery query);
+
+  /**
+   * Reads the queried names that have records.
+   *
+   * @throws ReadLimitException if their RDATA exceeds {@code maxBytes} in total
+   */
+  List<List<NameRecords>> readNames(List<NameQuery> queries, long maxBytes);
+
+  /** Reads the first names of each range, up to about {@code maxBytes} of RDATA in total. */
+  List<Page> readRanges(List<RangeQuery> queries, long maxBytes);
+
+  /** Probes the traits of each generation, in time that does not depend on its size. */
+  List<ZoneTraits> probeTraits(List<Long> generations);
+
+  /**
+   * Returns a name key above {@code range.from} that is about {@code rowCount} rows into the range,
+   * or the range's end.
+   */
+  Bytes findSplitKey(long generation, KeyRange range, int rowCount);
+
+  /** Estimates a generation's RRset count without a scan; 0 if unknown. */
+  long estimateRowCount(long generation);
+
+  @Override
+  void close();
+
+  /** Asks for the changes of a domain after a version. */
+  record ChangeQuery(DnsName domain, long afterVersion) {}
+
+  /**
+   * A domain in this snapshot.
+   *
+   * @param acceptedToken the edge's history token that an operator agreed to overwrite; 0 if none
+   * @param zones the zones that are not deleted
+   * @param changes a prefix, possibly empty, of the queried changes; {@link #readChanges} continues
+   *     it
+   */
+  record DomainRow(
+      DnsName domain,
+      DomainVersion version,
+      long acceptedToken,
+      List<Zone> zones,
+      List<Change> changes) {}
+
+  /** Asks for names of a generation. */
+  record NameQuery(long generation, Collection<NameKey> names) {}
+
+  /** Asks for about {@code maxRows} RRsets from the start of a range of name keys. */
+  record RangeQuery(long generation, KeyRange range, int maxRows) {}
+
+  /**
+   * Whole names from the start of a range, in order.
+   *
+   * @param next where the unread part begins, or the range's end if all was read. The first page of
+   *     a result always makes progress.
+   */
+  record Page(List<NameRecords> names, Bytes next) {}
+}

@@ -1,0 +1,87 @@
+package io.sablewire.core.keys;
+
+import io.sablewire.core.model.Bytes;
+import io.sablewire.core.model.DnsName;
+import io.sablewire.core.model.NameKey;
+import java.nio.ByteBuffer;
+
+/**
+ * The edge key format.
+ *
+ * <pre>
+ * domain         0x01, name key of the domain
+ * zone metadata  0x02, zone id (8 bytes, big-endian), 0x00
+ * name           0x02, zone id, 0x01, name key relative to the apex
+ * </pre>
+ */
+public final class EdgeKeys {
+  /** Covers keys and values. A domain that was built with another version is built in full. */
+  public static final int FORMAT_VERSION = 1;
+
+  private static final byte DOMAIN_TAG = 1;
+  private static final byte ZONE_TAG = 2;
+  private static final int METADATA_TAG = 0;
+  private static final int NAME_TAG = 1;
+  private static final int ZONE_PREFIX_BYTES = 10;
+
+  public static final KeyRange ALL_DOMAIN_KEYS =
+      new KeyRange(Bytes.parseHex("01"), Bytes.parseHex("02"));
+  public static final KeyRange ALL_ZONE_KEYS =
+      new KeyRange(Bytes.parseHex("02"), Bytes.parseHex("03"));
+
+  private EdgeKeys() {}
+
+  public static Bytes getDomainKey(DnsName domain) {
+    return Bytes.wrap(new byte[] {DOMAIN_TAG}).concat(domain.key().bytes());
+  }
+
+  public static Bytes getMetadataKey(long zoneId) {
+    return encodeZoneKey(zoneId, METADATA_TAG, Bytes.EMPTY);
+  }
+
+  public static Bytes getNameKey(long zoneId, NameKey name) {
+    return encodeZoneKey(zoneId, NAME_TAG, name.bytes());
+  }
+
+  /** Returns the range of a zone's metadata key and all its name keys. */
+  public static KeyRange getZoneRange(long zoneId) {
+    return new KeyRange(getMetadataKey(zoneId), encodeZoneKey(zoneId, NAME_TAG + 1, Bytes.EMPTY));
+  }
+
+  /** Converts a range of name keys to the range of their edge keys. */
+  public static KeyRange getNameRange(long zoneId, KeyRange names) {
+    return new KeyRange(
+        encodeZoneKey(zoneId, NAME_TAG, names.from()), encodeZoneKey(zoneId, NAME_TAG, names.to()));
+  }
+
+  private static Bytes encodeZoneKey(long zoneId, int tag, Bytes suffix) {
+    return Bytes.wrap(
+        ByteBuffer.allocate(ZONE_PREFIX_BYTES + suffix.length())
+            .put(ZONE_TAG)
+            .putLong(zoneId)
+            .put((byte) tag)
+            .put(suffix.array())
+            .array());
+  }
+
+  public static boolean isNameKey(Bytes key) {
+    return key.length() >= ZONE_PREFIX_BYTES
+        && key.array()[0] == ZONE_TAG
+        && key.array()[ZONE_PREFIX_BYTES - 1] == NAME_TAG;
+  }
+
+  /** Returns the domain of a domain key. */
+  public static DnsName decodeDomain(Bytes key) {
+    return new DnsName(new NameKey(key.slice(1, key.length())));
+  }
+
+  /** Returns the zone id of a metadata or name key. */
+  public static long decodeZoneId(Bytes key) {
+    return ByteBuffer.wrap(key.array()).getLong(1);
+  }
+
+  /** Returns the relative name of a name key. */
+  public static NameKey decodeName(Bytes key) {
+    return new NameKey(key.slice(ZONE_PREFIX_BYTES, key.length()));
+  }
+}

@@ -1,0 +1,49 @@
+package io.sablewire.core.keys;
+
+import io.sablewire.core.model.Bytes;
+import io.sablewire.core.model.ZoneTraits;
+import java.nio.ByteBuffer;
+
+/**
+ * The value of a zone metadata key: a flag byte, {@code minTtl}, {@code negativeTtl}, then {@code
+ * soaRdata}.
+ *
+ * @param negativeTtl the TTL of the SOA in a negative answer (RFC 2308 section 3)
+ * @param soaRdata the apex SOA with serial 0, so that a negative answer need not read the apex
+ */
+public record ZoneMetadata(
+    ZoneTraits traits, boolean flattenCnames, int minTtl, int negativeTtl, Bytes soaRdata) {
+  private static final int HEADER_BYTES = 9;
+  private static final int WILDCARD = 1;
+  private static final int DELEGATION = 2;
+  private static final int DNAME = 4;
+  private static final int FLATTEN = 8;
+
+  public Bytes encode() {
+    int flags =
+        (traits.hasWildcard() ? WILDCARD : 0)
+            | (traits.hasDelegation() ? DELEGATION : 0)
+            | (traits.hasDname() ? DNAME : 0)
+            | (flattenCnames ? FLATTEN : 0);
+    return Bytes.wrap(
+        ByteBuffer.allocate(HEADER_BYTES + soaRdata.length())
+            .put((byte) flags)
+            .putInt(minTtl)
+            .putInt(negativeTtl)
+            .put(soaRdata.array())
+            .array());
+  }
+
+  public static ZoneMetadata decode(Bytes value) {
+    ByteBuffer buffer = ByteBuffer.wrap(value.array());
+    int flags = buffer.get();
+    ZoneTraits traits =
+        new ZoneTraits((flags & WILDCARD) != 0, (flags & DELEGATION) != 0, (flags & DNAME) != 0);
+    return new ZoneMetadata(
+        traits,
+        (flags & FLATTEN) != 0,
+        buffer.getInt(),
+        buffer.getInt(),
+        value.slice(HEADER_BYTES, value.length()));
+  }
+}

@@ -1,0 +1,120 @@
+package io.sablewire.core.model;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.google.common.base.Ascii;
+import java.util.Optional;
+
+/** Declares each zone setting once, with the compiler input that it belongs to. */
+public enum Setting {
+  MIN_TTL(Input.QUERY, Format.SECONDS, "0"),
+  FLATTEN_CNAMES(Input.QUERY, Format.BOOLEAN, "false"),
+  NAMESERVERS(
+      Input.APEX, Format.NAME_LIST, "[\"ns1.sablewire.example.\", \"ns2.sablewire.example.\"]"),
+  NS_TTL(Input.APEX, Format.SECONDS, "86400"),
+  SOA_MNAME(Input.APEX, Format.NAME, "\"ns1.sablewire.example.\""),
+  SOA_RNAME(Input.APEX, Format.NAME, "\"hostmaster.sablewire.example.\""),
+  SOA_TTL(Input.APEX, Format.SECONDS, "3600"),
+  SOA_REFRESH(Input.APEX, Format.SECONDS, "7200"),
+  SOA_RETRY(Input.APEX, Format.SECONDS, "3600"),
+  SOA_EXPIRE(Input.APEX, Format.SECONDS, "1209600"),
+  SOA_MINIMUM(Input.APEX, Format.SECONDS, "300"),
+  DESCRIPTION(Input.NONE, Format.TEXT, "\"\"");
+
+  public static final int MAX_NAMESERVERS = 32;
+  public static final int MAX_TEXT_LENGTH = 1024;
+
+  /** The compiler input that can read a setting. The planner derives the scope from it. */
+  public enum Input {
+    NONE,
+    QUERY,
+    APEX
+  }
+
+  /** The JSON values that a setting accepts. */
+  public enum Format {
+    SECONDS("an integer from 0 to 2147483647"),
+    BOOLEAN("true or false"),
+    NAME("a DNS name"),
+    NAME_LIST("an array of 1 to " + MAX_NAMESERVERS + " DNS names"),
+    TEXT("a string of at most " + MAX_TEXT_LENGTH + " characters without U+0000");
+
+    private final String description;
+
+    Format(String description) {
+      this.description = description;
+    }
+  }
+
+  private final Input input;
+  private final Format format;
+  private final String defaultJson;
+
+  Setting(Input input, Format format, String defaultJson) {
+    this.input = input;
+    this.format = format;
+    this.defaultJson = defaultJson;
+  }
+
+  public static Optional<Setting> find(String name) {
+    return Labels.findConstant(Setting.class, name);
+  }
+
+  public Input getInput() {
+    return input;
+  }
+
+  public Format getFormat() {
+    return format;
+  }
+
+  String getDefaultJson() {
+    return defaultJson;
+  }
+
+  /** Validates {@code value} and returns it with names in canonical form. */
+  public JsonNode normalize(JsonNode value) {
+    boolean isValid =
+        switch (format) {
+          case SECONDS ->
+              value.isIntegralNumber() && value.canConvertToInt() && value.intValue() >= 0;
+          case BOOLEAN -> value.isBoolean();
+          case NAME -> value.isTextual();
+          case NAME_LIST ->
+              value.isArray()
+                  && !value.isEmpty()
+                  && value.size() <= MAX_NAMESERVERS
+                  && value.valueStream().allMatch(JsonNode::isTextual);
+          case TEXT ->
+              value.isTextual()
+                  && value.textValue().codePoints().count() <= MAX_TEXT_LENGTH
+                  && value.textValue().indexOf(0) < 0;
+        };
+    if (!isValid) {
+      throw new InvalidInputException(
+          "Invalid setting %s=%s: expected %s"
+              .formatted(this, Ascii.truncate(value.toString(), 100, "..."), format.description));
+    }
+    return switch (format) {
+      case SECONDS, BOOLEAN, TEXT -> value;
+      case NAME -> normalizeName(value);
+      case NAME_LIST ->
+          JsonNodeFactory.instance
+              .arrayNode()
+              .addAll(value.valueStream().map(this::normalizeName).distinct().toList());
+    };
+  }
+
+  private JsonNode normalizeName(JsonNode value) {
+    try {
+      return JsonNodeFactory.instance.textNode(DnsName.parse(value.textValue()).toString());
+    } catch (InvalidInputException e) {
+      throw new InvalidInputException("Invalid setting %s: %s".formatted(this, e.getMessage()), e);
+    }
+  }
+
+  @Override
+  public String toString() {
+    return Labels.getLabel(this);
+  }
+}

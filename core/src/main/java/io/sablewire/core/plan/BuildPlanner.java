@@ -1,0 +1,56 @@
+package io.sablewire.core.plan;
+
+import com.google.common.collect.ImmutableSet;
+import io.sablewire.core.model.Change;
+import io.sablewire.core.model.NameKey;
+import io.sablewire.core.model.Setting;
+import io.sablewire.core.model.ZoneTraits;
+
+/** Classifies a change into the smallest scope that writes the bytes of a full rebuild. */
+@FunctionalInterface
+public interface BuildPlanner {
+  /** The rules that docs/scopes.md proves exact. */
+  BuildPlanner TARGETED =
+      change -> new BuildScope(classifyKind(change), ImmutableSet.copyOf(change.names()));
+
+  /** Builds every change in full, as the reference for what targeting gains. */
+  BuildPlanner ALWAYS_FULL =
+      change -> TARGETED.classifyChange(change).join(BuildScope.of(ScopeKind.FULL));
+
+  BuildScope classifyChange(Change change);
+
+  private static ScopeKind classifyKind(Change change) {
+    return switch (change.kind()) {
+      case EDIT_RECORDS -> classifyRecordEdit(change);
+      case UPDATE_SETTINGS -> classifySettings(change);
+      case UPDATE_STATUS -> ScopeKind.NAMES_AND_METADATA.join(classifySettings(change));
+      case DELETE_ZONE -> ScopeKind.PURGE;
+      case CREATE_ZONE, IMPORT, REBUILD, UNKNOWN -> ScopeKind.FULL;
+    };
+  }
+
+  private static ScopeKind classifyRecordEdit(Change change) {
+    if (change.names().isEmpty() != change.types().isEmpty()) {
+      return ScopeKind.FULL;
+    }
+    boolean affectsTraits =
+        change.names().stream().anyMatch(NameKey::hasWildcardLabel)
+            || change.types().stream()
+                .anyMatch(type -> !ZoneTraits.of(NameKey.APEX, type).equals(ZoneTraits.NONE));
+    return affectsTraits ? ScopeKind.NAMES_AND_METADATA : ScopeKind.NAMES;
+  }
+
+  private static ScopeKind classifySettings(Change change) {
+    return change.settingNames().stream()
+        .map(name -> Setting.find(name).map(BuildPlanner::classifySetting).orElse(ScopeKind.FULL))
+        .reduce(ScopeKind.NAMES, ScopeKind::join);
+  }
+
+  private static ScopeKind classifySetting(Setting setting) {
+    return switch (setting.getInput()) {
+      case NONE -> ScopeKind.NAMES;
+      case QUERY -> ScopeKind.NAMES_AND_METADATA;
+      case APEX -> ScopeKind.APEX_AND_METADATA;
+    };
+  }
+}

@@ -1,0 +1,25 @@
+package io.sablewire.core.plan;
+
+import com.google.common.collect.ImmutableSet;
+import io.sablewire.core.model.NameKey;
+import java.util.Set;
+
+/**
+ * The keys of one zone that a build recomputes. Every build also recomputes the domain key.
+ *
+ * @param names edited names. A full scope keeps them, because a sweep writes them when it opens.
+ */
+public record BuildScope(ScopeKind kind, Set<NameKey> names) {
+  public BuildScope {
+    names = kind == ScopeKind.PURGE ? Set.of() : ImmutableSet.copyOf(names);
+  }
+
+  public static BuildScope of(ScopeKind kind) {
+    return new BuildScope(kind, Set.of());
+  }
+
+  /** Returns the smallest scope that covers both. Associative, commutative and idempotent. */
+  public BuildScope join(BuildScope other) {
+    return new ScopeAccumulator().add(this).add(other).toScope();
+  }
+}

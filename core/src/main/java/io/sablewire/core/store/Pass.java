@@ -1,0 +1,10 @@
+package io.sablewire.core.store;
+
+import io.sablewire.core.model.Bytes;
+
+/**
+ * One ascending traversal of a sweep, over the name keys below {@code end}.
+ *
+ * @param firstVersion the oldest change that is unfinished until this pass is complete
+ */
+public record Pass(long firstVersion, Bytes end) {}

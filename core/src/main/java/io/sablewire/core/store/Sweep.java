@@ -1,0 +1,82 @@
+package io.sablewire.core.store;
+
+import io.sablewire.core.model.Bytes;
+import io.sablewire.core.model.NameKey;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An open full build of a zone that does not fit one batch.
+ *
+ * @param startVersion the domain version at the newest full trigger. A range counts toward that
+ *     trigger only if the database and the store were both read at or after it.
+ * @param passId the sequence of the batch that began {@code pass}
+ * @param cursor the name keys below it are done in {@code pass}
+ * @param nextPass repeats the keys that {@code pass} visited before the newest trigger
+ * @param expectedRows an estimate of {@code build.rowsRead} at the end; 0 if unknown
+ */
+public record Sweep(
+    long startVersion,
+    long passId,
+    Bytes cursor,
+    Pass pass,
+    @Nullable Pass nextPass,
+    long expectedRows,
+    BuildRecord build) {
+  /** The apex is written by the batch that triggers a sweep, so passes start after it. */
+  public static final Bytes FIRST_KEY = NameKey.APEX.bytes().getSuccessor();
+
+  public static Sweep open(BuildRecord build, long expectedRows) {
+    Pass pass = new Pass(build.fromVersion() + 1, NameKey.UPPER_BOUND);
+    return new Sweep(
+        build.toVersion(), build.sequence(), FIRST_KEY, pass, null, expectedRows, build);
+  }
+
+  public long zoneId() {
+    return build.zoneId();
+  }
+
+  /** Returns the fraction done, below 1. */
+  public double getProgress() {
+    return expectedRows <= 0 ? 0 : Math.min(0.99, (double) build.rowsRead() / expectedRows);
+  }
+
+  /**
+   * Extends the sweep by one lap from its cursor for a trigger in ({@code fromVersion}, {@code
+   * toVersion}].
+   */
+  public Sweep extend(long fromVersion, long toVersion, long zoneRows) {
+    Pass repeat = new Pass(nextPass == null ? fromVersion + 1 : nextPass.firstVersion(), cursor);
+    return new Sweep(
+        toVersion,
+        passId,
+        cursor,
+        new Pass(pass.firstVersion(), NameKey.UPPER_BOUND),
+        repeat,
+        build.rowsRead() + zoneRows,
+        build);
+  }
+
+  /**
+   * Moves the cursor over a range, and returns null if that completes the sweep.
+   *
+   * <p>A range that was read before the newest trigger still advances {@code pass}, so repeated
+   * triggers cannot stall it; {@code nextPass} then covers the range again.
+   */
+  public @Nullable Sweep advance(Bytes rangeEnd, long rangeStartVersion, long sequence) {
+    Pass repeat =
+        nextPass != null && rangeStartVersion < startVersion
+            ? new Pass(nextPass.firstVersion(), rangeEnd)
+            : nextPass;
+    if (rangeEnd.compareTo(pass.end()) < 0) {
+      return new Sweep(startVersion, passId, rangeEnd, pass, repeat, expectedRows, build);
+    }
+    if (repeat == null || repeat.end().equals(FIRST_KEY)) {
+      return null;
+    }
+    return new Sweep(startVersion, sequence, FIRST_KEY, repeat, null, expectedRows, build);
+  }
+
+  public Sweep withBuild(BuildRecord newBuild) {
+    return new Sweep(startVersion, passId, cursor, pass, nextPass, expectedRows, newBuild);
+  }
+}
