@@ -1,0 +1,92 @@
+package io.sablewire.api.http;
+
+import com.google.common.primitives.Longs;
+import io.sablewire.api.auth.Principal;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.ext.web.RoutingContext;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** An authenticated request. Its accessors throw {@link ApiException} for invalid input. */
+public final class ApiRequest {
+  private final RoutingContext context;
+  private final Principal principal;
+  private final Buffer body;
+
+  ApiRequest(RoutingContext context, Principal principal, Buffer body) {
+    this.context = context;
+    this.principal = principal;
+    this.body = body;
+  }
+
+  public RoutingContext getContext() {
+    return context;
+  }
+
+  public Principal getPrincipal() {
+    return principal;
+  }
+
+  /** Answers 403 unless the client is the operator. {@code action} completes "can ...". */
+  public void requireOperator(String action) {
+    if (!principal.isOperator()) {
+      throw new ApiException(403, "Only an operator token can " + action);
+    }
+  }
+
+  public String getPathParameter(String name) {
+    return Objects.requireNonNull(context.pathParam(name), name);
+  }
+
+  /** Returns the path parameter {@code id}. */
+  public long getZoneId() {
+    Long zoneId = Longs.tryParse(getPathParameter("id"));
+    if (zoneId == null || zoneId < 0) {
+      throw new ApiException(404, "Zone id=%s does not exist".formatted(getPathParameter("id")));
+    }
+    return zoneId;
+  }
+
+  /**
+   * Returns the parsed query parameter, or null if it is absent or empty. An {@link
+   * IllegalArgumentException} from {@code parser} answers 400.
+   */
+  public <T> @Nullable T getQueryParameter(String name, Function<String, T> parser) {
+    List<String> values = context.queryParam(name);
+    if (values.size() > 1) {
+      throw new ApiException(400, "Query parameter %s is repeated: %s".formatted(name, values));
+    }
+    if (values.isEmpty() || values.getFirst().isEmpty()) {
+      return null;
+    }
+    try {
+      return parser.apply(values.getFirst());
+    } catch (IllegalArgumentException e) {
+      throw new ApiException(
+          400,
+          "Invalid query parameter %s=%s: %s".formatted(name, values.getFirst(), e.getMessage()));
+    }
+  }
+
+  public int getIntegerParameter(String name, int minimum, int maximum, int defaultValue) {
+    Integer value =
+        getQueryParameter(
+            name,
+            text -> {
+              Long number = Longs.tryParse(text);
+              if (number == null || number < minimum || number > maximum) {
+                throw new IllegalArgumentException(
+                    "expected an integer from %d to %d".formatted(minimum, maximum));
+              }
+              return number.intValue();
+            });
+    return value == null ? defaultValue : value;
+  }
+
+  /** Parses the body as a JSON object that has no members other than {@code memberNames}. */
+  public JsonInput parseBody(String... memberNames) {
+    return JsonInput.parseObject(body.getBytes()).allowOnly(memberNames);
+  }
+}
