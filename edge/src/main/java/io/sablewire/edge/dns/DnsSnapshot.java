@@ -1,0 +1,28 @@
+package io.sablewire.edge.dns;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One consistent view of the edge keys, used by one thread for one query. A read that fails throws
+ * an unchecked exception, and the query gets SERVFAIL.
+ */
+public interface DnsSnapshot extends AutoCloseable {
+  /** Returns the value of the edge key {@code key}, or null if it is absent. */
+  byte @Nullable [] getValue(byte[] key);
+
+  /**
+   * Returns whether any edge key starts with {@code prefix}. The work must be bounded: the seek
+   * stops at the end of the prefix, and throws rather than skip an unbounded number of tombstones.
+   */
+  boolean containsKeyWithPrefix(byte[] prefix);
+
+  /**
+   * Returns the applied version of a domain, or 0 if it has no state.
+   *
+   * @param domainKey the domain's key, as built by {@code EdgeKeys}
+   */
+  long getDomainVersion(byte[] domainKey);
+
+  @Override
+  void close();
+}

@@ -1,0 +1,13 @@
+package io.sablewire.edge.dns;
+
+/** The responder's read access to the edge keys. Called concurrently from event loop threads. */
+public interface DnsStore {
+  /** Returns whether the node has caught up since it started. Until then queries get SERVFAIL. */
+  boolean isReady();
+
+  /**
+   * Opens a view that is at least as new as every view opened earlier and every change reported as
+   * applied. Called once per query, so implementations should share one reference-counted snapshot.
+   */
+  DnsSnapshot openSnapshot();
+}

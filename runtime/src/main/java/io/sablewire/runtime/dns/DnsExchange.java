@@ -1,0 +1,30 @@
+package io.sablewire.runtime.dns;
+
+import java.net.InetSocketAddress;
+import java.util.concurrent.CompletableFuture;
+
+/** The reply channel of one request. Usable from any thread, by one thread at a time. */
+public interface DnsExchange {
+  /** Returns true for TCP and false for UDP. */
+  boolean isTcp();
+
+  InetSocketAddress getRemoteAddress();
+
+  /**
+   * Sends a copy of the first {@code length} bytes of {@code message}. A UDP reply is dropped if
+   * the socket's send queue is full.
+   */
+  void sendMessage(byte[] message, int length);
+
+  /**
+   * Sends one message of a multi-message TCP reply, such as a zone transfer. The result completes
+   * when the socket has accepted the message and fails if the connection closed. Waiting for it
+   * before sending the next message bounds the memory that a slow client holds.
+   */
+  CompletableFuture<Void> streamMessage(byte[] message);
+
+  /**
+   * Ends the exchange after zero or more messages. A TCP connection then reads its next request.
+   */
+  void complete();
+}

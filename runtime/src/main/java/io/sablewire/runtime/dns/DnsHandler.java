@@ -1,0 +1,11 @@
+package io.sablewire.runtime.dns;
+
+/** Processes DNS messages. Called concurrently from event loop threads, so it must not block. */
+@FunctionalInterface
+public interface DnsHandler {
+  /**
+   * Processes {@code message}, which has no TCP length prefix. The handler must call {@link
+   * DnsExchange#complete} exactly once, now or later and from any thread, unless it throws.
+   */
+  void handleMessage(byte[] message, DnsExchange exchange);
+}
