@@ -1,0 +1,40 @@
+package io.sablewire.runtime;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.collect.Comparators;
+import java.time.Duration;
+import java.util.concurrent.ThreadLocalRandom;
+
+/** Exponential retry delays with jitter. Not thread-safe. */
+public final class Backoff {
+  private final Duration initialDelay;
+  private final Duration maxDelay;
+  private Duration currentDelay;
+
+  public Backoff(Duration initialDelay, Duration maxDelay) {
+    checkArgument(
+        initialDelay.isPositive() && initialDelay.compareTo(maxDelay) <= 0,
+        "initialDelay=%s must be positive and at most maxDelay=%s",
+        initialDelay,
+        maxDelay);
+    this.initialDelay = initialDelay;
+    this.maxDelay = maxDelay;
+    this.currentDelay = initialDelay;
+  }
+
+  /** Returns 50 to 100% of the current delay, and doubles the delay up to {@code maxDelay}. */
+  public Duration computeNextDelay() {
+    long delayNanos = currentDelay.toNanos();
+    currentDelay = Comparators.min(currentDelay.multipliedBy(2), maxDelay);
+    return Duration.ofNanos(ThreadLocalRandom.current().nextLong(delayNanos / 2, delayNanos + 1));
+  }
+
+  public void sleep() throws InterruptedException {
+    Thread.sleep(computeNextDelay());
+  }
+
+  public void reset() {
+    currentDelay = initialDelay;
+  }
+}

@@ -1,0 +1,121 @@
+package io.sablewire.runtime;
+
+import java.io.IOException;
+import java.io.Reader;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.Properties;
+import org.apache.kafka.clients.CommonClientConfigs;
+import org.apache.kafka.clients.consumer.ConsumerConfig;
+import org.apache.kafka.clients.consumer.CooperativeStickyAssignor;
+import org.apache.kafka.clients.producer.ProducerConfig;
+import org.apache.kafka.common.serialization.ByteArrayDeserializer;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/**
+ * Kafka client configuration, with timeouts that leave a failed broker within about two seconds.
+ * Keys and values are {@code byte[]}. Each method returns a new, mutable copy.
+ */
+public final class KafkaOptions {
+  private static final Map<String, Object> COMMON_DEFAULTS =
+      Map.of(
+          CommonClientConfigs.REQUEST_TIMEOUT_MS_CONFIG, "2000",
+          CommonClientConfigs.SOCKET_CONNECTION_SETUP_TIMEOUT_MS_CONFIG, "1000",
+          CommonClientConfigs.SOCKET_CONNECTION_SETUP_TIMEOUT_MAX_MS_CONFIG, "3000",
+          CommonClientConfigs.RECONNECT_BACKOFF_MS_CONFIG, "25",
+          CommonClientConfigs.RECONNECT_BACKOFF_MAX_MS_CONFIG, "250",
+          CommonClientConfigs.RETRY_BACKOFF_MS_CONFIG, "20",
+          CommonClientConfigs.RETRY_BACKOFF_MAX_MS_CONFIG, "100",
+          CommonClientConfigs.METADATA_MAX_AGE_CONFIG, "5000",
+          CommonClientConfigs.ENABLE_METRICS_PUSH_CONFIG, "false");
+
+  private static final Map<String, Object> PRODUCER_DEFAULTS =
+      Map.of(
+          ProducerConfig.KEY_SERIALIZER_CLASS_CONFIG, ByteArraySerializer.class,
+          ProducerConfig.VALUE_SERIALIZER_CLASS_CONFIG, ByteArraySerializer.class,
+          ProducerConfig.ACKS_CONFIG, "all",
+          ProducerConfig.LINGER_MS_CONFIG, "0",
+          ProducerConfig.BATCH_SIZE_CONFIG, "131072",
+          ProducerConfig.MAX_REQUEST_SIZE_CONFIG, KafkaTopics.MAX_RECORD_BYTES,
+          ProducerConfig.MAX_BLOCK_MS_CONFIG, "10000",
+          ProducerConfig.DELIVERY_TIMEOUT_MS_CONFIG, "20000");
+
+  private static final Map<String, Object> CONSUMER_DEFAULTS =
+      Map.of(
+          ConsumerConfig.KEY_DESERIALIZER_CLASS_CONFIG, ByteArrayDeserializer.class,
+          ConsumerConfig.VALUE_DESERIALIZER_CLASS_CONFIG, ByteArrayDeserializer.class,
+          ConsumerConfig.ENABLE_AUTO_COMMIT_CONFIG, "false",
+          ConsumerConfig.ALLOW_AUTO_CREATE_TOPICS_CONFIG, "false",
+          ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "earliest",
+          ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG, "250",
+          ConsumerConfig.MAX_POLL_RECORDS_CONFIG, "5000",
+          // Brokers must allow this in group.min.session.timeout.ms.
+          ConsumerConfig.SESSION_TIMEOUT_MS_CONFIG, "2000",
+          ConsumerConfig.HEARTBEAT_INTERVAL_MS_CONFIG, "200",
+          ConsumerConfig.PARTITION_ASSIGNMENT_STRATEGY_CONFIG,
+              CooperativeStickyAssignor.class.getName());
+
+  @Option(
+      names = "--kafka-bootstrap",
+      paramLabel = "HOST:PORT,...",
+      description = "Kafka bootstrap servers.")
+  @Nullable String bootstrapServers;
+
+  @Option(
+      names = "--kafka-config",
+      paramLabel = "FILE",
+      description = "Kafka client properties (TLS, SASL, timeouts) that override the defaults.")
+  @Nullable Path configFile;
+
+  /** Returns options for callers that have no command line. */
+  public static KafkaOptions of(String bootstrapServers, @Nullable Path configFile) {
+    KafkaOptions options = new KafkaOptions();
+    options.bootstrapServers = bootstrapServers;
+    options.configFile = configFile;
+    return options;
+  }
+
+  public static KafkaOptions of(String bootstrapServers) {
+    return of(bootstrapServers, null);
+  }
+
+  public boolean isConfigured() {
+    return bootstrapServers != null;
+  }
+
+  public Properties createAdminProperties(String clientId) {
+    return createProperties(
+        clientId, Map.of(CommonClientConfigs.DEFAULT_API_TIMEOUT_MS_CONFIG, "10000"));
+  }
+
+  public Properties createProducerProperties(String clientId) {
+    return createProperties(clientId, PRODUCER_DEFAULTS);
+  }
+
+  /** Group members add {@code group.id}; the session timeout and assignor are already set. */
+  public Properties createConsumerProperties(String clientId) {
+    return createProperties(clientId, CONSUMER_DEFAULTS);
+  }
+
+  private Properties createProperties(String clientId, Map<String, Object> defaults) {
+    if (bootstrapServers == null) {
+      throw new UsageException("--kafka-bootstrap is required");
+    }
+    Properties properties = new Properties();
+    properties.putAll(COMMON_DEFAULTS);
+    properties.putAll(defaults);
+    properties.put(CommonClientConfigs.BOOTSTRAP_SERVERS_CONFIG, bootstrapServers);
+    properties.put(CommonClientConfigs.CLIENT_ID_CONFIG, clientId);
+    if (configFile != null) {
+      try (Reader reader = Files.newBufferedReader(configFile)) {
+        properties.load(reader);
+      } catch (IOException e) {
+        throw new UsageException("Cannot read --kafka-config=%s: %s", configFile, e);
+      }
+    }
+    return properties;
+  }
+}

@@ -1,0 +1,246 @@
+package io.sablewire.runtime;
+
+import com.google.common.net.HostAndPort;
+import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.prometheus.metrics.instrumentation.jvm.JvmMetrics;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.vertx.core.Handler;
+import io.vertx.core.Vertx;
+import io.vertx.core.VertxOptions;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.file.FileSystemOptions;
+import io.vertx.core.http.HttpHeaders;
+import io.vertx.core.http.HttpServerOptions;
+import io.vertx.core.net.PemKeyCertOptions;
+import io.vertx.ext.web.Router;
+import io.vertx.ext.web.RoutingContext;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.CountDownLatch;
+import java.util.function.BooleanSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** What every node role shares: the admin server, metrics, readiness and the process lifecycle. */
+public final class Node implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Node.class);
+  private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(10);
+  private static final int FATAL_EXIT_CODE = 70;
+
+  /** Starts a role's components and returns. It may block while it waits for dependencies. */
+  public interface Role {
+    void start(Node node) throws Exception;
+  }
+
+  /** The body of a long-lived thread. It must end when it is interrupted. */
+  public interface Task {
+    void run() throws Exception;
+  }
+
+  private final NodeOptions options;
+  private final Vertx vertx =
+      Vertx.vertx(
+          new VertxOptions()
+              .setFileSystemOptions(new FileSystemOptions().setClassPathResolvingEnabled(false)));
+  private final Router adminRouter = Router.router(vertx);
+  private final PrometheusRegistry metrics = new PrometheusRegistry();
+  private final Map<String, BooleanSupplier> readinessChecks = new ConcurrentSkipListMap<>();
+  private final Deque<AutoCloseable> resources = new ConcurrentLinkedDeque<>();
+  private volatile boolean isStarted;
+  private volatile boolean isStopping;
+
+  private Node(NodeOptions options) {
+    this.options = options;
+  }
+
+  /**
+   * Runs {@code role} until the process is signalled. An uncaught exception on any thread halts the
+   * process, because a node without one of its threads would otherwise still report ready.
+   */
+  public static int run(NodeOptions options, Role role) throws Exception {
+    Thread.setDefaultUncaughtExceptionHandler(
+        (thread, error) -> halt("Uncaught exception in thread=" + thread.getName(), error));
+    Node node = new Node(options);
+    Runtime.getRuntime().addShutdownHook(new Thread(node::closeWithTimeout, "shutdown"));
+    node.startRole(role);
+    new CountDownLatch(1).await();
+    return 0;
+  }
+
+  /** Starts {@code role} inside the caller's process. The caller closes the node. */
+  public static Node start(NodeOptions options, Role role) throws Exception {
+    Node node = new Node(options);
+    try {
+      node.startRole(role);
+      return node;
+    } catch (Exception e) {
+      node.close();
+      throw e;
+    }
+  }
+
+  /** Logs an unrecoverable error and ends the process without running shutdown hooks. */
+  public static void halt(String message, Throwable cause) {
+    try {
+      LOG.error("{}; halting", message, cause);
+    } finally {
+      Runtime.getRuntime().halt(FATAL_EXIT_CODE);
+    }
+  }
+
+  public NodeOptions getOptions() {
+    return options;
+  }
+
+  public Vertx getVertx() {
+    return vertx;
+  }
+
+  /** Returns the router of the admin server. Routes may be added at any time. */
+  public Router getAdminRouter() {
+    return adminRouter;
+  }
+
+  public PrometheusRegistry getMetrics() {
+    return metrics;
+  }
+
+  public boolean isStopping() {
+    return isStopping;
+  }
+
+  /** Makes /ready answer 503 while {@code check}, which must not block, returns false. */
+  public void addReadinessCheck(String name, BooleanSupplier check) {
+    readinessChecks.put(name, check);
+  }
+
+  /** Closes {@code resource} at shutdown, in reverse order of registration, and returns it. */
+  public <T extends AutoCloseable> T closeOnShutdown(T resource) {
+    resources.addFirst(resource);
+    return resource;
+  }
+
+  /** Runs {@code task} on a thread that is interrupted and joined at shutdown. */
+  public void startThread(String name, Task task) {
+    Thread thread = Thread.ofPlatform().name(name).daemon().start(() -> runTask(name, task));
+    closeOnShutdown(
+        () -> {
+          thread.interrupt();
+          thread.join();
+        });
+  }
+
+  /** Returns a route handler that passes only requests with the operator token. */
+  public Handler<RoutingContext> createOperatorTokenCheck() {
+    Token token = options.readOperatorToken();
+    return context -> {
+      String header = context.request().getHeader(HttpHeaders.AUTHORIZATION);
+      if (token.matches(Token.parseBearerHeader(header))) {
+        context.next();
+      } else {
+        Problems.sendProblem(context.response(), 401, "The operator token is required");
+      }
+    };
+  }
+
+  /** Returns server options for the listener {@code flag}, with TLS and the non-loopback guard. */
+  public HttpServerOptions createHttpServerOptions(String flag, HostAndPort address) {
+    options.checkListenAddress(flag, address);
+    HttpServerOptions serverOptions =
+        new HttpServerOptions().setHost(address.getHost()).setPort(address.getPort());
+    options
+        .getTlsFiles()
+        .ifPresent(
+            tls ->
+                serverOptions
+                    .setSsl(true)
+                    .setKeyCertOptions(
+                        new PemKeyCertOptions()
+                            .setCertPath(tls.certificate().toString())
+                            .setKeyPath(tls.privateKey().toString())));
+    return serverOptions;
+  }
+
+  @Override
+  public void close() {
+    isStopping = true;
+    for (AutoCloseable resource; (resource = resources.pollFirst()) != null; ) {
+      try {
+        resource.close();
+      } catch (Exception e) {
+        LOG.warn("Cannot close {}", resource, e);
+      }
+    }
+    vertx.close().await();
+  }
+
+  private void startRole(Role role) throws Exception {
+    JvmMetrics.builder().register(metrics);
+    addReadinessCheck("started", () -> isStarted && !isStopping);
+    Problems.installErrorHandlers(adminRouter);
+    adminRouter.get("/health").handler(context -> context.end("ok\n"));
+    adminRouter.get("/ready").handler(this::sendReadiness);
+    adminRouter.get("/metrics").blockingHandler(this::sendMetrics, false);
+    vertx
+        .createHttpServer(createHttpServerOptions("--admin-listen", options.getAdminAddress()))
+        .requestHandler(adminRouter)
+        .listen()
+        .await();
+    role.start(this);
+    isStarted = true;
+    LOG.info("Started node={} admin_address={}", options.getName(), options.getAdminAddress());
+  }
+
+  private void runTask(String name, Task task) {
+    try {
+      task.run();
+    } catch (Exception e) {
+      if (!isStopping) {
+        throw new IllegalStateException("Task %s failed".formatted(name), e);
+      }
+    }
+  }
+
+  private void sendReadiness(RoutingContext context) {
+    List<String> failedChecks =
+        readinessChecks.entrySet().stream()
+            .filter(check -> !check.getValue().getAsBoolean())
+            .map(Map.Entry::getKey)
+            .toList();
+    if (failedChecks.isEmpty()) {
+      context.end("ready\n");
+    } else {
+      Problems.sendProblem(context.response(), 503, "Failed readiness checks: " + failedChecks);
+    }
+  }
+
+  private void sendMetrics(RoutingContext context) {
+    try {
+      ByteArrayOutputStream output = new ByteArrayOutputStream();
+      PrometheusTextFormatWriter.create().write(output, metrics.scrape());
+      context
+          .response()
+          .putHeader(HttpHeaders.CONTENT_TYPE, PrometheusTextFormatWriter.CONTENT_TYPE)
+          .end(Buffer.buffer(output.toByteArray()));
+    } catch (IOException e) {
+      context.fail(e);
+    }
+  }
+
+  private void closeWithTimeout() {
+    LOG.info("Stopping node={}", options.getName());
+    try {
+      if (!Thread.ofPlatform().name("close").daemon().start(this::close).join(SHUTDOWN_TIMEOUT)) {
+        LOG.warn("Shutdown exceeded timeout={}", SHUTDOWN_TIMEOUT);
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+}
