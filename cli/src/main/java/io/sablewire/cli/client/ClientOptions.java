@@ -1,0 +1,74 @@
+package io.sablewire.cli.client;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Timeouts, retries and resource limits of an {@link ApiClient}.
+ *
+ * @param attemptTimeout how long one attempt may wait for a connection, and then for reply bytes
+ * @param retryTimeout no attempt starts later than this after the first; zero disables retries
+ * @param retriesUnknownWrites whether a write is repeated after a 5xx reply or a lost connection.
+ *     Reads, and writes that were never sent, are always repeated on another node.
+ * @param retriesOverload whether a 429 reply is retried after its {@code Retry-After}
+ * @param connectionsPerNode the limit on concurrent requests to one node; more requests queue
+ * @param caFile PEM certificates to trust for https URLs, or null for the JDK's trust store
+ */
+public record ClientOptions(
+    Duration attemptTimeout,
+    Duration retryTimeout,
+    boolean retriesUnknownWrites,
+    boolean retriesOverload,
+    int eventLoopCount,
+    int connectionsPerNode,
+    @Nullable Path caFile) {
+
+  /** Never lets a write take effect twice. */
+  public static final ClientOptions DEFAULT =
+      new ClientOptions(Duration.ofSeconds(60), Duration.ofSeconds(30), false, true, 1, 256, null);
+
+  public ClientOptions withTimeouts(Duration attempt, Duration retry) {
+    return new ClientOptions(
+        attempt,
+        retry,
+        retriesUnknownWrites,
+        retriesOverload,
+        eventLoopCount,
+        connectionsPerNode,
+        caFile);
+  }
+
+  public ClientOptions withRetries(boolean unknownWrites, boolean overload) {
+    return new ClientOptions(
+        attemptTimeout,
+        retryTimeout,
+        unknownWrites,
+        overload,
+        eventLoopCount,
+        connectionsPerNode,
+        caFile);
+  }
+
+  public ClientOptions withConcurrency(int eventLoops, int connections) {
+    return new ClientOptions(
+        attemptTimeout,
+        retryTimeout,
+        retriesUnknownWrites,
+        retriesOverload,
+        eventLoops,
+        connections,
+        caFile);
+  }
+
+  public ClientOptions withCaFile(@Nullable Path file) {
+    return new ClientOptions(
+        attemptTimeout,
+        retryTimeout,
+        retriesUnknownWrites,
+        retriesOverload,
+        eventLoopCount,
+        connectionsPerNode,
+        file);
+  }
+}

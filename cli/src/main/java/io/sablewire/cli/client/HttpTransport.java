@@ -1,0 +1,298 @@
+package io.sablewire.cli.client;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.common.primitives.Longs;
+import io.vertx.core.Context;
+import io.vertx.core.Future;
+import io.vertx.core.Vertx;
+import io.vertx.core.VertxOptions;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.file.FileSystemOptions;
+import io.vertx.core.http.HttpClient;
+import io.vertx.core.http.HttpClientOptions;
+import io.vertx.core.http.HttpClientRequest;
+import io.vertx.core.http.HttpClientResponse;
+import io.vertx.core.http.HttpMethod;
+import io.vertx.core.http.PoolOptions;
+import io.vertx.core.http.RequestOptions;
+import io.vertx.core.net.PemTrustOptions;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.net.URI;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Spreads requests over API nodes and event loops, and retries on another node. Thread-safe. */
+final class HttpTransport implements AutoCloseable {
+  static final ObjectMapper JSON = new ObjectMapper();
+
+  private static final long NODE_BACKOFF_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final int MAX_QUEUED_REQUESTS = 200_000;
+  private static final int UPLOAD_CHUNK_BYTES = 256 * 1024;
+
+  private record EventLoop(Context context, HttpClient client) {}
+
+  private final List<URI> nodeUrls;
+  private final String authorization;
+  private final ClientOptions options;
+  private final Vertx vertx;
+  private final List<EventLoop> eventLoops = new ArrayList<>();
+  private final AtomicInteger requestCount = new AtomicInteger();
+  // A node is skipped until this System.nanoTime() value, unless all nodes are.
+  private final AtomicLongArray backoffEndNanos;
+
+  HttpTransport(List<URI> nodeUrls, String token, ClientOptions options) {
+    checkArgument(!nodeUrls.isEmpty(), "At least one API URL is required");
+    for (URI url : nodeUrls) {
+      checkArgument(
+          url.getHost() != null && List.of("http", "https").contains(url.getScheme()),
+          "API URL %s must have the form http://HOST:PORT or https://HOST:PORT",
+          url);
+    }
+    this.nodeUrls = List.copyOf(nodeUrls);
+    this.authorization = "Bearer " + token;
+    this.options = options;
+    backoffEndNanos = new AtomicLongArray(nodeUrls.size());
+    for (int i = 0; i < nodeUrls.size(); i++) {
+      backoffEndNanos.set(i, System.nanoTime());
+    }
+    vertx =
+        Vertx.vertx(
+            new VertxOptions()
+                .setEventLoopPoolSize(options.eventLoopCount())
+                .setUseDaemonThread(true)
+                .setFileSystemOptions(new FileSystemOptions().setClassPathResolvingEnabled(false)));
+    HttpClientOptions httpOptions = new HttpClientOptions().setMaxChunkSize(UPLOAD_CHUNK_BYTES);
+    if (options.caFile() != null) {
+      httpOptions.setTrustOptions(new PemTrustOptions().addCertPath(options.caFile().toString()));
+    }
+    PoolOptions poolOptions =
+        new PoolOptions()
+            .setHttp1MaxSize(Math.ceilDiv(options.connectionsPerNode(), options.eventLoopCount()))
+            .setMaxWaitQueueSize(MAX_QUEUED_REQUESTS);
+    for (int i = 0; i < options.eventLoopCount(); i++) {
+      vertx
+          .deployVerticle(
+              context -> {
+                eventLoops.add(
+                    new EventLoop(context, vertx.createHttpClient(httpOptions, poolOptions)));
+                return Future.succeededFuture();
+              })
+          .await();
+    }
+  }
+
+  CompletableFuture<ApiResponse> send(ApiRequest request) {
+    Exchange exchange = new Exchange(request);
+    exchange.eventLoop.context().runOnContext(_ -> exchange.startAttempt());
+    return exchange.result;
+  }
+
+  /** Streams {@code body} and stops early if the server replies first. Blocks. */
+  ApiResponse upload(ApiRequest request, InputStream body) throws IOException {
+    HttpClientRequest httpRequest = connectToAnyNode(request).setChunked(true);
+    Future<ApiResponse> response = httpRequest.response().compose(r -> readResponse(r, false));
+    httpRequest.exceptionHandler(_ -> {}); // The response future reports the same failure.
+    Future<Void> previousWrite = Future.succeededFuture();
+    try {
+      while (!response.isComplete()) {
+        byte[] chunk = body.readNBytes(UPLOAD_CHUNK_BYTES);
+        Future.any(previousWrite, response).otherwiseEmpty().await();
+        if (previousWrite.failed() || response.isComplete()) {
+          break;
+        }
+        if (chunk.length == 0) {
+          httpRequest.end();
+          return response.await();
+        }
+        previousWrite = httpRequest.write(Buffer.buffer(chunk));
+      }
+      return response.await();
+    } finally {
+      if (!response.succeeded() || !response.result().isSuccess()) {
+        // Closing without the final chunk makes the server discard a partial upload.
+        httpRequest.connection().close();
+      }
+    }
+  }
+
+  /** Streams the body of a 2xx reply to {@code output}. Blocks. */
+  void download(ApiRequest request, OutputStream output) throws IOException {
+    HttpClientRequest httpRequest = connectToAnyNode(request);
+    Future<Stream<Buffer>> chunks =
+        httpRequest
+            .response()
+            .compose(
+                response ->
+                    response.statusCode() == 200
+                        ? Future.succeededFuture(response.blockingStream())
+                        : readResponse(response, false)
+                            .compose(r -> Future.failedFuture(new ApiException(request, r))));
+    httpRequest.end();
+    for (Iterator<Buffer> iterator = chunks.await().iterator(); iterator.hasNext(); ) {
+      output.write(iterator.next().getBytes());
+    }
+  }
+
+  private HttpClientRequest connectToAnyNode(ApiRequest request) throws IOException {
+    Throwable failure = null;
+    for (int i = 0; i < nodeUrls.size(); i++) {
+      Future<HttpClientRequest> connection =
+          eventLoops.getFirst().client().request(createRequestOptions(request, selectNode(i)));
+      connection.otherwiseEmpty().await();
+      if (connection.succeeded()) {
+        return connection.result();
+      }
+      failure = connection.cause();
+    }
+    throw new IOException("Cannot connect to any of " + nodeUrls, failure);
+  }
+
+  private RequestOptions createRequestOptions(ApiRequest request, int nodeIndex) {
+    URI url = nodeUrls.get(nodeIndex);
+    boolean usesTls = url.getScheme().equals("https");
+    RequestOptions requestOptions =
+        new RequestOptions()
+            .setMethod(HttpMethod.valueOf(request.method()))
+            .setSsl(usesTls)
+            .setHost(url.getHost())
+            .setPort(url.getPort() >= 0 ? url.getPort() : usesTls ? 443 : 80)
+            .setURI(request.path())
+            .setConnectTimeout(options.attemptTimeout().toMillis())
+            .putHeader("Authorization", authorization);
+    if (request.body() != null) {
+      requestOptions.putHeader("Content-Type", "application/json");
+    }
+    request.headers().forEach(requestOptions::putHeader);
+    return requestOptions;
+  }
+
+  private int selectNode(int preferredIndex) {
+    long now = System.nanoTime();
+    for (int i = 0; i < nodeUrls.size(); i++) {
+      int index = (preferredIndex + i) % nodeUrls.size();
+      if (now - backoffEndNanos.get(index) >= 0) {
+        return index;
+      }
+    }
+    return preferredIndex % nodeUrls.size();
+  }
+
+  private static Future<ApiResponse> readResponse(
+      HttpClientResponse response, boolean mayHaveDuplicate) {
+    return response
+        .body()
+        .map(
+            body ->
+                new ApiResponse(
+                    response.statusCode(), response.headers(), body.toString(), mayHaveDuplicate));
+  }
+
+  @Override
+  public void close() {
+    vertx.close().await();
+  }
+
+  /** All attempts of one request. Confined to its event loop after construction. */
+  private final class Exchange {
+    final CompletableFuture<ApiResponse> result = new CompletableFuture<>();
+    final EventLoop eventLoop;
+    private final ApiRequest request;
+    private final long retryDeadlineNanos = System.nanoTime() + options.retryTimeout().toNanos();
+    private final byte[] body;
+    private int nodeIndex;
+    private int attemptCount;
+    private boolean mayHaveDuplicate;
+
+    Exchange(ApiRequest request) {
+      this.request = request;
+      int requestIndex = requestCount.getAndIncrement() & Integer.MAX_VALUE;
+      nodeIndex = requestIndex % nodeUrls.size();
+      eventLoop = eventLoops.get(requestIndex / nodeUrls.size() % eventLoops.size());
+      try {
+        body = request.body() == null ? new byte[0] : JSON.writeValueAsBytes(request.body());
+      } catch (JsonProcessingException e) {
+        throw new IllegalArgumentException("Cannot serialize the body for " + request.path(), e);
+      }
+    }
+
+    void startAttempt() {
+      attemptCount++;
+      nodeIndex = selectNode(nodeIndex);
+      Future.succeededFuture()
+          .compose(_ -> eventLoop.client().request(createRequestOptions(request, nodeIndex)))
+          .onFailure(cause -> handleNodeFailure(false, null, cause))
+          .onSuccess(
+              httpRequest ->
+                  httpRequest
+                      .idleTimeout(options.attemptTimeout().toMillis())
+                      .send(Buffer.buffer(body))
+                      .compose(response -> readResponse(response, mayHaveDuplicate))
+                      .onSuccess(this::handleResponse)
+                      .onFailure(cause -> handleNodeFailure(true, null, cause)));
+    }
+
+    private void handleResponse(ApiResponse response) {
+      if (response.status() >= 500) {
+        handleNodeFailure(true, response, null);
+      } else if (response.status() != 429
+          || !options.retriesOverload()
+          || !retryAfterOverload(response)) {
+        result.complete(response);
+      }
+    }
+
+    private boolean retryAfterOverload(ApiResponse response) {
+      Long seconds = Longs.tryParse(Objects.toString(response.headers().get("Retry-After"), ""));
+      long delayMillis = 1000 * Objects.requireNonNullElse(seconds, 1L);
+      return scheduleRetry(delayMillis + ThreadLocalRandom.current().nextInt(1, 100));
+    }
+
+    private void handleNodeFailure(
+        boolean wasSent, @Nullable ApiResponse response, @Nullable Throwable cause) {
+      URI url = nodeUrls.get(nodeIndex);
+      backoffEndNanos.set(nodeIndex++, System.nanoTime() + NODE_BACKOFF_NANOS);
+      boolean isUnknownWrite = wasSent && !request.method().equals("GET");
+      mayHaveDuplicate |= isUnknownWrite;
+      long delayMillis = attemptCount < nodeUrls.size() ? 1 : Math.min(25L * attemptCount, 250);
+      if ((!isUnknownWrite || options.retriesUnknownWrites()) && scheduleRetry(delayMillis)) {
+        return;
+      }
+      if (response != null) {
+        result.complete(response);
+        return;
+      }
+      result.completeExceptionally(
+          new IOException(
+              "%s %s%s failed (%s): %s"
+                  .formatted(
+                      request.method(),
+                      url,
+                      request.path(),
+                      mayHaveDuplicate ? "outcome unknown" : "nothing changed",
+                      cause),
+              cause));
+    }
+
+    private boolean scheduleRetry(long delayMillis) {
+      if (System.nanoTime() + delayMillis * 1_000_000 - retryDeadlineNanos > 0) {
+        return false;
+      }
+      vertx.setTimer(delayMillis, _ -> startAttempt());
+      return true;
+    }
+  }
+}
