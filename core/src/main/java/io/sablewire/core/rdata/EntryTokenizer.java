@@ -1,0 +1,126 @@
+package io.sablewire.core.rdata;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import io.sablewire.core.model.InvalidInputException;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Splits master-file text (RFC 1035 section 5.1) into entries and tokens. A token keeps its quotes
+ * and escapes and has one character per input byte. Lines end with LF, CRLF or CR.
+ */
+public final class EntryTokenizer {
+  private final byte[] text;
+  private final int end;
+  private int offset;
+  private int lineBreakCount;
+  private boolean hasSeenComment;
+
+  public EntryTokenizer(byte[] text, int start, int end) {
+    this.text = text;
+    this.offset = start;
+    this.end = end;
+  }
+
+  /** Splits a value that stands alone, in which a comment or a second line would lose data. */
+  static List<String> splitValue(byte[] text) {
+    EntryTokenizer tokenizer = new EntryTokenizer(text, 0, text.length);
+    List<String> tokens = tokenizer.readEntry();
+    if (tokenizer.hasSeenComment) {
+      throw new InvalidInputException("';' starts a comment; put the text in double quotes");
+    }
+    if (tokenizer.hasRemaining()) {
+      throw new InvalidInputException("the value has more than one line");
+    }
+    return tokens;
+  }
+
+  public boolean hasRemaining() {
+    return offset < end;
+  }
+
+  /** Returns the number of line breaks consumed so far. */
+  public int getLineBreakCount() {
+    return lineBreakCount;
+  }
+
+  /** Returns whether the next entry starts with a blank, which repeats the previous owner. */
+  public boolean isNextEntryIndented() {
+    return text[offset] == ' ' || text[offset] == '\t';
+  }
+
+  /** Reads one line, or several inside parentheses. A blank line has no tokens. */
+  public List<String> readEntry() {
+    List<String> tokens = new ArrayList<>(8);
+    int depth = 0;
+    while (offset < end) {
+      switch (text[offset]) {
+        case ' ', '\t' -> offset++;
+        case '\r', '\n' -> {
+          boolean isCrlf = text[offset] == '\r' && offset + 1 < end && text[offset + 1] == '\n';
+          offset += isCrlf ? 2 : 1;
+          lineBreakCount++;
+          if (depth == 0) {
+            return tokens;
+          }
+        }
+        case ';' -> {
+          hasSeenComment = true;
+          while (!isAtLineEnd()) {
+            offset++;
+          }
+        }
+        case '(' -> {
+          depth++;
+          offset++;
+        }
+        case ')' -> {
+          if (--depth < 0) {
+            throw new InvalidInputException("')' has no matching '('");
+          }
+          offset++;
+        }
+        default -> tokens.add(readToken());
+      }
+    }
+    if (depth > 0) {
+      throw new InvalidInputException("'(' has no matching ')'");
+    }
+    return tokens;
+  }
+
+  private boolean isAtLineEnd() {
+    return offset == end || text[offset] == '\n' || text[offset] == '\r';
+  }
+
+  /** Reads a token, which may contain quoted parts, as in {@code alpn="h2,h3"}. */
+  private String readToken() {
+    int start = offset;
+    boolean isQuoted = false;
+    for (; !isAtLineEnd(); offset++) {
+      byte character = text[offset];
+      if (character == '\\') {
+        offset++;
+        if (isAtLineEnd()) {
+          throw new InvalidInputException("the line ends with a backslash");
+        }
+      } else if (character == '"') {
+        isQuoted = !isQuoted;
+      } else if (character <= ';' && !isQuoted && isDelimiter(character)) {
+        break;
+      }
+    }
+    if (isQuoted) {
+      throw new InvalidInputException("a quoted string is not closed on its line");
+    }
+    return new String(text, start, offset - start, ISO_8859_1);
+  }
+
+  private static boolean isDelimiter(byte character) {
+    return switch (character) {
+      case ' ', '\t', ';', '(', ')' -> true;
+      default -> false;
+    };
+  }
+}

@@ -1,0 +1,258 @@
+package io.sablewire.core.rdata;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.Ascii;
+import com.google.common.base.Throwables;
+import com.google.common.collect.ImmutableSet;
+import com.google.common.net.InetAddresses;
+import io.sablewire.core.model.Bytes;
+import io.sablewire.core.model.InvalidInputException;
+import java.io.BufferedInputStream;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.net.Inet6Address;
+import java.net.UnknownHostException;
+import java.util.HexFormat;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.xbill.DNS.Address;
+import org.xbill.DNS.DClass;
+import org.xbill.DNS.Name;
+import org.xbill.DNS.Record;
+import org.xbill.DNS.Tokenizer;
+import org.xbill.DNS.Type;
+
+/**
+ * Converts between presentation text and canonical wire RDATA (RFC 4034 section 6.2: uncompressed,
+ * with names in lower case). {@code parse(type, format(type, rdata))} equals {@code rdata} for
+ * every value that this class returns. Bad input throws {@link InvalidInputException}.
+ */
+public final class RdataCodec {
+  private static final String GENERIC_MARKER = "\\#";
+  private static final int MAX_RDATA_BYTES = 0xffff;
+  private static final int MAX_QUOTED_CHARACTERS = 100;
+
+  /** Types without embedded names, in which any byte is text. */
+  private static final ImmutableSet<Integer> TEXT_TYPES =
+      ImmutableSet.of(Type.TXT, Type.SPF, Type.HINFO, Type.CAA, Type.URI);
+
+  /** Types whose dnsjava parser returns only valid RDATA and whose text loses nothing. */
+  private static final ImmutableSet<Integer> LOSSLESS_TYPES =
+      ImmutableSet.of(
+          Type.A, Type.NS, Type.CNAME, Type.PTR, Type.DNAME, Type.MX, Type.SRV, Type.TXT);
+
+  private RdataCodec() {}
+
+  /** Parses one record's RDATA. Names in it are fully qualified, with or without the last dot. */
+  public static Bytes parse(int type, String text) {
+    if (!UTF_8.newEncoder().canEncode(text)) {
+      throw createError(type, text, "the text contains an unpaired surrogate", null);
+    }
+    byte[] bytes = text.strip().length() == text.length() ? text.getBytes(UTF_8) : trim(text);
+    List<String> tokens;
+    try {
+      tokens = EntryTokenizer.splitValue(bytes);
+    } catch (InvalidInputException e) {
+      throw createError(type, text, e.getMessage(), e);
+    }
+    if (!TEXT_TYPES.contains(type) && tokens.contains("@")) {
+      throw createError(type, text, "'@' is not allowed; use a fully qualified name", null);
+    }
+    return parse(type, tokens, Name.root);
+  }
+
+  /** Parses tokens from {@link EntryTokenizer}, resolving relative names against {@code origin}. */
+  public static Bytes parse(int type, List<String> tokens, Name origin) {
+    RecordTypes.checkDataType(type);
+    try {
+      if (tokens.isEmpty() && type != Type.APL) {
+        throw new IOException("the record has no data");
+      }
+      if (!tokens.isEmpty() && tokens.getFirst().equals(GENERIC_MARKER)) {
+        return canonicalizeWire(type, parseGeneric(tokens));
+      }
+      if (tokens.size() == 1 && (type == Type.A || type == Type.AAAA)) {
+        return parseAddress(type, tokens.getFirst());
+      }
+      byte[] text = joinTokens(type, tokens);
+      // Tokenizer allocates an 8 KiB buffer unless the stream already has one.
+      Tokenizer tokenizer =
+          new Tokenizer(new BufferedInputStream(new ByteArrayInputStream(text), text.length + 1));
+      byte[] wire =
+          Record.fromString(Name.root, type, DClass.IN, 0, tokenizer, origin)
+              .rdataToWireCanonical();
+      if (wire.length > MAX_RDATA_BYTES) {
+        throw new IOException("the data exceeds %d bytes".formatted(MAX_RDATA_BYTES));
+      }
+      return LOSSLESS_TYPES.contains(type) ? Bytes.wrap(wire) : canonicalizeWire(type, wire);
+    } catch (IOException | RuntimeException e) {
+      // dnsjava reports some syntax errors with unchecked exceptions.
+      String text = new String(String.join(" ", tokens).getBytes(ISO_8859_1), UTF_8);
+      throw createError(type, text, describeError(e), e);
+    }
+  }
+
+  /** Returns the validated canonical RDATA of a record that was read from a DNS message. */
+  public static Bytes canonicalize(Record record) {
+    int type = record.getType();
+    RecordTypes.checkDataType(type);
+    byte[] wire = record.rdataToWireCanonical();
+    try {
+      return canonicalizeWire(type, wire);
+    } catch (IOException | RuntimeException e) {
+      throw createError(type, formatGeneric(wire), describeError(e), e);
+    }
+  }
+
+  /** Returns ASCII text with absolute names; the RFC 3597 form if no other one is exact. */
+  public static String format(int type, Bytes rdata) {
+    byte[] wire = rdata.array();
+    try {
+      if (type == Type.AAAA) {
+        return formatIpv6Address(wire);
+      }
+      if (type == Type.TXT || type == Type.SPF) {
+        return formatStrings(wire);
+      }
+      String text = decodeRecord(type, wire).rdataToString();
+      if (LOSSLESS_TYPES.contains(type) || (isPrintable(text) && parse(type, text).equals(rdata))) {
+        return text;
+      }
+      return formatGeneric(wire);
+    } catch (IOException | RuntimeException e) {
+      return formatGeneric(wire);
+    }
+  }
+
+  private static boolean isPrintable(String text) {
+    return text.chars().allMatch(character -> character >= 0x20 && character < 0x7f);
+  }
+
+  private static byte[] trim(String text) {
+    // A final line break is harmless; spaces stay, because the last one may be escaped.
+    return text.replaceAll("^[\\r\\n]+|[\\r\\n]+$", "").getBytes(UTF_8);
+  }
+
+  private static Bytes parseAddress(int type, String text) throws IOException {
+    byte[] address = Address.toByteArray(text, type == Type.A ? Address.IPv4 : Address.IPv6);
+    if (address == null) {
+      throw new IOException("expected an IPv%d address".formatted(type == Type.A ? 4 : 6));
+    }
+    return Bytes.wrap(address);
+  }
+
+  private static String formatIpv6Address(byte[] address) throws UnknownHostException {
+    // This overload keeps an IPv4-mapped address as IPv6; a negative scope id means none.
+    return InetAddresses.toAddrString(Inet6Address.getByAddress(null, address, -1));
+  }
+
+  /** Quotes every character string, which dnsjava does only for some. */
+  private static String formatStrings(byte[] wire) {
+    StringBuilder text = new StringBuilder(wire.length + 2);
+    for (int offset = 0; offset < wire.length; ) {
+      text.append(offset == 0 ? "\"" : " \"");
+      int length = wire[offset++] & 0xff;
+      for (int end = offset + length; offset < end; offset++) {
+        int value = wire[offset] & 0xff;
+        if (value < ' ' || value > '~') {
+          appendThreeDigits(text.append('\\'), value);
+        } else {
+          text.append(value == '"' || value == '\\' ? "\\" : "").append((char) value);
+        }
+      }
+      text.append('"');
+    }
+    return text.toString();
+  }
+
+  /** Joins {@code tokens}, escaping the bytes that dnsjava would decode as characters. */
+  private static byte[] joinTokens(int type, List<String> tokens) throws IOException {
+    StringBuilder text = new StringBuilder();
+    for (String token : tokens) {
+      boolean isEscaped = false;
+      for (int i = 0; i < token.length(); i++) {
+        char character = token.charAt(i);
+        if (character >= ' ' && character <= '~') {
+          text.append(character);
+        } else if (TEXT_TYPES.contains(type) || (type == Type.NAPTR && token.startsWith("\""))) {
+          appendThreeDigits(text.append(isEscaped ? "" : "\\"), character);
+        } else {
+          throw new IOException(
+              "byte 0x%02X is not printable ASCII; use an xn-- label or a \\DDD escape"
+                  .formatted((int) character));
+        }
+        isEscaped = character == '\\' && !isEscaped;
+      }
+      text.append(' ');
+    }
+    return text.toString().getBytes(ISO_8859_1);
+  }
+
+  private static void appendThreeDigits(StringBuilder text, int value) {
+    text.append(value / 100).append(value / 10 % 10).append(value % 10);
+  }
+
+  private static byte[] parseGeneric(List<String> tokens) throws IOException {
+    if (tokens.size() < 2 || !tokens.get(1).matches("[0-9]{1,5}")) {
+      throw new IOException("expected the data length after \\#");
+    }
+    int length = Integer.parseInt(tokens.get(1));
+    byte[] wire = HexFormat.of().parseHex(String.join("", tokens.subList(2, tokens.size())));
+    if (wire.length != length || length > MAX_RDATA_BYTES) {
+      throw new IOException(
+          "the declared length is %d, but %d bytes follow".formatted(length, wire.length));
+    }
+    return wire;
+  }
+
+  private static String formatGeneric(byte[] wire) {
+    String header = GENERIC_MARKER + " " + wire.length;
+    return wire.length == 0 ? header : header + " " + HexFormat.of().formatHex(wire);
+  }
+
+  private static Bytes canonicalizeWire(int type, byte[] wire) throws IOException {
+    if (wire.length == 0 && (type == Type.TXT || type == Type.SPF)) {
+      throw new IOException("the record has no data");
+    }
+    byte[] canonical = decodeRecord(type, wire).rdataToWireCanonical();
+    if (!Ascii.equalsIgnoreCase(new String(wire, ISO_8859_1), new String(canonical, ISO_8859_1))) {
+      throw new IOException("the data is not in the uncompressed wire format of this type");
+    }
+    return Bytes.wrap(canonical);
+  }
+
+  private static Record decodeRecord(int type, byte[] wire) throws IOException {
+    Record record = Record.newRecord(Name.root, type, DClass.IN, 0, wire.length, wire);
+    if (record == null) {
+      throw new IOException("the data is not valid for this type");
+    }
+    return record;
+  }
+
+  private static String describeError(Exception error) {
+    String message = Throwables.getRootCause(error).getMessage();
+    if (message == null || error instanceof IndexOutOfBoundsException) {
+      return "malformed data";
+    }
+    if (message.contains("text string too long")) {
+      return "a string exceeds 255 bytes; split it into several quoted strings";
+    }
+    // Tokenizer prefixes its own file name and line number.
+    return message.replaceFirst("^<none>:[0-9]+: ", "");
+  }
+
+  private static InvalidInputException createError(
+      int type, String text, @Nullable String reason, @Nullable Exception cause) {
+    InvalidInputException error =
+        new InvalidInputException(
+            "Invalid %s data '%s': %s"
+                .formatted(
+                    RecordTypes.formatType(type),
+                    Ascii.truncate(text, MAX_QUOTED_CHARACTERS, "..."),
+                    Ascii.truncate(String.valueOf(reason), 2 * MAX_QUOTED_CHARACTERS, "...")));
+    error.initCause(cause);
+    return error;
+  }
+}
