@@ -11,6 +11,7 @@ import io.sablewire.core.model.Zone;
 import io.sablewire.core.model.ZoneTraits;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * One snapshot of one database shard. Each method is one round trip, and its results follow the
@@ -21,6 +22,11 @@ public interface ZoneSnapshot extends AutoCloseable {
 
   /** Reads domains. One that does not exist has {@link DomainVersion#INITIAL} and no zones. */
   List<DomainRow> readDomains(List<ChangeQuery> queries);
+
+  /** Reads one domain without its changes. */
+  default DomainRow readDomain(DnsName domain) {
+    return readDomains(List.of(new ChangeQuery(domain, Long.MAX_VALUE))).getFirst();
+  }
 
   /** Reads a page of the retained changes, in version order. It is empty only if there are none. */
   List<Change> readChanges(ChangeQuery query);
@@ -66,7 +72,11 @@ public interface ZoneSnapshot extends AutoCloseable {
       DomainVersion version,
       long acceptedToken,
       List<Zone> zones,
-      List<Change> changes) {}
+      List<Change> changes) {
+    public Optional<Zone> findZone(long zoneId) {
+      return zones.stream().filter(zone -> zone.id() == zoneId).findAny();
+    }
+  }
 
   /** Asks for names of a generation. */
   record NameQuery(long generation, Collection<NameKey> names) {}

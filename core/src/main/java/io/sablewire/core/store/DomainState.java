@@ -94,6 +94,9 @@ public record DomainState(
     if (withheldZoneId == change.zoneId()) {
       return true;
     }
+    if (sweep != null && number <= sweep.unlistedVersion()) {
+      return true;
+    }
     return sweep != null
         && number >= sweep.pass().firstVersion()
         && BuildPlanner.TARGETED.classifyChange(change).kind() == ScopeKind.FULL;

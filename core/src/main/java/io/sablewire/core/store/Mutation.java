@@ -12,7 +12,15 @@ public sealed interface Mutation {
   record Delete(Bytes key) implements Mutation {}
 
   /** Removes every key in a range. */
-  record DeleteRange(KeyRange range) implements Mutation {}
+  record DeleteRange(KeyRange range) implements Mutation {
+    @Override
+    public Bytes key() {
+      return range.from();
+    }
+  }
+
+  /** Returns the key, or the first key of a range. */
+  Bytes key();
 
   default int getSizeBytes() {
     return switch (this) {

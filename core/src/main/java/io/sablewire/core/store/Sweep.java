@@ -9,6 +9,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param startVersion the domain version at the newest full trigger. A range counts toward that
  *     trigger only if the database and the store were both read at or after it.
+ * @param unlistedVersion edits up to this version may have names that only the sweep writes; 0 if
+ *     none
  * @param passId the sequence of the batch that began {@code pass}
  * @param cursor the name keys below it are done in {@code pass}
  * @param nextPass repeats the keys that {@code pass} visited before the newest trigger
@@ -16,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record Sweep(
     long startVersion,
+    long unlistedVersion,
     long passId,
     Bytes cursor,
     Pass pass,
@@ -28,7 +31,7 @@ public record Sweep(
   public static Sweep open(BuildRecord build, long expectedRows) {
     Pass pass = new Pass(build.fromVersion() + 1, NameKey.UPPER_BOUND);
     return new Sweep(
-        build.toVersion(), build.sequence(), FIRST_KEY, pass, null, expectedRows, build);
+        build.toVersion(), 0, build.sequence(), FIRST_KEY, pass, null, expectedRows, build);
   }
 
   public long zoneId() {
@@ -48,6 +51,7 @@ public record Sweep(
     Pass repeat = new Pass(nextPass == null ? fromVersion + 1 : nextPass.firstVersion(), cursor);
     return new Sweep(
         toVersion,
+        unlistedVersion,
         passId,
         cursor,
         new Pass(pass.firstVersion(), NameKey.UPPER_BOUND),
@@ -68,15 +72,24 @@ public record Sweep(
             ? new Pass(nextPass.firstVersion(), rangeEnd)
             : nextPass;
     if (rangeEnd.compareTo(pass.end()) < 0) {
-      return new Sweep(startVersion, passId, rangeEnd, pass, repeat, expectedRows, build);
+      return new Sweep(
+          startVersion, unlistedVersion, passId, rangeEnd, pass, repeat, expectedRows, build);
     }
     if (repeat == null || repeat.end().equals(FIRST_KEY)) {
       return null;
     }
-    return new Sweep(startVersion, sequence, FIRST_KEY, repeat, null, expectedRows, build);
+    return new Sweep(
+        startVersion, unlistedVersion, sequence, FIRST_KEY, repeat, null, expectedRows, build);
+  }
+
+  /** Records that the names of some edits up to the start version are unknown. */
+  public Sweep coverUnlistedNames() {
+    return new Sweep(
+        startVersion, startVersion, passId, cursor, pass, nextPass, expectedRows, build);
   }
 
   public Sweep withBuild(BuildRecord newBuild) {
-    return new Sweep(startVersion, passId, cursor, pass, nextPass, expectedRows, newBuild);
+    return new Sweep(
+        startVersion, unlistedVersion, passId, cursor, pass, nextPass, expectedRows, newBuild);
   }
 }

@@ -1,0 +1,22 @@
+package io.sablewire.core.build;
+
+import io.sablewire.core.store.DomainState;
+import io.sablewire.core.store.EdgeBatch;
+
+/** The result of building one domain. */
+public sealed interface BuildOutcome {
+  /** A batch to append to the edge log. */
+  record Built(EdgeBatch batch, long rowsRead) implements BuildOutcome {}
+
+  /** There is nothing to write on top of {@code state}. */
+  record Unchanged(DomainState state) implements BuildOutcome {}
+
+  /** The standby's snapshot is not at the required version. The primary must be read. */
+  record Lagging() implements BuildOutcome {}
+
+  /** The build needs the limits of a whole group, or a store that holds all earlier batches. */
+  record NeedsIsolation() implements BuildOutcome {}
+
+  /** The domain's data cannot be read or compiled. */
+  record Failed(RuntimeException cause) implements BuildOutcome {}
+}

@@ -1,0 +1,34 @@
+package io.sablewire.core.build;
+
+import io.sablewire.core.model.DnsName;
+import io.sablewire.core.plan.BuildScope;
+import io.sablewire.core.store.EdgeBatch;
+import io.sablewire.core.store.Failure;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The merged work of one domain.
+ *
+ * @param eventVersion the highest version among the events; 0 without events
+ * @param expectedScopes the first planning pass, by zone id. It only chooses keys to read ahead.
+ * @param repairScopes what the auditor asks to recompute, by zone id
+ * @param ranges scanned ranges of open sweeps, in order for each zone
+ * @param unconfirmedBatches this builder's appended batches whose outcome is unknown, oldest first.
+ *     The build continues from the last one, so the guard rejects it if one of them is rejected.
+ * @param sweepFailure why a sweep of the domain cannot advance, if so
+ */
+public record BuildRequest(
+    DnsName domain,
+    long eventVersion,
+    Map<Long, BuildScope> expectedScopes,
+    Map<Long, BuildScope> repairScopes,
+    List<SweepRange> ranges,
+    List<EdgeBatch> unconfirmedBatches,
+    @Nullable Failure sweepFailure) {
+  /** Returns a request to bring {@code domain} to at least {@code eventVersion}. */
+  public static BuildRequest of(DnsName domain, long eventVersion) {
+    return new BuildRequest(domain, eventVersion, Map.of(), Map.of(), List.of(), List.of(), null);
+  }
+}

@@ -1,0 +1,189 @@
+package io.sablewire.core.build;
+
+import com.google.common.collect.Iterators;
+import com.google.common.collect.Sets;
+import io.sablewire.core.keys.EdgeKeys;
+import io.sablewire.core.model.Bytes;
+import io.sablewire.core.model.Change;
+import io.sablewire.core.model.NameKey;
+import io.sablewire.core.model.Zone;
+import io.sablewire.core.plan.BuildPlanner;
+import io.sablewire.core.plan.BuildScope;
+import io.sablewire.core.plan.ScopeKind;
+import io.sablewire.core.store.Backlog;
+import io.sablewire.core.store.DomainState;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The second planning pass: the scope of each zone of a domain, from fresh state alone. */
+final class DomainPlan {
+  private final BuildPlanner planner;
+  private final BuildLimits limits;
+  private final DomainState state;
+  private final ZoneSnapshot.DomainRow row;
+  private final ChangeHistory history;
+  private final Map<Long, Zone> liveZones = new HashMap<>();
+  private final SortedMap<Long, ZoneBuild> zoneBuilds = new TreeMap<>();
+  private @Nullable Backlog backlog;
+  private boolean isOverflowing;
+  private int nameCount;
+
+  DomainPlan(
+      BuildPlanner planner,
+      BuildLimits limits,
+      DomainState state,
+      ZoneSnapshot.DomainRow row,
+      ChangeHistory history) {
+    this.planner = planner;
+    this.limits = limits;
+    this.state = state;
+    this.row = row;
+    this.history = history;
+    this.backlog = state.backlog();
+    row.zones().forEach(zone -> liveZones.put(zone.id(), zone));
+  }
+
+  /** Plans the build, or returns false if the edge's version is not in the database's history. */
+  boolean planZones(BuildRequest request) {
+    boolean isForkAccepted =
+        row.acceptedToken() != 0
+            && row.acceptedToken() == state.version().historyToken()
+            && row.version().number() > state.version().number();
+    ChangeHistory.Chain chain = history.visitChanges(state.version(), this::addChange);
+    if (isForkAccepted) {
+      rebuildAllZones("an operator accepted the database's history");
+    } else if (chain == ChangeHistory.Chain.FORKED) {
+      return false;
+    } else if (chain == ChangeHistory.Chain.HAS_GAP) {
+      rebuildAllZones("changes are no longer retained");
+    } else if (state.keyFormatVersion() != EdgeKeys.FORMAT_VERSION) {
+      rebuildAllZones("the key format changed");
+    }
+    if (backlog != null && !isOverflowing) {
+      advanceBacklog(backlog);
+    }
+    request.repairScopes().forEach((zoneId, scope) -> getZoneBuild(zoneId).widen(scope, "audit"));
+    reconcileZoneIds();
+    for (SweepRange range : request.ranges()) {
+      addRange(range);
+    }
+    return true;
+  }
+
+  private void addChange(Change change) {
+    BuildScope scope = planner.classifyChange(change);
+    ZoneBuild build = getZoneBuild(change.zoneId());
+    if (!isOverflowing && nameCount + build.countNewNames(scope) > limits.maxNames()) {
+      isOverflowing = true;
+      long toVersion = row.version().number();
+      backlog =
+          backlog == null
+              ? new Backlog(change.version().number() - 1, toVersion, 0)
+              : new Backlog(backlog.afterVersion(), toVersion, backlog.doneNames());
+    }
+    if (isOverflowing) {
+      scope = BuildScope.of(scope.kind());
+    }
+    nameCount += build.countNewNames(scope);
+    build.addChange(change, scope);
+  }
+
+  /** Adds the next names of the backlog to the build. */
+  private void advanceBacklog(Backlog open) {
+    long doneVersion = open.afterVersion();
+    int doneNames = open.doneNames();
+    int remainingNames = limits.stepKeys();
+    Iterator<Change> changes = history.iterateChanges(doneVersion);
+    while (doneVersion < open.toVersion() && remainingNames > 0) {
+      Change change = Iterators.getNext(changes, null);
+      if (change == null || change.version().number() != doneVersion + 1) {
+        rebuildAllZones("changes are no longer retained");
+        backlog = null;
+        return;
+      }
+      List<NameKey> names =
+          change
+              .names()
+              .subList(doneNames, Math.min(change.names().size(), doneNames + remainingNames));
+      getZoneBuild(change.zoneId())
+          .widen(new BuildScope(ScopeKind.NAMES, Set.copyOf(names)), "backlog");
+      remainingNames -= Math.max(1, names.size());
+      doneNames += names.size();
+      if (doneNames == change.names().size()) {
+        doneVersion++;
+        doneNames = 0;
+      }
+    }
+    backlog =
+        doneVersion == open.toVersion()
+            ? null
+            : new Backlog(doneVersion, open.toVersion(), doneNames);
+  }
+
+  private void rebuildAllZones(String reason) {
+    liveZones.keySet().forEach(zoneId -> getZoneBuild(zoneId).widenToUnlistedNames(reason));
+  }
+
+  /** Purges built zones that no longer exist, and builds zones that the store lacks. */
+  private void reconcileZoneIds() {
+    Set<Long> builtZoneIds = Set.copyOf(state.builtZoneIds());
+    for (long zoneId : Sets.difference(builtZoneIds, liveZones.keySet())) {
+      getZoneBuild(zoneId);
+    }
+    for (long zoneId : liveZones.keySet()) {
+      if (!builtZoneIds.contains(zoneId)) {
+        getZoneBuild(zoneId).widen(BuildScope.of(ScopeKind.FULL), "the zone is not in the store");
+      } else if ((backlog == null) != (state.backlog() == null)) {
+        getZoneBuild(zoneId).widen(BuildScope.of(ScopeKind.NAMES_AND_METADATA), "backlog");
+      }
+    }
+  }
+
+  /**
+   * Adds a scanned range without the names that changed after its scan. Every other name has the
+   * same rows now, so its scanned value is its value at this snapshot.
+   */
+  private void addRange(SweepRange range) {
+    Zone zone = liveZones.get(range.zoneId());
+    if (zone == null || zone.generation() != range.generation()) {
+      return;
+    }
+    Set<Bytes> changedKeys = new HashSet<>();
+    Set<Change.Kind> kinds = new HashSet<>();
+    ChangeHistory.Chain chain =
+        history.visitChanges(
+            range.scanVersion(),
+            change -> {
+              if (change.zoneId() == zone.id()) {
+                kinds.add(change.kind());
+                change.names().stream()
+                    .filter(name -> range.names().contains(name.bytes()))
+                    .forEach(name -> changedKeys.add(EdgeKeys.getNameKey(zone.id(), name)));
+              }
+            });
+    if (chain == ChangeHistory.Chain.COMPLETE && !kinds.contains(Change.Kind.UNKNOWN)) {
+      getZoneBuild(zone.id()).addRange(range, changedKeys);
+    }
+  }
+
+  private ZoneBuild getZoneBuild(long zoneId) {
+    return zoneBuilds.computeIfAbsent(
+        zoneId, _ -> new ZoneBuild(zoneId, liveZones.get(zoneId), state, row.version().number()));
+  }
+
+  Collection<ZoneBuild> getZoneBuilds() {
+    return zoneBuilds.values();
+  }
+
+  @Nullable Backlog getBacklog() {
+    return backlog;
+  }
+}

@@ -1,0 +1,64 @@
+package io.sablewire.core.build;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import io.sablewire.core.model.Bytes;
+import io.sablewire.core.model.DnsName;
+import io.sablewire.core.store.Mutation;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The edge values that a group of builds diffs against: the store's, then unconfirmed batches'. */
+final class StoredValues {
+  private final StoreReader store;
+  private final List<BuildRequest> requests;
+  // A key that was read and is absent maps to null.
+  private final Map<Bytes, @Nullable Bytes> values = new HashMap<>();
+  private long position;
+
+  StoredValues(StoreReader store, long minPosition, List<BuildRequest> requests) {
+    this.store = store;
+    this.position = minPosition;
+    this.requests = requests;
+  }
+
+  /**
+   * Reads at or after the position of the previous read. Values from a later position are safe: if
+   * another builder changed them, it also replaced the parent batch, and the guard rejects ours.
+   */
+  StoreReader.Result read(
+      List<DnsName> domains, List<Bytes> keys, List<StoreReader.RangeQuery> ranges) {
+    StoreReader.Result result = store.read(new StoreReader.Query(position, domains, keys, ranges));
+    position = result.position();
+    keys.forEach(key -> values.put(key, result.values().get(key)));
+    for (BuildRequest request : requests) {
+      request
+          .unconfirmedBatches()
+          .forEach(batch -> batch.mutations().forEach(this::applyUnconfirmed));
+    }
+    return result;
+  }
+
+  private void applyUnconfirmed(Mutation mutation) {
+    switch (mutation) {
+      case Mutation.Put put -> values.replace(put.key(), put.value());
+      case Mutation.Delete delete -> values.replace(delete.key(), null);
+      case Mutation.DeleteRange delete ->
+          values.replaceAll((key, value) -> delete.range().contains(key) ? null : value);
+    }
+  }
+
+  void readMissing(List<Bytes> keys) {
+    List<Bytes> missing = keys.stream().filter(key -> !values.containsKey(key)).toList();
+    if (!missing.isEmpty()) {
+      read(List.of(), missing, List.of());
+    }
+  }
+
+  @Nullable Bytes getValue(Bytes key) {
+    checkState(values.containsKey(key), "Cannot diff key=%s: it was not read", key);
+    return values.get(key);
+  }
+}
