@@ -1,0 +1,56 @@
+package io.sablewire.core.queue;
+
+import io.sablewire.core.build.BatchBuilder;
+import io.sablewire.core.build.BuildRequest;
+import java.util.Map;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A started build. The worker must pass it to {@link WorkQueue#completeBuild} or {@link
+ * WorkQueue#retryBuild}.
+ */
+public final class BuildTask {
+  final QueueEntry entry;
+  final Work work;
+  final int rejectionCount;
+  private final BuildRequest request;
+  private final boolean needsPrimary;
+  private final @Nullable String failureToRecord;
+
+  BuildTask(QueueEntry entry, Work work) {
+    this.entry = entry;
+    this.work = work;
+    this.rejectionCount = entry.rejectionCount;
+    this.needsPrimary = entry.needsPrimary;
+    this.failureToRecord = entry.unrecordedFailure;
+    this.request =
+        new BuildRequest(
+            entry.domain,
+            work.eventVersion,
+            Map.copyOf(work.expectedScopes),
+            Map.copyOf(work.repairScopes),
+            work.ranges.stream().map(Work.QueuedRange::range).toList(),
+            entry.unconfirmed.stream().map(QueueEntry.Unconfirmed::batch).toList(),
+            entry.sweepFailure);
+  }
+
+  public BuildRequest getRequest() {
+    return request;
+  }
+
+  /** Returns whether a standby was already found lagging for this work. */
+  public boolean needsPrimary() {
+    return needsPrimary;
+  }
+
+  /** Returns the reason to pass to {@link BatchBuilder#flagFailure} instead of building, if any. */
+  public @Nullable String getFailureToRecord() {
+    return failureToRecord;
+  }
+
+  /** Returns when the oldest event of the task was queued, or nothing if it has no events. */
+  public OptionalLong getQueuedNanos() {
+    return work.eventCount == 0 ? OptionalLong.empty() : OptionalLong.of(work.createdNanos);
+  }
+}

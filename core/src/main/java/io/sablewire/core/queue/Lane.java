@@ -1,0 +1,11 @@
+package io.sablewire.core.queue;
+
+/** Classes of ready work. Each is first in, first out, and none waits behind another. */
+public enum Lane {
+  /** Small record edits and purges. */
+  EDITS,
+  /** Setting and status changes, which a product may send for millions of zones at once. */
+  SETTINGS,
+  /** Full builds, large edits, sweep ranges, repairs and retries. It has its own workers. */
+  BULK
+}

@@ -1,0 +1,346 @@
+package io.sablewire.core.queue;
+
+import static java.util.Objects.requireNonNull;
+
+import io.sablewire.core.build.BuildLimits;
+import io.sablewire.core.build.BuildOutcome;
+import io.sablewire.core.build.SweepRange;
+import io.sablewire.core.model.Change;
+import io.sablewire.core.model.DnsName;
+import io.sablewire.core.plan.BuildPlanner;
+import io.sablewire.core.plan.BuildScope;
+import io.sablewire.core.store.DomainState;
+import io.sablewire.core.store.EdgeBatch;
+import io.sablewire.core.store.Failure;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.SequencedSet;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Merges work by domain and tracks it until the edge store has applied it. Not thread-safe.
+ *
+ * <p>Work is queued, then running, then unconfirmed while its batch is in the edge log. A domain
+ * has one running build at most; work that arrives meanwhile merges and runs afterward. Work leaves
+ * the queue only with a store state that covers it, so {@link #findOldestOffsets} bounds what may
+ * be committed.
+ */
+public final class WorkQueue {
+  private static final int MAX_GROUP_DOMAINS = 256;
+  private static final int MAX_GROUP_WEIGHT = 2048;
+  private static final int ENTRY_BYTES = 800;
+  private static final int FAILURES_BEFORE_FLAG = 3;
+  private static final Duration FIRST_RETRY_DELAY = Duration.ofMillis(50);
+  private static final Duration MAX_RETRY_DELAY = Duration.ofSeconds(15);
+
+  private final BuildPlanner planner;
+  private final int stepKeys;
+  private final LongSupplier nanoClock;
+  private final Map<DnsName, QueueEntry> entries = new HashMap<>();
+  private final Map<Lane, SequencedSet<QueueEntry>> readyEntries = new EnumMap<>(Lane.class);
+  private final PriorityQueue<QueueEntry> delayedEntries =
+      new PriorityQueue<>((a, b) -> Long.signum(a.retryAtNanos - b.retryAtNanos));
+  private long sizeBytes;
+
+  public WorkQueue(BuildPlanner planner, BuildLimits limits, LongSupplier nanoClock) {
+    this.planner = planner;
+    this.stepKeys = limits.stepKeys();
+    this.nanoClock = nanoClock;
+    for (Lane lane : Lane.values()) {
+      readyEntries.put(lane, new LinkedHashSet<>());
+    }
+  }
+
+  /** The first planning pass: classifies an event and merges it into its domain's entry. */
+  public void addEvent(Change change, int partition, long offset) {
+    QueueEntry entry = getEntry(change.domain(), partition);
+    // The event may be the fix for a failing domain, so it shortens a long backoff.
+    if (entry.isDelayed
+        && entry.retryAtNanos - nanoClock.getAsLong() > Duration.ofSeconds(1).toNanos()) {
+      delay(entry, Duration.ofMillis(500));
+    }
+    addWork(
+        entry, Work.ofEvent(change, planner.classifyChange(change), offset, nanoClock.getAsLong()));
+  }
+
+  /**
+   * Queues a build for a backlog or a failure that the store lists, unless the domain has an entry.
+   */
+  public void addOpenWork(DnsName domain, int partition) {
+    if (!entries.containsKey(domain)) {
+      addWork(getEntry(domain, partition), new Work(nanoClock.getAsLong()));
+    }
+  }
+
+  /**
+   * Queues a build that also recomputes {@code scopes}, by zone id. The caller bounds how many
+   * results it waits for. A result is cancelled if the partition is removed.
+   */
+  public CompletableFuture<DomainState> addRepair(
+      DnsName domain, int partition, Map<Long, BuildScope> scopes) {
+    Work work = new Work(nanoClock.getAsLong());
+    work.repairScopes.putAll(scopes);
+    for (BuildScope scope : scopes.values()) {
+      work.nameCount += scope.names().size();
+      work.widestKind = work.widestKind.join(scope.kind());
+    }
+    CompletableFuture<DomainState> result = new CompletableFuture<>();
+    work.repairResults.add(result);
+    addWork(getEntry(domain, partition), work);
+    return result;
+  }
+
+  /**
+   * Queues a scanned range, bounded as for {@link #addRepair}. The result's cursor tells if it was
+   * used.
+   */
+  public CompletableFuture<DomainState> addRange(DnsName domain, int partition, SweepRange range) {
+    Work work = new Work(nanoClock.getAsLong());
+    CompletableFuture<DomainState> result = new CompletableFuture<>();
+    work.ranges.add(new Work.QueuedRange(range, result));
+    QueueEntry entry = getEntry(domain, partition);
+    entry.sweepFailure = null;
+    addWork(entry, work);
+    return result;
+  }
+
+  /** Flags the domain as failed until its sweep delivers a range. Its edits are still built. */
+  public void addSweepFailure(DnsName domain, int partition, String reason) {
+    QueueEntry entry = getEntry(domain, partition);
+    entry.sweepFailure = new Failure(reason, false);
+    addWork(entry, new Work(nanoClock.getAsLong()));
+  }
+
+  private QueueEntry getEntry(DnsName domain, int partition) {
+    return entries.computeIfAbsent(domain, _ -> new QueueEntry(domain, partition));
+  }
+
+  private void addWork(QueueEntry entry, Work work) {
+    entry.append(work);
+    updateEntry(entry);
+  }
+
+  /** Returns whether {@link #startBuilds} would return a task. */
+  public boolean isReady(Lane lane) {
+    while (!delayedEntries.isEmpty()
+        && delayedEntries.peek().retryAtNanos - nanoClock.getAsLong() <= 0) {
+      QueueEntry entry = delayedEntries.remove();
+      entry.isDelayed = false;
+      updateEntry(entry);
+    }
+    return !getReadyEntries(lane).isEmpty();
+  }
+
+  /** Starts a bounded group of builds from the head of a lane. An isolated build is alone. */
+  public List<BuildTask> startBuilds(Lane lane) {
+    List<BuildTask> tasks = new ArrayList<>();
+    for (long weight = 0;
+        weight < MAX_GROUP_WEIGHT && tasks.size() < MAX_GROUP_DOMAINS && isReady(lane); ) {
+      QueueEntry entry = getReadyEntries(lane).getFirst();
+      if (entry.needsIsolation && !tasks.isEmpty()) {
+        break;
+      }
+      Work work = entry.startWork(stepKeys);
+      tasks.add(new BuildTask(entry, work));
+      weight += entry.needsIsolation ? MAX_GROUP_WEIGHT : work.getWeight();
+      updateEntry(entry);
+    }
+    return tasks;
+  }
+
+  /**
+   * Records a build's outcome, and returns whether its batch must now be appended and confirmed.
+   */
+  public boolean completeBuild(BuildTask task, BuildOutcome outcome) {
+    QueueEntry entry = task.entry;
+    if (entry.isRemoved) {
+      return false;
+    }
+    if (task.rejectionCount != entry.rejectionCount) {
+      retryBuild(task, Duration.ZERO);
+      return false;
+    }
+    entry.running = null;
+    switch (outcome) {
+      case BuildOutcome.Built built ->
+          entry.unconfirmed.add(new QueueEntry.Unconfirmed(built.batch(), task.work));
+      case BuildOutcome.Unchanged unchanged -> {
+        if (entry.unconfirmed.isEmpty()) {
+          finishWork(entry, task.work, unchanged.state());
+        } else {
+          entry.unconfirmed.getLast().work().merge(task.work);
+        }
+      }
+      case BuildOutcome.Lagging _, BuildOutcome.NeedsIsolation _, BuildOutcome.Failed _ ->
+          entry.prepend(task.work);
+    }
+    entry.needsPrimary =
+        outcome instanceof BuildOutcome.Lagging
+            || (entry.needsPrimary && outcome instanceof BuildOutcome.NeedsIsolation);
+    if (outcome instanceof BuildOutcome.Failed failed) {
+      entry.needsIsolation = true;
+      if (++entry.failureCount >= FAILURES_BEFORE_FLAG) {
+        entry.unrecordedFailure = String.valueOf(failed.cause().getMessage());
+      }
+      delay(entry, FIRST_RETRY_DELAY);
+    } else if (!(outcome instanceof BuildOutcome.Lagging)) {
+      entry.needsIsolation = outcome instanceof BuildOutcome.NeedsIsolation;
+      entry.unrecordedFailure = null;
+    }
+    updateEntry(entry);
+    return outcome instanceof BuildOutcome.Built;
+  }
+
+  /**
+   * Queues a task again after a fault that is not the domain's, such as an unreachable database.
+   */
+  public void retryBuild(BuildTask task, Duration retryDelay) {
+    QueueEntry entry = task.entry;
+    if (entry.isRemoved) {
+      return;
+    }
+    entry.running = null;
+    entry.prepend(task.work);
+    if (retryDelay.isPositive()) {
+      delay(entry, retryDelay);
+    }
+    updateEntry(entry);
+  }
+
+  /**
+   * Resolves an appended batch, and returns whether it is known to be accepted. Otherwise its work
+   * and that of its successors is built again, which is harmless if the batch was or will be
+   * accepted.
+   *
+   * @param state the domain's state at or after the batch's log position; null if the append failed
+   */
+  public boolean confirmBatch(EdgeBatch batch, @Nullable DomainState state) {
+    QueueEntry entry = entries.get(batch.domain());
+    int index = entry == null ? -1 : entry.findUnconfirmed(batch.batchId());
+    if (entry == null || index < 0) {
+      return true;
+    }
+    int acceptedCount = state == null ? 0 : entry.findUnconfirmed(state.batchId()) + 1;
+    for (int i = 0; i < acceptedCount; i++) {
+      QueueEntry.Unconfirmed accepted = entry.unconfirmed.removeFirst();
+      finishWork(entry, accepted.work(), accepted.batch().state());
+    }
+    if (acceptedCount <= index) {
+      entry.rejectionCount++;
+      while (!entry.unconfirmed.isEmpty()) {
+        entry.prepend(entry.unconfirmed.removeLast().work());
+      }
+    }
+    updateEntry(entry);
+    return acceptedCount > index;
+  }
+
+  /** Releases work that {@code state} covers, and queues what that state leaves open. */
+  private void finishWork(QueueEntry entry, Work work, DomainState state) {
+    work.listResults().forEach(result -> result.complete(state));
+    boolean isBlocked = state.failure() != null && !state.failure().equals(entry.sweepFailure);
+    if (isBlocked || state.backlog() != null) {
+      Work followUp = new Work(nanoClock.getAsLong());
+      if (isBlocked) {
+        followUp.repairScopes.putAll(work.repairScopes);
+      }
+      entry.append(followUp);
+    }
+    if (isBlocked) {
+      Duration backoff = FIRST_RETRY_DELAY.multipliedBy(1L << Math.min(++entry.failureCount, 10));
+      delay(entry, Collections.min(List.of(backoff, MAX_RETRY_DELAY)));
+    } else {
+      entry.failureCount = 0;
+    }
+    if (state.sweeps().isEmpty()) {
+      entry.sweepFailure = null;
+    }
+  }
+
+  private void delay(QueueEntry entry, Duration retryDelay) {
+    if (entry.isDelayed) {
+      delayedEntries.remove(entry);
+    }
+    entry.retryAtNanos = nanoClock.getAsLong() + retryDelay.toNanos();
+    entry.isDelayed = true;
+    delayedEntries.add(entry);
+  }
+
+  /** Restores the invariants of the ready sets, the entry map and the size after a change. */
+  private void updateEntry(QueueEntry entry) {
+    List<Work> remaining = entry.isRemoved ? List.of() : entry.listWork();
+    Lane lane = entry.isRemoved ? null : entry.chooseLane();
+    if (lane != entry.lane) {
+      if (entry.lane != null) {
+        getReadyEntries(entry.lane).remove(entry);
+      }
+      if (lane != null) {
+        getReadyEntries(lane).add(entry);
+      }
+      entry.lane = lane;
+    }
+    long entryBytes = 0;
+    for (Work work : remaining) {
+      entryBytes += ENTRY_BYTES + work.sizeBytes;
+    }
+    sizeBytes += entryBytes - entry.accountedBytes;
+    entry.accountedBytes = entryBytes;
+    if (remaining.isEmpty() && (entry.isRemoved || entry.sweepFailure == null)) {
+      entries.remove(entry.domain, entry);
+    }
+  }
+
+  private SequencedSet<QueueEntry> getReadyEntries(Lane lane) {
+    return requireNonNull(readyEntries.get(lane));
+  }
+
+  /** Drops the work of partitions that another builder takes over from their committed offsets. */
+  public void removePartitions(Set<Integer> partitions) {
+    for (QueueEntry entry : List.copyOf(entries.values())) {
+      if (partitions.contains(entry.partition)) {
+        entry.isRemoved = true;
+        entry
+            .listWork()
+            .forEach(work -> work.listResults().forEach(result -> result.cancel(false)));
+        updateEntry(entry);
+      }
+    }
+    delayedEntries.removeIf(entry -> entry.isRemoved);
+  }
+
+  /** Returns the offset of the oldest unfinished event of each partition that has one. */
+  public Map<Integer, Long> findOldestOffsets() {
+    Map<Integer, Long> offsets = new HashMap<>();
+    for (QueueEntry entry : entries.values()) {
+      for (Work work : entry.listWork()) {
+        if (work.eventCount > 0) {
+          offsets.merge(entry.partition, work.firstOffset, Math::min);
+        }
+      }
+    }
+    return offsets;
+  }
+
+  public boolean contains(DnsName domain) {
+    return entries.containsKey(domain);
+  }
+
+  public int getDomainCount() {
+    return entries.size();
+  }
+
+  /** Estimates the memory that events hold. The consumer pauses when it is too high. */
+  public long getSizeBytes() {
+    return sizeBytes;
+  }
+}
