@@ -1,0 +1,20 @@
+package io.sablewire.api.write;
+
+import io.sablewire.core.model.DnsName;
+import io.sablewire.core.model.RRset;
+import io.sablewire.core.model.Zone;
+import java.util.Map;
+import java.util.SortedMap;
+
+/** The modification step of a read-modify-write. It must not block, and may run more than once. */
+@FunctionalInterface
+public interface NameEditor {
+  /**
+   * Modifies the RRsets in place. An exception discards the modifications and fails the request.
+   *
+   * @param domainVersion the domain's version before this write
+   * @param rrsetsByName for each requested name, a mutable map from type to RRset
+   */
+  void editNames(
+      Zone zone, long domainVersion, Map<DnsName, SortedMap<Integer, RRset>> rrsetsByName);
+}

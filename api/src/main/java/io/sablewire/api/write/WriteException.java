@@ -1,0 +1,41 @@
+package io.sablewire.api.write;
+
+import org.jspecify.annotations.Nullable;
+
+/** A write that is not confirmed. Nothing changed, unless the reason is {@code OUTCOME_UNKNOWN}. */
+public final class WriteException extends RuntimeException {
+  /** Why a write is not confirmed. */
+  public enum Reason {
+    /** The zone does not exist, is deleted or belongs to another account. */
+    NOT_FOUND,
+    /** The account already has a zone of this name, or an import was cleaned up. */
+    CONFLICT,
+    /** The zone changed after {@code ifMatchVersion}. */
+    PRECONDITION_FAILED,
+    /** The request breaks a rule of the model. */
+    INVALID,
+    /** The request reads or writes more bytes than one write may. */
+    TOO_LARGE,
+    /** The account has more than its share of writes in progress. Retry after a second. */
+    OVERLOADED,
+    /** The database or the domain lock was unavailable until the timeout. */
+    UNAVAILABLE,
+    /** The write may be committed. If it is, the outbox delivers it. */
+    OUTCOME_UNKNOWN
+  }
+
+  private final Reason reason;
+
+  public WriteException(Reason reason, String message) {
+    this(reason, message, null);
+  }
+
+  public WriteException(Reason reason, String message, @Nullable Throwable cause) {
+    super(message, cause, false, false);
+    this.reason = reason;
+  }
+
+  public Reason getReason() {
+    return reason;
+  }
+}

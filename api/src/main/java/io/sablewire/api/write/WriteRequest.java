@@ -1,0 +1,71 @@
+package io.sablewire.api.write;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sablewire.core.model.DnsName;
+import io.sablewire.core.model.DomainVersion;
+import io.sablewire.core.model.RRset;
+import io.sablewire.core.model.ZoneStatus;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One atomic write to one domain. A {@code settings} component is a patch that {@code
+ * ZoneSettings.validatePatch} returned; it may be empty.
+ */
+public sealed interface WriteRequest {
+  /** A write to an existing zone. */
+  sealed interface ZoneWrite extends WriteRequest {
+    ZoneTarget target();
+  }
+
+  /** A write that is addressed by domain name. */
+  sealed interface DomainWrite extends WriteRequest {
+    DnsName domain();
+  }
+
+  /** Creates a zone. If {@code status} makes it the owner, the previous owner becomes moved. */
+  record CreateZone(DnsName domain, String account, ZoneStatus status, ObjectNode settings)
+      implements DomainWrite {}
+
+  /** Overrides a forked history: raises the version above {@code edgeVersion} and rebuilds. */
+  record AcceptHistory(DnsName domain, DomainVersion edgeVersion) implements DomainWrite {}
+
+  /** Patches the settings, and sets the status unless it is null. */
+  record UpdateZone(ZoneTarget target, @Nullable ZoneStatus status, ObjectNode settings)
+      implements ZoneWrite {}
+
+  /** Deletes a zone and retires its generation. */
+  record DeleteZone(ZoneTarget target) implements ZoneWrite {}
+
+  /** Requests a full build. */
+  record Rebuild(ZoneTarget target) implements ZoneWrite {}
+
+  /** Makes an {@code importing} row of {@code detached_generations} the zone's live generation. */
+  record SwitchGeneration(ZoneTarget target, long generation, long rrsetCount, ObjectNode settings)
+      implements ZoneWrite {}
+
+  /** Replaces or deletes whole RRsets. Each name and type may appear once. */
+  record PatchRRsets(ZoneTarget target, List<RRsetPatch> patches) implements ZoneWrite {}
+
+  /** The new content of one RRset; a null {@code rrset} deletes it. */
+  record RRsetPatch(DnsName name, int type, @Nullable RRset rrset) {}
+
+  /**
+   * Reads {@code names} and lets {@code editor} modify them, under the domain lock.
+   *
+   * @param requestBytes the size of the data that {@code editor} holds, for admission control
+   */
+  record EditNames(ZoneTarget target, Set<DnsName> names, int requestBytes, NameEditor editor)
+      implements ZoneWrite {}
+
+  /**
+   * Validates {@code request} against the current rows and returns its result without saving it.
+   */
+  record DryRun(ZoneWrite request) implements ZoneWrite {
+    @Override
+    public ZoneTarget target() {
+      return request.target();
+    }
+  }
+}

@@ -1,0 +1,15 @@
+package io.sablewire.api.write;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The zone of a write, and the conditions that are checked under the domain lock.
+ *
+ * @param account the account that must own the zone; null for an operator
+ * @param ifMatchVersion refuses the write if the zone changed after this version; null for none
+ */
+public record ZoneTarget(long zoneId, @Nullable String account, @Nullable Long ifMatchVersion) {
+  public ZoneTarget(long zoneId, @Nullable String account) {
+    this(zoneId, account, null);
+  }
+}

@@ -1,0 +1,68 @@
+package io.sablewire.zonedb;
+
+import io.sablewire.core.model.Bytes;
+import io.sablewire.core.model.Change;
+import io.sablewire.core.model.DnsName;
+import io.sablewire.core.model.DomainVersion;
+import io.sablewire.core.model.NameKey;
+import io.sablewire.core.model.RRset;
+import io.sablewire.core.model.Zone;
+import io.sablewire.core.model.ZoneSettings;
+import io.sablewire.core.model.ZoneStatus;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.Arrays;
+import java.util.List;
+
+/** Converts the current row of a result to a model type, by the tables' column names. */
+public final class Rows {
+  private Rows() {}
+
+  /** Reads {@code id, domain, status, settings, generation}. */
+  public static Zone readZone(ResultSet row) throws SQLException {
+    return readZone(row, DnsName.parse(row.getString("domain")));
+  }
+
+  /** Reads {@code id, status, settings, generation}. */
+  public static Zone readZone(ResultSet row, DnsName domain) throws SQLException {
+    return new Zone(
+        row.getLong("id"),
+        domain,
+        ZoneStatus.parse(row.getString("status")),
+        ZoneSettings.parse(row.getString("settings")),
+        row.getLong("generation"));
+  }
+
+  /** Reads {@code version, history_token}. */
+  public static DomainVersion readVersion(ResultSet row) throws SQLException {
+    return new DomainVersion(row.getLong("version"), row.getLong("history_token"));
+  }
+
+  /** Reads {@code name_key}. */
+  public static NameKey readNameKey(ResultSet row) throws SQLException {
+    return new NameKey(Bytes.wrap(row.getBytes("name_key")));
+  }
+
+  /** Reads {@code type, ttl, rdata}. */
+  public static RRset readRRset(ResultSet row) throws SQLException {
+    return new RRset(row.getInt("type"), row.getInt("ttl"), Bytes.wrap(row.getBytes("rdata")));
+  }
+
+  /**
+   * Reads {@code version, history_token, previous_token, zone_id, kind, name_keys, types,
+   * setting_names}.
+   */
+  public static Change readChange(ResultSet row, DnsName domain) throws SQLException {
+    return new Change(
+        domain,
+        readVersion(row),
+        row.getLong("previous_token"),
+        row.getLong("zone_id"),
+        Change.Kind.parse(row.getString("kind")),
+        Arrays.stream((byte[][]) row.getArray("name_keys").getArray())
+            .map(key -> new NameKey(Bytes.wrap(key)))
+            .toList(),
+        List.of((Integer[]) row.getArray("types").getArray()),
+        List.of((String[]) row.getArray("setting_names").getArray()));
+  }
+}

@@ -1,0 +1,177 @@
+package io.sablewire.zonedb;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.base.Throwables;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import org.flywaydb.core.Flyway;
+import org.flywaydb.core.api.FlywayException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Migrates the shards, and checks that each one is where the configuration says it is. */
+final class Schema {
+  /** Raise this when a migration changes data that an older program would misread. */
+  static final int FORMAT_VERSION = 1;
+
+  private static final Logger LOG = LoggerFactory.getLogger(Schema.class);
+  private static final Duration RETRY_INTERVAL = Duration.ofMillis(100);
+  private static final int RETRIES_PER_WARNING = 50;
+  private static final SessionProfile MIGRATION_PROFILE =
+      new SessionProfile("migration", 2, Duration.ZERO, Map.of());
+
+  private record Identity(int formatVersion, UUID deploymentId, int shardIndex, int shardCount) {}
+
+  private interface Attempt {
+    void run() throws SQLException;
+  }
+
+  private final List<Shard> shards;
+
+  Schema(List<Shard> shards) {
+    this.shards = shards;
+  }
+
+  void migrate() throws InterruptedException {
+    retryUntilAvailable(
+        () -> {
+          // Checked first, so that a wrong configuration leaves no mark on an empty database.
+          findMissingShards();
+          UUID deploymentId = UUID.randomUUID();
+          for (Shard shard : shards) {
+            runFlyway(shard);
+            deploymentId = registerShard(shard, deploymentId);
+          }
+          findMissingShards();
+        });
+  }
+
+  void awaitMigration() throws InterruptedException {
+    retryUntilAvailable(
+        () -> {
+          List<Integer> missing = findMissingShards();
+          if (!missing.isEmpty()) {
+            throw new SQLException(
+                "No API node has created the schema of shards=" + missing, "57P03");
+          }
+        });
+  }
+
+  private static void retryUntilAvailable(Attempt attempt) throws InterruptedException {
+    for (int retryCount = 1; ; retryCount++) {
+      try {
+        attempt.run();
+        return;
+      } catch (SQLException e) {
+        if (!SqlErrors.isTransient(e)) {
+          throw new IllegalStateException("Cannot open the database: " + e.getMessage(), e);
+        }
+        if (retryCount % RETRIES_PER_WARNING == 1) {
+          LOG.info("Waiting for the database: {}", e.getMessage());
+        }
+        Thread.sleep(RETRY_INTERVAL);
+      }
+    }
+  }
+
+  private static void runFlyway(Shard shard) throws SQLException {
+    try {
+      Flyway.configure()
+          .dataSource(shard.createPrimaryDataSource(MIGRATION_PROFILE))
+          .placeholderReplacement(false)
+          .load()
+          .migrate();
+    } catch (FlywayException e) {
+      for (Throwable cause : Throwables.getCausalChain(e)) {
+        if (cause instanceof SQLException error && SqlErrors.isTransient(error)) {
+          throw error;
+        }
+      }
+      throw e;
+    }
+  }
+
+  /** Stores the shard's identity unless it has one, and returns its deployment id. */
+  private UUID registerShard(Shard shard, UUID deploymentId) throws SQLException {
+    try (Connection connection = shard.getPrimaryConnection();
+        PreparedStatement statement =
+            connection.prepareStatement(
+                """
+                INSERT INTO shard_identity (format_version, deployment_id, shard_index, shard_count)
+                VALUES (?, ?, ?, ?)
+                ON CONFLICT (is_singleton) DO UPDATE SET is_singleton = true
+                RETURNING deployment_id
+                """)) {
+      statement.setInt(1, FORMAT_VERSION);
+      statement.setObject(2, deploymentId);
+      statement.setInt(3, shard.getIndex());
+      statement.setInt(4, shards.size());
+      try (ResultSet row = statement.executeQuery()) {
+        row.next();
+        return row.getObject(1, UUID.class);
+      }
+    }
+  }
+
+  /** Checks the stored identities, and returns the indexes of the shards that have none. */
+  private List<Integer> findMissingShards() throws SQLException {
+    List<Integer> missing = new ArrayList<>();
+    UUID deploymentId = null;
+    for (Shard shard : shards) {
+      Identity stored = readIdentity(shard);
+      if (stored == null) {
+        missing.add(shard.getIndex());
+        continue;
+      }
+      checkState(
+          stored.formatVersion() == FORMAT_VERSION,
+          "Database shard=%s has format_version=%s, but this program reads format_version=%s",
+          shard.getIndex(),
+          stored.formatVersion(),
+          FORMAT_VERSION);
+      checkState(
+          stored.shardIndex() == shard.getIndex() && stored.shardCount() == shards.size(),
+          "The database configured as shard %s of %s was created as shard %s of %s: give the same"
+              + " --database-url options in the same order",
+          shard.getIndex(),
+          shards.size(),
+          stored.shardIndex(),
+          stored.shardCount());
+      checkState(
+          deploymentId == null || deploymentId.equals(stored.deploymentId()),
+          "Database shard=%s belongs to deployment_id=%s, but the shards before it to %s",
+          shard.getIndex(),
+          stored.deploymentId(),
+          deploymentId);
+      deploymentId = stored.deploymentId();
+    }
+    return missing;
+  }
+
+  private static @Nullable Identity readIdentity(Shard shard) throws SQLException {
+    try (Connection connection = shard.getPrimaryConnection();
+        PreparedStatement statement =
+            connection.prepareStatement(
+                "SELECT format_version, deployment_id, shard_index, shard_count"
+                    + " FROM shard_identity");
+        ResultSet row = statement.executeQuery()) {
+      return row.next()
+          ? new Identity(row.getInt(1), row.getObject(2, UUID.class), row.getInt(3), row.getInt(4))
+          : null;
+    } catch (SQLException e) {
+      if (SqlErrors.isUndefinedTable(e)) {
+        return null;
+      }
+      throw e;
+    }
+  }
+}

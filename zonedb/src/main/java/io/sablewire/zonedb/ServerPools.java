@@ -1,0 +1,122 @@
+package io.sablewire.zonedb;
+
+import com.google.common.collect.MapMaker;
+import com.zaxxer.hikari.HikariConfig;
+import com.zaxxer.hikari.HikariDataSource;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.SQLTransientConnectionException;
+import java.sql.Statement;
+import java.util.Collections;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import javax.sql.DataSource;
+import org.postgresql.ds.PGSimpleDataSource;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The connection pools of one server, for as long as it keeps its role. */
+final class ServerPools implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(ServerPools.class);
+
+  /** Short, so that a caller that waits for a connection notices a failover. */
+  private static final int BORROW_TIMEOUT_MS = 250;
+
+  /**
+   * Commits a WAL record, which returns once a synchronous standby has all earlier WAL. After a
+   * restart or a promotion, a primary shows commits that no standby may have.
+   */
+  private static final String REPLICATION_BARRIER =
+      "SELECT pg_logical_emit_message(true, 'sablewire', '')";
+
+  private final Server server;
+  private final Server.Role role;
+  private final Map<SessionProfile, HikariDataSource> pools = new ConcurrentHashMap<>();
+  private final Set<Connection> connections =
+      Collections.newSetFromMap(new MapMaker().weakKeys().makeMap());
+  private volatile boolean isClosed;
+
+  ServerPools(Server server, Server.Role role) {
+    this.server = server;
+    this.role = role;
+  }
+
+  Server.Role getRole() {
+    return role;
+  }
+
+  Connection borrowConnection(SessionProfile profile) throws SQLException {
+    HikariDataSource pool = pools.get(profile);
+    return (pool != null ? pool : createPool(profile)).getConnection();
+  }
+
+  private synchronized HikariDataSource createPool(SessionProfile profile) throws SQLException {
+    checkOpen();
+    return pools.computeIfAbsent(
+        profile,
+        _ -> {
+          HikariConfig config = new HikariConfig();
+          config.setPoolName(profile.name() + "-" + server.getAddress().getPort());
+          config.setDataSource(createDataSource(profile));
+          config.setMaximumPoolSize(profile.maxConnections());
+          config.setMinimumIdle(1);
+          config.setConnectionTimeout(BORROW_TIMEOUT_MS);
+          config.setInitializationFailTimeout(-1);
+          return new HikariDataSource(config);
+        });
+  }
+
+  /** Returns a source of unpooled connections that {@link #close} aborts too. */
+  DataSource createDataSource(SessionProfile profile) {
+    PGSimpleDataSource source =
+        new PGSimpleDataSource() {
+          @Override
+          public Connection getConnection() throws SQLException {
+            return initializeConnection(super.getConnection());
+          }
+
+          @Override
+          public void setLoginTimeout(int seconds) {
+            // HikariCP derives this from BORROW_TIMEOUT_MS, which is too short for a login.
+          }
+        };
+    server.configureDataSource(source, profile);
+    return source;
+  }
+
+  private Connection initializeConnection(Connection connection) throws SQLException {
+    connections.add(connection);
+    try (Statement statement = connection.createStatement()) {
+      checkOpen();
+      if (role.isPrimary()) {
+        statement.execute(REPLICATION_BARRIER);
+      }
+      return connection;
+    } catch (SQLException e) {
+      connection.close();
+      throw e;
+    }
+  }
+
+  private void checkOpen() throws SQLException {
+    if (isClosed) {
+      throw new SQLTransientConnectionException(
+          "Database server=%s no longer has role=%s".formatted(server.getAddress(), role), "08003");
+    }
+  }
+
+  /** Closes every socket, so that calls that wait for a frozen server fail at once. */
+  @Override
+  public synchronized void close() {
+    isClosed = true;
+    for (Connection connection : connections) {
+      try {
+        connection.abort(Runnable::run);
+      } catch (SQLException e) {
+        LOG.warn("Cannot abort a connection to server={}", server.getAddress(), e);
+      }
+    }
+    pools.values().forEach(pool -> Thread.ofPlatform().daemon().start(pool::close));
+  }
+}

@@ -1,0 +1,173 @@
+package io.sablewire.zonedb;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.SQLTransientConnectionException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+import javax.sql.DataSource;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One PostgreSQL cluster: a primary and its standbys, which are found by probing. When a server
+ * stops or loses its role, calls on its connections fail at once. Connections start in auto-commit
+ * mode, and closing one returns it to its pool. Thread-safe.
+ */
+public final class Shard implements AutoCloseable {
+  private static final Duration CONNECTION_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration RETRY_INTERVAL = Duration.ofMillis(10);
+
+  private final int index;
+  private final List<Server> servers;
+  private final AtomicInteger standbyCounter = new AtomicInteger();
+
+  // Guarded by this. Holds exactly the pools in primary and standbys.
+  private final Map<Server, ServerPools> poolsByServer = new HashMap<>();
+  private volatile @Nullable ServerPools primary;
+  private volatile List<ServerPools> standbys = List.of();
+  private volatile boolean isClosed;
+
+  Shard(int index, DatabaseUrl url) {
+    this.index = index;
+    servers = url.servers().stream().map(host -> new Server(url, host, this::updateRoles)).toList();
+    servers.forEach(Server::startProbing);
+  }
+
+  public int getIndex() {
+    return index;
+  }
+
+  public boolean hasPrimary() {
+    return primary != null;
+  }
+
+  /** Returns the number of standbys that answer. */
+  public int getStandbyCount() {
+    return standbys.size();
+  }
+
+  public Connection getPrimaryConnection() throws SQLException {
+    return getPrimaryConnection(SessionProfile.DEFAULT);
+  }
+
+  /** Returns a connection on which every visible commit is replicated. Waits up to 5 seconds. */
+  public Connection getPrimaryConnection(SessionProfile profile) throws SQLException {
+    return borrowConnection(() -> primary, profile);
+  }
+
+  /** Returns a connection to the next standby in turn, or to the primary if no standby answers. */
+  public Connection getStandbyConnection(SessionProfile profile) throws SQLException {
+    return borrowConnection(
+        () -> {
+          List<ServerPools> candidates = standbys;
+          return candidates.isEmpty()
+              ? primary
+              : candidates.get(Math.floorMod(standbyCounter.getAndIncrement(), candidates.size()));
+        },
+        profile);
+  }
+
+  DataSource createPrimaryDataSource(SessionProfile profile) throws SQLException {
+    ServerPools pools = primary;
+    if (pools == null) {
+      throw createUnavailableException(null);
+    }
+    return pools.createDataSource(profile);
+  }
+
+  private Connection borrowConnection(
+      Supplier<@Nullable ServerPools> selector, SessionProfile profile) throws SQLException {
+    long deadline = System.nanoTime() + CONNECTION_TIMEOUT.toNanos();
+    SQLException lastError = null;
+    while (!isClosed && System.nanoTime() - deadline < 0) {
+      ServerPools pools = selector.get();
+      try {
+        if (pools != null) {
+          return pools.borrowConnection(profile);
+        }
+      } catch (SQLException e) {
+        lastError = e;
+      }
+      try {
+        Thread.sleep(RETRY_INTERVAL);
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+        break;
+      }
+    }
+    throw createUnavailableException(lastError);
+  }
+
+  private SQLException createUnavailableException(@Nullable SQLException cause) {
+    return new SQLTransientConnectionException(
+        "No connection to database shard=%d: %s".formatted(index, servers), "08001", cause);
+  }
+
+  private synchronized void updateRoles() {
+    Map<Server, Server.Role> roles = isClosed ? Map.of() : selectRoles();
+    for (Server server : servers) {
+      ServerPools pools = poolsByServer.get(server);
+      if (pools != null && !pools.getRole().equals(roles.get(server))) {
+        poolsByServer.remove(server);
+        pools.close();
+      }
+    }
+    roles.forEach(
+        (server, role) ->
+            poolsByServer.computeIfAbsent(server, _ -> new ServerPools(server, role)));
+    List<ServerPools> nextStandbys = new ArrayList<>();
+    ServerPools nextPrimary = null;
+    for (ServerPools pools : poolsByServer.values()) {
+      if (pools.getRole().isPrimary()) {
+        nextPrimary = pools;
+      } else {
+        nextStandbys.add(pools);
+      }
+    }
+    primary = nextPrimary;
+    standbys = List.copyOf(nextStandbys);
+  }
+
+  /**
+   * Returns the standbys that answer and the primary with the highest timeline. A primary that is
+   * merely slow keeps its role until another one appears, so that load causes no false failover.
+   */
+  private Map<Server, Server.Role> selectRoles() {
+    Map<Server, Server.Role> roles = new HashMap<>();
+    Map.Entry<Server, Server.Role> answering = null;
+    Map.Entry<Server, Server.Role> silent = null;
+    for (Server server : servers) {
+      Server.Role role = server.getRole();
+      ServerPools pools = poolsByServer.get(server);
+      if (role == null) {
+        if (pools != null && pools.getRole().isPrimary() && !server.isStopped()) {
+          silent = Map.entry(server, pools.getRole());
+        }
+      } else if (!role.isPrimary()) {
+        roles.put(server, role);
+      } else if (answering == null || role.timeline() > answering.getValue().timeline()) {
+        answering = Map.entry(server, role);
+      }
+    }
+    if (silent != null
+        && (answering == null || silent.getValue().timeline() > answering.getValue().timeline())) {
+      answering = silent;
+    }
+    if (answering != null) {
+      roles.put(answering.getKey(), answering.getValue());
+    }
+    return roles;
+  }
+
+  @Override
+  public void close() {
+    isClosed = true;
+    servers.forEach(Server::close);
+    updateRoles();
+  }
+}

@@ -1,0 +1,30 @@
+package io.sablewire.zonedb;
+
+import java.sql.SQLException;
+import java.sql.SQLTransientException;
+import java.util.Set;
+
+/** Classifies errors by SQLSTATE (PostgreSQL manual, appendix A). */
+public final class SqlErrors {
+  /** Connection, transaction state, rollback, resources, object state, shutdown, system. */
+  private static final Set<String> TRANSIENT_CLASSES =
+      Set.of("08", "25", "40", "53", "55", "57", "58");
+
+  private SqlErrors() {}
+
+  /** Returns whether the same statement may succeed later or on another server. */
+  public static boolean isTransient(SQLException error) {
+    String state = error.getSQLState();
+    return error instanceof SQLTransientException
+        || state == null
+        || TRANSIENT_CLASSES.contains(state.substring(0, 2));
+  }
+
+  public static boolean isLockTimeout(SQLException error) {
+    return "55P03".equals(error.getSQLState());
+  }
+
+  static boolean isUndefinedTable(SQLException error) {
+    return "42P01".equals(error.getSQLState());
+  }
+}

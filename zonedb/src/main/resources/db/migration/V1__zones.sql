@@ -1,0 +1,88 @@
+-- One row. Nodes refuse a database whose row does not match their configuration.
+CREATE TABLE shard_identity (
+  is_singleton boolean PRIMARY KEY DEFAULT true CHECK (is_singleton),
+  format_version int NOT NULL,
+  deployment_id uuid NOT NULL,
+  shard_index int NOT NULL,
+  shard_count int NOT NULL
+);
+
+-- The unit of order: every write locks this row and increments its version. Never deleted.
+CREATE TABLE domains (
+  name text COLLATE "C" PRIMARY KEY,
+  partition smallint NOT NULL,
+  version bigint NOT NULL DEFAULT 0,
+  history_token bigint NOT NULL DEFAULT 0,
+  accepted_token bigint NOT NULL DEFAULT 0
+) WITH (fillfactor = 85);
+
+-- A deleted zone stays as a tombstone, so that its changes and builds can still be queried.
+CREATE TABLE zones (
+  id bigint PRIMARY KEY,
+  domain text COLLATE "C" NOT NULL,
+  account text COLLATE "C" NOT NULL,
+  status text NOT NULL CHECK (status IN ('pending', 'active', 'suspended', 'moved')),
+  settings jsonb NOT NULL DEFAULT '{}',
+  -- The live generation of rrsets. A zone's first generation equals its id.
+  generation bigint NOT NULL,
+  -- The size of the live generation when it was imported; an estimate for progress reports.
+  imported_rrset_count bigint NOT NULL DEFAULT 0,
+  -- The domain version of the zone's last change.
+  version bigint NOT NULL,
+  deleted boolean NOT NULL DEFAULT false,
+  -- Deferred, because one statement moves the previous owner and activates the next.
+  CONSTRAINT zones_one_owner EXCLUDE USING btree (domain WITH =)
+    WHERE (NOT deleted AND status IN ('active', 'suspended')) DEFERRABLE
+) WITH (fillfactor = 85);
+CREATE INDEX zones_by_domain ON zones (domain, account) WHERE NOT deleted;
+CREATE INDEX zones_by_account ON zones (account, id) WHERE NOT deleted;
+
+-- Milliseconds since 2027-01-01, a 14-bit counter and the 8-bit partition. The time keeps a
+-- database that was restored from a backup from reusing an id.
+CREATE SEQUENCE zone_id_counter;
+CREATE FUNCTION generate_zone_id(partition_index int) RETURNS bigint LANGUAGE sql AS $$
+  SELECT (((extract(epoch FROM clock_timestamp()) * 1000)::bigint - 1798761600000) << 22)
+    | ((nextval('zone_id_counter') & 16383) << 8) | partition_index
+$$;
+
+-- name_key is NameKey.bytes and rdata is RRset.encodedRdata.
+CREATE TABLE rrsets (
+  generation bigint NOT NULL,
+  type int NOT NULL,
+  ttl int NOT NULL,
+  name_key bytea NOT NULL,
+  rdata bytea NOT NULL,
+  PRIMARY KEY (generation, name_key, type)
+);
+-- A query must repeat an index's predicate literally to use it.
+CREATE INDEX rrsets_wildcards ON rrsets (generation)
+  WHERE position('\x002a00'::bytea IN '\x00'::bytea || name_key) > 0;
+CREATE INDEX rrsets_delegations ON rrsets (generation) WHERE type = 2;
+CREATE INDEX rrsets_dnames ON rrsets (generation) WHERE type = 39;
+
+-- Generations that are not live. Only an 'importing' one can become live, which deletes its row.
+-- The rrsets of a 'retired' one are deleted in the background.
+CREATE SEQUENCE generation_ids;
+CREATE TABLE detached_generations (
+  generation bigint PRIMARY KEY DEFAULT nextval('generation_ids'),
+  zone_id bigint NOT NULL,
+  state text NOT NULL CHECK (state IN ('importing', 'retired')),
+  updated_at timestamptz NOT NULL DEFAULT now()
+);
+
+-- What each version changed. Also the outbox, which is read in order of transaction_id.
+CREATE TABLE changes (
+  version bigint NOT NULL,
+  history_token bigint NOT NULL,
+  previous_token bigint NOT NULL,
+  zone_id bigint NOT NULL,
+  transaction_id xid8 NOT NULL DEFAULT pg_current_xact_id(),
+  created_at timestamptz NOT NULL DEFAULT now(),
+  domain text COLLATE "C" NOT NULL,
+  kind text NOT NULL,
+  name_keys bytea[] NOT NULL DEFAULT '{}',
+  types int[] NOT NULL DEFAULT '{}',
+  setting_names text[] NOT NULL DEFAULT '{}',
+  PRIMARY KEY (domain, version)
+);
+CREATE INDEX changes_by_transaction ON changes (transaction_id);

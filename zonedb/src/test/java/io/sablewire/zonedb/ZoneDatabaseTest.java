@@ -1,0 +1,66 @@
+package io.sablewire.zonedb;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.net.HostAndPort;
+import java.sql.Connection;
+import java.sql.Statement;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class ZoneDatabaseTest {
+  @Test
+  void parsesMultiHostUrlAndHidesPassword() {
+    DatabaseUrl url =
+        DatabaseUrl.parse(
+            "postgresql://app:p%40s+s@db1:5433,[::1]/zones?sslmode=require&target_session_attrs=any");
+    assertThat(url.servers())
+        .containsExactly(HostAndPort.fromParts("db1", 5433), HostAndPort.fromParts("::1", 5432));
+    assertThat(url.properties())
+        .isEqualTo(Map.of("user", "app", "password", "p@s+s", "sslmode", "require"));
+    assertThat(url.toString()).doesNotContain("p@s");
+    assertThatThrownBy(() -> DatabaseUrl.parse("postgresql://db/zones?sslmod=require"))
+        .hasMessageContaining("'sslmod'");
+    assertThatThrownBy(() -> DatabaseUrl.parse("postgresql://app:secret@db"))
+        .hasMessageNotContaining("secret");
+  }
+
+  @Test
+  void refusesChangedShardCountOrderDeploymentOrFormat() throws Exception {
+    String first = createUrl();
+    String second = createUrl();
+    String foreign = createUrl();
+    String empty = createUrl();
+    migrateSchema(first, second);
+    migrateSchema(first, second);
+    migrateSchema(createUrl(), foreign);
+
+    assertThatThrownBy(() -> migrateSchema(second, first)).hasMessageContaining("as shard 1 of 2");
+    assertThatThrownBy(() -> migrateSchema(first)).hasMessageContaining("as shard 0 of 1");
+    assertThatThrownBy(() -> migrateSchema(first, second, empty))
+        .hasMessageContaining("as shard 0 of 3");
+    assertThatThrownBy(() -> migrateSchema(first, foreign)).hasMessageContaining("deployment_id");
+
+    try (ZoneDatabase database = ZoneDatabase.open(List.of(empty))) {
+      database.migrateSchema();
+      try (Connection connection = database.getShard(0).getPrimaryConnection();
+          Statement statement = connection.createStatement()) {
+        statement.execute("UPDATE shard_identity SET format_version = 99");
+      }
+      assertThatThrownBy(database::awaitSchema).hasMessageContaining("format_version=99");
+    }
+  }
+
+  private static String createUrl() throws Exception {
+    TestPostgres server = TestPostgres.getShared();
+    return TestPostgres.formatUrl(server.createDatabase(), server);
+  }
+
+  private static void migrateSchema(String... urls) throws InterruptedException {
+    try (ZoneDatabase database = ZoneDatabase.open(List.of(urls))) {
+      database.migrateSchema();
+    }
+  }
+}
