@@ -1,0 +1,175 @@
+package io.sablewire.changelog;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.core.StreamReadFeature;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.common.base.Ascii;
+import com.google.common.primitives.Longs;
+import io.sablewire.core.model.Bytes;
+import io.sablewire.core.model.Change;
+import io.sablewire.core.model.DnsName;
+import io.sablewire.core.model.DomainVersion;
+import io.sablewire.core.model.InvalidInputException;
+import io.sablewire.core.model.NameKey;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.function.Function;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The JSON form of a change on the change log, which the SQL function {@code update_zone_settings}
+ * writes too. An event is a hint: builders take the exact scope from the {@code changes} table.
+ */
+public final class EventCodec {
+  public static final int FORMAT_VERSION = 1;
+  public static final int MAX_EVENT_BYTES = 256 * 1024;
+
+  /** An event lists at most this many names and types, which keeps it below the byte limit. */
+  public static final int MAX_HINT_COUNT = 128;
+
+  private static final ObjectMapper MAPPER =
+      new ObjectMapper(
+              JsonFactory.builder()
+                  .streamReadConstraints(
+                      StreamReadConstraints.builder().maxNestingDepth(16).build())
+                  .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+                  .build())
+          .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
+
+  /** Lower-case labels of 1 to 63 bytes, each followed by 0x00, as {@link NameKey} has them. */
+  private static final Pattern NAME_KEY =
+      Pattern.compile("(?:(?:010[12]|(?!0[01]|4[1-9a-f]|5[0-9a])[0-9a-f]{2}){1,63}+00){0,127}+");
+
+  private EventCodec() {}
+
+  public static byte[] encode(Change change) {
+    ByteArrayOutputStream output = new ByteArrayOutputStream(256);
+    try (JsonGenerator json = MAPPER.createGenerator(output)) {
+      json.writeStartObject();
+      json.writeNumberField("format", FORMAT_VERSION);
+      json.writeStringField("domain", change.domain().toString());
+      json.writeNumberField("version", change.version().number());
+      // Strings, because many JSON libraries round integers above 2^53.
+      json.writeStringField("history_token", Long.toString(change.version().historyToken()));
+      json.writeStringField("previous_token", Long.toString(change.previousToken()));
+      json.writeStringField("zone_id", Long.toString(change.zoneId()));
+      json.writeStringField("kind", change.kind().toString());
+      json.writeArrayFieldStart("name_keys");
+      for (NameKey name : limitHints(change.names())) {
+        json.writeString(name.bytes().toHex());
+      }
+      json.writeEndArray();
+      json.writeArrayFieldStart("types");
+      for (int type : limitHints(change.types())) {
+        json.writeNumber(type);
+      }
+      json.writeEndArray();
+      json.writeArrayFieldStart("settings");
+      for (String name : change.settingNames()) {
+        json.writeString(name);
+      }
+      json.writeEndArray();
+      json.writeEndObject();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return output.toByteArray();
+  }
+
+  private static <T> List<T> limitHints(List<T> hints) {
+    return hints.subList(0, Math.min(hints.size(), MAX_HINT_COUNT));
+  }
+
+  /**
+   * Decodes a Kafka record's value. Unknown members are ignored. An event of a newer format has the
+   * kind {@code UNKNOWN}.
+   *
+   * @throws InvalidInputException if the event is unreadable; no input causes another exception
+   */
+  public static Change decode(byte @Nullable [] value) {
+    if (value == null || value.length > MAX_EVENT_BYTES) {
+      throw new InvalidInputException(
+          "Invalid event: expected a value of at most %d bytes".formatted(MAX_EVENT_BYTES));
+    }
+    JsonNode event;
+    try {
+      event = MAPPER.readTree(value);
+    } catch (IOException e) {
+      throw new InvalidInputException("Invalid event JSON: " + e.getMessage(), e);
+    }
+    boolean isKnownFormat =
+        readInteger("format", event.path("format"), 1, Long.MAX_VALUE) == FORMAT_VERSION;
+    DnsName domain = DnsName.parse(readText("domain", event.path("domain")));
+    return new Change(
+        domain,
+        new DomainVersion(readLong(event, "version", 1), readToken(event, "history_token")),
+        readToken(event, "previous_token"),
+        readLong(event, "zone_id", Long.MIN_VALUE),
+        isKnownFormat
+            ? Change.Kind.parse(readText("kind", event.path("kind")))
+            : Change.Kind.UNKNOWN,
+        isKnownFormat ? readList(event, "name_keys", EventCodec::readNameKey) : List.of(),
+        isKnownFormat
+            ? readList(event, "types", type -> (int) readInteger("types", type, 1, 0xffff))
+            : List.of(),
+        isKnownFormat
+            ? readList(event, "settings", name -> readText("settings", name))
+            : List.of());
+  }
+
+  private static long readToken(JsonNode event, String member) {
+    return readLong(event, member, Long.MIN_VALUE);
+  }
+
+  private static long readLong(JsonNode event, String member, long min) {
+    return readInteger(member, event.path(member), min, Long.MAX_VALUE);
+  }
+
+  private static long readInteger(String member, JsonNode node, long min, long max) {
+    Long number =
+        node.isTextual() || node.isIntegralNumber() ? Longs.tryParse(node.asText()) : null;
+    if (number == null || number < min || number > max) {
+      throw createError(member, node, "an integer from %d to %d".formatted(min, max));
+    }
+    return number;
+  }
+
+  private static String readText(String member, JsonNode node) {
+    if (!node.isTextual()) {
+      throw createError(member, node, "a string");
+    }
+    return node.textValue();
+  }
+
+  private static NameKey readNameKey(JsonNode node) {
+    String hex = readText("name_keys", node);
+    if (NAME_KEY.matcher(hex).matches()) {
+      NameKey name = new NameKey(Bytes.parseHex(hex));
+      if (name.toWire().length <= 255) {
+        return name;
+      }
+    }
+    throw createError("name_keys", node, "a name key in hexadecimal");
+  }
+
+  private static <T> List<T> readList(JsonNode event, String member, Function<JsonNode, T> reader) {
+    JsonNode node = event.path(member);
+    if (!node.isArray() && !node.isMissingNode()) {
+      throw createError(member, node, "an array");
+    }
+    return node.valueStream().map(reader).toList();
+  }
+
+  private static InvalidInputException createError(String member, JsonNode node, String expected) {
+    return new InvalidInputException(
+        "Invalid event member %s=%s: expected %s"
+            .formatted(member, Ascii.truncate(node.toString(), 100, "..."), expected));
+  }
+}
