@@ -1,14 +1,93 @@
 package io.sablewire.edge.dns;
 
+import com.google.common.util.concurrent.RateLimiter;
+import io.prometheus.metrics.core.datapoints.CounterDataPoint;
+import io.prometheus.metrics.core.metrics.Counter;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.sablewire.runtime.dns.DnsExchange;
 import io.sablewire.runtime.dns.DnsHandler;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.xbill.DNS.DClass;
+import org.xbill.DNS.Opcode;
+import org.xbill.DNS.Rcode;
+import org.xbill.DNS.Type;
 
-/** Answers DNS queries from the edge store. Not implemented yet: it sends no reply. */
+/** Answers each query authoritatively from one store snapshot. It never recurses. Thread-safe. */
 public final class DnsResponder implements DnsHandler {
-  public DnsResponder(DnsStore store) {}
+  private static final Logger LOG = LoggerFactory.getLogger(DnsResponder.class);
+  private static final ThreadLocal<ResponseEncoder> ENCODER =
+      ThreadLocal.withInitial(ResponseEncoder::new);
+
+  private final DnsStore store;
+  private final Counter responses;
+  private final Map<Integer, CounterDataPoint> responseCounters = new ConcurrentHashMap<>();
+  private final RateLimiter logLimiter = RateLimiter.create(1);
+
+  public DnsResponder(DnsStore store, PrometheusRegistry metrics) {
+    this.store = store;
+    responses =
+        Counter.builder()
+            .name("sablewire_dns_responses_total")
+            .help("DNS responses by response code")
+            .labelNames("rcode")
+            .withoutExemplars()
+            .register(metrics);
+  }
 
   @Override
   public void handleMessage(byte[] message, DnsExchange exchange) {
+    Query query = Query.decode(message);
+    if (query != null) {
+      ResponseEncoder encoder = ENCODER.get();
+      Response response;
+      int length;
+      try {
+        response = answerQuery(query);
+        length = encoder.encodeResponse(query, response, exchange.isTcp());
+      } catch (RuntimeException e) {
+        if (logLimiter.tryAcquire()) {
+          LOG.warn("Cannot answer a DNS query; replying with SERVFAIL", e);
+        }
+        response = Response.createError(Rcode.SERVFAIL);
+        length = encoder.encodeResponse(query, response, exchange.isTcp());
+      }
+      responseCounters
+          .computeIfAbsent(response.rcode, rcode -> responses.labelValues(Rcode.string(rcode)))
+          .inc();
+      exchange.sendMessage(encoder.getBuffer(), length);
+    }
     exchange.complete();
+  }
+
+  private Response answerQuery(Query query) {
+    if (!store.isReady()) {
+      return Response.createError(Rcode.SERVFAIL);
+    }
+    if (query.edns() != null && query.edns().version() != 0) {
+      return Response.createError(Rcode.BADVERS);
+    }
+    if (query.getOpcode() != Opcode.QUERY) {
+      return Response.createError(Rcode.NOTIMP);
+    }
+    Query.Question question = query.question();
+    if (question == null) {
+      return Response.createError(Rcode.FORMERR);
+    }
+    int rcode =
+        switch (question.type()) {
+          case Type.OPT, Type.TSIG -> Rcode.FORMERR;
+          case Type.TKEY, Type.MAILA, Type.MAILB -> Rcode.NOTIMP;
+          case Type.AXFR, Type.IXFR -> Rcode.REFUSED;
+          default -> question.queryClass() == DClass.IN ? Rcode.NOERROR : Rcode.REFUSED;
+        };
+    if (rcode != Rcode.NOERROR) {
+      return Response.createError(rcode);
+    }
+    try (DnsSnapshot snapshot = store.openSnapshot()) {
+      return QueryResolver.resolveQuestion(snapshot, question);
+    }
   }
 }

@@ -73,6 +73,7 @@ public final class DnsServer implements AutoCloseable {
         .group(eventLoops)
         .channel(usesEpoll ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
         .option(ChannelOption.SO_REUSEADDR, true)
+        .option(ChannelOption.SO_RCVBUF, TcpConnection.RECEIVE_BUFFER_BYTES)
         .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
         .childHandler(
             new ChannelInitializer<>() {

@@ -34,11 +34,16 @@ final class TcpConnection extends SimpleChannelInboundHandler<ByteBuf> implement
   private static final int MAX_MESSAGE_BYTES = 65_535;
   private static final int PREFIX_BYTES = 2;
 
+  /** Also bounds the input that Netty reads without pausing once the client has half-closed. */
+  static final int RECEIVE_BUFFER_BYTES = 32 << 10;
+
+  /** More valid requests than one read and the receive buffer hold together. */
+  private static final int MAX_PENDING_REQUESTS = 8192;
+
   private final Channel channel;
   private final InetSocketAddress remoteAddress;
   private final DnsHandler handler;
   private final TcpConnectionLimiter limiter;
-  // Bounded by the requests in one socket read, because reading pauses while it is not empty.
   private final Queue<byte[]> pendingRequests = new ArrayDeque<>();
   private boolean isHandlerRunning;
   private boolean isDispatching;
@@ -68,6 +73,10 @@ final class TcpConnection extends SimpleChannelInboundHandler<ByteBuf> implement
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
+    if (pendingRequests.size() >= MAX_PENDING_REQUESTS) {
+      channel.close();
+      return;
+    }
     pendingRequests.add(ByteBufUtil.getBytes(frame));
     dispatchRequests();
   }
@@ -140,13 +149,8 @@ final class TcpConnection extends SimpleChannelInboundHandler<ByteBuf> implement
     ByteBuf frame = channel.alloc().ioBuffer(PREFIX_BYTES + length);
     frame.writeShort(length).writeBytes(message, 0, length);
     runInEventLoop(() -> unwrittenMessageCount++);
-    return channel
-        .writeAndFlush(frame)
-        .addListener(
-            _ -> {
-              unwrittenMessageCount--;
-              limiter.recordActivity(channel);
-            });
+    limiter.recordActivity(channel);
+    return channel.writeAndFlush(frame).addListener(_ -> unwrittenMessageCount--);
   }
 
   private void runInEventLoop(Runnable task) {
@@ -172,8 +176,9 @@ final class TcpConnection extends SimpleChannelInboundHandler<ByteBuf> implement
       }
     }
     isDispatching = false;
-    channel.config().setAutoRead(pendingRequests.isEmpty());
-    if (isInputClosed && !isHandlerRunning && pendingRequests.isEmpty()) {
+    if (!isInputClosed) {
+      channel.config().setAutoRead(pendingRequests.isEmpty());
+    } else if (!isHandlerRunning && pendingRequests.isEmpty()) {
       channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
     }
   }

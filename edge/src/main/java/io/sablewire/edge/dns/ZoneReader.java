@@ -1,0 +1,144 @@
+package io.sablewire.edge.dns;
+
+import io.sablewire.core.compile.ApexSettings;
+import io.sablewire.core.keys.EdgeKeys;
+import io.sablewire.core.keys.NameValue;
+import io.sablewire.core.keys.ZoneMetadata;
+import io.sablewire.core.model.Bytes;
+import io.sablewire.core.model.DnsName;
+import io.sablewire.core.model.NameKey;
+import io.sablewire.core.model.RRset;
+import io.sablewire.core.model.ZoneTraits;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.xbill.DNS.Type;
+
+/** Matches names in one zone of one snapshot (RFC 1034 section 4.3.2, RFC 4592, RFC 6672). */
+final class ZoneReader {
+  /** The result of matching a name. */
+  sealed interface Match {}
+
+  /** The name exists or a wildcard covers it. An empty non-terminal has no RRsets. */
+  record Records(List<RRset> rrsets) implements Match {}
+
+  /** The name is at or below the zone cut {@code owner}. */
+  record Delegation(NameKey owner, RRset nameservers) implements Match {}
+
+  /** The name is below the DNAME at {@code owner}. */
+  record Redirection(NameKey owner, RRset dname) implements Match {}
+
+  record Absent() implements Match {}
+
+  private final DnsSnapshot snapshot;
+  private final DnsName domain;
+  private final long zoneId;
+  private final ZoneMetadata metadata;
+
+  ZoneReader(DnsSnapshot snapshot, DnsName domain, long zoneId) {
+    this.snapshot = snapshot;
+    this.domain = domain;
+    this.zoneId = zoneId;
+    byte[] value = snapshot.getValue(EdgeKeys.getMetadataKey(zoneId).array());
+    if (value == null) {
+      throw new IllegalStateException(
+          "Cannot answer for domain=%s: zoneId=%d has no metadata key".formatted(domain, zoneId));
+    }
+    metadata = ZoneMetadata.decode(Bytes.wrap(value));
+  }
+
+  static @Nullable RRset findRRset(List<RRset> rrsets, int type) {
+    for (RRset rrset : rrsets) {
+      if (rrset.type() == type) {
+        return rrset;
+      }
+    }
+    return null;
+  }
+
+  DnsName getDomain() {
+    return domain;
+  }
+
+  ZoneMetadata getMetadata() {
+    return metadata;
+  }
+
+  /** Returns the SOA for a negative answer, with the applied domain version as its serial. */
+  RRset readSoa() {
+    long version = snapshot.getDomainVersion(EdgeKeys.getDomainKey(domain).array());
+    Bytes rdata = ApexSettings.withSerial(metadata.soaRdata(), version);
+    return new RRset(Type.SOA, metadata.negativeTtl(), List.of(rdata));
+  }
+
+  /** Returns the RRsets stored at {@code name}, even if a zone cut or a DNAME occludes it. */
+  List<RRset> readRRsets(NameKey name) {
+    byte[] value = snapshot.getValue(EdgeKeys.getNameKey(zoneId, name).array());
+    return value == null ? List.of() : NameValue.decode(Bytes.wrap(value));
+  }
+
+  Match matchName(NameKey name, int queryType) {
+    ZoneTraits traits = metadata.traits();
+    if (traits.hasDelegation() || traits.hasDname()) {
+      Match occlusion = findOccludingAncestor(name);
+      if (occlusion != null) {
+        return occlusion;
+      }
+    }
+    List<RRset> rrsets = readRRsets(name);
+    if (!rrsets.isEmpty() || nameExists(name)) {
+      return matchRRsets(name, rrsets, queryType);
+    }
+    return traits.hasWildcard() ? matchWildcard(name, queryType) : new Absent();
+  }
+
+  /** Returns the zone cut or DNAME that is closest to the apex and strictly above {@code name}. */
+  private @Nullable Match findOccludingAncestor(NameKey name) {
+    Deque<NameKey> ancestors = new ArrayDeque<>();
+    for (NameKey ancestor = name; !ancestor.isApex(); ) {
+      ancestor = ancestor.getParent();
+      if (!ancestor.isApex() || metadata.traits().hasDname()) {
+        ancestors.push(ancestor);
+      }
+    }
+    for (NameKey ancestor : ancestors) {
+      List<RRset> rrsets = readRRsets(ancestor);
+      RRset nameservers = findRRset(rrsets, Type.NS);
+      if (nameservers != null && !ancestor.isApex()) {
+        return new Delegation(ancestor, nameservers);
+      }
+      RRset dname = findRRset(rrsets, Type.DNAME);
+      if (dname != null) {
+        return new Redirection(ancestor, dname);
+      }
+    }
+    return null;
+  }
+
+  /** Matches the wildcard child of the closest encloser of {@code name}, which does not exist. */
+  private Match matchWildcard(NameKey name, int queryType) {
+    for (NameKey encloser = name.getParent(); ; encloser = encloser.getParent()) {
+      // A stored wildcard proves that its parent exists, which saves a seek.
+      NameKey wildcard = encloser.resolve(NameKey.WILDCARD);
+      List<RRset> rrsets = readRRsets(wildcard);
+      if (!rrsets.isEmpty()) {
+        return matchRRsets(name, rrsets, queryType);
+      }
+      if (encloser.isApex() || nameExists(encloser)) {
+        return nameExists(wildcard) ? new Records(List.of()) : new Absent();
+      }
+    }
+  }
+
+  private static Match matchRRsets(NameKey name, List<RRset> rrsets, int queryType) {
+    // The parent side of a zone cut is authoritative for DS (RFC 4035 section 3.1.4.1).
+    RRset nameservers = name.isApex() || queryType == Type.DS ? null : findRRset(rrsets, Type.NS);
+    return nameservers == null ? new Records(rrsets) : new Delegation(name, nameservers);
+  }
+
+  /** Returns whether {@code name} or any of its descendants is stored. */
+  private boolean nameExists(NameKey name) {
+    return snapshot.containsKeyWithPrefix(EdgeKeys.getNameKey(zoneId, name).array());
+  }
+}

@@ -1,0 +1,86 @@
+package io.sablewire.edge.dns;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.sablewire.core.model.ZoneStatus;
+import io.sablewire.runtime.dns.DnsExchange;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.xbill.DNS.Message;
+import org.xbill.DNS.Section;
+
+/** Calls a responder over a {@link MemoryDnsStore} without sockets. */
+final class ResponderFixture {
+  static final long VERSION = 7;
+
+  final MemoryDnsStore store = new MemoryDnsStore();
+  private final DnsResponder responder = new DnsResponder(store, new PrometheusRegistry());
+
+  void addZone(String origin, String settingsJson, String text) throws IOException {
+    store.addZone(origin, ZoneStatus.ACTIVE, VERSION, settingsJson, text);
+  }
+
+  /** Returns the reply, or null if there is none. */
+  byte[] exchangeBytes(byte[] request, boolean isTcp) {
+    RecordingExchange exchange = new RecordingExchange(isTcp);
+    responder.handleMessage(request, exchange);
+    assertThat(exchange.completionCount).isOne();
+    assertThat(store.openSnapshotCount).isZero();
+    return exchange.reply;
+  }
+
+  Message sendQuery(Message query, boolean isTcp) throws IOException {
+    return new Message(exchangeBytes(query.toWire(), isTcp));
+  }
+
+  Message sendQuery(String name, int type) throws IOException {
+    return sendQuery(AnswerCase.createQuery(name, type), false);
+  }
+
+  /** Returns the records of a {@link Section} as "owner ttl type rdata". */
+  static List<String> formatSection(Message message, int section) {
+    return message.getSection(section).stream()
+        .map(record -> record.toString().replaceAll("\\s+", " ").replace(" IN ", " "))
+        .toList();
+  }
+
+  private static final class RecordingExchange implements DnsExchange {
+    private final boolean isTcp;
+    private byte[] reply;
+    private int completionCount;
+
+    RecordingExchange(boolean isTcp) {
+      this.isTcp = isTcp;
+    }
+
+    @Override
+    public boolean isTcp() {
+      return isTcp;
+    }
+
+    @Override
+    public InetSocketAddress getRemoteAddress() {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public void sendMessage(byte[] message, int length) {
+      assertThat(reply).isNull();
+      reply = Arrays.copyOf(message, length);
+    }
+
+    @Override
+    public CompletableFuture<Void> streamMessage(byte[] message) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public void complete() {
+      completionCount++;
+    }
+  }
+}

@@ -1,0 +1,194 @@
+package io.sablewire.runtime.dns;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.DatagramPacket;
+import java.net.DatagramSocket;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class DnsServerTest {
+  private static final Duration LONG_TIMEOUT = Duration.ofMinutes(5);
+  private static final DnsHandler ECHO =
+      (message, exchange) -> {
+        exchange.sendMessage(message, message.length);
+        exchange.complete();
+      };
+  private static final DnsHandler ASYNC_ECHO =
+      (message, exchange) -> Thread.startVirtualThread(() -> ECHO.handleMessage(message, exchange));
+
+  private DnsServer server;
+
+  private void startServer(int maxConnections, Duration idleTimeout, DnsHandler handler) {
+    server =
+        new DnsServer(
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+            new DnsServerLimits(2, maxConnections, idleTimeout),
+            handler);
+  }
+
+  @AfterEach
+  void stopServer() {
+    server.close();
+  }
+
+  private Socket connectTcp() throws IOException {
+    Socket socket = new Socket();
+    socket.setSoTimeout(30_000);
+    socket.connect(server.getLocalAddress());
+    return socket;
+  }
+
+  /** Writes {@code count} requests at once. Each is its two-byte index. */
+  private static void writeRequests(Socket socket, int count) throws IOException {
+    ByteBuffer requests = ByteBuffer.allocate(4 * count);
+    for (int index = 0; index < count; index++) {
+      requests.putShort((short) 2).putShort((short) index);
+    }
+    socket.getOutputStream().write(requests.array());
+  }
+
+  private static ByteBuffer readReply(Socket socket) throws IOException {
+    DataInputStream input = new DataInputStream(socket.getInputStream());
+    return ByteBuffer.wrap(input.readNBytes(input.readUnsignedShort()));
+  }
+
+  private static void assertRoundTrip(Socket socket) throws IOException {
+    writeRequests(socket, 1);
+    assertThat(readReply(socket).array()).containsExactly(0, 0);
+  }
+
+  @Test
+  void repliesOverUdpAfterHandlerFailure() throws IOException {
+    startServer(
+        1,
+        LONG_TIMEOUT,
+        (message, exchange) ->
+            (message[0] == 0 ? ECHO : ASYNC_ECHO).handleMessage(message, exchange));
+    try (DatagramSocket socket = new DatagramSocket(0, InetAddress.getLoopbackAddress())) {
+      socket.setSoTimeout(30_000);
+      socket.connect(server.getLocalAddress());
+      // The handler throws for an empty datagram.
+      socket.send(new DatagramPacket(new byte[0], 0));
+      for (byte value = 0; value < 2; value++) {
+        socket.send(new DatagramPacket(new byte[] {value}, 1));
+        DatagramPacket reply = new DatagramPacket(new byte[] {-1, -1}, 2);
+        socket.receive(reply);
+        assertThat(reply.getData()).containsExactly(value, -1);
+      }
+    }
+  }
+
+  @Test
+  void answersPipelinedRequestsInOrderAfterHalfClose() throws IOException {
+    startServer(1, LONG_TIMEOUT, ASYNC_ECHO);
+    try (Socket socket = connectTcp()) {
+      writeRequests(socket, 2000);
+      socket.shutdownOutput();
+      for (short index = 0; index < 2000; index++) {
+        assertThat(readReply(socket).getShort()).isEqualTo(index);
+      }
+      assertThat(socket.getInputStream().read()).isEqualTo(-1);
+    }
+  }
+
+  @Test
+  void pausesRequestsUntilClientReadsReplies() throws Exception {
+    AtomicInteger handledCount = new AtomicInteger();
+    startServer(
+        1,
+        LONG_TIMEOUT,
+        (_, exchange) -> {
+          handledCount.incrementAndGet();
+          ECHO.handleMessage(new byte[65_535], exchange);
+        });
+    try (Socket socket = connectTcp()) {
+      writeRequests(socket, 2000);
+      for (int index = 0; index < 2000; index++) {
+        assertThat(readReply(socket).remaining()).isEqualTo(65_535);
+        // 1,000 replies exceed the kernel's socket buffers.
+        assertThat(handledCount.get()).isLessThan(index + 1000);
+        Thread.sleep(index == 0 ? 500 : 0);
+      }
+    }
+  }
+
+  @Test
+  void failsStreamWhenClientStopsReading() throws Exception {
+    CompletableFuture<Throwable> failure = new CompletableFuture<>();
+    startServer(
+        1,
+        Duration.ofSeconds(1),
+        (_, exchange) ->
+            Thread.startVirtualThread(
+                () -> {
+                  try {
+                    while (true) {
+                      exchange.streamMessage(new byte[60_000]).join();
+                    }
+                  } catch (RuntimeException e) {
+                    failure.complete(e);
+                  }
+                }));
+    try (Socket socket = connectTcp()) {
+      writeRequests(socket, 1);
+      assertThat(readReply(socket).remaining()).isEqualTo(60_000);
+      assertThat(readReply(socket).remaining()).isEqualTo(60_000);
+      assertThat(failure.get(30, TimeUnit.SECONDS)).hasCauseInstanceOf(IOException.class);
+    }
+  }
+
+  @Test
+  void closesIdleConnectionButWaitsForHandler() throws IOException {
+    startServer(
+        2,
+        Duration.ofSeconds(1),
+        (message, exchange) ->
+            CompletableFuture.delayedExecutor(1500, TimeUnit.MILLISECONDS)
+                .execute(() -> ECHO.handleMessage(message, exchange)));
+    try (Socket partial = connectTcp();
+        Socket waiting = connectTcp()) {
+      partial.getOutputStream().write(new byte[] {0, 12, 1});
+      assertRoundTrip(waiting);
+      assertThat(partial.getInputStream().read()).isEqualTo(-1);
+    }
+  }
+
+  @Test
+  void closesLeastRecentlyActiveConnectionAtLimit() throws IOException {
+    startServer(2, LONG_TIMEOUT, ECHO);
+    try (Socket active = connectTcp();
+        Socket idle = connectTcp()) {
+      assertRoundTrip(idle);
+      assertRoundTrip(active);
+      try (Socket added = connectTcp()) {
+        assertRoundTrip(added);
+        assertThat(idle.getInputStream().read()).isEqualTo(-1);
+        assertRoundTrip(active);
+      }
+    }
+  }
+
+  @Test
+  void refusesAddressOfRunningServer() {
+    startServer(1, LONG_TIMEOUT, ECHO);
+    assertThatThrownBy(
+            () -> new DnsServer(server.getLocalAddress(), DnsServerLimits.createDefault(), ECHO))
+        .isInstanceOf(UncheckedIOException.class)
+        .hasMessageContaining("Cannot listen for DNS over TCP");
+  }
+}
