@@ -1,0 +1,229 @@
+package io.sablewire.store;
+
+import com.google.common.base.Ticker;
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Sets;
+import com.google.common.net.HostAndPort;
+import io.sablewire.store.proto.StoreRpc.Report;
+import io.sablewire.store.proto.StoreRpc.Site;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BinaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** Merges the reports that the roots push into one view of all edge nodes. Thread-safe. */
+public final class ClusterMonitor implements AutoCloseable {
+  /** A node that has been silent for this long counts as unreachable. */
+  public static final Duration UNREACHABLE_TIMEOUT = Duration.ofMillis(1500);
+
+  /** Reads leave a root that is silent for this long, or this far behind another root. */
+  private static final Duration FAILOVER_TIMEOUT = Duration.ofMillis(300);
+
+  private static final long MAINTENANCE_PERIOD_MILLIS = 100;
+  private static final Comparator<Site> SITE_PRECEDENCE =
+      Comparator.comparing(Site::getIsReachable).thenComparingLong(Site::getPosition);
+
+  private final Object lock = new Object();
+  private final List<RootConnection> roots = new ArrayList<>();
+  private final LagTracker lagTracker = new LagTracker(Ticker.systemTicker());
+  private final ScheduledExecutorService timer =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().name("store-monitor").daemon().factory());
+  // The fields below are guarded by lock.
+  private final NavigableMap<Long, Set<CompletableFuture<Boolean>>> waiters = new TreeMap<>();
+  private int preferredIndex;
+  private boolean isClosed;
+
+  public ClusterMonitor(List<HostAndPort> addresses, StoreTransport transport) {
+    for (HostAndPort address : ImmutableSet.copyOf(addresses)) {
+      roots.add(new RootConnection(address, transport, lock, this::handleChange));
+    }
+    Collections.shuffle(roots);
+    var _ =
+        timer.scheduleWithFixedDelay(
+            this::maintainStreams, 0, MAINTENANCE_PERIOD_MILLIS, TimeUnit.MILLISECONDS);
+  }
+
+  /** Returns every known node, by name. Those below an unreachable root are unreachable too. */
+  public List<Site> listSites() {
+    Map<String, Site> sites = new TreeMap<>();
+    synchronized (lock) {
+      for (RootConnection root : roots) {
+        for (Site site : root.sites) {
+          sites.merge(
+              site.getName(),
+              root.report != null ? site : site.toBuilder().setIsReachable(false).build(),
+              BinaryOperator.maxBy(SITE_PRECEDENCE));
+        }
+      }
+    }
+    return List.copyOf(sites.values());
+  }
+
+  /** Returns the highest position that a root has reported. */
+  public long getHeadPosition() {
+    return lagTracker.getHeadPosition();
+  }
+
+  /** Completes once every reachable node serves {@code position}, or after {@code timeout}. */
+  @SuppressWarnings("UndefinedEquals") // The sets compare by identity.
+  CompletableFuture<SyncStatus> awaitPosition(long position, Duration timeout) {
+    CompletableFuture<Boolean> waiter = new CompletableFuture<>();
+    synchronized (lock) {
+      if (getClusterPosition() >= position) {
+        return CompletableFuture.completedFuture(getSyncStatus(position));
+      }
+      waiters.computeIfAbsent(position, _ -> Sets.newIdentityHashSet()).add(waiter);
+      roots.forEach(root -> root.requestPosition(position));
+    }
+    return waiter
+        .completeOnTimeout(false, timeout.toNanos(), TimeUnit.NANOSECONDS)
+        .thenApply(
+            _ -> {
+              synchronized (lock) {
+                waiters.computeIfPresent(
+                    position, (_, set) -> set.remove(waiter) && set.isEmpty() ? null : set);
+                return getSyncStatus(position);
+              }
+            });
+  }
+
+  private SyncStatus getSyncStatus(long position) {
+    int servingCount = 0;
+    long inSyncCount = 0;
+    Set<String> names = new HashSet<>();
+    for (RootConnection root : roots) {
+      root.sites.forEach(site -> names.add(site.getName()));
+      if (root.sites.isEmpty() && !isKnownAddress(root.address.toString())) {
+        names.add(root.address.toString());
+      }
+      Report report = root.report;
+      if (report != null) {
+        servingCount += report.getServingCount();
+        inSyncCount +=
+            report.getSubtreePosition() >= position
+                ? report.getServingCount()
+                : root.sites.stream()
+                    .filter(site -> isAnswering(site) && site.getPosition() >= position)
+                    .limit(Math.max(0, report.getServingCount() - 1))
+                    .count();
+      }
+    }
+    int totalCount = Math.max(names.size(), servingCount);
+    return new SyncStatus(
+        getClusterPosition() >= position, (int) inSyncCount, totalCount, totalCount - servingCount);
+  }
+
+  private boolean isKnownAddress(String address) {
+    return roots.stream()
+        .flatMap(root -> root.sites.stream())
+        .anyMatch(site -> site.getAddress().equals(address));
+  }
+
+  /** Returns whether {@code site} is known to answer DNS queries. */
+  public static boolean isAnswering(Site site) {
+    return site.getIsReachable() && site.getIsServing();
+  }
+
+  /** Returns the lowest position of a reachable, serving node; -1 if that is unknown. */
+  private long getClusterPosition() {
+    long position = Long.MAX_VALUE;
+    for (RootConnection root : roots) {
+      if (root.isStarting) {
+        return -1;
+      }
+      if (root.report != null) {
+        position = Math.min(position, root.report.getSubtreePosition());
+      }
+    }
+    return position == Long.MAX_VALUE ? -1 : position;
+  }
+
+  StoreLoad getLoad() {
+    List<Site> sites = listSites().stream().filter(ClusterMonitor::isAnswering).toList();
+    List<Site> rootSites = sites.stream().filter(site -> site.getParent().isEmpty()).toList();
+    long[] lagMillis = sites.stream().mapToLong(Site::getLagMillis).sorted().toArray();
+    return new StoreLoad(
+        Duration.ofMillis(rootSites.stream().mapToLong(Site::getLagMillis).max().orElse(0)),
+        Duration.ofMillis(sites.isEmpty() ? 0 : lagMillis[lagMillis.length / 2]),
+        Duration.ofMillis(sites.isEmpty() ? 0 : lagMillis[lagMillis.length - 1]),
+        rootSites.stream().mapToLong(Site::getCompactionDebtBytes).max().orElse(0));
+  }
+
+  /**
+   * Returns the root for the next read: the previous one while it is healthy, or else the next
+   * healthy one, or else any in rotation.
+   */
+  RootConnection selectRoot(@Nullable RootConnection failedRoot) {
+    synchronized (lock) {
+      for (int i = 0; i < roots.size(); i++) {
+        RootConnection root = roots.get(preferredIndex);
+        if (!root.equals(failedRoot) && isHealthy(root)) {
+          return root;
+        }
+        preferredIndex = (preferredIndex + 1) % roots.size();
+      }
+      preferredIndex = (preferredIndex + 1) % roots.size();
+      return roots.get(preferredIndex);
+    }
+  }
+
+  /** Returns whether a read that waits on {@code root} should move to another root. */
+  boolean hasBetterRoot(RootConnection root) {
+    synchronized (lock) {
+      return !isHealthy(root) && roots.stream().anyMatch(this::isHealthy);
+    }
+  }
+
+  private boolean isHealthy(RootConnection root) {
+    return root.report != null
+        && root.report.getServingCount() > 0
+        && root.getSilence().compareTo(FAILOVER_TIMEOUT) < 0
+        && lagTracker.getLag(root.report.getPosition()).compareTo(FAILOVER_TIMEOUT) < 0;
+  }
+
+  private void maintainStreams() {
+    synchronized (lock) {
+      if (!isClosed) {
+        roots.forEach(RootConnection::maintainStream);
+      }
+    }
+    handleChange();
+  }
+
+  private void handleChange() {
+    List<CompletableFuture<Boolean>> satisfiedWaiters = new ArrayList<>();
+    synchronized (lock) {
+      for (RootConnection root : roots) {
+        if (root.report != null) {
+          lagTracker.recordHead(root.report.getPosition());
+        }
+      }
+      var satisfied = waiters.headMap(getClusterPosition(), true);
+      satisfied.values().forEach(satisfiedWaiters::addAll);
+      satisfied.clear();
+    }
+    satisfiedWaiters.forEach(waiter -> waiter.complete(true));
+  }
+
+  @Override
+  public void close() {
+    timer.shutdownNow();
+    synchronized (lock) {
+      isClosed = true;
+      roots.forEach(RootConnection::close);
+    }
+  }
+}

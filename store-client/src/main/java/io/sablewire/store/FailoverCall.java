@@ -1,0 +1,111 @@
+package io.sablewire.store;
+
+import com.google.common.util.concurrent.Futures;
+import com.google.common.util.concurrent.ListenableFuture;
+import com.google.common.util.concurrent.MoreExecutors;
+import io.grpc.Deadline;
+import io.grpc.Status;
+import io.sablewire.core.build.ReadLimitException;
+import io.sablewire.store.proto.StoreGrpc;
+import io.sablewire.store.proto.StoreGrpc.StoreFutureStub;
+import java.time.Duration;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ScheduledFuture;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** One idempotent call, repeated on another root when its root fails, freezes or lags. */
+final class FailoverCall<R> {
+  private static final long HEALTH_CHECK_PERIOD_MILLIS = 50;
+  private static final long RETRY_DELAY_MILLIS = 25;
+  private static final ScheduledThreadPoolExecutor TIMER = createTimer();
+
+  private final ClusterMonitor monitor;
+  private final boolean isBulk;
+  private final Deadline deadline;
+  private final Function<StoreFutureStub, ListenableFuture<R>> method;
+  private final CompletableFuture<R> result = new CompletableFuture<>();
+
+  private FailoverCall(
+      ClusterMonitor monitor,
+      boolean isBulk,
+      Duration timeout,
+      Function<StoreFutureStub, ListenableFuture<R>> method) {
+    this.monitor = monitor;
+    this.isBulk = isBulk;
+    this.deadline = Deadline.after(timeout.toNanos(), TimeUnit.NANOSECONDS);
+    this.method = method;
+  }
+
+  static <R> CompletableFuture<R> startCall(
+      ClusterMonitor monitor,
+      boolean isBulk,
+      Duration timeout,
+      Function<StoreFutureStub, ListenableFuture<R>> method) {
+    FailoverCall<R> call = new FailoverCall<>(monitor, isBulk, timeout, method);
+    call.startAttempt(null);
+    return call.result;
+  }
+
+  private static ScheduledThreadPoolExecutor createTimer() {
+    ScheduledThreadPoolExecutor timer =
+        new ScheduledThreadPoolExecutor(
+            1, Thread.ofPlatform().name("store-failover").daemon().factory());
+    timer.setRemoveOnCancelPolicy(true);
+    return timer;
+  }
+
+  private void startAttempt(@Nullable RootConnection failedRoot) {
+    RootConnection root = monitor.selectRoot(failedRoot);
+    ListenableFuture<R> attempt =
+        method.apply(
+            StoreGrpc.newFutureStub(isBulk ? root.bulkChannel : root.channel)
+                .withDeadline(deadline));
+    ScheduledFuture<?> healthCheck =
+        TIMER.scheduleWithFixedDelay(
+            () -> {
+              if (monitor.hasBetterRoot(root)) {
+                attempt.cancel(true);
+              }
+            },
+            HEALTH_CHECK_PERIOD_MILLIS,
+            HEALTH_CHECK_PERIOD_MILLIS,
+            TimeUnit.MILLISECONDS);
+    attempt.addListener(
+        () -> {
+          healthCheck.cancel(false);
+          try {
+            result.complete(Futures.getDone(attempt));
+          } catch (ExecutionException | CancellationException e) {
+            handleFailure(root, Status.fromThrowable(e), failedRoot == null);
+          }
+        },
+        MoreExecutors.directExecutor());
+  }
+
+  private void handleFailure(RootConnection root, Status status, boolean isFirstAttempt) {
+    Status.Code code = status.getCode();
+    if (code == Status.Code.RESOURCE_EXHAUSTED) {
+      result.completeExceptionally(new ReadLimitException(StoreClient.MAX_VALUE_BYTES));
+    } else if (code == Status.Code.UNAUTHENTICATED
+        || code == Status.Code.INVALID_ARGUMENT
+        || root.channel.isShutdown()
+        || deadline.timeRemaining(TimeUnit.MILLISECONDS) <= RETRY_DELAY_MILLIS) {
+      result.completeExceptionally(
+          new StoreUnavailableException(
+              "Cannot read the edge store: address=%s answered %s: %s"
+                  .formatted(root.address, code, status.getDescription()),
+              status.getCause()));
+    } else {
+      var _ =
+          TIMER.schedule(
+              () -> startAttempt(root),
+              isFirstAttempt ? 0 : RETRY_DELAY_MILLIS,
+              TimeUnit.MILLISECONDS);
+    }
+  }
+}

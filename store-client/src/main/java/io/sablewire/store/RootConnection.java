@@ -1,0 +1,150 @@
+package io.sablewire.store;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.net.HostAndPort;
+import io.grpc.ManagedChannel;
+import io.grpc.stub.ClientCallStreamObserver;
+import io.grpc.stub.ClientResponseObserver;
+import io.sablewire.store.proto.StoreGrpc;
+import io.sablewire.store.proto.StoreRpc.Report;
+import io.sablewire.store.proto.StoreRpc.Site;
+import io.sablewire.store.proto.StoreRpc.WatchRequest;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The channels to one root, and its latest report. All state is guarded by {@code lock}. */
+final class RootConnection {
+  private static final Logger LOG = LoggerFactory.getLogger(RootConnection.class);
+  private static final Duration FIRST_REPORT_TIMEOUT = Duration.ofSeconds(5);
+
+  final HostAndPort address;
+  final ManagedChannel channel;
+  final ManagedChannel bulkChannel;
+
+  /** Null while disconnected. */
+  @Nullable Report report;
+
+  /** The last site list, which outlives the connection. */
+  List<Site> sites = List.of();
+
+  /** Whether the first connection attempt is still open. */
+  boolean isStarting = true;
+
+  private final Object lock;
+  private final Runnable onChange;
+  private @Nullable WatchStream stream;
+  private long lastActivityNanos;
+  private long requestedPosition;
+
+  /** {@code onChange} runs without the lock after each report or disconnection. */
+  RootConnection(HostAndPort address, StoreTransport transport, Object lock, Runnable onChange) {
+    this.address = address;
+    this.lock = lock;
+    this.onChange = onChange;
+    channel = transport.openChannel(address);
+    bulkChannel = transport.openBulkChannel(address);
+  }
+
+  Duration getSilence() {
+    return Duration.ofNanos(System.nanoTime() - lastActivityNanos);
+  }
+
+  /** Opens the watch stream if it is closed, and replaces the connections if they are silent. */
+  void maintainStream() {
+    WatchStream current = stream;
+    Duration timeout = report == null ? FIRST_REPORT_TIMEOUT : ClusterMonitor.UNREACHABLE_TIMEOUT;
+    if (current != null && getSilence().compareTo(timeout) > 0) {
+      markDisconnected("no report for " + timeout);
+      current.cancelCall();
+      channel.enterIdle();
+      bulkChannel.enterIdle();
+    }
+    if (stream == null) {
+      channel.resetConnectBackoff();
+      bulkChannel.resetConnectBackoff();
+      lastActivityNanos = System.nanoTime();
+      stream = new WatchStream();
+      var _ = StoreGrpc.newStub(channel).watch(stream);
+      sendRequest();
+    }
+  }
+
+  /** Asks for prompt reports until the subtree has reached {@code position}. */
+  void requestPosition(long position) {
+    if (position > requestedPosition) {
+      requestedPosition = position;
+      sendRequest();
+    }
+  }
+
+  private void sendRequest() {
+    if (stream != null && stream.requests != null) {
+      stream.requests.onNext(WatchRequest.newBuilder().setPosition(requestedPosition).build());
+    }
+  }
+
+  private void markDisconnected(String reason) {
+    if (report != null || isStarting) {
+      LOG.info("Root address={} is unreachable: {}", address, reason);
+    }
+    stream = null;
+    report = null;
+    isStarting = false;
+  }
+
+  void close() {
+    stream = null;
+    channel.shutdownNow();
+    bulkChannel.shutdownNow();
+  }
+
+  private final class WatchStream implements ClientResponseObserver<WatchRequest, Report> {
+    @Nullable ClientCallStreamObserver<WatchRequest> requests;
+
+    @Override
+    public void beforeStart(ClientCallStreamObserver<WatchRequest> requestStream) {
+      requests = requestStream;
+    }
+
+    void cancelCall() {
+      requireNonNull(requests).cancel("The watch stream timed out", null);
+    }
+
+    @Override
+    public void onNext(Report newReport) {
+      updateIfCurrent(
+          () -> {
+            report = newReport;
+            isStarting = false;
+            lastActivityNanos = System.nanoTime();
+            if (newReport.getSitesCount() > 0) {
+              sites = newReport.getSitesList();
+            }
+          });
+    }
+
+    @Override
+    public void onError(Throwable error) {
+      updateIfCurrent(() -> markDisconnected(String.valueOf(error.getMessage())));
+    }
+
+    @Override
+    public void onCompleted() {
+      updateIfCurrent(() -> markDisconnected("the stream ended"));
+    }
+
+    private void updateIfCurrent(Runnable update) {
+      synchronized (lock) {
+        if (!equals(stream)) {
+          return;
+        }
+        update.run();
+      }
+      onChange.run();
+    }
+  }
+}

@@ -1,0 +1,245 @@
+package io.sablewire.store;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Throwables;
+import com.google.common.collect.AbstractIterator;
+import com.google.common.collect.Iterators;
+import com.google.common.net.HostAndPort;
+import io.grpc.Deadline;
+import io.sablewire.core.build.ReadLimitException;
+import io.sablewire.core.build.StoreReader;
+import io.sablewire.core.keys.KeyRange;
+import io.sablewire.core.keys.KeyValue;
+import io.sablewire.core.model.Bytes;
+import io.sablewire.core.model.DnsName;
+import io.sablewire.core.store.BuildRecord;
+import io.sablewire.store.format.StoreCodec;
+import io.sablewire.store.proto.StoreRpc.AwaitVersionRequest;
+import io.sablewire.store.proto.StoreRpc.ListBuildsRequest;
+import io.sablewire.store.proto.StoreRpc.ListDomainsRequest;
+import io.sablewire.store.proto.StoreRpc.ReadReply;
+import io.sablewire.store.proto.StoreRpc.ReadRequest;
+import io.sablewire.store.proto.StoreRpc.Site;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads the edge store from whichever root is healthy. Given one address, it reads that node, which
+ * need not be a root. Thread-safe.
+ *
+ * <p>A read uses one snapshot at or after its {@code minPosition}, and fails with {@link
+ * StoreUnavailableException} after five seconds. Futures complete on an event loop, so their
+ * callbacks must not block.
+ */
+public final class StoreClient implements StoreReader, AutoCloseable {
+  /** The largest {@code maxCount} of a list. */
+  public static final int MAX_LIST_COUNT = 10_000;
+
+  /** A read whose keys have more value bytes fails with {@link ReadLimitException}. */
+  public static final int MAX_VALUE_BYTES = 32 << 20;
+
+  private static final Duration READ_TIMEOUT = Duration.ofSeconds(5);
+  private static final int SCAN_PAGE_KEYS = 20_000;
+
+  private final ClusterMonitor monitor;
+
+  public StoreClient(List<HostAndPort> addresses, StoreTransport transport) {
+    checkArgument(!addresses.isEmpty(), "addresses must not be empty");
+    monitor = new ClusterMonitor(addresses, transport);
+  }
+
+  @Override
+  public Result read(Query query) {
+    return decodeResult(getResult(sendRead(query)));
+  }
+
+  public CompletableFuture<Result> readAsync(Query query) {
+    return sendRead(query).thenApply(StoreClient::decodeResult);
+  }
+
+  /**
+   * Returns the keys of {@code range} in order, reading one page ahead. Each page has its own
+   * snapshot, no older than that of the previous page.
+   */
+  public Iterator<KeyValue> scanKeys(long minPosition, KeyRange range) {
+    return Iterators.concat(
+        new AbstractIterator<Iterator<KeyValue>>() {
+          private @Nullable CompletableFuture<Result> nextPage = readPage(minPosition, range);
+
+          @Override
+          protected @Nullable Iterator<KeyValue> computeNext() {
+            if (nextPage == null) {
+              return endOfData();
+            }
+            Result result = getResult(nextPage);
+            Page page = result.pages().getFirst();
+            nextPage =
+                range.contains(page.next())
+                    ? readPage(result.position(), new KeyRange(page.next(), range.to()))
+                    : null;
+            return page.entries().iterator();
+          }
+        });
+  }
+
+  private CompletableFuture<Result> readPage(long minPosition, KeyRange range) {
+    return readAsync(
+        new Query(
+            minPosition, List.of(), List.of(), List.of(new RangeQuery(range, SCAN_PAGE_KEYS))));
+  }
+
+  /** Lists the states of all domains after {@code after}, in name order. */
+  public CompletableFuture<Result> listDomains(
+      long minPosition, @Nullable DnsName after, int maxCount) {
+    return sendList(minPosition, List.of(), after, maxCount);
+  }
+
+  /**
+   * Lists the states with open work in the logical {@code partitions}, ordered by partition and
+   * then by name. {@code after} is the last domain of the previous page.
+   */
+  public CompletableFuture<Result> listOpenWork(
+      long minPosition, Collection<Integer> partitions, @Nullable DnsName after, int maxCount) {
+    checkArgument(!partitions.isEmpty(), "partitions must not be empty");
+    return sendList(minPosition, partitions, after, maxCount);
+  }
+
+  private CompletableFuture<Result> sendList(
+      long minPosition, Collection<Integer> partitions, @Nullable DnsName after, int maxCount) {
+    ListDomainsRequest.Builder request =
+        ListDomainsRequest.newBuilder()
+            .setMinPosition(minPosition)
+            .addAllOpenWorkPartitions(partitions)
+            .setMaxCount(maxCount);
+    if (after != null) {
+      request.setAfterDomain(StoreCodec.encodeDomain(after));
+    }
+    return FailoverCall.startCall(
+            monitor, true, READ_TIMEOUT, stub -> stub.listDomains(request.build()))
+        .thenApply(StoreClient::decodeResult);
+  }
+
+  /** Lists a zone's retained builds, newest first. */
+  public CompletableFuture<List<BuildRecord>> listBuilds(
+      long minPosition, long zoneId, int maxCount) {
+    ListBuildsRequest request =
+        ListBuildsRequest.newBuilder()
+            .setMinPosition(minPosition)
+            .setZoneId(zoneId)
+            .setMaxCount(maxCount)
+            .build();
+    return FailoverCall.startCall(monitor, false, READ_TIMEOUT, stub -> stub.listBuilds(request))
+        .thenApply(reply -> reply.getBuildsList().stream().map(StoreCodec::decodeBuild).toList());
+  }
+
+  /**
+   * Returns the state of {@code domain}, as the only state of the result, once a root has applied
+   * {@code version} or after {@code timeout}.
+   */
+  public CompletableFuture<Result> awaitVersion(DnsName domain, long version, Duration timeout) {
+    Deadline deadline = Deadline.after(timeout.toNanos(), TimeUnit.NANOSECONDS);
+    return FailoverCall.startCall(
+            monitor,
+            false,
+            timeout.plus(READ_TIMEOUT),
+            stub ->
+                stub.awaitVersion(
+                    AwaitVersionRequest.newBuilder()
+                        .setDomain(StoreCodec.encodeDomain(domain))
+                        .setVersion(version)
+                        .setTimeoutMillis(
+                            Math.clamp(
+                                deadline.timeRemaining(TimeUnit.MILLISECONDS),
+                                0,
+                                Integer.MAX_VALUE))
+                        .build()))
+        .thenApply(StoreClient::decodeResult);
+  }
+
+  /** Completes once every reachable node serves {@code position}, or after {@code timeout}. */
+  public CompletableFuture<SyncStatus> awaitPosition(long position, Duration timeout) {
+    return monitor.awaitPosition(position, timeout);
+  }
+
+  /** Returns the highest position that a root has reported, without I/O. */
+  public long getHeadPosition() {
+    return monitor.getHeadPosition();
+  }
+
+  /** Returns the last reported status of every known node, without I/O. */
+  public List<Site> listSites() {
+    return monitor.listSites();
+  }
+
+  /** Returns the last reported lag and compaction debt, without I/O. */
+  public StoreLoad getLoad() {
+    return monitor.getLoad();
+  }
+
+  private CompletableFuture<ReadReply> sendRead(Query query) {
+    ReadRequest.Builder builder = ReadRequest.newBuilder().setMinPosition(query.minPosition());
+    query.domains().forEach(domain -> builder.addDomains(StoreCodec.encodeDomain(domain)));
+    query.keys().forEach(key -> builder.addKeys(StoreCodec.encodeBytes(key)));
+    for (RangeQuery range : query.ranges()) {
+      builder.addRanges(
+          ReadRequest.Range.newBuilder()
+              .setFrom(StoreCodec.encodeBytes(range.range().from()))
+              .setTo(StoreCodec.encodeBytes(range.range().to()))
+              .setMaxKeys(range.maxKeys()));
+    }
+    ReadRequest request = builder.build();
+    return FailoverCall.startCall(
+        monitor, !query.ranges().isEmpty(), READ_TIMEOUT, stub -> stub.read(request));
+  }
+
+  private static Result decodeResult(ReadReply reply) {
+    Map<Bytes, Bytes> values = HashMap.newHashMap(reply.getValues().getKeysCount());
+    decodeEntries(reply.getValues()).forEach(entry -> values.put(entry.key(), entry.value()));
+    return new Result(
+        reply.getPosition(),
+        reply.getStatesList().stream().map(StoreCodec::decodeState).toList(),
+        values,
+        reply.getPagesList().stream()
+            .map(page -> new Page(decodeEntries(page), StoreCodec.decodeBytes(page.getNext())))
+            .toList());
+  }
+
+  private static List<KeyValue> decodeEntries(ReadReply.Entries entries) {
+    List<KeyValue> decoded = new ArrayList<>(entries.getKeysCount());
+    for (int i = 0; i < entries.getKeysCount(); i++) {
+      decoded.add(
+          new KeyValue(
+              StoreCodec.decodeBytes(entries.getKeys(i)),
+              StoreCodec.decodeBytes(entries.getValues(i))));
+    }
+    return decoded;
+  }
+
+  private static <T> T getResult(CompletableFuture<T> future) {
+    try {
+      return future.get();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new StoreUnavailableException("Interrupted while reading the edge store", e);
+    } catch (ExecutionException e) {
+      Throwables.throwIfUnchecked(requireNonNull(e.getCause()));
+      throw new StoreUnavailableException("Cannot read the edge store", e);
+    }
+  }
+
+  @Override
+  public void close() {
+    monitor.close();
+  }
+}

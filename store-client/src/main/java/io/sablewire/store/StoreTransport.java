@@ -1,0 +1,143 @@
+package io.sablewire.store;
+
+import com.google.common.net.HostAndPort;
+import io.grpc.BindableService;
+import io.grpc.ManagedChannel;
+import io.grpc.Metadata;
+import io.grpc.Server;
+import io.grpc.ServerCall;
+import io.grpc.ServerCallHandler;
+import io.grpc.ServerInterceptor;
+import io.grpc.Status;
+import io.grpc.netty.GrpcSslContexts;
+import io.grpc.netty.NettyChannelBuilder;
+import io.grpc.netty.NettyServerBuilder;
+import io.grpc.stub.MetadataUtils;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.ssl.SslContext;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.sablewire.runtime.NodeOptions;
+import io.sablewire.runtime.TlsFiles;
+import io.sablewire.runtime.Token;
+import io.sablewire.runtime.UsageException;
+import io.sablewire.store.format.Frames;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
+
+/** Creates gRPC channels and servers that use the cluster token and, if configured, TLS. */
+public final class StoreTransport {
+  /** Covers {@link StoreClient#MAX_VALUE_BYTES}, plus keys, states and range pages. */
+  public static final int MAX_MESSAGE_BYTES = 2 * Frames.MAX_BATCH_BYTES;
+
+  private static final int CONNECT_TIMEOUT_MILLIS = 2000;
+  private static final int KEEPALIVE_SECONDS = 10;
+  private static final int MAX_CALLS_PER_CONNECTION = 20_000;
+  private static final Metadata.Key<String> AUTHORIZATION =
+      Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER);
+  private static final EventLoopGroup EVENT_LOOPS =
+      new MultiThreadIoEventLoopGroup(
+          Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 8),
+          new DefaultThreadFactory("store-rpc", true),
+          NioIoHandler.newFactory());
+
+  private final Token token;
+  private final @Nullable SslContext clientTls;
+
+  /**
+   * Channels use TLS, and verify the server's host name, if {@code certificateAuthority} is set.
+   */
+  public StoreTransport(Token token, @Nullable Path certificateAuthority) {
+    this.token = token;
+    try {
+      clientTls =
+          certificateAuthority == null
+              ? null
+              : GrpcSslContexts.forClient().trustManager(certificateAuthority.toFile()).build();
+    } catch (SSLException | IllegalArgumentException e) {
+      throw new UsageException("Cannot load --tls-ca=%s: %s", certificateAuthority, e);
+    }
+  }
+
+  public static StoreTransport fromOptions(NodeOptions options) {
+    return new StoreTransport(
+        options.readClusterToken(),
+        options.getTlsFiles().map(TlsFiles::certificateAuthority).orElse(null));
+  }
+
+  /** Opens a channel whose callbacks run on an event loop and must not block. */
+  public ManagedChannel openChannel(HostAndPort address) {
+    return configureChannel(address).directExecutor().build();
+  }
+
+  /** Opens a channel that parses its replies in a thread pool, so that they delay no others. */
+  public ManagedChannel openBulkChannel(HostAndPort address) {
+    return configureChannel(address).build();
+  }
+
+  private NettyChannelBuilder configureChannel(HostAndPort address) {
+    Metadata headers = new Metadata();
+    headers.put(AUTHORIZATION, token.toBearerHeader());
+    NettyChannelBuilder builder =
+        NettyChannelBuilder.forAddress(address.getHost(), address.getPort())
+            .eventLoopGroup(EVENT_LOOPS)
+            .channelType(NioSocketChannel.class)
+            .withOption(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
+            .proxyDetector(_ -> null)
+            .keepAliveTime(KEEPALIVE_SECONDS, TimeUnit.SECONDS)
+            .keepAliveTimeout(KEEPALIVE_SECONDS, TimeUnit.SECONDS)
+            .disableRetry()
+            .maxInboundMessageSize(MAX_MESSAGE_BYTES)
+            .intercept(MetadataUtils.newAttachHeadersInterceptor(headers));
+    return clientTls == null ? builder.usePlaintext() : builder.sslContext(clientTls);
+  }
+
+  /** Starts a server that refuses calls without the cluster token. */
+  public Server startServer(
+      HostAndPort address, Optional<TlsFiles> tls, List<BindableService> services)
+      throws IOException {
+    NettyServerBuilder builder =
+        NettyServerBuilder.forAddress(new InetSocketAddress(address.getHost(), address.getPort()))
+            .bossEventLoopGroup(EVENT_LOOPS)
+            .workerEventLoopGroup(EVENT_LOOPS)
+            .channelType(NioServerSocketChannel.class)
+            .withOption(ChannelOption.SO_REUSEADDR, true)
+            .keepAliveTime(KEEPALIVE_SECONDS, TimeUnit.SECONDS)
+            .permitKeepAliveTime(1, TimeUnit.SECONDS)
+            .maxConcurrentCallsPerConnection(MAX_CALLS_PER_CONNECTION)
+            .maxInboundMessageSize(MAX_MESSAGE_BYTES)
+            .intercept(new TokenCheck());
+    if (tls.isPresent()) {
+      builder.sslContext(
+          GrpcSslContexts.forServer(
+                  tls.get().certificate().toFile(), tls.get().privateKey().toFile())
+              .build());
+    }
+    services.forEach(builder::addService);
+    return builder.build().start();
+  }
+
+  private final class TokenCheck implements ServerInterceptor {
+    @Override
+    public <Q, R> ServerCall.Listener<Q> interceptCall(
+        ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
+      if (token.matches(Token.parseBearerHeader(headers.get(AUTHORIZATION)))) {
+        return next.startCall(call, headers);
+      }
+      call.close(
+          Status.UNAUTHENTICATED.withDescription("The token in --cluster-token-file is wrong"),
+          new Metadata());
+      return new ServerCall.Listener<>() {};
+    }
+  }
+}

@@ -1,0 +1,10 @@
+package io.sablewire.store;
+
+import org.jspecify.annotations.Nullable;
+
+/** No edge node answered a read before its timeout. */
+public final class StoreUnavailableException extends RuntimeException {
+  StoreUnavailableException(String message, @Nullable Throwable cause) {
+    super(message, cause);
+  }
+}

@@ -1,0 +1,145 @@
+package io.sablewire.store.format;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdException;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.UnsafeByteOperations;
+import io.sablewire.store.proto.LogFormat.Fragment;
+import io.sablewire.store.proto.LogFormat.LogRecord;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.zip.CRC32C;
+
+/**
+ * The envelope of an edge-log record, in Kafka and on relay streams.
+ *
+ * <pre>
+ * CRC-32C of the rest (4), format version (1), is compressed (1), payload length (4), payload
+ * </pre>
+ */
+public final class Frames {
+  public static final int FORMAT_VERSION = 1;
+
+  /** The limit on an encoded batch. */
+  public static final int MAX_BATCH_BYTES = 64 << 20;
+
+  /** The size of each fragment of a larger batch, except the last. */
+  public static final int FRAGMENT_BYTES = 500 << 10;
+
+  public static final int MAX_PAYLOAD_BYTES = 512 << 10;
+
+  private static final int HEADER_BYTES = 10;
+  private static final int VERSION_OFFSET = 4;
+  private static final int MIN_COMPRESSED_PAYLOAD_BYTES = 512;
+  private static final int COMPRESSION_LEVEL = 1;
+
+  private Frames() {}
+
+  /** Wraps an encoded {@link LogRecord}. */
+  public static byte[] encodeFrame(byte[] payload) {
+    checkArgument(
+        payload.length <= MAX_PAYLOAD_BYTES, "payload length=%s is too large", payload.length);
+    byte[] body =
+        payload.length < MIN_COMPRESSED_PAYLOAD_BYTES
+            ? payload
+            : Zstd.compress(payload, COMPRESSION_LEVEL);
+    boolean isCompressed = body.length < payload.length;
+    ByteBuffer frame = ByteBuffer.allocate(HEADER_BYTES + Math.min(body.length, payload.length));
+    frame.putInt(0).put((byte) FORMAT_VERSION).put((byte) (isCompressed ? 1 : 0));
+    frame.putInt(payload.length).put(isCompressed ? body : payload);
+    return frame.putInt(0, computeChecksum(frame.array())).array();
+  }
+
+  /** Wraps an encoded {@link LogRecord} of any size in one frame, or in fragments. */
+  public static List<byte[]> encodeFrames(byte[] payload, long transferId) {
+    if (payload.length <= MAX_PAYLOAD_BYTES) {
+      return List.of(encodeFrame(payload));
+    }
+    List<byte[]> frames = new ArrayList<>();
+    for (int offset = 0; offset < payload.length; offset += FRAGMENT_BYTES) {
+      int length = Math.min(FRAGMENT_BYTES, payload.length - offset);
+      Fragment.Builder fragment =
+          Fragment.newBuilder()
+              .setTransferId(transferId)
+              .setIndex(frames.size())
+              .setIsLast(offset + length == payload.length)
+              .setData(UnsafeByteOperations.unsafeWrap(payload, offset, length));
+      frames.add(encodeFrame(LogRecord.newBuilder().setFragment(fragment).build().toByteArray()));
+    }
+    return frames;
+  }
+
+  /** Returns whether {@code frame} has a legal length and a matching checksum. */
+  public static boolean isIntact(byte[] frame) {
+    return frame.length >= HEADER_BYTES
+        && frame.length <= HEADER_BYTES + MAX_PAYLOAD_BYTES
+        && getChecksum(frame) == computeChecksum(frame);
+  }
+
+  public static int getChecksum(byte[] frame) {
+    return ByteBuffer.wrap(frame).getInt(0);
+  }
+
+  /** Returns the format version of an intact frame. */
+  public static int getFormatVersion(byte[] frame) {
+    return Byte.toUnsignedInt(frame[VERSION_OFFSET]);
+  }
+
+  /**
+   * Unwraps a frame.
+   *
+   * @throws FormatException if it is not a valid frame of {@link #FORMAT_VERSION}
+   */
+  public static LogRecord decodeFrame(byte[] frame) {
+    if (!isIntact(frame) || getFormatVersion(frame) != FORMAT_VERSION) {
+      throw new FormatException(
+          "Frame of length=%d has a wrong checksum or format version".formatted(frame.length));
+    }
+    ByteBuffer header = ByteBuffer.wrap(frame).position(VERSION_OFFSET + 1);
+    boolean isCompressed = header.get() != 0;
+    int payloadLength = header.getInt();
+    int bodyLength = frame.length - HEADER_BYTES;
+    if (payloadLength < 0 || payloadLength > MAX_PAYLOAD_BYTES) {
+      throw new FormatException("Frame has an invalid payloadLength=" + payloadLength);
+    }
+    if (!isCompressed) {
+      checkLength(bodyLength, payloadLength);
+      return parseRecord(UnsafeByteOperations.unsafeWrap(frame, HEADER_BYTES, bodyLength));
+    }
+    byte[] payload = new byte[payloadLength];
+    try {
+      checkLength(
+          Zstd.decompressByteArray(payload, 0, payloadLength, frame, HEADER_BYTES, bodyLength),
+          payloadLength);
+    } catch (ZstdException e) {
+      throw new FormatException("Cannot decompress frame: " + e.getMessage(), e);
+    }
+    return parseRecord(UnsafeByteOperations.unsafeWrap(payload));
+  }
+
+  /** Parses the payload of a frame, or of reassembled fragments. */
+  public static LogRecord parseRecord(ByteString payload) {
+    try {
+      return LogRecord.parseFrom(payload);
+    } catch (InvalidProtocolBufferException e) {
+      throw new FormatException("Cannot parse log record: " + e.getMessage(), e);
+    }
+  }
+
+  private static void checkLength(long actualLength, int payloadLength) {
+    if (actualLength != payloadLength) {
+      throw new FormatException(
+          "Frame has actualLength=%d but payloadLength=%d".formatted(actualLength, payloadLength));
+    }
+  }
+
+  private static int computeChecksum(byte[] frame) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(frame, VERSION_OFFSET, frame.length - VERSION_OFFSET);
+    return (int) checksum.getValue();
+  }
+}

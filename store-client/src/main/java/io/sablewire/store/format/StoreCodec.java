@@ -1,0 +1,261 @@
+package io.sablewire.store.format;
+
+import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import io.sablewire.core.keys.KeyRange;
+import io.sablewire.core.model.Bytes;
+import io.sablewire.core.model.DnsName;
+import io.sablewire.core.model.DomainVersion;
+import io.sablewire.core.model.InvalidInputException;
+import io.sablewire.core.model.NameKey;
+import io.sablewire.core.plan.ScopeKind;
+import io.sablewire.core.store.Backlog;
+import io.sablewire.core.store.BuildRecord;
+import io.sablewire.core.store.DomainState;
+import io.sablewire.core.store.EdgeBatch;
+import io.sablewire.core.store.Failure;
+import io.sablewire.core.store.Mutation;
+import io.sablewire.core.store.Pass;
+import io.sablewire.core.store.Sweep;
+import io.sablewire.store.proto.LogFormat.Batch;
+import io.sablewire.store.proto.LogFormat.Build;
+import io.sablewire.store.proto.LogFormat.BuildFailure;
+import io.sablewire.store.proto.LogFormat.LogRecord;
+import io.sablewire.store.proto.LogFormat.OpenBacklog;
+import io.sablewire.store.proto.LogFormat.OpenSweep;
+import io.sablewire.store.proto.LogFormat.State;
+import io.sablewire.store.proto.LogFormat.SweepPass;
+import io.sablewire.store.proto.LogFormat.Write;
+
+/** Converts between the core store types and their protobuf messages. */
+public final class StoreCodec {
+  /** Edge keys sort below this key. A replica keeps its own records at and above it. */
+  public static final Bytes EDGE_KEYS_END = Bytes.parseHex("80");
+
+  private static final int MAX_KEY_BYTES = 1024;
+
+  private StoreCodec() {}
+
+  public static ByteString encodeBytes(Bytes bytes) {
+    return UnsafeByteOperations.unsafeWrap(bytes.array());
+  }
+
+  public static Bytes decodeBytes(ByteString bytes) {
+    return Bytes.wrap(bytes.toByteArray());
+  }
+
+  public static ByteString encodeDomain(DnsName domain) {
+    return encodeBytes(domain.key().bytes());
+  }
+
+  public static DnsName decodeDomain(ByteString domain) {
+    return new DnsName(new NameKey(decodeBytes(domain)));
+  }
+
+  /** Returns an encoded {@link LogRecord} that holds only {@code batch}. */
+  public static byte[] encodeRecord(EdgeBatch batch) {
+    checkBatch(batch);
+    Batch.Builder message =
+        Batch.newBuilder()
+            .setParentBatchId(batch.parentBatchId())
+            .setState(encodeState(batch.state()));
+    batch.mutations().forEach(mutation -> message.addWrites(encodeMutation(mutation)));
+    batch.builds().forEach(build -> message.addBuilds(encodeBuild(build)));
+    return LogRecord.newBuilder().addBatches(message).build().toByteArray();
+  }
+
+  /**
+   * Decodes and validates a batch.
+   *
+   * @throws FormatException if no replica may apply it
+   */
+  public static EdgeBatch decodeBatch(Batch message) {
+    EdgeBatch batch =
+        new EdgeBatch(
+            message.getParentBatchId(),
+            decodeState(message.getState()),
+            Lists.transform(message.getWritesList(), StoreCodec::decodeMutation),
+            Lists.transform(message.getBuildsList(), StoreCodec::decodeBuild));
+    checkBatch(batch);
+    return batch;
+  }
+
+  private static void checkBatch(EdgeBatch batch) {
+    if (!isValidDomain(batch.domain())) {
+      throw new FormatException("Batch has an invalid domain key=" + batch.domain().key().bytes());
+    }
+    if (batch.batchId() == 0 || batch.batchId() == batch.parentBatchId()) {
+      throw new FormatException(
+          "Batch of domain=%s has batchId=%d, which must be neither 0 nor parentBatchId"
+              .formatted(batch.domain(), batch.batchId()));
+    }
+    for (Mutation mutation : batch.mutations()) {
+      boolean isValid =
+          switch (mutation) {
+            case Mutation.Put put -> isEdgeKey(put.key());
+            case Mutation.Delete delete -> isEdgeKey(delete.key());
+            case Mutation.DeleteRange(KeyRange range) ->
+                isEdgeKey(range.to()) && range.from().compareTo(range.to()) <= 0;
+          };
+      if (!isValid) {
+        throw new FormatException(
+            "Batch of domain=%s has a key or range outside the edge keys"
+                .formatted(batch.domain()));
+      }
+    }
+  }
+
+  private static boolean isValidDomain(DnsName domain) {
+    try {
+      return domain.key().bytes().length() <= MAX_KEY_BYTES
+          && DnsName.fromName(domain.toName()).equals(domain);
+    } catch (InvalidInputException | IndexOutOfBoundsException e) {
+      return false;
+    }
+  }
+
+  private static boolean isEdgeKey(Bytes key) {
+    return key.length() <= MAX_KEY_BYTES && key.compareTo(EDGE_KEYS_END) < 0;
+  }
+
+  private static Write encodeMutation(Mutation mutation) {
+    Write.Builder write = Write.newBuilder();
+    switch (mutation) {
+      case Mutation.Put put ->
+          write.setKey(encodeBytes(put.key())).setPutValue(encodeBytes(put.value()));
+      case Mutation.Delete delete -> write.setKey(encodeBytes(delete.key()));
+      case Mutation.DeleteRange(KeyRange range) ->
+          write.setKey(encodeBytes(range.from())).setDeleteRangeEnd(encodeBytes(range.to()));
+    }
+    return write.build();
+  }
+
+  private static Mutation decodeMutation(Write write) {
+    Bytes key = decodeBytes(write.getKey());
+    return switch (write.getOperationCase()) {
+      case PUT_VALUE -> new Mutation.Put(key, decodeBytes(write.getPutValue()));
+      case DELETE_RANGE_END ->
+          new Mutation.DeleteRange(new KeyRange(key, decodeBytes(write.getDeleteRangeEnd())));
+      case OPERATION_NOT_SET -> new Mutation.Delete(key);
+    };
+  }
+
+  public static State encodeState(DomainState state) {
+    State.Builder message =
+        State.newBuilder()
+            .setDomain(encodeDomain(state.domain()))
+            .setVersion(state.version().number())
+            .setHistoryToken(state.version().historyToken())
+            .setBatchId(state.batchId())
+            .setSequence(state.sequence())
+            .setKeyFormatVersion(state.keyFormatVersion())
+            .addAllBuiltZoneIds(state.builtZoneIds())
+            .setWithheldZoneId(state.withheldZoneId());
+    state.sweeps().forEach(sweep -> message.addSweeps(encodeSweep(sweep)));
+    if (state.backlog() != null) {
+      message.setBacklog(
+          OpenBacklog.newBuilder()
+              .setAfterVersion(state.backlog().afterVersion())
+              .setToVersion(state.backlog().toVersion())
+              .setDoneNames(state.backlog().doneNames()));
+    }
+    if (state.failure() != null) {
+      message.setFailure(
+          BuildFailure.newBuilder()
+              .setReason(state.failure().reason())
+              .setIsFork(state.failure().isFork()));
+    }
+    return message.build();
+  }
+
+  public static DomainState decodeState(State state) {
+    return new DomainState(
+        decodeDomain(state.getDomain()),
+        new DomainVersion(state.getVersion(), state.getHistoryToken()),
+        state.getBatchId(),
+        state.getSequence(),
+        state.getKeyFormatVersion(),
+        state.getBuiltZoneIdsList(),
+        Lists.transform(state.getSweepsList(), StoreCodec::decodeSweep),
+        state.getWithheldZoneId(),
+        state.hasBacklog()
+            ? new Backlog(
+                state.getBacklog().getAfterVersion(),
+                state.getBacklog().getToVersion(),
+                state.getBacklog().getDoneNames())
+            : null,
+        state.hasFailure()
+            ? new Failure(state.getFailure().getReason(), state.getFailure().getIsFork())
+            : null);
+  }
+
+  private static OpenSweep encodeSweep(Sweep sweep) {
+    OpenSweep.Builder message =
+        OpenSweep.newBuilder()
+            .setStartVersion(sweep.startVersion())
+            .setUnlistedVersion(sweep.unlistedVersion())
+            .setPassId(sweep.passId())
+            .setCursor(encodeBytes(sweep.cursor()))
+            .setPass(encodePass(sweep.pass()))
+            .setExpectedRows(sweep.expectedRows())
+            .setBuild(encodeBuild(sweep.build()));
+    if (sweep.nextPass() != null) {
+      message.setNextPass(encodePass(sweep.nextPass()));
+    }
+    return message.build();
+  }
+
+  private static Sweep decodeSweep(OpenSweep sweep) {
+    return new Sweep(
+        sweep.getStartVersion(),
+        sweep.getUnlistedVersion(),
+        sweep.getPassId(),
+        decodeBytes(sweep.getCursor()),
+        decodePass(sweep.getPass()),
+        sweep.hasNextPass() ? decodePass(sweep.getNextPass()) : null,
+        sweep.getExpectedRows(),
+        decodeBuild(sweep.getBuild()));
+  }
+
+  private static SweepPass encodePass(Pass pass) {
+    return SweepPass.newBuilder()
+        .setFirstVersion(pass.firstVersion())
+        .setEnd(encodeBytes(pass.end()))
+        .build();
+  }
+
+  private static Pass decodePass(SweepPass pass) {
+    return new Pass(pass.getFirstVersion(), decodeBytes(pass.getEnd()));
+  }
+
+  public static Build encodeBuild(BuildRecord build) {
+    return Build.newBuilder()
+        .setZoneId(build.zoneId())
+        .setSequence(build.sequence())
+        .setScope(Build.Scope.valueOf(build.scope().name()))
+        .setReason(build.reason())
+        .setFromVersion(build.fromVersion())
+        .setToVersion(build.toVersion())
+        .setEventCount(build.eventCount())
+        .setRowsRead(build.rowsRead())
+        .setKeysWritten(build.keysWritten())
+        .build();
+  }
+
+  public static BuildRecord decodeBuild(Build build) {
+    if (build.getScope() == Build.Scope.UNRECOGNIZED) {
+      throw new FormatException("Build record has an unknown scope=" + build.getScopeValue());
+    }
+    return new BuildRecord(
+        build.getZoneId(),
+        build.getSequence(),
+        ScopeKind.valueOf(build.getScope().name()),
+        build.getReason(),
+        build.getFromVersion(),
+        build.getToVersion(),
+        build.getEventCount(),
+        build.getRowsRead(),
+        build.getKeysWritten());
+  }
+}
