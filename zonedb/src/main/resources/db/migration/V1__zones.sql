@@ -35,7 +35,9 @@ CREATE TABLE zones (
     WHERE (NOT deleted AND status IN ('active', 'suspended')) DEFERRABLE
 ) WITH (fillfactor = 85);
 CREATE INDEX zones_by_domain ON zones (domain, account) WHERE NOT deleted;
-CREATE INDEX zones_by_account ON zones (account, id) WHERE NOT deleted;
+-- Only a query with a condition on account implies IS NOT NULL. Without it, a lookup by domain that
+-- is planned while the table is empty scans this whole index.
+CREATE INDEX zones_by_account ON zones (account, id) WHERE NOT deleted AND account IS NOT NULL;
 
 -- Milliseconds since 2027-01-01, a 14-bit counter and the 8-bit partition. The time keeps a
 -- database that was restored from a backup from reusing an id.
@@ -54,11 +56,12 @@ CREATE TABLE rrsets (
   rdata bytea NOT NULL,
   PRIMARY KEY (generation, name_key, type)
 );
--- A query must repeat an index's predicate literally to use it.
-CREATE INDEX rrsets_wildcards ON rrsets (generation)
+-- A probe must repeat an index's predicate literally, and sort by length(name_key). The primary key
+-- cannot give that order, so no statistics make the planner scan a whole generation instead.
+CREATE INDEX rrsets_wildcards ON rrsets (generation, length(name_key))
   WHERE position('\x002a00'::bytea IN '\x00'::bytea || name_key) > 0;
-CREATE INDEX rrsets_delegations ON rrsets (generation) WHERE type = 2;
-CREATE INDEX rrsets_dnames ON rrsets (generation) WHERE type = 39;
+CREATE INDEX rrsets_delegations ON rrsets (generation, length(name_key)) WHERE type = 2;
+CREATE INDEX rrsets_dnames ON rrsets (generation, length(name_key)) WHERE type = 39;
 
 -- Generations that are not live. Only an 'importing' one can become live, which deletes its row.
 -- The rrsets of a 'retired' one are deleted in the background.

@@ -1,0 +1,274 @@
+package io.sablewire.zonedb.snapshot;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import io.sablewire.core.build.ReadLimitException;
+import io.sablewire.core.build.ZoneSnapshot;
+import io.sablewire.core.keys.KeyRange;
+import io.sablewire.core.model.Bytes;
+import io.sablewire.core.model.Change;
+import io.sablewire.core.model.DnsName;
+import io.sablewire.core.model.DomainVersion;
+import io.sablewire.core.model.NameKey;
+import io.sablewire.core.model.NameRecords;
+import io.sablewire.core.model.RRset;
+import io.sablewire.core.model.Zone;
+import io.sablewire.core.model.ZoneTraits;
+import io.sablewire.zonedb.Rows;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One REPEATABLE READ transaction. A failed read throws {@link SnapshotException}. Not thread-safe.
+ *
+ * <p>{@link #readRanges} makes a second round trip if a range holds large RRsets.
+ */
+public final class PostgresSnapshot implements ZoneSnapshot {
+  private static final Logger LOG = LoggerFactory.getLogger(PostgresSnapshot.class);
+  private static final String READ_DOMAINS_AND_CHANGES =
+      SnapshotSql.READ_DOMAINS + ";" + SnapshotSql.READ_CHANGES;
+
+  private final Connection connection;
+  private final boolean isPrimary;
+  private final Map<Long, Long> importedRowCounts = new HashMap<>();
+
+  @FunctionalInterface
+  private interface ResultDecoder<T> {
+    T decode(ResultSet rows) throws SQLException;
+  }
+
+  PostgresSnapshot(Connection connection, boolean isPrimary) {
+    this.connection = connection;
+    this.isPrimary = isPrimary;
+  }
+
+  @Override
+  public boolean isPrimary() {
+    return isPrimary;
+  }
+
+  @Override
+  public List<DomainRow> readDomains(List<ChangeQuery> queries) {
+    String[] names =
+        queries.stream().map(query -> query.domain().toString()).toArray(String[]::new);
+    long[] versions = queries.stream().mapToLong(ChangeQuery::afterVersion).toArray();
+    return executeQuery(
+        READ_DOMAINS_AND_CHANGES,
+        rows -> {
+          List<DomainRow> domains = decodeDomains(queries, rows);
+          checkState(rows.getStatement().getMoreResults(), "The result of READ_CHANGES is missing");
+          ResultSet changes = rows.getStatement().getResultSet();
+          while (changes.next()) {
+            DomainRow domain = domains.get(changes.getInt(1) - 1);
+            domain.changes().add(Rows.readChange(changes, domain.domain()));
+          }
+          return domains;
+        },
+        names,
+        names,
+        versions);
+  }
+
+  private List<DomainRow> decodeDomains(List<ChangeQuery> queries, ResultSet rows)
+      throws SQLException {
+    List<DomainRow> domains = new ArrayList<>(queries.size());
+    boolean hasRow = rows.next();
+    for (ChangeQuery query : queries) {
+      DomainVersion version = DomainVersion.INITIAL;
+      long acceptedToken = 0;
+      List<Zone> zones = new ArrayList<>(1);
+      for (; hasRow && rows.getInt(1) == domains.size() + 1; hasRow = rows.next()) {
+        version = Rows.readVersion(rows);
+        acceptedToken = rows.getLong("accepted_token");
+        if (rows.getString("status") != null) {
+          zones.add(Rows.readZone(rows, query.domain()));
+          importedRowCounts.put(zones.getLast().generation(), rows.getLong("imported_rrset_count"));
+        }
+      }
+      zones.sort(Comparator.comparingLong(Zone::id));
+      domains.add(new DomainRow(query.domain(), version, acceptedToken, zones, new ArrayList<>()));
+    }
+    checkState(!hasRow, "READ_DOMAINS returned rows out of order");
+    return domains;
+  }
+
+  @Override
+  public List<Change> readChanges(ChangeQuery query) {
+    return queryRows(
+        SnapshotSql.READ_CHANGES,
+        row -> Rows.readChange(row, query.domain()),
+        new String[] {query.domain().toString()},
+        new long[] {query.afterVersion()});
+  }
+
+  @Override
+  public List<List<NameRecords>> readNames(List<NameQuery> queries, long maxBytes) {
+    int nameCount = queries.stream().mapToInt(query -> query.names().size()).sum();
+    if (nameCount == 0) {
+      return queries.stream().map(_ -> List.<NameRecords>of()).toList();
+    }
+    long[] generations = new long[nameCount];
+    byte[][] keys = new byte[nameCount][];
+    int index = 0;
+    for (NameQuery query : queries) {
+      for (NameKey name : query.names()) {
+        generations[index] = query.generation();
+        keys[index++] = name.bytes().array();
+      }
+    }
+    return executeQuery(
+        SnapshotSql.READ_NAMES,
+        rows -> decodeNames(queries, maxBytes, rows),
+        generations,
+        keys,
+        maxBytes);
+  }
+
+  private static List<List<NameRecords>> decodeNames(
+      List<NameQuery> queries, long maxBytes, ResultSet rows) throws SQLException {
+    List<List<NameRecords>> results = new ArrayList<>(queries.size());
+    boolean hasRow = rows.next();
+    long totalBytes = 0;
+    int ordinal = 0;
+    for (NameQuery query : queries) {
+      List<NameRecords> names = new ArrayList<>(query.names().size());
+      for (NameKey name : query.names()) {
+        ordinal++;
+        List<RRset> rrsets = new ArrayList<>(1);
+        for (; hasRow && rows.getInt(1) == ordinal; hasRow = rows.next()) {
+          rrsets.add(Rows.readRRset(rows));
+          totalBytes += rrsets.getLast().encodedRdata().length();
+        }
+        if (!rrsets.isEmpty()) {
+          names.add(new NameRecords(name, rrsets));
+        }
+      }
+      results.add(names);
+    }
+    checkState(!hasRow, "READ_NAMES returned rows out of order");
+    if (totalBytes > maxBytes) {
+      throw new ReadLimitException(maxBytes);
+    }
+    return results;
+  }
+
+  @Override
+  public List<Page> readRanges(List<RangeQuery> queries, long maxBytes) {
+    if (queries.isEmpty()) {
+      return List.of();
+    }
+    RangeDecoder decoder =
+        executeQuery(
+            SnapshotSql.READ_RANGES,
+            rows -> new RangeDecoder(queries, maxBytes, rows),
+            queries.stream().mapToLong(RangeQuery::generation).toArray(),
+            toByteArrays(queries.stream().map(query -> query.range().from())),
+            toByteArrays(queries.stream().map(query -> query.range().to())),
+            queries.stream().mapToInt(query -> Math.max(1, query.maxRows())).toArray());
+    return decoder.completePages(names -> readNames(names, Long.MAX_VALUE));
+  }
+
+  private static byte[][] toByteArrays(Stream<Bytes> values) {
+    return values.map(Bytes::array).toArray(byte[][]::new);
+  }
+
+  @Override
+  public List<ZoneTraits> probeTraits(List<Long> generations) {
+    if (generations.isEmpty()) {
+      return List.of();
+    }
+    return queryRows(
+        SnapshotSql.PROBE_TRAITS,
+        row -> new ZoneTraits(row.getBoolean(1), row.getBoolean(2), row.getBoolean(3)),
+        toLongArray(generations));
+  }
+
+  @Override
+  public Bytes findSplitKey(long generation, KeyRange range, int rowCount) {
+    return executeQuery(
+        SnapshotSql.FIND_SPLIT_KEY,
+        rows -> rows.next() ? Bytes.wrap(rows.getBytes(1)) : range.to(),
+        generation,
+        range.from().array(),
+        range.to().array(),
+        (long) Math.max(0, rowCount - 1));
+  }
+
+  /** Returns the imported size of a generation that {@link #readDomains} returned. */
+  @Override
+  public long estimateRowCount(long generation) {
+    return importedRowCounts.getOrDefault(generation, 0L);
+  }
+
+  /** Lists domains whose text form is above {@code afterName}, in the order of that form. */
+  public List<DnsName> listDomains(String afterName, int maxCount) {
+    return queryRows(
+        SnapshotSql.LIST_DOMAINS,
+        row -> DnsName.parse(row.getString(1)),
+        afterName,
+        (long) maxCount);
+  }
+
+  /** Returns the domain of each of {@code zoneIds} that exists or was deleted. */
+  public Map<Long, DnsName> findZoneDomains(Collection<Long> zoneIds) {
+    Map<Long, DnsName> domains = new HashMap<>();
+    queryRows(
+            SnapshotSql.FIND_ZONE_DOMAINS,
+            row -> Map.entry(row.getLong(1), DnsName.parse(row.getString(2))),
+            toLongArray(zoneIds))
+        .forEach(entry -> domains.put(entry.getKey(), entry.getValue()));
+    return domains;
+  }
+
+  private static long[] toLongArray(Collection<Long> values) {
+    return values.stream().mapToLong(Long::longValue).toArray();
+  }
+
+  private <T> List<T> queryRows(String sql, ResultDecoder<T> rowDecoder, Object... parameters) {
+    return executeQuery(
+        sql,
+        rows -> {
+          List<T> values = new ArrayList<>();
+          while (rows.next()) {
+            values.add(rowDecoder.decode(rows));
+          }
+          return values;
+        },
+        parameters);
+  }
+
+  private <T> T executeQuery(String sql, ResultDecoder<T> decoder, Object... parameters) {
+    try (PreparedStatement statement = connection.prepareStatement(sql)) {
+      // The driver sends BEGIN together with the first statement.
+      connection.setAutoCommit(false);
+      for (int i = 0; i < parameters.length; i++) {
+        statement.setObject(i + 1, parameters[i]);
+      }
+      statement.execute();
+      return decoder.decode(statement.getResultSet());
+    } catch (SQLException e) {
+      throw new SnapshotException(e);
+    }
+  }
+
+  /** Ends the transaction. Results that were already returned stay valid even if this fails. */
+  @Override
+  public void close() {
+    try {
+      connection.close();
+    } catch (SQLException e) {
+      LOG.debug("Cannot end a snapshot; the pool discards its connection", e);
+    }
+  }
+}

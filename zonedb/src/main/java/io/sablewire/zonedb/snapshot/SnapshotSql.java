@@ -1,0 +1,97 @@
+package io.sablewire.zonedb.snapshot;
+
+/**
+ * The statements of a snapshot. Each is a nested loop from its array parameters to an index probe:
+ * {@code OFFSET 0} or a limit keeps the planner from flattening the lateral subquery, so the plan
+ * does not depend on statistics, and rows arrive in the order of the arrays.
+ */
+final class SnapshotSql {
+  /** Above the 65,535 RRsets that one name can have, so a result holds at least one whole name. */
+  static final int MAX_RANGE_ROWS = 131_072;
+
+  /**
+   * A range scan returns only the length of larger RDATA. That bounds its result without a running
+   * sum, which halves the scan rate (journal/snapshot-reads.md).
+   */
+  static final int MAX_INLINE_RDATA_BYTES = 256;
+
+  static final String READ_DOMAINS =
+      """
+      SELECT q.ordinal, d.*, z.*
+      FROM unnest(?::text[]) WITH ORDINALITY q(name, ordinal)
+      CROSS JOIN LATERAL (
+        SELECT version, history_token, accepted_token FROM domains WHERE name = q.name OFFSET 0) d
+      LEFT JOIN LATERAL (
+        SELECT id, status, settings, generation, imported_rrset_count FROM zones
+        WHERE domain = q.name AND NOT deleted OFFSET 0) z ON true""";
+
+  /** Stops after 4,096 changes of a domain, 16,384 in all, or 1 MiB of stored name keys. */
+  static final String READ_CHANGES =
+      """
+      SELECT * FROM (
+        SELECT q.ordinal, c.*,
+          sum(pg_column_size(name_keys)) OVER (ROWS UNBOUNDED PRECEDING)
+            - pg_column_size(name_keys) AS preceding_bytes
+        FROM unnest(?::text[], ?::bigint[]) WITH ORDINALITY q(name, after_version, ordinal)
+        CROSS JOIN LATERAL (
+          SELECT version, history_token, previous_token, zone_id, kind, name_keys, types,
+            setting_names
+          FROM changes WHERE domain = q.name AND version > q.after_version
+          ORDER BY version LIMIT 4096) c
+        LIMIT 16384) page
+      WHERE preceding_bytes < 1048576""";
+
+  /** Includes the first row that exceeds the byte limit, so that the caller can tell. */
+  static final String READ_NAMES =
+      """
+      SELECT ordinal, type, ttl, rdata FROM (
+        SELECT q.ordinal, r.*,
+          sum(octet_length(rdata)) OVER (ROWS UNBOUNDED PRECEDING)
+            - octet_length(rdata) AS preceding_bytes
+        FROM unnest(?::bigint[], ?::bytea[]) WITH ORDINALITY q(generation, name_key, ordinal)
+        CROSS JOIN LATERAL (
+          SELECT type, ttl, rdata FROM rrsets
+          WHERE generation = q.generation AND name_key = q.name_key OFFSET 0) r) page
+      WHERE preceding_bytes <= ?""";
+
+  static final String READ_RANGES =
+      """
+      SELECT q.ordinal, r.*
+      FROM unnest(?::bigint[], ?::bytea[], ?::bytea[], ?::int[])
+        WITH ORDINALITY q(generation, from_key, to_key, max_rows, ordinal)
+      CROSS JOIN LATERAL (
+        SELECT name_key, type, ttl, octet_length(rdata),
+          CASE WHEN octet_length(rdata) <= %d THEN rdata END
+        FROM rrsets
+        WHERE generation = q.generation AND name_key >= q.from_key AND name_key < q.to_key
+        ORDER BY name_key FETCH FIRST (q.max_rows) ROWS WITH TIES) r
+      LIMIT %d"""
+          .formatted(MAX_INLINE_RDATA_BYTES, MAX_RANGE_ROWS);
+
+  static final String PROBE_TRAITS =
+      """
+      SELECT
+        EXISTS (SELECT FROM rrsets WHERE generation = q.generation
+          AND position('\\x002a00'::bytea IN '\\x00'::bytea || name_key) > 0
+          ORDER BY length(name_key) OFFSET 0),
+        EXISTS (SELECT FROM rrsets WHERE generation = q.generation AND type = 2
+          ORDER BY length(name_key) OFFSET 0),
+        EXISTS (SELECT FROM rrsets WHERE generation = q.generation AND type = 39
+          ORDER BY length(name_key) OFFSET 0)
+      FROM unnest(?::bigint[]) q(generation)""";
+
+  static final String FIND_SPLIT_KEY =
+      """
+      SELECT name_key FROM rrsets WHERE generation = ? AND name_key > ? AND name_key < ?
+      ORDER BY name_key OFFSET ? LIMIT 1""";
+
+  static final String LIST_DOMAINS =
+      "SELECT name FROM domains WHERE name > ? ORDER BY name LIMIT ?";
+
+  static final String FIND_ZONE_DOMAINS =
+      """
+      SELECT q.id, z.domain FROM unnest(?::bigint[]) q(id)
+      CROSS JOIN LATERAL (SELECT domain FROM zones WHERE id = q.id OFFSET 0) z""";
+
+  private SnapshotSql() {}
+}
