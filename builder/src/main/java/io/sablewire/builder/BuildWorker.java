@@ -1,0 +1,151 @@
+package io.sablewire.builder;
+
+import io.sablewire.core.build.BatchBuilder;
+import io.sablewire.core.build.BuildOutcome;
+import io.sablewire.core.build.BuildRequest;
+import io.sablewire.core.queue.BuildTask;
+import io.sablewire.core.store.DomainState;
+import io.sablewire.core.store.EdgeBatch;
+import io.sablewire.runtime.Backoff;
+import io.sablewire.runtime.Node;
+import io.sablewire.zonedb.Shard;
+import io.sablewire.zonedb.snapshot.SnapshotSource;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Takes groups of domains from one shard's queue, builds them and appends their batches. */
+final class BuildWorker implements Node.Task {
+  private static final Logger LOG = LoggerFactory.getLogger(BuildWorker.class);
+
+  /** What the workers of one pool share. */
+  record Pool(
+      boolean isBulk,
+      boolean readsStandby,
+      BatchBuilder builder,
+      MonotonicStore store,
+      SnapshotSource snapshots,
+      BatchAppender appender,
+      BuilderMetrics metrics) {}
+
+  private final Pool pool;
+  private final Shard shard;
+  private final ShardQueue queue;
+  private final Backoff backoff = new Backoff(Duration.ofMillis(10), Duration.ofMillis(200));
+
+  BuildWorker(Pool pool, Shard shard, ShardQueue queue) {
+    this.pool = pool;
+    this.shard = shard;
+    this.queue = queue;
+  }
+
+  @Override
+  public void run() throws InterruptedException {
+    while (true) {
+      List<BuildTask> tasks = queue.takeBuilds(pool.isBulk());
+      long startNanos = System.nanoTime();
+      tasks.forEach(
+          task ->
+              task.getQueuedNanos()
+                  .ifPresent(
+                      queuedNanos ->
+                          pool.metrics().queueStage.recordNanos(startNanos - queuedNanos)));
+      List<BuildOutcome> outcomes;
+      try {
+        outcomes = buildDomains(tasks);
+        pool.metrics().buildStage.recordSince(startNanos);
+        backoff.reset();
+      } catch (RuntimeException e) {
+        if (TransientErrors.isTransient(e)) {
+          LOG.warn("Cannot build {} domains; retrying: {}", tasks.size(), e.toString());
+          queue.run(locked -> tasks.forEach(task -> locked.retryBuild(task, Duration.ZERO)));
+          backoff.sleep();
+          continue;
+        }
+        // Building each domain alone finds the one that causes the error.
+        outcomes =
+            Collections.nCopies(
+                tasks.size(),
+                tasks.size() == 1 ? new BuildOutcome.Failed(e) : new BuildOutcome.NeedsIsolation());
+      }
+      completeBuilds(tasks, outcomes);
+    }
+  }
+
+  private List<BuildOutcome> buildDomains(List<BuildTask> tasks) {
+    // A failing domain is always alone in its group.
+    String failure = tasks.getFirst().getFailureToRecord();
+    if (failure != null) {
+      return List.of(
+          pool.builder()
+              .flagFailure(
+                  tasks.getFirst().getRequest().domain(), failure, pool.store().getPosition()));
+    }
+    boolean readsStandby = pool.readsStandby() && tasks.stream().noneMatch(BuildTask::needsPrimary);
+    return pool.builder()
+        .buildDomains(
+            tasks.stream().map(BuildTask::getRequest).toList(),
+            pool.store().getPosition(),
+            () ->
+                readsStandby
+                    ? pool.snapshots().openPreferringStandby(shard)
+                    : pool.snapshots().openOnPrimary(shard));
+  }
+
+  private void completeBuilds(List<BuildTask> tasks, List<BuildOutcome> outcomes)
+      throws InterruptedException {
+    for (int i = 0; i < tasks.size(); i++) {
+      reportOutcome(tasks.get(i).getRequest(), outcomes.get(i));
+    }
+    List<EdgeBatch> batches = new ArrayList<>();
+    queue.run(
+        locked -> {
+          for (int i = 0; i < tasks.size(); i++) {
+            if (locked.completeBuild(tasks.get(i), outcomes.get(i))
+                && outcomes.get(i) instanceof BuildOutcome.Built built) {
+              batches.add(built.batch());
+            }
+          }
+        });
+    if (!batches.isEmpty()) {
+      pool.appender().appendBatches(queue, batches);
+    }
+  }
+
+  private void reportOutcome(BuildRequest request, BuildOutcome outcome) {
+    switch (outcome) {
+      case BuildOutcome.Built built -> {
+        pool.metrics().recordBuild(built);
+        DomainState state = built.batch().state();
+        if (state.failure() != null && built.batch().builds().isEmpty()) {
+          LOG.atError()
+              .addKeyValue("domain", state.domain())
+              .addKeyValue("version", state.version().number())
+              .log("Flagging the domain as failed: {}", state.failure().reason());
+        }
+        countUnmatchedEvent(request, state);
+      }
+      case BuildOutcome.Unchanged unchanged -> countUnmatchedEvent(request, unchanged.state());
+      case BuildOutcome.Lagging _ -> pool.metrics().laggingReads.inc();
+      case BuildOutcome.NeedsIsolation _ -> {}
+      case BuildOutcome.Failed failed -> {
+        pool.metrics().failures.inc();
+        LOG.atWarn()
+            .addKeyValue("domain", request.domain())
+            .addKeyValue("version", request.eventVersion())
+            .setCause(failed.cause())
+            .log("Cannot build the domain");
+      }
+    }
+  }
+
+  /** Such an event is finished: if its change commits later, the outbox publishes it again. */
+  private void countUnmatchedEvent(BuildRequest request, DomainState state) {
+    if (state.failure() == null && state.version().number() < request.eventVersion()) {
+      pool.metrics().unmatchedEvents.inc();
+    }
+  }
+}

@@ -1,0 +1,112 @@
+package io.sablewire.builder;
+
+import io.sablewire.builder.sweep.SweepScheduler;
+import io.sablewire.changelog.ChangeLogProducer;
+import io.sablewire.core.build.BatchBuilder;
+import io.sablewire.core.queue.WorkQueue;
+import io.sablewire.runtime.KafkaOptions;
+import io.sablewire.runtime.Node;
+import io.sablewire.runtime.NodeOptions;
+import io.sablewire.store.EdgeLogWriter;
+import io.sablewire.store.StoreClient;
+import io.sablewire.store.StoreOptions;
+import io.sablewire.zonedb.DatabaseOptions;
+import io.sablewire.zonedb.Shard;
+import io.sablewire.zonedb.ZoneDatabase;
+import io.sablewire.zonedb.snapshot.SnapshotSource;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+/** Runs a builder node. It holds no durable state. */
+@Command(name = "builder", description = "Runs a builder node in the foreground.")
+public final class BuilderCommand implements Callable<Integer> {
+  private static final Duration READ_TIMEOUT = Duration.ofSeconds(30);
+  private static final SecureRandom BATCH_IDS = new SecureRandom();
+
+  @Mixin NodeOptions nodeOptions;
+  @Mixin KafkaOptions kafkaOptions;
+  @Mixin DatabaseOptions databaseOptions;
+  @Mixin StoreOptions storeOptions;
+  @Mixin BuilderOptions options;
+
+  @Override
+  public Integer call() throws Exception {
+    options.validate();
+    return Node.run(nodeOptions, this::startBuilder);
+  }
+
+  private void startBuilder(Node node) throws InterruptedException {
+    String name = nodeOptions.getName();
+    ZoneDatabase database = node.closeOnShutdown(databaseOptions.open());
+    StoreClient client = node.closeOnShutdown(storeOptions.createClient(nodeOptions));
+    ChangeLogProducer producer =
+        node.closeOnShutdown(ChangeLogProducer.open(kafkaOptions, name + "-relay"));
+    EdgeLogWriter log = node.closeOnShutdown(new EdgeLogWriter(kafkaOptions, name + "-edge-log"));
+    database.awaitSchema();
+
+    BuilderMetrics metrics = new BuilderMetrics(node.getMetrics());
+    MonotonicStore store = new MonotonicStore(client, metrics);
+    List<ShardQueue> queues =
+        database.getShards().stream()
+            .map(
+                _ ->
+                    new ShardQueue(
+                        new WorkQueue(options.getPlanner(), options.getLimits(), System::nanoTime)))
+            .toList();
+    BuildScheduler scheduler = new BuildScheduler(queues);
+    metrics.registerGauge(
+        "sablewire_builder_queued_domains",
+        "Domains with unfinished work.",
+        gauge -> gauge.call(scheduler.getDomainCount()));
+    SweepScheduler sweeps =
+        new SweepScheduler(
+            node,
+            new SweepScheduler.Options(
+                options.sweepThreadCount, options.sweepRangeRows, options.sweepKeysPerSecond),
+            database,
+            client,
+            store::getPosition,
+            scheduler,
+            metrics);
+
+    BatchBuilder builder =
+        new BatchBuilder(
+            options.getPlanner(), options.getLimits(), store, () -> BATCH_IDS.nextLong() | 1);
+    for (boolean isBulk : List.of(false, true)) {
+      String poolName = isBulk ? "bulk-build" : "build";
+      int workerCount = isBulk ? options.bulkWorkerCount : options.workerCount;
+      BuildWorker.Pool pool =
+          new BuildWorker.Pool(
+              isBulk,
+              options.targetedReads == BuilderOptions.ReadSource.STANDBY,
+              builder,
+              store,
+              new SnapshotSource(poolName, workerCount, READ_TIMEOUT),
+              new BatchAppender(log, store, metrics, sweeps::scheduleSweeps),
+              metrics);
+      for (Shard shard : database.getShards()) {
+        for (int i = 1; i <= workerCount; i++) {
+          node.startThread(
+              "%s-%d-%d".formatted(poolName, shard.getIndex(), i),
+              new BuildWorker(pool, shard, queues.get(shard.getIndex())));
+        }
+      }
+    }
+    sweeps.startThreads(node);
+    node.startThread(
+        "open-work", new OpenWorkPoller(client, log, scheduler, sweeps::scheduleSweeps, metrics));
+    ChangeConsumer consumer =
+        new ChangeConsumer(
+            kafkaOptions.createConsumerProperties(name),
+            producer,
+            scheduler,
+            metrics,
+            (long) options.maxQueueMib << 20);
+    node.addReadinessCheck("change-log-group", consumer::hasJoined);
+    node.startThread("change-consumer", consumer);
+  }
+}

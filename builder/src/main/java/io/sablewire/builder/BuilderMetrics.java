@@ -1,0 +1,100 @@
+package io.sablewire.builder;
+
+import io.prometheus.metrics.core.metrics.Counter;
+import io.prometheus.metrics.core.metrics.GaugeWithCallback;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.sablewire.core.build.BuildOutcome;
+import io.sablewire.core.plan.ScopeKind;
+import io.sablewire.core.store.BuildRecord;
+import io.sablewire.runtime.LatencyHistogram;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** The builder's Prometheus metrics. */
+public final class BuilderMetrics {
+  final Counter events;
+  final Counter batches;
+  final Counter laggingReads;
+  final Counter unmatchedEvents;
+  final Counter failures;
+  final LatencyHistogram.Stage changeLogStage;
+  final LatencyHistogram.Stage queueStage;
+  final LatencyHistogram.Stage buildStage;
+  final LatencyHistogram.Stage storeReadStage;
+  final LatencyHistogram.Stage edgeLogStage;
+  final LatencyHistogram.Stage confirmStage;
+  private final PrometheusRegistry registry;
+  private final LatencyHistogram stages;
+  private final Counter builds;
+  private final Counter rowsRead;
+
+  BuilderMetrics(PrometheusRegistry registry) {
+    this.registry = registry;
+    builds = createCounter("sablewire_builds_total", "Zone builds. A sweep counts once.", "scope");
+    Arrays.stream(ScopeKind.values()).forEach(scope -> builds.initLabelValues(scope.toString()));
+    rowsRead = createCounter("sablewire_build_rows_read_total", "RRsets that builds read.");
+    events =
+        createCounter("sablewire_builder_events_total", "Consumed change-log records.", "outcome");
+    List.of("queued", "forwarded", "unreadable").forEach(events::initLabelValues);
+    batches = createCounter("sablewire_builder_batches_total", "Appended batches.", "outcome");
+    List.of("accepted", "rejected", "unknown").forEach(batches::initLabelValues);
+    laggingReads =
+        createCounter(
+            "sablewire_builder_lagging_reads_total",
+            "Builds repeated on the primary because of a standby's version.");
+    unmatchedEvents =
+        createCounter(
+            "sablewire_builder_unmatched_events_total",
+            "Builds whose event named a version that the primary lacks.");
+    failures =
+        createCounter(
+            "sablewire_builder_failures_total",
+            "Build attempts that failed because of a domain's data.");
+    stages =
+        new LatencyHistogram(
+            registry, "sablewire_builder_stage_seconds", "Time in each stage of a build.");
+    changeLogStage = stages.getStage("change_log");
+    queueStage = stages.getStage("queue");
+    buildStage = stages.getStage("build");
+    storeReadStage = stages.getStage("store_read");
+    edgeLogStage = stages.getStage("edge_log");
+    confirmStage = stages.getStage("confirm");
+  }
+
+  public Counter createCounter(String name, String help, String... labelNames) {
+    return Counter.builder()
+        .name(name)
+        .help(help)
+        .labelNames(labelNames)
+        .withoutExemplars()
+        .register(registry);
+  }
+
+  public void registerGauge(
+      String name,
+      String help,
+      Consumer<GaugeWithCallback.Callback> callback,
+      String... labelNames) {
+    GaugeWithCallback.builder()
+        .name(name)
+        .help(help)
+        .labelNames(labelNames)
+        .callback(callback)
+        .register(registry);
+  }
+
+  public LatencyHistogram.Stage getStage(String name) {
+    return stages.getStage(name);
+  }
+
+  /** Counts a build before its batch is appended, so that the count is never behind the edge. */
+  void recordBuild(BuildOutcome.Built built) {
+    rowsRead.inc(built.rowsRead());
+    for (BuildRecord record : built.batch().builds()) {
+      if (record.sequence() == built.batch().state().sequence()) {
+        builds.labelValues(record.scope().toString()).inc();
+      }
+    }
+  }
+}

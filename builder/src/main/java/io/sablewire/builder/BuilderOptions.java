@@ -1,0 +1,112 @@
+package io.sablewire.builder;
+
+import io.sablewire.core.build.BuildLimits;
+import io.sablewire.core.plan.BuildPlanner;
+import io.sablewire.runtime.UsageException;
+import java.util.stream.IntStream;
+import picocli.CommandLine.Option;
+
+/** The tuning flags of a builder. */
+final class BuilderOptions {
+  private static final int CORE_COUNT = Runtime.getRuntime().availableProcessors();
+
+  enum ReadSource {
+    PRIMARY,
+    STANDBY
+  }
+
+  @Option(
+      names = "--workers",
+      paramLabel = "N",
+      description = "Threads for targeted builds, for each shard. Default: ${DEFAULT-VALUE}.")
+  int workerCount = Math.clamp(CORE_COUNT / 4, 2, 4);
+
+  @Option(
+      names = "--bulk-workers",
+      paramLabel = "N",
+      description =
+          "Threads for full builds and sweep batches, for each shard. Default: ${DEFAULT-VALUE}.")
+  int bulkWorkerCount = Math.clamp(CORE_COUNT / 4, 2, 4);
+
+  @Option(
+      names = "--sweep-threads",
+      paramLabel = "N",
+      description = "Threads that scan oversized zones. Default: ${DEFAULT-VALUE}.")
+  int sweepThreadCount = Math.clamp(CORE_COUNT / 4, 1, 6);
+
+  @Option(
+      names = "--sweep-threshold",
+      paramLabel = "RRSETS",
+      description = "A larger full build is a sweep. Default: ${DEFAULT-VALUE}.")
+  int sweepThreshold = BuildLimits.DEFAULT.maxFullRows();
+
+  @Option(
+      names = "--sweep-range",
+      paramLabel = "RRSETS",
+      description = "RRsets in one batch of a sweep. Default: ${DEFAULT-VALUE}.")
+  int sweepRangeRows = BuildLimits.DEFAULT.stepKeys();
+
+  @Option(
+      names = "--sweep-rate",
+      paramLabel = "KEYS",
+      description = "Most keys a second that sweeps write. Default: ${DEFAULT-VALUE}.")
+  int sweepKeysPerSecond = 2_000_000;
+
+  @Option(
+      names = "--max-batch-names",
+      paramLabel = "N",
+      description =
+          "More changed names of a domain are written in several batches. Default: ${DEFAULT-VALUE}.")
+  int maxBatchNames = BuildLimits.DEFAULT.maxNames();
+
+  @Option(
+      names = "--max-queue-mib",
+      paramLabel = "MIB",
+      description =
+          "The consumer pauses when queued events hold this much memory. Default: ${DEFAULT-VALUE}.")
+  int maxQueueMib = (int) Math.min(192, Runtime.getRuntime().maxMemory() >> 22);
+
+  // Standby reads take the builds' load off the primary, but a standby that has not replayed a
+  // commit
+  // costs a second build. Use them when the primary's CPU is the limit. See
+  // journal/targeted-reads.md.
+  @Option(
+      names = "--targeted-reads",
+      paramLabel = "primary|standby",
+      description = "Where builds read first. Default: primary.")
+  ReadSource targetedReads = ReadSource.PRIMARY;
+
+  // Gains nothing in service: it is the reference that benchmarks compare targeted builds with, and
+  // a
+  // fallback if a planner rule is ever in doubt. See journal/targeting-and-merging.md.
+  @Option(names = "--always-full", description = "Build every change in full.")
+  boolean isAlwaysFull;
+
+  void validate() {
+    if (IntStream.of(
+            workerCount,
+            bulkWorkerCount,
+            sweepThreadCount,
+            sweepThreshold,
+            sweepRangeRows,
+            sweepKeysPerSecond,
+            maxBatchNames,
+            maxQueueMib)
+        .anyMatch(value -> value < 1)) {
+      throw new UsageException("Thread counts, sizes and rates of a builder must be at least 1");
+    }
+  }
+
+  BuildLimits getLimits() {
+    return new BuildLimits(
+        sweepThreshold,
+        maxBatchNames,
+        sweepRangeRows,
+        BuildLimits.DEFAULT.maxReadBytes(),
+        BuildLimits.DEFAULT.maxPointDeletes());
+  }
+
+  BuildPlanner getPlanner() {
+    return isAlwaysFull ? BuildPlanner.ALWAYS_FULL : BuildPlanner.TARGETED;
+  }
+}

@@ -1,0 +1,195 @@
+package io.sablewire.builder;
+
+import io.sablewire.changelog.ChangeLogProducer;
+import io.sablewire.changelog.EventCodec;
+import io.sablewire.core.model.Change;
+import io.sablewire.core.model.InvalidInputException;
+import io.sablewire.runtime.KafkaTopics;
+import io.sablewire.runtime.Node;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Properties;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import org.apache.kafka.clients.consumer.CloseOptions;
+import org.apache.kafka.clients.consumer.ConsumerConfig;
+import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.InterruptException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Reads the change log into the work queues. It never waits for a build, pauses only at a memory
+ * bound, and commits an offset only when the store covers every event before it.
+ */
+final class ChangeConsumer implements Node.Task, ConsumerRebalanceListener {
+  private static final Logger LOG = LoggerFactory.getLogger(ChangeConsumer.class);
+  private static final Duration POLL_TIMEOUT = Duration.ofMillis(20);
+  private static final Duration COMMIT_INTERVAL = Duration.ofMillis(250);
+  private static final Duration LEAVE_TIMEOUT = Duration.ofSeconds(1);
+
+  private final KafkaConsumer<byte[], byte[]> consumer;
+  private final ChangeLogProducer producer;
+  private final BuildScheduler scheduler;
+  private final BuilderMetrics metrics;
+  private final long maxQueueBytes;
+  private final RecordRelay relay = new RecordRelay();
+  // The offset after the last consumed record, by partition.
+  private final Map<Integer, Long> consumedOffsets = new HashMap<>();
+  private final Map<Integer, Long> committedOffsets = new HashMap<>();
+  private volatile Map<Integer, Long> lagByPartition = Map.of();
+  private volatile boolean hasJoined;
+
+  ChangeConsumer(
+      Properties properties,
+      ChangeLogProducer producer,
+      BuildScheduler scheduler,
+      BuilderMetrics metrics,
+      long maxQueueBytes) {
+    properties.put(ConsumerConfig.GROUP_ID_CONFIG, ChangeLogProducer.CONSUMER_GROUP);
+    this.consumer = new KafkaConsumer<>(properties);
+    this.producer = producer;
+    this.scheduler = scheduler;
+    this.metrics = metrics;
+    this.maxQueueBytes = maxQueueBytes;
+    metrics.registerGauge(
+        "sablewire_builder_partition_lag_events",
+        "Events after the oldest unfinished one, for each owned partition.",
+        gauge -> lagByPartition.forEach((partition, lag) -> gauge.call(lag, partition.toString())),
+        "partition");
+  }
+
+  boolean hasJoined() {
+    return hasJoined;
+  }
+
+  @Override
+  public void run() throws InterruptedException {
+    consumer.subscribe(List.of(KafkaTopics.CHANGES), this);
+    long commitAtNanos = System.nanoTime();
+    try {
+      while (true) {
+        try {
+          if (relay.isFull() || scheduler.getSizeBytes() > maxQueueBytes) {
+            consumer.pause(consumer.assignment());
+          } else {
+            consumer.resume(consumer.paused());
+          }
+          queueRecords(consumer.poll(POLL_TIMEOUT));
+          if (System.nanoTime() - commitAtNanos >= 0) {
+            commitOffsets();
+            commitAtNanos = System.nanoTime() + COMMIT_INTERVAL.toNanos();
+          }
+        } catch (InterruptException e) {
+          return;
+        } catch (KafkaException e) {
+          LOG.warn("Cannot read the change log; retrying", e);
+          Thread.sleep(COMMIT_INTERVAL);
+        }
+      }
+    } finally {
+      // Leaving the group hands the partitions over without a session timeout.
+      boolean _ = Thread.interrupted();
+      consumer.close(CloseOptions.timeout(LEAVE_TIMEOUT));
+    }
+  }
+
+  private void queueRecords(Iterable<ConsumerRecord<byte[], byte[]>> records) {
+    List<BuildScheduler.Event> events = new ArrayList<>();
+    long nowMillis = System.currentTimeMillis();
+    for (ConsumerRecord<byte[], byte[]> record : records) {
+      consumedOffsets.put(record.partition(), record.offset() + 1);
+      try {
+        Change change = EventCodec.decode(record.value());
+        if (ChangeLogProducer.getPartition(change.domain()) == record.partition()) {
+          events.add(new BuildScheduler.Event(change, record.partition(), record.offset()));
+          metrics.changeLogStage.recordNanos(
+              TimeUnit.MILLISECONDS.toNanos(Math.max(0, nowMillis - record.timestamp())));
+        } else {
+          metrics.events.labelValues("forwarded").inc();
+          relay.startCopy(record, () -> producer.publishChange(change));
+        }
+      } catch (InvalidInputException e) {
+        LOG.warn(
+            "Unreadable event at partition={} offset={}: {}",
+            record.partition(),
+            record.offset(),
+            e.getMessage());
+        metrics.events.labelValues("unreadable").inc();
+        relay.startCopy(
+            record, () -> producer.publishDeadLetter(record, String.valueOf(e.getMessage())));
+      }
+    }
+    scheduler.addEvents(events);
+    metrics.events.labelValues("queued").inc(events.size());
+  }
+
+  private void commitOffsets() {
+    Map<Integer, Long> finished = new HashMap<>(consumedOffsets);
+    scheduler
+        .findOldestOffsets()
+        .forEach(
+            (partition, oldest) ->
+                finished.computeIfPresent(partition, (_, offset) -> Math.min(offset, oldest)));
+    relay.limitOffsets(finished);
+
+    Map<TopicPartition, OffsetAndMetadata> commits = new HashMap<>();
+    Map<Integer, Long> lags = new HashMap<>();
+    for (TopicPartition partition : consumer.assignment()) {
+      Long offset = finished.get(partition.partition());
+      long unfinishedCount =
+          offset == null ? 0 : consumedOffsets.getOrDefault(partition.partition(), offset) - offset;
+      lags.put(
+          partition.partition(),
+          unfinishedCount + (offset == null ? 0 : consumer.currentLag(partition).orElse(0)));
+      if (offset != null && !offset.equals(committedOffsets.get(partition.partition()))) {
+        commits.put(partition, new OffsetAndMetadata(offset));
+      }
+    }
+    lagByPartition = lags;
+    if (!commits.isEmpty()) {
+      consumer.commitAsync(
+          commits,
+          (_, error) -> {
+            if (error == null) {
+              commits.forEach(
+                  (partition, commit) ->
+                      committedOffsets.put(partition.partition(), commit.offset()));
+            }
+          });
+    }
+  }
+
+  @Override
+  public void onPartitionsAssigned(Collection<TopicPartition> partitions) {
+    scheduler.addPartitions(getIndexes(partitions));
+    hasJoined = true;
+    LOG.info("Owning partitions={}", new TreeSet<>(scheduler.getOwnedPartitions()));
+  }
+
+  /** The next owner repeats the events since the last commit, which writes nothing twice. */
+  @Override
+  public void onPartitionsRevoked(Collection<TopicPartition> partitions) {
+    Set<Integer> indexes = getIndexes(partitions);
+    consumedOffsets.keySet().removeAll(indexes);
+    committedOffsets.keySet().removeAll(indexes);
+    scheduler.removePartitions(indexes);
+  }
+
+  private static Set<Integer> getIndexes(Collection<TopicPartition> partitions) {
+    return partitions.stream()
+        .map(TopicPartition::partition)
+        .collect(Collectors.toUnmodifiableSet());
+  }
+}

@@ -1,0 +1,43 @@
+package io.sablewire.builder;
+
+import io.sablewire.core.build.StoreReader;
+import io.sablewire.core.model.DnsName;
+import io.sablewire.store.StoreClient;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Reads the store at or after every position that this builder has seen, whichever root answers.
+ */
+final class MonotonicStore implements StoreReader {
+  private final StoreClient client;
+  private final BuilderMetrics metrics;
+  private final AtomicLong position = new AtomicLong();
+
+  MonotonicStore(StoreClient client, BuilderMetrics metrics) {
+    this.client = client;
+    this.metrics = metrics;
+  }
+
+  long getPosition() {
+    return position.get();
+  }
+
+  @Override
+  public Result read(Query query) {
+    long startNanos = System.nanoTime();
+    Result result = recordPosition(client.read(query));
+    metrics.storeReadStage.recordSince(startNanos);
+    return result;
+  }
+
+  CompletableFuture<Result> readStates(long minPosition, List<DnsName> domains) {
+    return client.readAsync(Query.ofDomains(minPosition, domains)).thenApply(this::recordPosition);
+  }
+
+  private Result recordPosition(Result result) {
+    position.accumulateAndGet(result.position(), Math::max);
+    return result;
+  }
+}

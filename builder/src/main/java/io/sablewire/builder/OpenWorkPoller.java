@@ -1,0 +1,110 @@
+package io.sablewire.builder;
+
+import io.sablewire.core.model.DnsName;
+import io.sablewire.core.store.DomainState;
+import io.sablewire.core.store.Sweep;
+import io.sablewire.runtime.Node;
+import io.sablewire.store.EdgeLogWriter;
+import io.sablewire.store.StoreClient;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ExecutionException;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Finds the sweeps, backlogs and failures of the owned partitions in the store. They were left by a
+ * previous owner, or by a deposed builder whose batch arrived late.
+ */
+final class OpenWorkPoller implements Node.Task {
+  private static final Logger LOG = LoggerFactory.getLogger(OpenWorkPoller.class);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
+  private static final int PAGE_DOMAINS = 2000;
+
+  /** No more open work is queued above this; the rest stays listed in the store. */
+  private static final int MAX_QUEUED_DOMAINS = 50_000;
+
+  private final StoreClient store;
+  private final EdgeLogWriter log;
+  private final BuildScheduler scheduler;
+  private final Consumer<DomainState> sweepStarter;
+  private Set<Integer> partitionsAtBarrier = Set.of();
+  private long position;
+  private volatile Totals totals = new Totals(0, 0, 0);
+
+  private record Totals(int delayedDomains, int failedDomains, double leastProgress) {
+    Totals add(DomainState state) {
+      boolean isDelayed = !state.sweeps().isEmpty() || state.backlog() != null;
+      double progress = state.sweeps().stream().mapToDouble(Sweep::getProgress).min().orElse(1);
+      return new Totals(
+          delayedDomains + (isDelayed ? 1 : 0),
+          failedDomains + (state.failure() == null ? 0 : 1),
+          Math.min(leastProgress, progress));
+    }
+  }
+
+  OpenWorkPoller(
+      StoreClient store,
+      EdgeLogWriter log,
+      BuildScheduler scheduler,
+      Consumer<DomainState> sweepStarter,
+      BuilderMetrics metrics) {
+    this.store = store;
+    this.log = log;
+    this.scheduler = scheduler;
+    this.sweepStarter = sweepStarter;
+    metrics.registerGauge(
+        "sablewire_builder_delayed_domains",
+        "Owned domains with an open sweep or backlog.",
+        gauge -> gauge.call(totals.delayedDomains()));
+    metrics.registerGauge(
+        "sablewire_builder_failed_domains",
+        "Owned domains that are flagged as failed.",
+        gauge -> gauge.call(totals.failedDomains()));
+    metrics.registerGauge(
+        "sablewire_builder_sweep_progress_ratio",
+        "Progress of the least advanced sweep; 1 if none is open.",
+        gauge -> gauge.call(totals.leastProgress()));
+  }
+
+  @Override
+  public void run() throws InterruptedException {
+    while (true) {
+      try {
+        pollStore();
+      } catch (ExecutionException e) {
+        LOG.warn("Cannot list open work; retrying: {}", String.valueOf(e.getCause()));
+      }
+      Thread.sleep(POLL_INTERVAL);
+    }
+  }
+
+  private void pollStore() throws ExecutionException, InterruptedException {
+    Set<Integer> owned = scheduler.getOwnedPartitions();
+    if (!partitionsAtBarrier.containsAll(owned)) {
+      position = log.appendBarrier().get();
+    }
+    partitionsAtBarrier = owned;
+    List<Integer> partitions = scheduler.listOwnedLogicalPartitions();
+    Totals counted = new Totals(0, 0, 1);
+    for (DnsName after = null; !partitions.isEmpty(); ) {
+      List<DomainState> states =
+          store.listOpenWork(position, partitions, after, PAGE_DOMAINS).get().states();
+      for (DomainState state : states) {
+        counted = counted.add(state);
+        sweepStarter.accept(state);
+        if ((state.backlog() != null || state.failure() != null)
+            && scheduler.getDomainCount() < MAX_QUEUED_DOMAINS) {
+          scheduler.addOpenWork(state.domain());
+        }
+      }
+      if (states.isEmpty()) {
+        break;
+      }
+      after = states.getLast().domain();
+    }
+    totals = counted;
+  }
+}

@@ -1,0 +1,52 @@
+package io.sablewire.builder.sweep;
+
+import io.sablewire.store.StoreLoad;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+
+/**
+ * Slows sweeps while edge nodes lag or compact, because bulk data ahead in the edge log delays
+ * small zones. Sweeps never fall below a minimum rate. Thread-safe.
+ */
+final class SweepPacer {
+  private static final Duration MAX_ROOT_LAG = Duration.ofMillis(50);
+  private static final Duration MAX_SITE_LAG = Duration.ofMillis(700);
+  private static final long MAX_COMPACTION_DEBT_BYTES = 16L << 30;
+  private static final int MIN_KEYS_PER_SECOND = 10_000;
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
+
+  private final Supplier<StoreLoad> loads;
+  private final int maxKeysPerSecond;
+  private long nextMaxRateNanos = System.nanoTime();
+  private long lastGrantNanos = System.nanoTime();
+
+  SweepPacer(Supplier<StoreLoad> loads, int maxKeysPerSecond) {
+    this.loads = loads;
+    this.maxKeysPerSecond = maxKeysPerSecond;
+  }
+
+  /** Waits until {@code keyCount} more keys may be written. */
+  void acquireKeys(int keyCount) throws InterruptedException {
+    if (keyCount > 0) {
+      waitForTurn(keyCount);
+    }
+  }
+
+  private synchronized void waitForTurn(int keyCount) throws InterruptedException {
+    Thread.sleep(Duration.ofNanos(nextMaxRateNanos - System.nanoTime()));
+    long deadlineNanos = lastGrantNanos + TimeUnit.SECONDS.toNanos(keyCount) / MIN_KEYS_PER_SECOND;
+    while (System.nanoTime() - deadlineNanos < 0 && isStoreBusy()) {
+      Thread.sleep(POLL_INTERVAL);
+    }
+    lastGrantNanos = System.nanoTime();
+    nextMaxRateNanos = lastGrantNanos + TimeUnit.SECONDS.toNanos(keyCount) / maxKeysPerSecond;
+  }
+
+  private boolean isStoreBusy() {
+    StoreLoad load = loads.get();
+    return load.maxRootLag().compareTo(MAX_ROOT_LAG) > 0
+        || load.maxSiteLag().compareTo(MAX_SITE_LAG) > 0
+        || load.compactionDebtBytes() > MAX_COMPACTION_DEBT_BYTES;
+  }
+}
