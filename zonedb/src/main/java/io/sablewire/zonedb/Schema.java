@@ -3,6 +3,8 @@ package io.sablewire.zonedb;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.base.Throwables;
+import io.sablewire.core.model.Labels;
+import io.sablewire.core.model.Setting;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -49,6 +51,7 @@ final class Schema {
           UUID deploymentId = UUID.randomUUID();
           for (Shard shard : shards) {
             runFlyway(shard);
+            registerSettings(shard);
             deploymentId = registerShard(shard, deploymentId);
           }
           findMissingShards();
@@ -97,6 +100,22 @@ final class Schema {
         }
       }
       throw e;
+    }
+  }
+
+  /** Tells {@code update_zone_settings} which settings to validate, and how. */
+  private static void registerSettings(Shard shard) throws SQLException {
+    List<Setting> settings = List.of(Setting.values());
+    try (Connection connection = shard.getPrimaryConnection()) {
+      new Pipeline()
+          .addCommand(
+              """
+              INSERT INTO setting_formats SELECT * FROM unnest(?::text[], ?::text[])
+              ON CONFLICT (name) DO UPDATE SET format = excluded.format
+              """,
+              Pipeline.toTexts(settings, setting -> setting),
+              Pipeline.toTexts(settings, setting -> Labels.getLabel(setting.getFormat())))
+          .execute(connection);
     }
   }
 

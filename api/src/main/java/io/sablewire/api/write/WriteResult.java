@@ -1,19 +1,31 @@
 package io.sablewire.api.write;
 
+import static java.util.Objects.requireNonNull;
+
 import io.sablewire.core.model.Change;
 import io.sablewire.core.model.NameRecords;
 import io.sablewire.core.model.Zone;
+import io.sablewire.zonedb.write.ZoneRow;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A write that is committed and acknowledged by the change log, or the outcome of a dry run.
  *
- * @param change the write's last change, which has the domain's version after the write
- * @param zone the zone after the write, or before it if the write deleted it
+ * @param row the zone after the write; null only for {@code AcceptHistory} of a domain without one
  * @param records the RRsets at {@code change.names()} after the write
  */
-public record WriteResult(Change change, Zone zone, String account, List<NameRecords> records) {
+public record WriteResult(Change change, @Nullable ZoneRow row, List<NameRecords> records) {
+  /** Returns the domain's version after the write. */
   public long getVersion() {
     return change.version().number();
+  }
+
+  public Zone zone() {
+    return requireNonNull(row).zone();
+  }
+
+  public String account() {
+    return requireNonNull(row).account();
   }
 }

@@ -1,5 +1,6 @@
 package io.sablewire.api.write;
 
+import io.sablewire.zonedb.write.ZoneRow;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,5 +12,9 @@ import org.jspecify.annotations.Nullable;
 public record ZoneTarget(long zoneId, @Nullable String account, @Nullable Long ifMatchVersion) {
   public ZoneTarget(long zoneId, @Nullable String account) {
     this(zoneId, account, null);
+  }
+
+  boolean canAccess(ZoneRow row) {
+    return !row.isDeleted() && (account == null || account.equals(row.account()));
   }
 }

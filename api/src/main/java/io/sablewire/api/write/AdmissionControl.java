@@ -1,0 +1,51 @@
+package io.sablewire.api.write;
+
+import io.sablewire.api.write.PendingWrite.Cost;
+import io.sablewire.api.write.PendingWrite.Flow;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * Bounds the writes in progress with dynamic thresholds: an account may hold as much as is still
+ * free, and one of its zones as much as the account may still add. So the heaviest user is refused
+ * first, and some capacity always remains for the others. Thread-safe.
+ */
+final class AdmissionControl {
+  private final Cost capacity;
+
+  // No entry is zero.
+  private final Map<String, Cost> usageByAccount = new HashMap<>();
+  private final Map<Flow, Cost> usageByFlow = new HashMap<>();
+  private Cost totalUsage = Cost.ZERO;
+
+  AdmissionControl(Cost capacity) {
+    this.capacity = capacity;
+  }
+
+  /** Reserves {@code cost} and returns true, unless {@code flow} has used its share. */
+  synchronized boolean tryAcquire(Flow flow, Cost cost) {
+    Cost accountUsage = usageByAccount.getOrDefault(flow.account(), Cost.ZERO);
+    Cost flowUsage = usageByFlow.getOrDefault(flow, Cost.ZERO);
+    if (!cost.add(flowUsage).add(accountUsage).add(totalUsage).fitsWithin(capacity)) {
+      return false;
+    }
+    usageByAccount.put(flow.account(), accountUsage.add(cost));
+    usageByFlow.put(flow, flowUsage.add(cost));
+    totalUsage = totalUsage.add(cost);
+    return true;
+  }
+
+  synchronized void release(Flow flow, Cost cost) {
+    subtractUsage(usageByAccount, flow.account(), cost);
+    subtractUsage(usageByFlow, flow, cost);
+    totalUsage = totalUsage.subtract(cost);
+  }
+
+  private static <K> void subtractUsage(Map<K, Cost> usages, K key, Cost cost) {
+    usages.computeIfPresent(key, (_, usage) -> usage.equals(cost) ? null : usage.subtract(cost));
+  }
+
+  synchronized Cost getUsage() {
+    return totalUsage;
+  }
+}

@@ -1,0 +1,263 @@
+package io.sablewire.api.write;
+
+import io.sablewire.api.write.WriteException.Reason;
+import io.sablewire.api.write.WriteQueue.Release;
+import io.sablewire.api.write.WriteQueue.Slice;
+import io.sablewire.api.write.WriteRequest.DomainWrite;
+import io.sablewire.api.write.WriteRequest.DryRun;
+import io.sablewire.api.write.WriteRequest.SwitchGeneration;
+import io.sablewire.api.write.WriteRequest.UpdateZone;
+import io.sablewire.api.write.WriteRequest.ZoneWrite;
+import io.sablewire.changelog.ChangePublisher;
+import io.sablewire.core.build.ReadLimitException;
+import io.sablewire.core.model.DnsName;
+import io.sablewire.zonedb.Shard;
+import io.sablewire.zonedb.SqlErrors;
+import io.sablewire.zonedb.write.LockRequest;
+import io.sablewire.zonedb.write.NameAddress;
+import io.sablewire.zonedb.write.WorkingSet;
+import io.sablewire.zonedb.write.WriteTransaction;
+import io.sablewire.zonedb.write.ZoneRow;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Commits and publishes the batches of one shard. When a COMMIT gets no reply, the next attempt
+ * looks for its history tokens under the domain locks, so each write takes effect exactly once.
+ */
+final class BatchCommitter {
+  private static final Logger LOG = LoggerFactory.getLogger(BatchCommitter.class);
+
+  private final Shard shard;
+  private final WriteQueue queue;
+  private final ChangePublisher publisher;
+  private final WriteMetrics metrics;
+  private final Duration requestTimeout;
+
+  BatchCommitter(
+      Shard shard,
+      WriteQueue queue,
+      ChangePublisher publisher,
+      WriteMetrics metrics,
+      Duration requestTimeout) {
+    this.shard = shard;
+    this.queue = queue;
+    this.publisher = publisher;
+    this.metrics = metrics;
+    this.requestTimeout = requestTimeout;
+  }
+
+  /** Finishes or requeues each write of {@code batch}, and releases its slices. */
+  void commitBatch(List<Slice> batch, Duration lockTimeout) {
+    List<Slice> held = new ArrayList<>(batch);
+    try {
+      expireWrites(held);
+      commitSlices(held, lockTimeout);
+    } catch (SQLException e) {
+      if (!SqlErrors.isLockTimeout(e)) {
+        metrics.recordRetry();
+        LOG.warn("Retrying a write transaction on shard={}: {}", shard.getIndex(), e.toString());
+      }
+      removeFinishedWrites(held);
+      queue.releaseSlices(held, Release.FAILED);
+    }
+  }
+
+  private void expireWrites(List<Slice> slices) {
+    long now = System.nanoTime();
+    for (PendingWrite write : listWrites(slices)) {
+      if (now - write.submitNanos > requestTimeout.toNanos()) {
+        write.fail(
+            Reason.UNAVAILABLE,
+            "The database or the domain's lock was unavailable for %d s"
+                .formatted(requestTimeout.toSeconds()),
+            null);
+      }
+    }
+    removeFinishedWrites(slices);
+  }
+
+  private static void removeFinishedWrites(List<Slice> slices) {
+    slices.forEach(slice -> slice.writes().removeIf(write -> write.future.isDone()));
+  }
+
+  private static List<PendingWrite> listWrites(List<Slice> slices) {
+    List<PendingWrite> writes = new ArrayList<>(slices.size());
+    slices.forEach(slice -> writes.addAll(slice.writes()));
+    return writes;
+  }
+
+  /** Removes from {@code held} each slice that it releases. Throws only transient errors. */
+  private void commitSlices(List<Slice> held, Duration lockTimeout) throws SQLException {
+    try {
+      if (!listWrites(held).isEmpty()) {
+        runTransaction(held, lockTimeout);
+      }
+    } catch (SQLException | RuntimeException e) {
+      if (e instanceof SQLException error && SqlErrors.isTransient(error)) {
+        throw error;
+      }
+      isolateFailure(held, e);
+    }
+    queue.releaseSlices(held, Release.EXECUTED);
+  }
+
+  /** Fails a single write, or retries each write of a larger batch in its own transaction. */
+  private void isolateFailure(List<Slice> held, Exception error) {
+    List<PendingWrite> writes = listWrites(held);
+    if (writes.size() > 1) {
+      writes.forEach(write -> write.isIsolated = true);
+      queue.releaseSlices(held, Release.FAILED);
+      held.clear();
+    } else if (error instanceof ReadLimitException) {
+      writes
+          .getFirst()
+          .fail(
+              Reason.TOO_LARGE,
+              "The names of this request hold more than %d bytes; edit fewer names at a time"
+                  .formatted(WriteTransaction.MAX_READ_BYTES),
+              error);
+    } else {
+      LOG.error("Cannot execute a write on shard={}", shard.getIndex(), error);
+      writes.getFirst().fail(Reason.UNAVAILABLE, "The database refused the write", error);
+    }
+  }
+
+  private void runTransaction(List<Slice> held, Duration lockTimeout) throws SQLException {
+    long startNanos = System.nanoTime();
+    Map<PendingWrite, WriteResult> saved = new LinkedHashMap<>();
+    List<Runnable> unsavedReplies = new ArrayList<>();
+    long nanos;
+    try (WriteTransaction transaction = new WriteTransaction(shard)) {
+      WorkingSet rows = transaction.lockDomains(createLockRequest(listWrites(held)), lockTimeout);
+      nanos = metrics.lock.recordSince(startNanos);
+      List<Slice> skipped = held.stream().filter(slice -> isSkipped(slice, rows)).toList();
+      if (!skipped.isEmpty()) {
+        held.removeIf(slice -> isSkipped(slice, rows));
+        metrics.recordSkips(skipped.size());
+        queue.releaseSlices(skipped, Release.SKIPPED);
+      }
+      List<PendingWrite> writes = listWrites(held);
+      for (PendingWrite write : writes) {
+        metrics.queue.recordNanos(startNanos - write.submitNanos);
+        if (write.uncertainResult != null && !rows.isCommitted(write.uncertainResult.change())) {
+          write.uncertainResult = null;
+        }
+      }
+      transaction.readNames(listAddresses(writes, rows));
+      nanos = metrics.read.recordSince(nanos);
+      executeWrites(writes, rows, saved, unsavedReplies);
+      saved.forEach((write, result) -> write.uncertainResult = result);
+      nanos = metrics.validate.recordSince(nanos);
+      transaction.commit();
+    }
+    nanos = metrics.commit.recordSince(nanos);
+    metrics.recordCommit(saved.size());
+    publishResults(saved, nanos);
+    // Only now: a refusal may depend on an earlier write of this transaction.
+    unsavedReplies.forEach(Runnable::run);
+  }
+
+  private static LockRequest createLockRequest(List<PendingWrite> writes) {
+    LockRequest locks = new LockRequest();
+    for (PendingWrite write : writes) {
+      switch (write.request) {
+        case DomainWrite request -> locks.domains().add(request.domain());
+        case ZoneWrite request -> locks.zoneIds().add(request.target().zoneId());
+      }
+      if (write.request instanceof UpdateZone update && update.status() != null) {
+        locks.statusZoneIds().add(update.target().zoneId());
+      } else if (write.request instanceof SwitchGeneration switching) {
+        locks.generations().add(switching.generation());
+      }
+      if (write.uncertainResult != null) {
+        locks.uncertainChanges().add(write.uncertainResult.change());
+      }
+    }
+    return locks;
+  }
+
+  private static boolean isSkipped(Slice slice, WorkingSet rows) {
+    if (slice.writes().isEmpty()) {
+      return false;
+    }
+    return switch (slice.writes().getFirst().request) {
+      case DomainWrite request -> !rows.isLocked(request.domain());
+      case ZoneWrite request -> {
+        ZoneRow row = rows.findZone(request.target().zoneId());
+        yield row != null && !rows.isLocked(row.zone().domain());
+      }
+    };
+  }
+
+  private static List<NameAddress> listAddresses(List<PendingWrite> writes, WorkingSet rows) {
+    List<NameAddress> addresses = new ArrayList<>();
+    for (PendingWrite write : writes) {
+      if (!(write.request instanceof ZoneWrite request)) {
+        continue;
+      }
+      ZoneRow row = rows.findZone(request.target().zoneId());
+      if (row != null && request.target().canAccess(row)) {
+        DnsName domain = row.zone().domain();
+        for (DnsName name : RequestExecutor.getNames(request)) {
+          if (name.isWithin(domain)) {
+            addresses.add(new NameAddress(row.zone().generation(), domain.relativize(name)));
+          }
+        }
+      }
+    }
+    return addresses;
+  }
+
+  private static void executeWrites(
+      List<PendingWrite> writes,
+      WorkingSet rows,
+      Map<PendingWrite, WriteResult> saved,
+      List<Runnable> unsavedReplies) {
+    RequestExecutor executor = new RequestExecutor(rows);
+    for (PendingWrite write : writes) {
+      try {
+        WriteResult result =
+            write.uncertainResult != null
+                ? write.uncertainResult
+                : executor.executeRequest(write.request);
+        if (write.request instanceof DryRun) {
+          unsavedReplies.add(() -> write.future.complete(result));
+        } else {
+          saved.put(write, result);
+        }
+      } catch (RuntimeException e) {
+        unsavedReplies.add(() -> write.future.completeExceptionally(e));
+      }
+    }
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // The callback completes the write's future.
+  private void publishResults(Map<PendingWrite, WriteResult> saved, long commitNanos) {
+    List<CompletableFuture<Void>> acknowledgements =
+        publisher.publishChanges(saved.values().stream().map(WriteResult::change).toList());
+    int index = 0;
+    for (Map.Entry<PendingWrite, WriteResult> entry : saved.entrySet()) {
+      PendingWrite write = entry.getKey();
+      WriteResult result = entry.getValue();
+      acknowledgements
+          .get(index++)
+          .whenComplete(
+              (_, error) -> {
+                metrics.publish.recordSince(commitNanos);
+                if (error == null) {
+                  write.future.complete(result);
+                } else {
+                  write.fail(Reason.OUTCOME_UNKNOWN, "The change log is unavailable", error);
+                }
+              });
+    }
+  }
+}

@@ -1,0 +1,156 @@
+package io.sablewire.api.write;
+
+import io.prometheus.metrics.core.metrics.GaugeWithCallback;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.sablewire.api.write.PendingWrite.Cost;
+import io.sablewire.api.write.WriteException.Reason;
+import io.sablewire.api.write.WriteQueue.Lane;
+import io.sablewire.api.write.WriteRequest.DomainWrite;
+import io.sablewire.api.write.WriteRequest.ZoneWrite;
+import io.sablewire.changelog.ChangePublisher;
+import io.sablewire.core.model.Labels;
+import io.sablewire.zonedb.Shard;
+import io.sablewire.zonedb.ZoneDatabase;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Admits writes and runs the threads that commit them in groups, separately for each shard. */
+public final class GroupCommitWriter implements ZoneWriter, AutoCloseable {
+  private static final int LOCK_WAIT_THREAD_COUNT = 4;
+  private static final int LARGE_THREAD_COUNT = 2;
+  private static final Duration LOCK_WAIT_TIMEOUT = Duration.ofMillis(100);
+  private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(5);
+
+  /**
+   * Limits for each shard.
+   *
+   * @param threadCount the number of shared transactions that run at once
+   * @param maxEvents the capacity for names in admitted writes
+   * @param maxBytes the capacity for the memory of admitted writes
+   * @param requestTimeout how long a write is retried
+   */
+  public record Limits(int threadCount, long maxEvents, long maxBytes, Duration requestTimeout) {
+    public static Limits createDefault(int shardCount) {
+      long maxBytes = Math.min(512L << 20, Runtime.getRuntime().maxMemory() / 3 / shardCount);
+      return new Limits(4, 150_000, maxBytes, Duration.ofSeconds(15));
+    }
+  }
+
+  /** Each shard admits separately, so that one that is down cannot fill the others' capacity. */
+  private record ShardQueue(AdmissionControl admission, WriteQueue queue) {}
+
+  private final ZoneDatabase database;
+  private final WriteMetrics metrics;
+  private final Cost capacity;
+  private final List<ShardQueue> shardQueues = new ArrayList<>();
+  private final List<Thread> threads = new ArrayList<>();
+  private volatile boolean isClosed;
+
+  public GroupCommitWriter(
+      ZoneDatabase database,
+      ChangePublisher publisher,
+      PrometheusRegistry registry,
+      Limits limits) {
+    this.database = database;
+    metrics = new WriteMetrics(registry);
+    capacity = new Cost(limits.maxEvents(), limits.maxBytes());
+    for (Shard shard : database.getShards()) {
+      WriteQueue queue = new WriteQueue();
+      shardQueues.add(new ShardQueue(new AdmissionControl(capacity), queue));
+      BatchCommitter committer =
+          new BatchCommitter(shard, queue, publisher, metrics, limits.requestTimeout());
+      startThreads(queue, committer, Lane.SHARED, limits.threadCount());
+      startThreads(queue, committer, Lane.LOCK_WAIT, LOCK_WAIT_THREAD_COUNT);
+      startThreads(queue, committer, Lane.LARGE, LARGE_THREAD_COUNT);
+    }
+    GaugeWithCallback.builder()
+        .name("sablewire_write_pending_bytes")
+        .help("Memory of admitted writes")
+        .callback(callback -> callback.call((double) countPendingBytes()))
+        .register(registry);
+  }
+
+  private void startThreads(WriteQueue queue, BatchCommitter committer, Lane lane, int count) {
+    Duration lockTimeout = lane == Lane.LOCK_WAIT ? LOCK_WAIT_TIMEOUT : Duration.ZERO;
+    Runnable loop =
+        () -> {
+          try {
+            while (true) {
+              committer.commitBatch(queue.takeBatch(lane), lockTimeout);
+            }
+          } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+          }
+        };
+    for (int i = 0; i < count; i++) {
+      String name = "write-%s-%d".formatted(Labels.getLabel(lane), threads.size());
+      threads.add(Thread.ofPlatform().daemon().name(name).start(loop));
+    }
+  }
+
+  @Override
+  @SuppressWarnings("FutureReturnValueIgnored") // The callback completes the reply.
+  public CompletableFuture<WriteResult> submit(WriteRequest request) {
+    Shard shard =
+        switch (request) {
+          case ZoneWrite write -> database.getShard(write.target().zoneId());
+          case DomainWrite write -> database.getShard(write.domain());
+        };
+    ShardQueue target = shardQueues.get(shard.getIndex());
+    PendingWrite write = new PendingWrite(request);
+    if (isClosed) {
+      return refuseWrite(Reason.UNAVAILABLE, "This API node is shutting down; use another one");
+    }
+    if (!write.cost.fitsWithin(capacity)) {
+      return refuseWrite(
+          Reason.TOO_LARGE,
+          "The write needs %s and the limit is %s".formatted(write.cost, capacity));
+    }
+    if (!target.admission().tryAcquire(write.flow, write.cost)) {
+      return refuseWrite(
+          Reason.OVERLOADED, "This account has too many writes in progress; retry after a second");
+    }
+    // A separate future, so that a caller's cancellation cannot release capacity that is in use.
+    CompletableFuture<WriteResult> reply = new CompletableFuture<>();
+    write.future.whenComplete(
+        (result, error) -> {
+          target.admission().release(write.flow, write.cost);
+          metrics.total.recordSince(write.submitNanos);
+          metrics.recordOutcome(error);
+          if (error == null) {
+            reply.complete(result);
+          } else {
+            reply.completeExceptionally(error);
+          }
+        });
+    target.queue().addWrite(write);
+    return reply;
+  }
+
+  private CompletableFuture<WriteResult> refuseWrite(Reason reason, String message) {
+    WriteException error = new WriteException(reason, message);
+    metrics.recordOutcome(error);
+    return CompletableFuture.failedFuture(error);
+  }
+
+  private long countPendingBytes() {
+    return shardQueues.stream().mapToLong(shard -> shard.admission().getUsage().byteCount()).sum();
+  }
+
+  /** Refuses new writes, waits briefly for the admitted ones, and stops the threads. */
+  @Override
+  public void close() {
+    isClosed = true;
+    long deadline = System.nanoTime() + DRAIN_TIMEOUT.toNanos();
+    try {
+      while (countPendingBytes() > 0 && System.nanoTime() - deadline < 0) {
+        Thread.sleep(10);
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+    threads.forEach(Thread::interrupt);
+  }
+}

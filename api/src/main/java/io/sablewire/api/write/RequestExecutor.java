@@ -1,0 +1,303 @@
+package io.sablewire.api.write;
+
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
+import io.sablewire.api.write.WriteException.Reason;
+import io.sablewire.api.write.WriteRequest.AcceptHistory;
+import io.sablewire.api.write.WriteRequest.CreateZone;
+import io.sablewire.api.write.WriteRequest.DeleteZone;
+import io.sablewire.api.write.WriteRequest.DryRun;
+import io.sablewire.api.write.WriteRequest.EditNames;
+import io.sablewire.api.write.WriteRequest.PatchRRsets;
+import io.sablewire.api.write.WriteRequest.RRsetPatch;
+import io.sablewire.api.write.WriteRequest.Rebuild;
+import io.sablewire.api.write.WriteRequest.SwitchGeneration;
+import io.sablewire.api.write.WriteRequest.UpdateZone;
+import io.sablewire.api.write.WriteRequest.ZoneWrite;
+import io.sablewire.core.model.Change;
+import io.sablewire.core.model.Change.Kind;
+import io.sablewire.core.model.DnsName;
+import io.sablewire.core.model.DomainVersion;
+import io.sablewire.core.model.InvalidInputException;
+import io.sablewire.core.model.NameKey;
+import io.sablewire.core.model.NameRecords;
+import io.sablewire.core.model.RRset;
+import io.sablewire.core.model.Zone;
+import io.sablewire.core.model.ZoneSettings;
+import io.sablewire.core.model.ZoneStatus;
+import io.sablewire.zonedb.write.NameAddress;
+import io.sablewire.zonedb.write.WorkingSet;
+import io.sablewire.zonedb.write.ZoneRow;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.xbill.DNS.Type;
+
+/**
+ * Validates requests and applies them to a working set, without I/O. A request that throws has
+ * modified nothing, so it needs no savepoint and cannot fail the others in its transaction.
+ */
+final class RequestExecutor {
+  private static final SecureRandom SEEDS = new SecureRandom();
+  private static final ThreadLocal<SplittableRandom> TOKENS =
+      ThreadLocal.withInitial(() -> new SplittableRandom(SEEDS.nextLong()));
+
+  private final WorkingSet rows;
+
+  RequestExecutor(WorkingSet rows) {
+    this.rows = rows;
+  }
+
+  /** Returns the absolute names that {@code request} reads. */
+  static Collection<DnsName> getNames(WriteRequest request) {
+    return switch (request) {
+      case PatchRRsets patch -> Lists.transform(patch.patches(), RRsetPatch::name);
+      case EditNames edit -> edit.names();
+      case DryRun dryRun -> getNames(dryRun.request());
+      case CreateZone _, AcceptHistory _, UpdateZone _, DeleteZone _ -> List.of();
+      case Rebuild _, SwitchGeneration _ -> List.of();
+    };
+  }
+
+  /** Executes a request whose domain is locked and whose names are read. */
+  WriteResult executeRequest(WriteRequest request) {
+    try {
+      WriteResult result = computeResult(request);
+      if (!(request instanceof DryRun)) {
+        applyResult(request, result);
+      }
+      return result;
+    } catch (InvalidInputException e) {
+      throw new WriteException(Reason.INVALID, String.valueOf(e.getMessage()), e);
+    }
+  }
+
+  private WriteResult computeResult(WriteRequest request) {
+    return switch (request) {
+      case CreateZone create -> createZone(create);
+      case AcceptHistory accept -> acceptHistory(accept);
+      case UpdateZone update ->
+          updateZone(
+              getZone(update),
+              update.status() == null ? Kind.UPDATE_SETTINGS : Kind.UPDATE_STATUS,
+              Objects.requireNonNullElse(update.status(), getZone(update).zone().status()),
+              update.settings());
+      case SwitchGeneration switching -> {
+        ZoneRow row =
+            getZone(switching).withGeneration(switching.generation(), switching.rrsetCount());
+        yield updateZone(row, Kind.IMPORT, row.zone().status(), switching.settings());
+      }
+      case DeleteZone delete -> createResult(getZone(delete).toTombstone(), Kind.DELETE_ZONE);
+      case Rebuild rebuild -> createResult(getZone(rebuild), Kind.REBUILD);
+      case PatchRRsets patch -> patchRRsets(getZone(patch), patch.patches());
+      case EditNames edit -> editNames(getZone(edit), edit);
+      case DryRun dryRun -> computeResult(dryRun.request());
+    };
+  }
+
+  /** Modifies the working set. Only its first step can refuse the request. */
+  private void applyResult(WriteRequest request, WriteResult result) {
+    Change change = result.change();
+    if (request instanceof SwitchGeneration switching
+        && !rows.attachGeneration(switching.generation(), change.zoneId())) {
+      throw new WriteException(
+          Reason.CONFLICT,
+          "The import into generation=%d has expired; upload the zone file again"
+              .formatted(switching.generation()));
+    }
+    if (request instanceof AcceptHistory accept) {
+      rows.putAcceptedToken(accept.domain(), accept.edgeVersion().historyToken());
+    }
+    rows.appendChange(change);
+    ZoneRow row = result.row();
+    if (row == null) {
+      return;
+    }
+    Zone zone = row.zone();
+    ZoneRow previous = rows.findZone(zone.id());
+    if (previous != null && (row.isDeleted() || change.kind() == Kind.IMPORT)) {
+      rows.retireGeneration(previous.zone().generation(), zone.id());
+    }
+    if (zone.status().isOwner() && (previous == null || !previous.zone().status().isOwner())) {
+      for (ZoneRow other : rows.getLiveZones(zone.domain())) {
+        if (other.zone().status().isOwner()) {
+          rows.putZone(
+              other
+                  .withState(ZoneStatus.MOVED, other.zone().settings())
+                  .withVersion(row.version()));
+        }
+      }
+    }
+    rows.putZone(row);
+    for (NameRecords records : result.records()) {
+      SortedMap<Integer, RRset> rrsets = new TreeMap<>();
+      records.rrsets().forEach(rrset -> rrsets.put(rrset.type(), rrset));
+      rows.putRRsets(new NameAddress(zone.generation(), records.name()), rrsets);
+    }
+  }
+
+  private ZoneRow getZone(ZoneWrite request) {
+    ZoneTarget target = request.target();
+    ZoneRow row = rows.findZone(target.zoneId());
+    if (row == null || !target.canAccess(row)) {
+      throw new WriteException(
+          Reason.NOT_FOUND, "Zone %d does not exist".formatted(target.zoneId()));
+    }
+    if (target.ifMatchVersion() != null && row.version() > target.ifMatchVersion()) {
+      throw new WriteException(
+          Reason.PRECONDITION_FAILED,
+          "Zone %d changed at version %d, after version %d"
+              .formatted(target.zoneId(), row.version(), target.ifMatchVersion()));
+    }
+    return row;
+  }
+
+  private WriteResult createZone(CreateZone request) {
+    for (ZoneRow other : rows.getLiveZones(request.domain())) {
+      if (other.account().equals(request.account())) {
+        throw new WriteException(
+            Reason.CONFLICT,
+            "Account '%s' already has the zone %s with id %d"
+                .formatted(request.account(), request.domain(), other.zone().id()));
+      }
+    }
+    long id = rows.allocateZoneId(request.domain());
+    ZoneSettings settings = ZoneSettings.DEFAULTS.applyPatch(request.settings());
+    Zone zone = new Zone(id, request.domain(), request.status(), settings, id);
+    return createResult(new ZoneRow(zone, request.account(), 0, 0, false), Kind.CREATE_ZONE);
+  }
+
+  private WriteResult acceptHistory(AcceptHistory request) {
+    DomainVersion current = rows.getVersion(request.domain());
+    long number = Math.addExact(Math.max(current.number(), request.edgeVersion().number()), 1);
+    ZoneRow row =
+        rows.getLiveZones(request.domain()).stream()
+            .max(Comparator.comparing(candidate -> candidate.zone().status().isOwner()))
+            .map(candidate -> candidate.withVersion(number))
+            .orElse(null);
+    Change change =
+        new Change(
+            request.domain(),
+            createVersion(number),
+            current.historyToken(),
+            row == null ? 0 : row.zone().id(),
+            Kind.REBUILD,
+            List.of(),
+            List.of(),
+            List.of());
+    return new WriteResult(change, row, List.of());
+  }
+
+  private WriteResult updateZone(ZoneRow row, Kind kind, ZoneStatus status, ObjectNode patch) {
+    return createResult(
+        row.withState(status, row.zone().settings().applyPatch(patch)),
+        kind,
+        List.of(),
+        Set.of(),
+        ImmutableList.copyOf(patch.fieldNames()));
+  }
+
+  private WriteResult patchRRsets(ZoneRow row, List<RRsetPatch> patches) {
+    Map<DnsName, SortedMap<Integer, RRset>> edited = new TreeMap<>();
+    Set<Map.Entry<DnsName, Integer>> patchedRRsets = new HashSet<>();
+    Set<Integer> types = new TreeSet<>();
+    for (RRsetPatch patch : patches) {
+      if (!patchedRRsets.add(Map.entry(patch.name(), patch.type()))) {
+        throw new InvalidInputException(
+            "The %s RRset at %s appears more than once"
+                .formatted(Type.string(patch.type()), patch.name()));
+      }
+      SortedMap<Integer, RRset> rrsets =
+          edited.computeIfAbsent(patch.name(), name -> copyRRsets(row.zone(), name));
+      if (patch.rrset() != null) {
+        rrsets.put(patch.type(), patch.rrset());
+      } else if (patch.name().equals(row.zone().domain())
+          && (patch.type() == Type.SOA || patch.type() == Type.NS)) {
+        throw new InvalidInputException(
+            "The apex %s RRset of %s cannot be deleted: it comes from the zone's settings"
+                .formatted(Type.string(patch.type()), patch.name()));
+      } else {
+        rrsets.remove(patch.type());
+      }
+      types.add(patch.type());
+    }
+    return createEditResult(row, edited, types);
+  }
+
+  private WriteResult editNames(ZoneRow row, EditNames request) {
+    Zone zone = row.zone();
+    Map<DnsName, SortedMap<Integer, RRset>> editable = new HashMap<>();
+    request.names().forEach(name -> editable.put(name, copyRRsets(zone, name)));
+    request.editor().editNames(zone, rows.getVersion(zone.domain()).number(), Map.copyOf(editable));
+    Map<DnsName, SortedMap<Integer, RRset>> edited = new TreeMap<>();
+    Set<Integer> types = new TreeSet<>();
+    editable.forEach(
+        (name, after) -> {
+          SortedMap<Integer, RRset> before = copyRRsets(zone, name);
+          for (int type : Sets.union(before.keySet(), after.keySet())) {
+            if (!Objects.equals(before.get(type), after.get(type))) {
+              edited.put(name, after);
+              types.add(type);
+            }
+          }
+        });
+    return createEditResult(row, edited, types);
+  }
+
+  private SortedMap<Integer, RRset> copyRRsets(Zone zone, DnsName name) {
+    return rows.copyRRsets(new NameAddress(zone.generation(), zone.domain().relativize(name)));
+  }
+
+  private WriteResult createEditResult(
+      ZoneRow row, Map<DnsName, SortedMap<Integer, RRset>> edited, Set<Integer> types) {
+    DnsName domain = row.zone().domain();
+    List<NameRecords> names = new ArrayList<>(edited.size());
+    edited.forEach(
+        (name, rrsets) -> {
+          NameKey key = domain.relativize(name);
+          names.add(new NameRecords(key, List.copyOf(rrsets.values())));
+          names.getLast().validate(domain);
+        });
+    return createResult(row, Kind.EDIT_RECORDS, names, types, List.of());
+  }
+
+  private WriteResult createResult(ZoneRow row, Kind kind) {
+    return createResult(row, kind, List.of(), Set.of(), List.of());
+  }
+
+  private WriteResult createResult(
+      ZoneRow row, Kind kind, List<NameRecords> names, Set<Integer> types, List<String> settings) {
+    DomainVersion current = rows.getVersion(row.zone().domain());
+    Change change =
+        new Change(
+            row.zone().domain(),
+            createVersion(current.number() + 1),
+            current.historyToken(),
+            row.zone().id(),
+            kind,
+            Lists.transform(names, NameRecords::name),
+            List.copyOf(types),
+            settings);
+    return new WriteResult(change, row.withVersion(change.version().number()), names);
+  }
+
+  /** Token 0 is reserved for version 0. */
+  private static DomainVersion createVersion(long number) {
+    return new DomainVersion(number, requireNonNull(TOKENS.get()).nextLong(1, Long.MAX_VALUE));
+  }
+}

@@ -1,0 +1,25 @@
+package io.sablewire.api.write;
+
+import io.sablewire.changelog.ChangeLogProducer;
+import io.sablewire.core.build.StoreReader;
+import io.sablewire.runtime.KafkaOptions;
+import io.sablewire.runtime.Node;
+import io.sablewire.zonedb.ZoneDatabase;
+
+/** Starts the write path of an API node. */
+public final class WritePath {
+  private WritePath() {}
+
+  /** Waits for Kafka, then starts the writer and the outbox tasks, which stop with the node. */
+  public static ZoneWriter start(
+      Node node, ZoneDatabase database, KafkaOptions kafka, StoreReader store, WriteOptions options)
+      throws InterruptedException {
+    ChangeLogProducer log = node.closeOnShutdown(ChangeLogProducer.open(kafka, "api"));
+    return node.closeOnShutdown(
+        new GroupCommitWriter(
+            database,
+            log,
+            node.getMetrics(),
+            GroupCommitWriter.Limits.createDefault(database.getShards().size())));
+  }
+}

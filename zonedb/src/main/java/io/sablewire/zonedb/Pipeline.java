@@ -1,0 +1,81 @@
+package io.sablewire.zonedb;
+
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.StringJoiner;
+import java.util.function.Function;
+import java.util.function.ToIntFunction;
+import java.util.function.ToLongFunction;
+
+/**
+ * Prepared statements that share one round trip. Under READ COMMITTED each has its own snapshot. An
+ * error skips the statements after it.
+ */
+public final class Pipeline {
+  /** Consumes the current row of a result. */
+  @FunctionalInterface
+  public interface RowHandler {
+    void handleRow(ResultSet row) throws SQLException;
+  }
+
+  private final StringJoiner sql = new StringJoiner(";");
+  private final List<Object> parameters = new ArrayList<>();
+  private final List<RowHandler> handlers = new ArrayList<>();
+
+  /** Adds a statement whose rows, if any, are ignored. A Java array binds as an SQL array. */
+  public Pipeline addCommand(String statement, Object... values) {
+    return addQuery(statement, _ -> {}, values);
+  }
+
+  public Pipeline addQuery(String statement, RowHandler handler, Object... values) {
+    sql.add(statement);
+    handlers.add(handler);
+    Collections.addAll(parameters, values);
+    return this;
+  }
+
+  public void execute(Connection connection) throws SQLException {
+    try (PreparedStatement statement = connection.prepareStatement(sql.toString())) {
+      for (int i = 0; i < parameters.size(); i++) {
+        statement.setObject(i + 1, parameters.get(i));
+      }
+      boolean hasRows = statement.execute();
+      for (RowHandler handler : handlers) {
+        if (hasRows) {
+          try (ResultSet rows = statement.getResultSet()) {
+            while (rows.next()) {
+              handler.handleRow(rows);
+            }
+          }
+        }
+        hasRows = statement.getMoreResults();
+      }
+    }
+  }
+
+  /** Returns a {@code bigint[]} parameter. */
+  public static <T> Object toLongs(Collection<T> rows, ToLongFunction<T> column) {
+    return rows.stream().mapToLong(column).toArray();
+  }
+
+  /** Returns an {@code int[]} parameter. */
+  public static <T> Object toInts(Collection<T> rows, ToIntFunction<T> column) {
+    return rows.stream().mapToInt(column).toArray();
+  }
+
+  /** Returns a {@code text[]} parameter. */
+  public static <T> Object toTexts(Collection<T> rows, Function<T, ?> column) {
+    return rows.stream().map(row -> column.apply(row).toString()).toArray(String[]::new);
+  }
+
+  /** Returns a {@code bytea[]} parameter. */
+  public static <T> Object toByteArrays(Collection<T> rows, Function<T, byte[]> column) {
+    return rows.stream().map(column).toArray(byte[][]::new);
+  }
+}

@@ -1,0 +1,29 @@
+package io.sablewire.zonedb.write;
+
+import io.sablewire.core.model.Change;
+import io.sablewire.core.model.DnsName;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * The rows that a transaction locks and reads. The caller fills the collections.
+ *
+ * @param zoneIds zones to read, whose domains are locked
+ * @param statusZoneIds those of {@code zoneIds} whose domain's other zones are read too
+ * @param domains domains to create if missing, to lock, and whose zones are read; each element also
+ *     allocates one zone id
+ * @param generations importing generations to lock
+ * @param uncertainChanges changes whose COMMIT got no reply
+ */
+public record LockRequest(
+    Set<Long> zoneIds,
+    Set<Long> statusZoneIds,
+    List<DnsName> domains,
+    Set<Long> generations,
+    List<Change> uncertainChanges) {
+  public LockRequest() {
+    this(new HashSet<>(), new HashSet<>(), new ArrayList<>(), new HashSet<>(), new ArrayList<>());
+  }
+}

@@ -1,0 +1,121 @@
+package io.sablewire.zonedb.write;
+
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.SetMultimap;
+import io.sablewire.core.model.Change;
+import io.sablewire.core.model.DnsName;
+import io.sablewire.core.model.DomainVersion;
+import io.sablewire.core.model.Partitions;
+import io.sablewire.core.model.RRset;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rows that one {@link WriteTransaction} has read, with its modifications applied in memory.
+ * Each request of a group commit sees the effects of those before it. Does no I/O.
+ */
+public final class WorkingSet {
+  // Holds exactly the locked domains.
+  final Map<DnsName, DomainVersion> versions = new HashMap<>();
+  final Map<Long, ZoneRow> storedZones = new HashMap<>();
+  final SetMultimap<DnsName, Long> zoneIdsByDomain = LinkedHashMultimap.create();
+  final Map<NameAddress, SortedMap<Integer, RRset>> storedNames = new HashMap<>();
+  final ListMultimap<Integer, Long> unusedZoneIdsByPartition = ArrayListMultimap.create();
+  final Map<Long, Long> zoneIdsByImportingGeneration = new HashMap<>();
+  final Set<DomainVersion> committedVersions = new HashSet<>();
+
+  final List<Change> changes = new ArrayList<>();
+  final Map<DnsName, Long> acceptedTokens = new HashMap<>();
+  final Map<Long, ZoneRow> modifiedZones = new LinkedHashMap<>();
+  final Map<NameAddress, SortedMap<Integer, RRset>> modifiedNames = new LinkedHashMap<>();
+  final List<Long> attachedGenerations = new ArrayList<>();
+  final Map<Long, Long> zoneIdsByRetiredGeneration = new LinkedHashMap<>();
+
+  WorkingSet() {}
+
+  public boolean isLocked(DnsName domain) {
+    return versions.containsKey(domain);
+  }
+
+  public DomainVersion getVersion(DnsName domain) {
+    return requireNonNull(versions.get(domain), "The domain is not locked");
+  }
+
+  /** Returns whether one of {@link LockRequest#uncertainChanges} is committed. */
+  public boolean isCommitted(Change change) {
+    return committedVersions.contains(change.version());
+  }
+
+  public @Nullable ZoneRow findZone(long zoneId) {
+    return modifiedZones.getOrDefault(zoneId, storedZones.get(zoneId));
+  }
+
+  /** Returns the zones of {@code domain} that were read and are not deleted. */
+  public List<ZoneRow> getLiveZones(DnsName domain) {
+    return zoneIdsByDomain.get(domain).stream()
+        .map(id -> requireNonNull(findZone(id)))
+        .filter(row -> !row.isDeleted())
+        .toList();
+  }
+
+  /** Returns a mutable copy of the RRsets of a name that was read, by type. */
+  public SortedMap<Integer, RRset> copyRRsets(NameAddress address) {
+    return new TreeMap<>(
+        requireNonNull(
+            modifiedNames.getOrDefault(address, storedNames.get(address)),
+            "The name was not read"));
+  }
+
+  public long allocateZoneId(DnsName domain) {
+    return unusedZoneIdsByPartition.get(Partitions.getPartition(domain)).removeLast();
+  }
+
+  /** Makes an importing generation of the zone live. Returns false if there is no such one. */
+  public boolean attachGeneration(long generation, long zoneId) {
+    return zoneIdsByImportingGeneration.remove(generation, zoneId)
+        && attachedGenerations.add(generation);
+  }
+
+  public void retireGeneration(long generation, long zoneId) {
+    zoneIdsByRetiredGeneration.put(generation, zoneId);
+  }
+
+  public void putZone(ZoneRow row) {
+    modifiedZones.put(row.zone().id(), row);
+    zoneIdsByDomain.put(row.zone().domain(), row.zone().id());
+  }
+
+  public void putRRsets(NameAddress address, SortedMap<Integer, RRset> rrsets) {
+    modifiedNames.put(address, rrsets);
+  }
+
+  public void putAcceptedToken(DnsName domain, long token) {
+    acceptedTokens.put(domain, token);
+  }
+
+  /** Appends {@code change} to its domain's history. */
+  public void appendChange(Change change) {
+    DomainVersion current = getVersion(change.domain());
+    checkState(
+        change.previousToken() == current.historyToken()
+            && change.version().number() > current.number(),
+        "change=%s does not follow version=%s",
+        change,
+        current);
+    versions.put(change.domain(), change.version());
+    changes.add(change);
+  }
+}

@@ -1,0 +1,211 @@
+package io.sablewire.zonedb.write;
+
+import static io.sablewire.zonedb.Pipeline.toByteArrays;
+import static io.sablewire.zonedb.Pipeline.toInts;
+import static io.sablewire.zonedb.Pipeline.toLongs;
+import static io.sablewire.zonedb.Pipeline.toTexts;
+
+import com.google.common.collect.ImmutableSet;
+import io.sablewire.core.build.ReadLimitException;
+import io.sablewire.core.model.DnsName;
+import io.sablewire.core.model.Partitions;
+import io.sablewire.core.model.RRset;
+import io.sablewire.zonedb.Pipeline;
+import io.sablewire.zonedb.Rows;
+import io.sablewire.zonedb.SessionProfile;
+import io.sablewire.zonedb.Shard;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/**
+ * One group commit: lock domains, read names, then write and commit. Each step is one round trip,
+ * whatever the number of requests.
+ */
+public final class WriteTransaction implements AutoCloseable {
+  public static final int MAX_CONNECTIONS = 16;
+  public static final long MAX_READ_BYTES = 32 << 20;
+
+  private static final SessionProfile PROFILE =
+      SessionProfile.createIndexed(
+          "write",
+          MAX_CONNECTIONS,
+          Duration.ofSeconds(15),
+          Map.of(
+              "lock_timeout", "1s",
+              // Releases the locks of an API node that is frozen or cut off.
+              "idle_in_transaction_session_timeout", "1500ms"));
+
+  // In name order, so that concurrent inserts cannot deadlock.
+  private static final String CREATE_DOMAINS =
+      """
+      INSERT INTO domains (name, partition)
+      SELECT * FROM unnest(?::text[], ?::int[]) AS new(name, partition)
+      WHERE NOT EXISTS (SELECT FROM domains WHERE name = new.name)
+      ORDER BY name ON CONFLICT DO NOTHING
+      """;
+  private static final String LOCK_DOMAINS =
+      """
+      SELECT name, version, history_token FROM domains
+      WHERE name = ANY (ARRAY(SELECT domain FROM zones WHERE id = ANY (?::bigint[])) || ?::text[])
+      FOR NO KEY UPDATE
+      """;
+  private static final String SELECT_ZONES =
+      """
+      SELECT id, domain, account, status, settings, generation, imported_rrset_count, version, deleted
+      FROM zones
+      """;
+  private static final String READ_ZONES = SELECT_ZONES + "WHERE id = ANY (?::bigint[])";
+  private static final String READ_DOMAIN_ZONES =
+      SELECT_ZONES
+          + """
+          WHERE NOT deleted AND domain = ANY (
+            ARRAY(SELECT domain FROM zones WHERE id = ANY (?::bigint[])) || ?::text[])
+          """;
+  private static final String LOCK_GENERATIONS =
+      """
+      SELECT generation, zone_id FROM detached_generations
+      WHERE generation = ANY (?::bigint[]) AND state = 'importing' FOR UPDATE
+      """;
+  private static final String FIND_CHANGES =
+      """
+      SELECT version, history_token
+      FROM unnest(?::text[], ?::bigint[]) AS query(domain, version) JOIN changes USING (domain, version)
+      """;
+  private static final String READ_NAMES =
+      """
+      SELECT query.index, type, ttl,
+        CASE WHEN sum(octet_length(rdata)) OVER (ROWS UNBOUNDED PRECEDING) <= ? THEN rdata END AS rdata
+      FROM unnest(?::bigint[], ?::bytea[]) WITH ORDINALITY AS query(generation, name_key, index),
+        LATERAL (SELECT type, ttl, rdata FROM rrsets
+          WHERE generation = query.generation AND name_key = query.name_key OFFSET 0) AS found
+      """;
+
+  private final Connection connection;
+  private final WorkingSet rows = new WorkingSet();
+  private final Map<String, DnsName> parsedDomains = new HashMap<>();
+  private boolean isCommitted;
+
+  public WriteTransaction(Shard shard) throws SQLException {
+    connection = shard.getPrimaryConnection(PROFILE);
+  }
+
+  /**
+   * Begins the transaction. The rows are read after the locks are taken, so they are current.
+   *
+   * @param lockTimeout how long to wait for a domain lock before failing; if zero, domains that
+   *     another transaction holds are skipped
+   */
+  public WorkingSet lockDomains(LockRequest request, Duration lockTimeout) throws SQLException {
+    Object zoneIds = toLongs(request.zoneIds(), id -> id);
+    Object names = toTexts(request.domains(), domain -> domain);
+    Pipeline pipeline = new Pipeline().addCommand("BEGIN ISOLATION LEVEL READ COMMITTED");
+    if (!lockTimeout.isZero()) {
+      pipeline.addCommand("SET LOCAL lock_timeout = " + lockTimeout.toMillis());
+    }
+    if (!request.domains().isEmpty()) {
+      Object partitions = toInts(request.domains(), Partitions::getPartition);
+      pipeline.addCommand(CREATE_DOMAINS, names, partitions);
+      pipeline.addQuery(
+          "SELECT generate_zone_id(partition) FROM unnest(?::int[]) AS partition",
+          row ->
+              rows.unusedZoneIdsByPartition.put(
+                  Partitions.getPartition(row.getLong(1)), row.getLong(1)),
+          partitions);
+    }
+    pipeline.addQuery(
+        lockTimeout.isZero() ? LOCK_DOMAINS + "SKIP LOCKED" : LOCK_DOMAINS,
+        row -> rows.versions.put(parseDomain(row.getString("name")), Rows.readVersion(row)),
+        zoneIds,
+        names);
+    pipeline.addQuery(READ_ZONES, this::storeZone, zoneIds);
+    if (!request.domains().isEmpty() || !request.statusZoneIds().isEmpty()) {
+      pipeline.addQuery(
+          READ_DOMAIN_ZONES, this::storeZone, toLongs(request.statusZoneIds(), id -> id), names);
+    }
+    if (!request.generations().isEmpty()) {
+      pipeline.addQuery(
+          LOCK_GENERATIONS,
+          row -> rows.zoneIdsByImportingGeneration.put(row.getLong(1), row.getLong(2)),
+          toLongs(request.generations(), generation -> generation));
+    }
+    if (!request.uncertainChanges().isEmpty()) {
+      pipeline.addQuery(
+          FIND_CHANGES,
+          row -> rows.committedVersions.add(Rows.readVersion(row)),
+          toTexts(request.uncertainChanges(), change -> change.domain()),
+          toLongs(request.uncertainChanges(), change -> change.version().number()));
+    }
+    pipeline.execute(connection);
+    return rows;
+  }
+
+  private DnsName parseDomain(String text) {
+    return parsedDomains.computeIfAbsent(text, DnsName::parse);
+  }
+
+  private void storeZone(ResultSet row) throws SQLException {
+    DnsName domain = parseDomain(row.getString("domain"));
+    ZoneRow stored =
+        new ZoneRow(
+            Rows.readZone(row, domain),
+            row.getString("account"),
+            row.getLong("version"),
+            row.getLong("imported_rrset_count"),
+            row.getBoolean("deleted"));
+    rows.storedZones.put(stored.zone().id(), stored);
+    rows.zoneIdsByDomain.put(domain, stored.zone().id());
+  }
+
+  /**
+   * Reads names of locked domains into the working set.
+   *
+   * @throws ReadLimitException if their RDATA exceeds {@link #MAX_READ_BYTES}
+   */
+  public void readNames(Collection<NameAddress> addresses) throws SQLException {
+    List<NameAddress> queries = ImmutableSet.copyOf(addresses).asList();
+    if (queries.isEmpty()) {
+      return;
+    }
+    List<SortedMap<Integer, RRset>> results =
+        queries.stream()
+            .map(address -> rows.storedNames.computeIfAbsent(address, _ -> new TreeMap<>()))
+            .toList();
+    new Pipeline()
+        .addQuery(
+            READ_NAMES,
+            row -> {
+              if (row.getObject("rdata") == null) {
+                throw new ReadLimitException(MAX_READ_BYTES);
+              }
+              RRset rrset = Rows.readRRset(row);
+              results.get(row.getInt("index") - 1).put(rrset.type(), rrset);
+            },
+            MAX_READ_BYTES,
+            toLongs(queries, NameAddress::generation),
+            toByteArrays(queries, address -> address.name().bytes().array()))
+        .execute(connection);
+  }
+
+  /** Writes the modifications and commits. After an exception, the outcome is unknown. */
+  public void commit() throws SQLException {
+    WriteStatements.createPipeline(rows).addCommand("COMMIT").execute(connection);
+    isCommitted = true;
+  }
+
+  @Override
+  public void close() throws SQLException {
+    try (connection) {
+      if (!isCommitted) {
+        new Pipeline().addCommand("ROLLBACK").execute(connection);
+      }
+    }
+  }
+}
