@@ -1,8 +1,11 @@
 package io.sablewire.api.http;
 
+import com.google.common.base.CharMatcher;
 import com.google.common.primitives.Longs;
 import io.sablewire.api.auth.Principal;
+import io.sablewire.api.write.ZoneTarget;
 import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.HttpHeaders;
 import io.vertx.ext.web.RoutingContext;
 import java.util.List;
 import java.util.Objects;
@@ -11,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 
 /** An authenticated request. Its accessors throw {@link ApiException} for invalid input. */
 public final class ApiRequest {
+  private static final int DEFAULT_PAGE_SIZE = 1000;
+  private static final int MAX_PAGE_SIZE = 10_000;
+
   private final RoutingContext context;
   private final Principal principal;
   private final Buffer body;
@@ -49,6 +55,26 @@ public final class ApiRequest {
     return zoneId;
   }
 
+  /** Returns the zone in the path, with the client's account and {@code If-Match} as conditions. */
+  public ZoneTarget getZoneTarget() {
+    String header = context.request().getHeader(HttpHeaders.IF_MATCH);
+    if (header == null || header.equals("*")) {
+      return new ZoneTarget(getZoneId(), principal.account());
+    }
+    Long version = Longs.tryParse(CharMatcher.is('"').trimFrom(header));
+    if (version == null || version < 0) {
+      throw new ApiException(400, "Invalid If-Match=%s: expected one version".formatted(header));
+    }
+    return new ZoneTarget(getZoneId(), principal.account(), version);
+  }
+
+  /**
+   * Parses a path parameter. An {@link IllegalArgumentException} from {@code parser} answers 400.
+   */
+  public <T> T parsePathParameter(String name, Function<String, T> parser) {
+    return parseParameter(name, getPathParameter(name), parser);
+  }
+
   /**
    * Returns the parsed query parameter, or null if it is absent or empty. An {@link
    * IllegalArgumentException} from {@code parser} answers 400.
@@ -61,13 +87,21 @@ public final class ApiRequest {
     if (values.isEmpty() || values.getFirst().isEmpty()) {
       return null;
     }
+    return parseParameter(name, values.getFirst(), parser);
+  }
+
+  private static <T> T parseParameter(String name, String value, Function<String, T> parser) {
     try {
-      return parser.apply(values.getFirst());
+      return parser.apply(value);
     } catch (IllegalArgumentException e) {
       throw new ApiException(
-          400,
-          "Invalid query parameter %s=%s: %s".formatted(name, values.getFirst(), e.getMessage()));
+          400, "Invalid parameter %s=%s: %s".formatted(name, value, e.getMessage()));
     }
+  }
+
+  /** Returns the page size: the query parameter {@code limit}. */
+  public int getLimit() {
+    return getIntegerParameter("limit", 1, MAX_PAGE_SIZE, DEFAULT_PAGE_SIZE);
   }
 
   public int getIntegerParameter(String name, int minimum, int maximum, int defaultValue) {
@@ -88,5 +122,10 @@ public final class ApiRequest {
   /** Parses the body as a JSON object that has no members other than {@code memberNames}. */
   public JsonInput parseBody(String... memberNames) {
     return JsonInput.parseObject(body.getBytes()).allowOnly(memberNames);
+  }
+
+  /** Like {@link #parseBody}, but an empty body counts as an empty object. */
+  public JsonInput parseOptionalBody(String... memberNames) {
+    return body.length() == 0 ? JsonInput.createEmptyObject() : parseBody(memberNames);
   }
 }

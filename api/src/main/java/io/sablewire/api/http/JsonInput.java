@@ -46,6 +46,10 @@ public final class JsonInput {
     this.selector = selector;
   }
 
+  static JsonInput createEmptyObject() {
+    return new JsonInput(MAPPER.createObjectNode(), null, "body");
+  }
+
   static JsonInput parseObject(byte[] bytes) {
     try (JsonParser parser = MAPPER.createParser(bytes)) {
       JsonNode node = MAPPER.readTree(parser);

@@ -1,0 +1,131 @@
+package io.sablewire.api.dnsupdate;
+
+import com.google.common.base.Throwables;
+import io.sablewire.api.http.BlockingExecutor;
+import io.sablewire.api.write.WriteException;
+import io.sablewire.api.write.WriteResult;
+import io.sablewire.api.write.ZoneTarget;
+import io.sablewire.api.write.ZoneWriter;
+import io.sablewire.core.build.ZoneSnapshot;
+import io.sablewire.core.model.DnsName;
+import io.sablewire.core.model.Zone;
+import io.sablewire.zonedb.ZoneDatabase;
+import io.sablewire.zonedb.query.ZoneQueries;
+import io.sablewire.zonedb.query.ZoneView;
+import io.sablewire.zonedb.snapshot.SnapshotSource;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.xbill.DNS.DClass;
+import org.xbill.DNS.Message;
+import org.xbill.DNS.Opcode;
+import org.xbill.DNS.Rcode;
+import org.xbill.DNS.Section;
+import org.xbill.DNS.Type;
+
+/** Executes updates, queries and zone transfers whose signature, if any, is verified. */
+public final class DnsOperations {
+  private static final int MAX_SIGNED_QUERIES = 1024;
+  // Unauthenticated clients must not occupy the database connections.
+  private static final int MAX_UNSIGNED_QUERIES = 32;
+  private static final int MAX_TRANSFERS = 8;
+
+  private final ZoneWriter writer;
+  private final ZoneDatabase database;
+  private final ZoneLocator locator;
+  private final QueryResponder responder;
+  private final BlockingExecutor signedQueries = new BlockingExecutor("query", MAX_SIGNED_QUERIES);
+  private final BlockingExecutor unsignedQueries =
+      new BlockingExecutor("unsigned query", MAX_UNSIGNED_QUERIES);
+  private final BlockingExecutor transfers = new BlockingExecutor("transfer", MAX_TRANSFERS);
+  private final SnapshotSource transferSnapshots =
+      new SnapshotSource("transfer", MAX_TRANSFERS, Duration.ofMinutes(1));
+
+  public DnsOperations(ZoneWriter writer, ZoneDatabase database, ZoneQueries zones) {
+    this.writer = writer;
+    this.database = database;
+    locator = new ZoneLocator(zones);
+    responder = new QueryResponder(zones, locator);
+  }
+
+  /** Sends the response to {@code request}, or fails and leaves that to the caller. */
+  CompletableFuture<@Nullable Void> executeRequest(DnsRequest request) {
+    Message message = request.message();
+    checkMessage(message);
+    int type = message.getQuestion().getType();
+    if (message.getHeader().getOpcode() == Opcode.UPDATE) {
+      return executeUpdate(request);
+    }
+    if (request.exchange().isTcp() && (type == Type.AXFR || type == Type.IXFR)) {
+      String account = request.requireSigner().account();
+      return transfers.submit(() -> transferZone(request, account));
+    }
+    if (type == Type.AXFR) {
+      throw new RcodeException(Rcode.FORMERR, "AXFR requires TCP");
+    }
+    return (request.signer() == null ? unsignedQueries : signedQueries)
+        .submit(() -> responder.answerQuery(request))
+        .thenAccept(request::sendResponse);
+  }
+
+  private static void checkMessage(Message message) {
+    int opcode = message.getHeader().getOpcode();
+    if (opcode != Opcode.QUERY && opcode != Opcode.UPDATE) {
+      throw new RcodeException(Rcode.NOTIMP, "Unsupported opcode=" + Opcode.string(opcode));
+    }
+    if (message.getOPT() != null && message.getOPT().getVersion() != 0) {
+      throw new RcodeException(Rcode.BADVERS, "Only EDNS version 0 is supported");
+    }
+    if (message.getSection(Section.QUESTION).size() != 1) {
+      throw new RcodeException(Rcode.FORMERR, "Expected exactly one question or zone");
+    }
+    if (message.getQuestion().getDClass() != DClass.IN) {
+      throw new RcodeException(Rcode.NOTAUTH, "Only class IN is supported");
+    }
+  }
+
+  private CompletableFuture<@Nullable Void> executeUpdate(DnsRequest request) {
+    String account = request.requireSigner().account();
+    DynamicUpdate update = new DynamicUpdate(request.message());
+    return submitUpdate(account, update)
+        .exceptionallyCompose(
+            failure -> {
+              // The cached zone id may belong to a zone that was deleted and created again.
+              if (Throwables.getRootCause(failure) instanceof WriteException e
+                  && e.getReason() == WriteException.Reason.NOT_FOUND) {
+                locator.evictZoneId(account, update.getDomain());
+                return submitUpdate(account, update);
+              }
+              return CompletableFuture.failedFuture(failure);
+            })
+        .thenAccept(_ -> request.sendResponse(Responses.createResponse(request.message())));
+  }
+
+  private CompletableFuture<WriteResult> submitUpdate(String account, DynamicUpdate update) {
+    return locator
+        .findZoneId(account, update.getDomain())
+        .thenApply(zoneId -> zoneId.orElseThrow(() -> createNotAuthError(update.getDomain())))
+        .thenCompose(
+            zoneId -> writer.submit(update.createRequest(new ZoneTarget(zoneId, account))));
+  }
+
+  private @Nullable Void transferZone(DnsRequest request, String account) throws SQLException {
+    DnsName domain = DnsName.fromName(request.message().getQuestion().getName());
+    Zone zone =
+        locator.findZone(account, List.of(domain)).orElseThrow(() -> createNotAuthError(domain));
+    // The primary, because clients compare a transfer with the updates that they have just sent.
+    try (ZoneSnapshot snapshot = transferSnapshots.openOnPrimary(database.getShard(domain))) {
+      new ZoneTransfer(request)
+          .sendZone(
+              ZoneView.findZone(snapshot, domain, zone.id())
+                  .orElseThrow(() -> createNotAuthError(domain)));
+    }
+    return null;
+  }
+
+  private static RcodeException createNotAuthError(DnsName domain) {
+    return new RcodeException(Rcode.NOTAUTH, "The key's account has no zone " + domain);
+  }
+}

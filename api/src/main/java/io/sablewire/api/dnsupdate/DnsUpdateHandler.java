@@ -1,0 +1,174 @@
+package io.sablewire.api.dnsupdate;
+
+import com.google.common.base.Throwables;
+import com.google.common.util.concurrent.RateLimiter;
+import io.prometheus.metrics.core.metrics.Counter;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.sablewire.api.auth.Authenticator;
+import io.sablewire.api.http.ApiException;
+import io.sablewire.api.http.ProblemResponses;
+import io.sablewire.core.model.DnsName;
+import io.sablewire.runtime.dns.DnsExchange;
+import io.sablewire.runtime.dns.DnsHandler;
+import io.sablewire.zonedb.query.Credential;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.xbill.DNS.Flags;
+import org.xbill.DNS.Header;
+import org.xbill.DNS.Message;
+import org.xbill.DNS.Rcode;
+import org.xbill.DNS.TSIG;
+import org.xbill.DNS.TSIGRecord;
+
+/** Parses messages, verifies their TSIG (RFC 8945) and turns failures into response codes. */
+public final class DnsUpdateHandler implements DnsHandler {
+  private static final Logger LOG = LoggerFactory.getLogger(DnsUpdateHandler.class);
+  private static final double MAX_LOG_LINES_PER_SECOND = 10;
+
+  private final Authenticator authenticator;
+  private final DnsOperations operations;
+  private final Counter errorCounter;
+  private final RateLimiter logLimiter = RateLimiter.create(MAX_LOG_LINES_PER_SECOND);
+
+  public DnsUpdateHandler(
+      Authenticator authenticator, DnsOperations operations, PrometheusRegistry metrics) {
+    this.authenticator = authenticator;
+    this.operations = operations;
+    errorCounter =
+        Counter.builder()
+            .name("sablewire_dns_update_errors_total")
+            .help("Requests to the RFC 2136 listener that failed, by response code")
+            .labelNames("rcode")
+            .register(metrics);
+  }
+
+  @Override
+  public void handleMessage(byte[] wire, DnsExchange exchange) {
+    Message message = parseRequest(wire, exchange);
+    if (message == null) {
+      exchange.complete();
+      return;
+    }
+    DnsRequest unsigned = new DnsRequest(message, exchange, null);
+    TSIGRecord signature = message.getTSIG();
+    CompletableFuture<?> result =
+        signature == null
+            ? runOperation(unsigned)
+            : authenticator
+                .findTsigKey(DnsName.fromName(signature.getName()).key().toString())
+                .thenCompose(credential -> verifyAndRun(unsigned, wire, credential));
+    var _ =
+        result.whenComplete(
+            (_, failure) -> {
+              try {
+                if (failure != null) {
+                  sendFailure(unsigned, failure);
+                }
+              } finally {
+                exchange.complete();
+              }
+            });
+  }
+
+  /** Returns null, after a FORMERR response where one is possible, if {@code wire} is invalid. */
+  private @Nullable Message parseRequest(byte[] wire, DnsExchange exchange) {
+    Header header;
+    try {
+      header = new Header(Arrays.copyOf(wire, Math.min(wire.length, Header.LENGTH)));
+    } catch (IOException e) {
+      return null;
+    }
+    if (header.getFlag(Flags.QR)) {
+      return null;
+    }
+    // With TC set, the parser would accept a prefix of the message as the whole.
+    String reason = "The TC flag is set";
+    if (!header.getFlag(Flags.TC)) {
+      try {
+        return new Message(wire);
+      } catch (IOException | RuntimeException e) {
+        reason = "Cannot parse the message: " + e.getMessage();
+      }
+    }
+    recordError(exchange, Rcode.string(Rcode.FORMERR), reason);
+    Message response = Responses.createResponse(header);
+    response.getHeader().setRcode(Rcode.FORMERR);
+    exchange.sendMessage(response.toWire(), Header.LENGTH);
+    return null;
+  }
+
+  private CompletableFuture<?> verifyAndRun(
+      DnsRequest unsigned, byte[] wire, Optional<Credential> credential) {
+    Message message = unsigned.message();
+    DnsRequest request = unsigned;
+    int tsigError = Rcode.BADKEY;
+    if (credential.isPresent()) {
+      TSIG key =
+          new TSIG(
+              TSIG.HMAC_SHA256, message.getTSIG().getName(), credential.get().secret().array());
+      tsigError = key.verify(message, wire, null);
+      if (tsigError == Rcode.NOERROR || tsigError == Rcode.BADTIME) {
+        DnsRequest.Signer signer = new DnsRequest.Signer(key, credential.get().account());
+        request = new DnsRequest(message, unsigned.exchange(), signer);
+      }
+    }
+    if (tsigError == Rcode.NOERROR) {
+      return runOperation(request);
+    }
+    TSIGRecord signature = message.getTSIG();
+    recordError(
+        request.exchange(),
+        Rcode.TSIGstring(tsigError),
+        "Cannot verify key=%s algorithm=%s"
+            .formatted(signature.getName(), signature.getAlgorithm()));
+    request.sendTsigError(tsigError);
+    return CompletableFuture.completedFuture(null);
+  }
+
+  private CompletableFuture<?> runOperation(DnsRequest request) {
+    return CompletableFuture.completedFuture(request)
+        .thenCompose(operations::executeRequest)
+        .exceptionally(
+            failure -> {
+              sendFailure(request, failure);
+              return null;
+            });
+  }
+
+  private void sendFailure(DnsRequest request, Throwable failure) {
+    RcodeException error = classifyFailure(failure);
+    String reason = String.valueOf(error.getMessage());
+    recordError(request.exchange(), Rcode.string(error.getRcode()), reason);
+    request.sendError(error.getRcode(), reason);
+  }
+
+  /** Keeps the HTTP API's rule: only SERVFAIL leaves the outcome unknown or invites a retry. */
+  private static RcodeException classifyFailure(Throwable failure) {
+    if (Throwables.getRootCause(failure) instanceof RcodeException error) {
+      return error;
+    }
+    ApiException problem = ProblemResponses.classifyFailure(failure);
+    int rcode =
+        switch (problem.getStatus()) {
+          case 404 -> Rcode.NOTAUTH;
+          case 409, 413, 422 -> Rcode.REFUSED;
+          default -> Rcode.SERVFAIL;
+        };
+    return new RcodeException(rcode, String.valueOf(problem.getMessage()));
+  }
+
+  private void recordError(DnsExchange exchange, String rcode, String reason) {
+    errorCounter.labelValues(rcode).inc();
+    if (logLimiter.tryAcquire()) {
+      LOG.atInfo()
+          .addKeyValue("client", exchange.getRemoteAddress())
+          .addKeyValue("rcode", rcode)
+          .log("DNS request failed: {}", reason);
+    }
+  }
+}

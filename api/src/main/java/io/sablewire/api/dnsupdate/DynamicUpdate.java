@@ -1,0 +1,98 @@
+package io.sablewire.api.dnsupdate;
+
+import io.sablewire.api.write.NameEditor;
+import io.sablewire.api.write.WriteRequest;
+import io.sablewire.api.write.ZoneTarget;
+import io.sablewire.core.model.DnsName;
+import io.sablewire.core.model.RRset;
+import io.sablewire.core.model.Zone;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SortedMap;
+import org.xbill.DNS.DClass;
+import org.xbill.DNS.Message;
+import org.xbill.DNS.Rcode;
+import org.xbill.DNS.Record;
+import org.xbill.DNS.Section;
+import org.xbill.DNS.Type;
+
+/** One UPDATE message as an edit that the write path runs under the domain lock. */
+final class DynamicUpdate implements NameEditor {
+  private final DnsName domain;
+  private final int messageBytes;
+  private final Set<DnsName> names = new HashSet<>();
+  private final Prerequisites prerequisites;
+  private final List<UpdateRecord> updates;
+
+  /** Runs the checks that need no zone data (RFC 2136 sections 3.1 and 3.4.1). */
+  DynamicUpdate(Message message) {
+    if (message.getQuestion().getType() != Type.SOA) {
+      throw new RcodeException(Rcode.FORMERR, "The zone section must have type SOA");
+    }
+    domain = DnsName.fromName(message.getQuestion().getName());
+    messageBytes = message.numBytes();
+    prerequisites = new Prerequisites(parseSection(message, Section.PREREQ));
+    updates = parseSection(message, Section.UPDATE);
+    updates.forEach(this::checkNotSetting);
+  }
+
+  DnsName getDomain() {
+    return domain;
+  }
+
+  /** A message with only prerequisites is a dry run, which takes no version. */
+  WriteRequest createRequest(ZoneTarget target) {
+    WriteRequest.EditNames edit = new WriteRequest.EditNames(target, names, messageBytes, this);
+    return updates.isEmpty() ? new WriteRequest.DryRun(edit) : edit;
+  }
+
+  @Override
+  public void editNames(
+      Zone zone, long domainVersion, Map<DnsName, SortedMap<Integer, RRset>> rrsetsByName) {
+    prerequisites.checkAll(
+        name -> {
+          Map<Integer, RRset> rrsets = Objects.requireNonNull(rrsetsByName.get(name));
+          if (name.equals(domain)) {
+            ApexRecords apex = ApexRecords.from(zone, domainVersion);
+            rrsets = new HashMap<>(rrsets);
+            rrsets.put(Type.SOA, apex.soa());
+            rrsets.put(Type.NS, apex.nameservers());
+          }
+          return rrsets;
+        });
+    Map<DnsName, NameDraft> drafts = new HashMap<>();
+    for (UpdateRecord update : updates) {
+      drafts
+          .computeIfAbsent(
+              update.name(),
+              name ->
+                  new NameDraft(
+                      Objects.requireNonNull(rrsetsByName.get(name)), name.equals(domain)))
+          .applyUpdate(update);
+    }
+    drafts.forEach((name, draft) -> draft.copyInto(Objects.requireNonNull(rrsetsByName.get(name))));
+  }
+
+  private List<UpdateRecord> parseSection(Message message, int section) {
+    List<UpdateRecord> records = new ArrayList<>();
+    for (Record record : message.getSection(section)) {
+      records.add(UpdateRecord.parse(record, domain, section == Section.UPDATE));
+      names.add(records.getLast().name());
+    }
+    return records;
+  }
+
+  /** The RFC ignores other deletions of the SOA and the apex NS, and here they match no row. */
+  private void checkNotSetting(UpdateRecord update) {
+    boolean isApexNs = update.type() == Type.NS && update.name().equals(domain);
+    if ((isApexNs && update.dclass() != DClass.ANY)
+        || (update.type() == Type.SOA && update.dclass() == DClass.IN)) {
+      throw update.createError(Rcode.REFUSED, "is a zone setting; change it through the HTTP API");
+    }
+  }
+}

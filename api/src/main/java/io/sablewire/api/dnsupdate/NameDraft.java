@@ -1,0 +1,68 @@
+package io.sablewire.api.dnsupdate;
+
+import io.sablewire.core.model.Bytes;
+import io.sablewire.core.model.RRset;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import org.xbill.DNS.DClass;
+import org.xbill.DNS.Type;
+
+/** The RRsets of one name while update records are applied (RFC 2136 section 3.4.2). */
+final class NameDraft {
+  private final Map<Integer, Set<Bytes>> rdataByType = new HashMap<>();
+  private final Map<Integer, Integer> ttlByType = new HashMap<>();
+  private final boolean isApex;
+
+  NameDraft(Map<Integer, RRset> rrsets, boolean isApex) {
+    this.isApex = isApex;
+    for (RRset rrset : rrsets.values()) {
+      rdataByType.put(rrset.type(), new HashSet<>(rrset.rdata()));
+      ttlByType.put(rrset.type(), rrset.ttl());
+    }
+  }
+
+  void applyUpdate(UpdateRecord update) {
+    if (update.dclass() == DClass.IN) {
+      addRecord(update);
+    } else if (update.dclass() == DClass.NONE) {
+      rdataByType.computeIfPresent(
+          update.type(),
+          (_, rdata) -> rdata.remove(update.getRdata()) && rdata.isEmpty() ? null : rdata);
+    } else if (update.type() == Type.ANY) {
+      rdataByType.clear();
+    } else {
+      rdataByType.remove(update.type());
+    }
+  }
+
+  /** Replaces the content of {@code rrsets} with this draft. */
+  void copyInto(Map<Integer, RRset> rrsets) {
+    rrsets.clear();
+    rdataByType.forEach(
+        (type, rdata) -> rrsets.put(type, new RRset(type, ttlByType.getOrDefault(type, 0), rdata)));
+  }
+
+  private void addRecord(UpdateRecord update) {
+    int type = update.type();
+    // Section 3.4.2.2: a record that would put a CNAME beside other data is ignored.
+    boolean hasConflict =
+        type == Type.CNAME
+            ? isApex || rdataByType.keySet().stream().anyMatch(NameDraft::conflictsWithCname)
+            : conflictsWithCname(type) && rdataByType.containsKey(Type.CNAME);
+    if (hasConflict) {
+      return;
+    }
+    if (type == Type.CNAME || type == Type.DNAME) {
+      rdataByType.remove(type);
+    }
+    rdataByType.computeIfAbsent(type, _ -> new HashSet<>()).add(update.getRdata());
+    // An RRset has one TTL (RFC 2181 section 5.2): that of the last added record.
+    ttlByType.put(type, update.ttl());
+  }
+
+  private static boolean conflictsWithCname(int type) {
+    return type != Type.CNAME && type != Type.RRSIG && type != Type.NSEC;
+  }
+}

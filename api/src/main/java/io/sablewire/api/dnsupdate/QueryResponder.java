@@ -1,0 +1,80 @@
+package io.sablewire.api.dnsupdate;
+
+import io.sablewire.core.build.ZoneSnapshot;
+import io.sablewire.core.model.DnsName;
+import io.sablewire.core.model.NameKey;
+import io.sablewire.core.model.RRset;
+import io.sablewire.core.model.Zone;
+import io.sablewire.zonedb.query.ZoneQueries;
+import io.sablewire.zonedb.query.ZoneView;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import org.xbill.DNS.Flags;
+import org.xbill.DNS.Message;
+import org.xbill.DNS.Name;
+import org.xbill.DNS.Rcode;
+import org.xbill.DNS.Record;
+import org.xbill.DNS.Section;
+import org.xbill.DNS.Type;
+
+/**
+ * Answers the queries that update clients send to find a zone and to read back records. It returns
+ * what is stored at exactly the query name: no wildcard, referral or query-time setting applies.
+ */
+final class QueryResponder {
+  private final ZoneQueries zones;
+  private final ZoneLocator locator;
+
+  QueryResponder(ZoneQueries zones, ZoneLocator locator) {
+    this.zones = zones;
+    this.locator = locator;
+  }
+
+  /** Blocks on the database. Only a SOA query may be unsigned. */
+  Message answerQuery(DnsRequest request) throws SQLException {
+    Record question = request.message().getQuestion();
+    DnsName name = DnsName.fromName(question.getName());
+    boolean isPublic = request.signer() == null && question.getType() == Type.SOA;
+    Supplier<RcodeException> notHosted =
+        () -> new RcodeException(Rcode.REFUSED, "No accessible zone contains " + name);
+    Zone zone =
+        locator
+            .findEnclosingZone(isPublic ? null : request.requireSigner().account(), name)
+            .orElseThrow(notHosted);
+    try (ZoneSnapshot snapshot = zones.openSnapshot(zone.domain())) {
+      ZoneView view = ZoneView.findZone(snapshot, zone.domain(), zone.id()).orElseThrow(notHosted);
+      return createAnswer(request.message(), view, zone.domain().relativize(name));
+    }
+  }
+
+  private static Message createAnswer(Message query, ZoneView view, NameKey name) {
+    Record question = query.getQuestion();
+    // RFC 1995 section 2: the SOA alone tells an IXFR client to retry over TCP.
+    int type = question.getType() == Type.IXFR ? Type.SOA : question.getType();
+    ApexRecords apex = ApexRecords.from(view.zone(), view.version());
+    List<RRset> rrsets = new ArrayList<>(view.readName(name).rrsets());
+    if (name.isApex()) {
+      rrsets.addAll(List.of(apex.soa(), apex.nameservers()));
+    }
+    Message response = Responses.createResponse(query);
+    response.getHeader().setFlag(Flags.AA);
+    for (RRset rrset : rrsets) {
+      if (type == Type.ANY || rrset.type() == type || rrset.type() == Type.CNAME) {
+        addRRset(response, question.getName(), rrset, Section.ANSWER);
+      }
+    }
+    if (response.getSection(Section.ANSWER).isEmpty() || (type == Type.SOA && !name.isApex())) {
+      addRRset(response, view.zone().domain().toName(), apex.soa(), Section.AUTHORITY);
+    }
+    if (rrsets.isEmpty() && !view.hasRecordsAtOrBelow(name)) {
+      response.getHeader().setRcode(Rcode.NXDOMAIN);
+    }
+    return response;
+  }
+
+  private static void addRRset(Message response, Name owner, RRset rrset, int section) {
+    Responses.createRecords(owner, rrset).forEach(record -> response.addRecord(record, section));
+  }
+}

@@ -1,0 +1,92 @@
+package io.sablewire.api.http;
+
+import io.prometheus.metrics.core.metrics.Counter;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.sablewire.api.auth.Authenticator;
+import io.sablewire.runtime.Problems;
+import io.vertx.core.Deployable;
+import io.vertx.core.DeploymentOptions;
+import io.vertx.core.Future;
+import io.vertx.core.Vertx;
+import io.vertx.core.http.HttpServer;
+import io.vertx.core.http.HttpServerOptions;
+import io.vertx.core.http.HttpServerRequest;
+import io.vertx.ext.web.Router;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+
+/** Serves route groups over HTTP/1.1 on several event loops. */
+public final class ApiServer implements AutoCloseable {
+  private static final int MAX_EVENT_LOOPS = 8;
+  private static final int MAX_BLOCKING_REQUESTS = 4096;
+  private static final int ACCEPT_BACKLOG = 4096;
+  private static final int MAX_CHUNK_BYTES = 64 << 10;
+  // Longer than the longest wait_ms, during which a connection carries no bytes.
+  private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(15);
+  private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(3);
+
+  private final Router router;
+  private final Counter responseCounter;
+  private final List<HttpServer> servers = new CopyOnWriteArrayList<>();
+
+  /** Binds the address in {@code options} and starts serving. */
+  public ApiServer(
+      Vertx vertx,
+      HttpServerOptions options,
+      PrometheusRegistry metrics,
+      Authenticator authenticator,
+      List<RouteGroup> groups) {
+    responseCounter =
+        Counter.builder()
+            .name("sablewire_api_responses_total")
+            .help("HTTP responses by status code")
+            .labelNames("status")
+            .withoutExemplars()
+            .register(metrics);
+    router = Router.router(vertx);
+    BlockingExecutor executor = new BlockingExecutor("request", MAX_BLOCKING_REQUESTS);
+    Routes routes = new RouteTable(router, authenticator, executor, new BodyReader());
+    groups.forEach(group -> group.registerRoutes(routes));
+    router.route().failureHandler(ProblemResponses::handleFailure);
+    Problems.installErrorHandlers(router);
+    options
+        .setHttp2ClearTextEnabled(false)
+        .setAcceptBacklog(ACCEPT_BACKLOG)
+        .setMaxChunkSize(MAX_CHUNK_BYTES)
+        .setIdleTimeout((int) IDLE_TIMEOUT.toSeconds());
+    Deployable listener =
+        _ ->
+            vertx
+                .createHttpServer(options)
+                .requestHandler(this::routeRequest)
+                .listen()
+                .onSuccess(servers::add);
+    int eventLoopCount = Math.min(MAX_EVENT_LOOPS, Runtime.getRuntime().availableProcessors());
+    vertx
+        .deployVerticle(() -> listener, new DeploymentOptions().setInstances(eventLoopCount))
+        .await();
+  }
+
+  private void routeRequest(HttpServerRequest request) {
+    request
+        .response()
+        .bodyEndHandler(
+            _ ->
+                responseCounter
+                    .labelValues(Integer.toString(request.response().getStatusCode()))
+                    .inc());
+    router.handle(request);
+  }
+
+  /** Stops accepting connections and lets the requests in progress finish. */
+  @Override
+  public void close() {
+    Future.join(
+            servers.stream()
+                .map(server -> server.shutdown(DRAIN_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS))
+                .toList())
+        .await();
+  }
+}

@@ -1,0 +1,172 @@
+package io.sablewire.api.http;
+
+import com.google.common.io.Resources;
+import io.sablewire.api.auth.Authenticator;
+import io.sablewire.api.auth.Principal;
+import io.sablewire.runtime.Token;
+import io.vertx.core.Context;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.HttpHeaders;
+import io.vertx.core.http.HttpMethod;
+import io.vertx.ext.web.Router;
+import io.vertx.ext.web.RoutingContext;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+
+/** Adds endpoints to a Vert.x router, behind authentication and the request limits. */
+final class RouteTable implements Routes {
+  private static final String CONTENT_SECURITY_POLICY =
+      "default-src 'self'; img-src 'self' data:; frame-ancestors 'none'; form-action 'none'";
+
+  private final Router router;
+  private final Authenticator authenticator;
+  private final BlockingExecutor executor;
+  private final BodyReader bodyReader;
+
+  RouteTable(
+      Router router, Authenticator authenticator, BlockingExecutor executor, BodyReader reader) {
+    this.router = router;
+    this.authenticator = authenticator;
+    this.executor = executor;
+    this.bodyReader = reader;
+  }
+
+  @Override
+  public void addAsync(HttpMethod method, String path, AsyncHandler handler, String... queryNames) {
+    addRoute(
+        method,
+        path,
+        List.of(queryNames),
+        (context, principal) ->
+            bodyReader.readBody(context, body -> callHandler(handler, context, principal, body)));
+  }
+
+  @Override
+  public void addBlocking(
+      HttpMethod method, String path, BlockingHandler handler, String... queryNames) {
+    addAsync(
+        method, path, request -> executor.submit(() -> handler.handleRequest(request)), queryNames);
+  }
+
+  @Override
+  public void addStreaming(
+      HttpMethod method, String path, StreamingHandler handler, String... queryNames) {
+    addRoute(
+        method,
+        path,
+        List.of(queryNames),
+        (context, principal) -> {
+          context.request().pause();
+          BodyReader.sendContinue(context);
+          handler.handleRequest(new ApiRequest(context, principal, Buffer.buffer(0)));
+        });
+  }
+
+  @Override
+  public void addResource(String path, String resourceName, String contentType) {
+    Buffer content;
+    try {
+      content = Buffer.buffer(Resources.toByteArray(Resources.getResource(resourceName)));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    router
+        .get(path)
+        .handler(
+            context ->
+                context
+                    .response()
+                    .putHeader(HttpHeaders.CONTENT_TYPE, contentType)
+                    .putHeader("Content-Security-Policy", CONTENT_SECURITY_POLICY)
+                    .putHeader("X-Content-Type-Options", "nosniff")
+                    .end(content));
+  }
+
+  private void addRoute(
+      HttpMethod method,
+      String path,
+      List<String> queryNames,
+      BiConsumer<RoutingContext, Principal> handler) {
+    router
+        .route(method, path)
+        .handler(
+            context ->
+                authenticateRequest(
+                    context,
+                    principal -> {
+                      checkQueryNames(context, queryNames);
+                      handler.accept(context, principal);
+                    }));
+  }
+
+  private void authenticateRequest(RoutingContext context, Consumer<Principal> consumer) {
+    String token = Token.parseBearerHeader(context.request().getHeader(HttpHeaders.AUTHORIZATION));
+    if (token == null) {
+      throw new ApiException(401, "The header 'Authorization: Bearer TOKEN' is required");
+    }
+    CompletableFuture<Optional<Principal>> result = authenticator.authenticateToken(token);
+    if (result.state() == CompletableFuture.State.SUCCESS) {
+      consumer.accept(requirePrincipal(result.resultNow()));
+    } else {
+      context.request().pause();
+      continueOnEventLoop(context, result, found -> consumer.accept(requirePrincipal(found)));
+    }
+  }
+
+  private static Principal requirePrincipal(Optional<Principal> principal) {
+    return principal.orElseThrow(() -> new ApiException(401, "The token is unknown or revoked"));
+  }
+
+  private static void checkQueryNames(RoutingContext context, List<String> queryNames) {
+    if (context.request().query() == null) {
+      return;
+    }
+    for (String name : context.queryParams().names()) {
+      if (!queryNames.contains(name)) {
+        throw new ApiException(
+            400, "Unknown query parameter \"%s\"; expected one of %s".formatted(name, queryNames));
+      }
+    }
+  }
+
+  private void callHandler(
+      AsyncHandler handler, RoutingContext context, Principal principal, Buffer body) {
+    ApiRequest request = new ApiRequest(context, principal, body);
+    try {
+      continueOnEventLoop(
+          context,
+          body.length() <= BodyReader.SMALL_BODY_BYTES
+              ? handler.handleRequest(request)
+              : executor.submit(() -> handler.handleRequest(request)).thenCompose(stage -> stage),
+          response -> JsonOutput.sendResponse(context.response(), JsonOutput.JSON, response));
+    } catch (RuntimeException e) {
+      context.fail(e);
+    }
+  }
+
+  /** Must be called on the request's event loop, where {@code consumer} then runs. */
+  private static <T> void continueOnEventLoop(
+      RoutingContext context, CompletionStage<T> stage, Consumer<T> consumer) {
+    Context eventLoop = context.vertx().getOrCreateContext();
+    stage.whenComplete(
+        (value, failure) ->
+            eventLoop.runOnContext(
+                _ -> {
+                  if (failure != null) {
+                    context.fail(failure);
+                  } else if (!context.response().closed()) {
+                    try {
+                      consumer.accept(value);
+                    } catch (RuntimeException e) {
+                      context.fail(e);
+                    }
+                  }
+                }));
+  }
+}

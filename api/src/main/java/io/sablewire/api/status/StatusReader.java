@@ -1,0 +1,181 @@
+package io.sablewire.api.status;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.base.Stopwatch;
+import com.google.common.collect.Comparators;
+import com.google.common.collect.ContiguousSet;
+import com.google.common.collect.Lists;
+import io.sablewire.core.build.StoreReader;
+import io.sablewire.core.model.Change;
+import io.sablewire.core.model.DnsName;
+import io.sablewire.core.model.DomainVersion;
+import io.sablewire.core.model.Partitions;
+import io.sablewire.core.store.BuildState;
+import io.sablewire.core.store.DomainState;
+import io.sablewire.store.StoreClient;
+import io.sablewire.store.StoreUnavailableException;
+import io.sablewire.store.SyncStatus;
+import io.sablewire.zonedb.query.ZoneQueries;
+import io.sablewire.zonedb.query.ZoneRow;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletionException;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+
+/** Compares the database with the edge store. Methods block and are meant for virtual threads. */
+public final class StatusReader {
+  /** Lets the reports of healthy nodes arrive before a caller that does not wait sees pending. */
+  private static final Duration MIN_REPORT_TIMEOUT = Duration.ofMillis(100);
+
+  private static final Duration MAX_STEP_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration SWEEP_POLL_INTERVAL = Duration.ofMillis(50);
+  private static final int MAX_CACHED_POSITIONS = 50_000;
+  private static final BuildStatus STORE_UNAVAILABLE =
+      new BuildStatus(BuildState.PENDING, "No root edge node is available", 0);
+
+  private record ChangeKey(DnsName domain, DomainVersion version) {}
+
+  private final StoreClient store;
+  private final ZoneQueries zones;
+  // The position at which a change was first seen on a root. Without it, polls for a change of a
+  // busy domain would wait for ever newer positions and never see a distant site in sync.
+  private final Cache<ChangeKey, Long> positions =
+      Caffeine.newBuilder().maximumSize(MAX_CACHED_POSITIONS).build();
+
+  public StatusReader(StoreClient store, ZoneQueries zones) {
+    this.store = store;
+    this.zones = zones;
+  }
+
+  /** Returns the build status of each zone on a root edge node, in order. */
+  public List<BuildStatus> readBuildStatuses(List<ZoneRow> rows) {
+    if (rows.isEmpty()) {
+      return List.of();
+    }
+    List<DnsName> domains = Lists.transform(rows, row -> row.zone().domain());
+    try {
+      List<DomainState> states = store.read(StoreReader.Query.ofDomains(0, domains)).states();
+      return IntStream.range(0, rows.size())
+          .mapToObj(index -> BuildStatus.from(rows.get(index), states.get(index)))
+          .toList();
+    } catch (StoreUnavailableException e) {
+      return Collections.nCopies(rows.size(), STORE_UNAVAILABLE);
+    }
+  }
+
+  /** Returns the status of one zone, which is in sync only once every reachable node serves it. */
+  public BuildStatus readBuildStatus(ZoneRow row) {
+    Optional<StoreReader.Result> result = awaitVersion(row.zone().domain(), 0, Duration.ZERO);
+    if (result.isEmpty()) {
+      return STORE_UNAVAILABLE;
+    }
+    DomainState state = result.get().states().getFirst();
+    BuildStatus status = BuildStatus.from(row, state);
+    if (status.state() != BuildState.IN_SYNC) {
+      return status;
+    }
+    return store.awaitPosition(result.get().position(), MIN_REPORT_TIMEOUT).join().isInSync()
+        ? status
+        : new BuildStatus(BuildState.PENDING, "Not every edge node has applied the build", 0);
+  }
+
+  /** Returns up to about {@code maxCount} domains that are delayed or failed. */
+  public List<DnsName> listFlaggedDomains(int maxCount) {
+    List<DnsName> domains = new ArrayList<>();
+    while (domains.size() < maxCount) {
+      List<DomainState> page =
+          store
+              .listOpenWork(
+                  0,
+                  ContiguousSet.closedOpen(0, Partitions.COUNT),
+                  domains.isEmpty() ? null : domains.getLast(),
+                  Math.min(maxCount, StoreClient.MAX_LIST_COUNT))
+              .join()
+              .states();
+      if (page.isEmpty()) {
+        break;
+      }
+      page.forEach(state -> domains.add(state.domain()));
+    }
+    return domains;
+  }
+
+  /** Waits until the change is in sync, {@code timeout} elapses or {@code isCancelled} is true. */
+  public ChangeStatus awaitChange(
+      ZoneRow row, long version, Duration timeout, BooleanSupplier isCancelled)
+      throws SQLException, InterruptedException {
+    Stopwatch stopwatch = Stopwatch.createStarted();
+    Optional<Change> change = zones.findChange(row.zone().domain(), version);
+    while (true) {
+      Duration remaining = Comparators.max(Duration.ZERO, timeout.minus(stopwatch.elapsed()));
+      ChangeStatus status =
+          readChangeStatus(row, version, change, Comparators.min(remaining, MAX_STEP_TIMEOUT));
+      if (status.status() == BuildState.IN_SYNC
+          || stopwatch.elapsed().compareTo(timeout) >= 0
+          || isCancelled.getAsBoolean()) {
+        return status;
+      }
+      if (status.status() != BuildState.PENDING) {
+        Thread.sleep(Comparators.min(remaining, SWEEP_POLL_INTERVAL));
+      }
+    }
+  }
+
+  private ChangeStatus readChangeStatus(
+      ZoneRow row, long version, Optional<Change> retainedChange, Duration timeout) {
+    Stopwatch stopwatch = Stopwatch.createStarted();
+    BuildState progress = BuildState.PENDING;
+    StoreReader.Result result = awaitVersion(row.zone().domain(), version, timeout).orElse(null);
+    if (result != null) {
+      DomainState state = result.states().getFirst();
+      Change change = retainedChange.orElseGet(() -> describeExpiredChange(row, version, state));
+      progress = state.getProgress(change);
+      if (progress == BuildState.IN_SYNC) {
+        long position =
+            positions.get(new ChangeKey(change.domain(), change.version()), _ -> result.position());
+        Duration remaining =
+            Comparators.max(MIN_REPORT_TIMEOUT, timeout.minus(stopwatch.elapsed()));
+        SyncStatus sync = store.awaitPosition(position, remaining).join();
+        return new ChangeStatus(
+            sync.isInSync() ? BuildState.IN_SYNC : BuildState.PENDING,
+            sync.inSyncCount(),
+            sync.totalCount(),
+            sync.unreachableCount());
+      }
+    }
+    SyncStatus nodes = store.awaitPosition(0, Duration.ZERO).join();
+    return new ChangeStatus(progress, 0, nodes.totalCount(), nodes.unreachableCount());
+  }
+
+  /** Stands in for a change that retention removed. Its scope is unknown, so it counts as full. */
+  private static Change describeExpiredChange(ZoneRow row, long version, DomainState state) {
+    return new Change(
+        state.domain(),
+        new DomainVersion(version, state.version().historyToken()),
+        0,
+        row.zone().id(),
+        Change.Kind.UNKNOWN,
+        List.of(),
+        List.of(),
+        List.of());
+  }
+
+  /** Returns empty if no root edge node answers. */
+  private Optional<StoreReader.Result> awaitVersion(
+      DnsName domain, long version, Duration timeout) {
+    try {
+      return Optional.of(store.awaitVersion(domain, version, timeout).join());
+    } catch (CompletionException e) {
+      if (e.getCause() instanceof StoreUnavailableException) {
+        return Optional.empty();
+      }
+      throw e;
+    }
+  }
+}

@@ -1,0 +1,85 @@
+package io.sablewire.zonedb.query;
+
+import io.sablewire.core.model.Bytes;
+import io.sablewire.zonedb.Shard;
+import io.sablewire.zonedb.ZoneDatabase;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Timestamp;
+import java.util.List;
+import java.util.Optional;
+
+/** Accounts and their credentials, on shard 0. Methods block. */
+public final class AccountStore {
+  // A separate pool, so that slow zone queries cannot delay authentication.
+  private final Statements statements = Statements.create("accounts", 4);
+  private final Shard shard;
+
+  public AccountStore(ZoneDatabase database) {
+    shard = database.getShards().getFirst();
+  }
+
+  /** Returns false if the account already exists. */
+  public boolean createAccount(String name) throws SQLException {
+    String sql = "INSERT INTO accounts (name) VALUES (?) ON CONFLICT DO NOTHING RETURNING name";
+    return statements.findRow(shard, sql, row -> row.getString(1), name).isPresent();
+  }
+
+  public List<String> listAccounts(String afterName, int limit) throws SQLException {
+    String sql = "SELECT name FROM accounts WHERE name > ? ORDER BY name LIMIT ?";
+    return statements.readRows(shard, sql, row -> row.getString(1), afterName, limit);
+  }
+
+  /** Stores {@code credential} and creates its account if necessary. */
+  public void addCredential(Credential credential) throws SQLException {
+    createAccount(credential.account());
+    statements.readRows(
+        shard,
+        """
+        INSERT INTO credentials (id, account, kind, secret, description, created_at)
+        VALUES (?, ?, ?, ?, ?, ?) RETURNING id
+        """,
+        row -> row.getString(1),
+        credential.id(),
+        credential.account(),
+        credential.kind().name(),
+        credential.secret().array(),
+        credential.description(),
+        Timestamp.from(credential.createdAt()));
+  }
+
+  public List<Credential> listCredentials(
+      String account, Credential.Kind kind, String afterId, int limit) throws SQLException {
+    String sql =
+        "SELECT * FROM credentials WHERE account = ? AND kind = ? AND id > ? ORDER BY id LIMIT ?";
+    return statements.readRows(
+        shard, sql, AccountStore::readCredential, account, kind.name(), afterId, limit);
+  }
+
+  /** Deletes a credential and returns it, if the account has it. */
+  public Optional<Credential> revokeCredential(String account, Credential.Kind kind, String id)
+      throws SQLException {
+    String sql = "DELETE FROM credentials WHERE account = ? AND kind = ? AND id = ? RETURNING *";
+    return statements.findRow(shard, sql, AccountStore::readCredential, account, kind.name(), id);
+  }
+
+  public Optional<Credential> findToken(Bytes tokenHash) throws SQLException {
+    String sql = "SELECT * FROM credentials WHERE secret = ? AND kind = 'TOKEN'";
+    return statements.findRow(shard, sql, AccountStore::readCredential, tokenHash.array());
+  }
+
+  public Optional<Credential> findTsigKey(String id) throws SQLException {
+    String sql = "SELECT * FROM credentials WHERE id = ? AND kind = 'TSIG_KEY'";
+    return statements.findRow(shard, sql, AccountStore::readCredential, id);
+  }
+
+  private static Credential readCredential(ResultSet row) throws SQLException {
+    return new Credential(
+        row.getString("id"),
+        row.getString("account"),
+        Credential.Kind.valueOf(row.getString("kind")),
+        Bytes.wrap(row.getBytes("secret")),
+        row.getString("description"),
+        row.getTimestamp("created_at").toInstant());
+  }
+}
