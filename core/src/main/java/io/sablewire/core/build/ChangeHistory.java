@@ -10,7 +10,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Pages through one domain's changes in a snapshot and checks that they form one chain. */
-final class ChangeHistory {
+public final class ChangeHistory {
   private final ZoneSnapshot snapshot;
   private final ZoneSnapshot.DomainRow row;
   private final long firstPageAfter;
@@ -22,7 +22,8 @@ final class ChangeHistory {
     FORKED
   }
 
-  ChangeHistory(ZoneSnapshot snapshot, ZoneSnapshot.DomainRow row, long firstPageAfter) {
+  /** {@code row} must have been read with the changes after {@code firstPageAfter}. */
+  public ChangeHistory(ZoneSnapshot snapshot, ZoneSnapshot.DomainRow row, long firstPageAfter) {
     this.snapshot = snapshot;
     this.row = row;
     this.firstPageAfter = firstPageAfter;
@@ -48,7 +49,7 @@ final class ChangeHistory {
     return previous.equals(row.version()) ? chain : Chain.FORKED;
   }
 
-  Iterator<Change> iterateChanges(long afterVersion) {
+  public Iterator<Change> iterateChanges(long afterVersion) {
     return new AbstractIterator<>() {
       private long lastVersion = afterVersion;
       private Iterator<Change> page =

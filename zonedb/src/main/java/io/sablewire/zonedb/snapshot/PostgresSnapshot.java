@@ -43,6 +43,9 @@ public final class PostgresSnapshot implements ZoneSnapshot {
   private final boolean isPrimary;
   private final Map<Long, Long> importedRowCounts = new HashMap<>();
 
+  /** A domain and its version number. */
+  public record ListedDomain(DnsName name, long version) {}
+
   @FunctionalInterface
   private interface ResultDecoder<T> {
     T decode(ResultSet rows) throws SQLException;
@@ -212,12 +215,24 @@ public final class PostgresSnapshot implements ZoneSnapshot {
   }
 
   /** Lists domains whose text form is above {@code afterName}, in the order of that form. */
-  public List<DnsName> listDomains(String afterName, int maxCount) {
+  public List<ListedDomain> listDomains(String afterName, int maxCount) {
     return queryRows(
         SnapshotSql.LIST_DOMAINS,
-        row -> DnsName.parse(row.getString(1)),
+        row -> new ListedDomain(DnsName.parse(row.getString(1)), row.getLong(2)),
         afterName,
         (long) maxCount);
+  }
+
+  /** Lists the ids above {@code afterId} of zones that are not deleted, in order. */
+  public List<Long> listZoneIds(long afterId, int maxCount) {
+    return queryRows(SnapshotSql.LIST_ZONE_IDS, row -> row.getLong(1), afterId, (long) maxCount);
+  }
+
+  /** Returns those of {@code domains} that have no row. */
+  public List<DnsName> findAbsentDomains(List<DnsName> domains) {
+    Object names = domains.stream().map(DnsName::toString).toArray(String[]::new);
+    return queryRows(
+        SnapshotSql.FIND_ABSENT_DOMAINS, row -> DnsName.parse(row.getString(1)), names);
   }
 
   /** Returns the domain of each of {@code zoneIds} that exists or was deleted. */
@@ -229,6 +244,22 @@ public final class PostgresSnapshot implements ZoneSnapshot {
             toLongArray(zoneIds))
         .forEach(entry -> domains.put(entry.getKey(), entry.getValue()));
     return domains;
+  }
+
+  String readWalPosition() {
+    return queryRows("SELECT pg_current_wal_flush_lsn()::text", row -> row.getString(1)).getFirst();
+  }
+
+  /** Must precede the first read: it runs before the transaction, whose snapshot is thus later. */
+  boolean hasReplayed(String walPosition) {
+    try (PreparedStatement statement =
+        connection.prepareStatement("SELECT WHERE pg_last_wal_replay_lsn() >= ?::text::pg_lsn")) {
+      statement.setString(1, walPosition);
+      return statement.executeQuery().next();
+    } catch (SQLException e) {
+      LOG.debug("Cannot read the replay position of a standby", e);
+      return false;
+    }
   }
 
   private static long[] toLongArray(Collection<Long> values) {

@@ -54,6 +54,25 @@ public final class SnapshotSource {
     }
   }
 
+  /** Returns the WAL position of the primary, which includes every acknowledged commit. */
+  public String readWalPosition(Shard shard) {
+    try (PostgresSnapshot snapshot = openOnPrimary(shard)) {
+      return snapshot.readWalPosition();
+    }
+  }
+
+  /**
+   * Opens a snapshot on the next standby if it has replayed {@code walPosition}, else the primary.
+   */
+  public PostgresSnapshot openAtOrAfter(Shard shard, String walPosition) {
+    Optional<PostgresSnapshot> standby = openOnStandby(shard);
+    if (standby.isPresent() && standby.get().hasReplayed(walPosition)) {
+      return standby.get();
+    }
+    standby.ifPresent(PostgresSnapshot::close);
+    return openOnPrimary(shard);
+  }
+
   /** Opens a snapshot on a standby, or on the primary if no standby answers. */
   public PostgresSnapshot openPreferringStandby(Shard shard) {
     return openOnStandby(shard).orElseGet(() -> openOnPrimary(shard));

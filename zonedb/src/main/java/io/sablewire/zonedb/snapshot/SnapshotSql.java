@@ -86,7 +86,15 @@ final class SnapshotSql {
       ORDER BY name_key OFFSET ? LIMIT 1""";
 
   static final String LIST_DOMAINS =
-      "SELECT name FROM domains WHERE name > ? ORDER BY name LIMIT ?";
+      "SELECT name, version FROM domains WHERE name > ? ORDER BY name LIMIT ?";
+
+  static final String LIST_ZONE_IDS =
+      "SELECT id FROM zones WHERE id > ? AND deleted IS NOT TRUE ORDER BY id LIMIT ?";
+
+  static final String FIND_ABSENT_DOMAINS =
+      """
+      SELECT q.name FROM unnest(?::text[]) q(name)
+      WHERE NOT EXISTS (SELECT FROM domains WHERE name = q.name OFFSET 0)""";
 
   static final String FIND_ZONE_DOMAINS =
       """

@@ -91,7 +91,11 @@ class PostgresSnapshotTest {
           .containsExactly(parseName("a"), NameKey.APEX);
       assertThat(snapshot.estimateRowCount(120)).isEqualTo(9);
       assertThat(snapshot.findZoneDomains(List.of(10L, 99L))).isEqualTo(Map.of(10L, domain));
-      assertThat(snapshot.listDomains("a.test.", 1)).containsExactly(DnsName.parse("b.test"));
+      assertThat(snapshot.listDomains("a.test.", 1))
+          .containsExactly(new PostgresSnapshot.ListedDomain(DnsName.parse("b.test"), 1));
+      assertThat(snapshot.listZoneIds(0, 9)).containsExactly(11L, 12L);
+      assertThat(snapshot.findAbsentDomains(List.of(domain, DnsName.ROOT)))
+          .containsExactly(DnsName.ROOT);
     }
   }
 
@@ -213,7 +217,14 @@ class PostgresSnapshotTest {
                   return snapshot.listDomains("", 9).size() == 1;
                 }
               });
-      try (PostgresSnapshot snapshot = SOURCE.openPreferringStandby(replicatedShard)) {
+      String replayedPosition = "0/1";
+      standby.execute("SELECT pg_wal_replay_pause()");
+      executeSql(replicatedShard, "INSERT INTO domains VALUES ('b.', 0)");
+      try (PostgresSnapshot snapshot =
+          SOURCE.openAtOrAfter(replicatedShard, SOURCE.readWalPosition(replicatedShard))) {
+        assertThat(snapshot.listDomains("", 9)).hasSize(2);
+      }
+      try (PostgresSnapshot snapshot = SOURCE.openAtOrAfter(replicatedShard, replayedPosition)) {
         assertThat(snapshot.isPrimary()).isFalse();
         standby.crash();
         assertThatThrownBy(() -> snapshot.listDomains("", 9))

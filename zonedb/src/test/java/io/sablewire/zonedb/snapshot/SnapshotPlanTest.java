@@ -23,15 +23,26 @@ import org.junit.jupiter.api.Test;
 class SnapshotPlanTest {
   private static final Map<String, List<String>> EXPECTED_INDEXES =
       Map.of(
-          SnapshotSql.READ_DOMAINS, List.of("domains_pkey", "zones_by_domain"),
-          SnapshotSql.READ_CHANGES, List.of("changes_pkey"),
-          SnapshotSql.READ_NAMES, List.of("rrsets_pkey"),
-          SnapshotSql.READ_RANGES, List.of("rrsets_pkey"),
-          SnapshotSql.FIND_SPLIT_KEY, List.of("rrsets_pkey"),
-          SnapshotSql.LIST_DOMAINS, List.of("domains_pkey"),
-          SnapshotSql.FIND_ZONE_DOMAINS, List.of("zones_pkey"),
+          SnapshotSql.READ_DOMAINS,
+          List.of("domains_pkey", "zones_by_domain"),
+          SnapshotSql.READ_CHANGES,
+          List.of("changes_pkey"),
+          SnapshotSql.READ_NAMES,
+          List.of("rrsets_pkey"),
+          SnapshotSql.READ_RANGES,
+          List.of("rrsets_pkey"),
+          SnapshotSql.FIND_SPLIT_KEY,
+          List.of("rrsets_pkey"),
+          SnapshotSql.LIST_DOMAINS,
+          List.of("domains_pkey"),
+          SnapshotSql.LIST_ZONE_IDS,
+          List.of("zones_pkey"),
+          SnapshotSql.FIND_ABSENT_DOMAINS,
+          List.of("domains_pkey"),
+          SnapshotSql.FIND_ZONE_DOMAINS,
+          List.of("zones_pkey"),
           SnapshotSql.PROBE_TRAITS,
-              List.of("rrsets_wildcards", "rrsets_delegations", "rrsets_dnames"));
+          List.of("rrsets_wildcards", "rrsets_delegations", "rrsets_dnames"));
 
   private static final String INSERT_ZONES =
       """

@@ -1,0 +1,120 @@
+package io.sablewire.builder.audit;
+
+import com.google.common.collect.AbstractIterator;
+import com.google.common.collect.Iterables;
+import io.sablewire.core.audit.AuditListener;
+import io.sablewire.core.audit.ExpectedRange;
+import io.sablewire.core.audit.FullRebuild;
+import io.sablewire.core.audit.RangeComparer;
+import io.sablewire.core.build.StoreReader;
+import io.sablewire.core.keys.KeyRange;
+import io.sablewire.core.model.Zone;
+import io.sablewire.zonedb.Shard;
+import io.sablewire.zonedb.ZoneDatabase;
+import io.sablewire.zonedb.snapshot.PostgresSnapshot;
+import io.sablewire.zonedb.snapshot.SnapshotSource;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The database reads of an audit: long listings made of short snapshots. Thread-safe. */
+public final class DatabaseScan {
+  private static final int PAGE_ZONES = 4096;
+
+  private final ZoneDatabase database;
+  private final SnapshotSource snapshots;
+  private final Function<Shard, PostgresSnapshot> scanOpener;
+
+  /** {@code scanOpener} opens the snapshots for bulk reads, which may be on a standby. */
+  public DatabaseScan(
+      ZoneDatabase database,
+      SnapshotSource snapshots,
+      Function<Shard, PostgresSnapshot> scanOpener) {
+    this.database = database;
+    this.snapshots = snapshots;
+    this.scanOpener = scanOpener;
+  }
+
+  public ZoneDatabase getDatabase() {
+    return database;
+  }
+
+  /** Applies {@code reader} to a snapshot that may lag. */
+  public <T> T readSnapshot(Shard shard, Function<PostgresSnapshot, T> reader) {
+    try (PostgresSnapshot snapshot = scanOpener.apply(shard)) {
+      return reader.apply(snapshot);
+    }
+  }
+
+  public <T> T readPrimary(Shard shard, Function<PostgresSnapshot, T> reader) {
+    try (PostgresSnapshot snapshot = snapshots.openOnPrimary(shard)) {
+      return reader.apply(snapshot);
+    }
+  }
+
+  public RangeComparer createComparer(Shard shard, StoreReader store, AuditListener listener) {
+    return new RangeComparer(store, () -> snapshots.openOnPrimary(shard), listener);
+  }
+
+  /** Rebuilds a range of a zone's names in steps of {@code stepRows}, each from a new snapshot. */
+  public void rebuildNames(
+      Zone zone, KeyRange names, int stepRows, Consumer<ExpectedRange> consumer) {
+    KeyRange remaining = names;
+    while (remaining.contains(remaining.from())) {
+      KeyRange range = remaining;
+      FullRebuild.Step step =
+          readSnapshot(
+              database.getShard(zone.id()),
+              snapshot ->
+                  FullRebuild.rebuildNames(snapshot, zone.domain(), zone.id(), range, stepRows));
+      consumer.accept(step.range());
+      remaining = step.remainingNames();
+    }
+  }
+
+  /**
+   * Returns the non-empty pages of a shard's domains whose text form is above {@code afterName}.
+   */
+  public Iterable<List<PostgresSnapshot.ListedDomain>> listDomains(
+      Shard shard, String afterName, int pageSize) {
+    return listPages(
+        shard,
+        (snapshot, last) ->
+            snapshot.listDomains(last == null ? afterName : last.name().toString(), pageSize));
+  }
+
+  /** Returns the ids of all zones that are not deleted, in order. */
+  Iterable<Long> listZoneIds() {
+    return Iterables.mergeSorted(
+        database.getShards().stream().map(this::listZoneIds).toList(), Comparator.naturalOrder());
+  }
+
+  private Iterable<Long> listZoneIds(Shard shard) {
+    PageReader<Long> reader =
+        (snapshot, last) -> snapshot.listZoneIds(last == null ? 0 : last, PAGE_ZONES);
+    return Iterables.concat(listPages(shard, reader));
+  }
+
+  private interface PageReader<T> {
+    List<T> readPage(PostgresSnapshot snapshot, @Nullable T lastElement);
+  }
+
+  private <T> Iterable<List<T>> listPages(Shard shard, PageReader<T> reader) {
+    return () ->
+        new AbstractIterator<>() {
+          private @Nullable T lastElement;
+
+          @Override
+          protected @Nullable List<T> computeNext() {
+            List<T> page = readSnapshot(shard, snapshot -> reader.readPage(snapshot, lastElement));
+            if (page.isEmpty()) {
+              return endOfData();
+            }
+            lastElement = page.getLast();
+            return page;
+          }
+        };
+  }
+}
