@@ -1,0 +1,108 @@
+package io.sablewire.api;
+
+import com.google.common.net.HostAndPort;
+import io.sablewire.api.auth.AccountRegistry;
+import io.sablewire.api.auth.Authenticator;
+import io.sablewire.api.dnsupdate.DnsOperations;
+import io.sablewire.api.dnsupdate.DnsUpdateHandler;
+import io.sablewire.api.http.ApiServer;
+import io.sablewire.api.http.RouteGroup;
+import io.sablewire.api.routes.AccountRoutes;
+import io.sablewire.api.routes.BuildRoutes;
+import io.sablewire.api.routes.RRsetRoutes;
+import io.sablewire.api.routes.ZoneRoutes;
+import io.sablewire.api.status.StatusReader;
+import io.sablewire.api.write.WriteOptions;
+import io.sablewire.api.write.WritePath;
+import io.sablewire.api.write.ZoneWriter;
+import io.sablewire.runtime.AddressConverter;
+import io.sablewire.runtime.KafkaOptions;
+import io.sablewire.runtime.Node;
+import io.sablewire.runtime.NodeOptions;
+import io.sablewire.runtime.Token;
+import io.sablewire.runtime.dns.DnsServer;
+import io.sablewire.runtime.dns.DnsServerLimits;
+import io.sablewire.store.StoreClient;
+import io.sablewire.store.StoreOptions;
+import io.sablewire.zonedb.DatabaseOptions;
+import io.sablewire.zonedb.ZoneDatabase;
+import io.sablewire.zonedb.query.AccountStore;
+import io.sablewire.zonedb.query.ZoneQueries;
+import io.vertx.core.http.HttpServerOptions;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Runs an API node. It holds no durable state. */
+@Command(name = "api", description = "Runs an API node in the foreground.")
+public final class ApiCommand implements Callable<Integer> {
+  @Mixin NodeOptions nodeOptions;
+  @Mixin KafkaOptions kafkaOptions;
+  @Mixin DatabaseOptions databaseOptions;
+  @Mixin StoreOptions storeOptions;
+  @Mixin WriteOptions writeOptions;
+
+  @Option(
+      names = "--listen",
+      paramLabel = "HOST:PORT",
+      defaultValue = "127.0.0.1:8000",
+      converter = AddressConverter.class,
+      description = "Address of the HTTP API. Default: ${DEFAULT-VALUE}.")
+  HostAndPort listenAddress;
+
+  @Option(
+      names = "--dns-update-listen",
+      paramLabel = "HOST:PORT",
+      converter = AddressConverter.class,
+      description = "UDP and TCP address for RFC 2136 updates and AXFR. Default: none.")
+  @Nullable HostAndPort dnsUpdateAddress;
+
+  @Option(
+      names = "--data-directory",
+      required = true,
+      paramLabel = "DIRECTORY",
+      description = "Directory for the temporary files of zone file imports.")
+  Path dataDirectory;
+
+  @Override
+  public Integer call() throws Exception {
+    return Node.run(nodeOptions, this::startApi);
+  }
+
+  private void startApi(Node node) throws Exception {
+    // Flags are checked before the node waits for its dependencies.
+    HttpServerOptions serverOptions = node.createHttpServerOptions("--listen", listenAddress);
+    Token operatorToken = nodeOptions.readOperatorToken();
+    StoreClient store = node.closeOnShutdown(storeOptions.createClient(nodeOptions));
+    ZoneDatabase database = node.closeOnShutdown(databaseOptions.open());
+    database.migrateSchema();
+    ZoneWriter writer = WritePath.start(node, database, kafkaOptions, store, writeOptions);
+
+    AccountStore accounts = new AccountStore(database);
+    Authenticator authenticator = new Authenticator(operatorToken, accounts);
+    ZoneQueries zones = new ZoneQueries(database);
+    StatusReader statusReader = new StatusReader(store, zones);
+    // The router tries routes in order, so the most frequent ones come first.
+    List<RouteGroup> groups =
+        List.of(
+            new RRsetRoutes(writer, zones),
+            new ZoneRoutes(writer, zones, statusReader, new AccountRegistry(accounts)),
+            new BuildRoutes(writer, zones, store, statusReader),
+            new AccountRoutes(accounts, authenticator));
+    node.closeOnShutdown(
+        new ApiServer(node.getVertx(), serverOptions, node.getMetrics(), authenticator, groups));
+    if (dnsUpdateAddress != null) {
+      DnsOperations operations = new DnsOperations(writer, database, zones);
+      node.closeOnShutdown(
+          new DnsServer(
+              new InetSocketAddress(dnsUpdateAddress.getHost(), dnsUpdateAddress.getPort()),
+              DnsServerLimits.createDefault(),
+              new DnsUpdateHandler(authenticator, operations, node.getMetrics())));
+    }
+  }
+}
