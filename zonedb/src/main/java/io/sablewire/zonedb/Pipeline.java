@@ -24,6 +24,12 @@ public final class Pipeline {
     void handleRow(ResultSet row) throws SQLException;
   }
 
+  /** Converts the current row of a result. */
+  @FunctionalInterface
+  public interface RowMapper<T> {
+    T mapRow(ResultSet row) throws SQLException;
+  }
+
   private final StringJoiner sql = new StringJoiner(";");
   private final List<Object> parameters = new ArrayList<>();
   private final List<RowHandler> handlers = new ArrayList<>();
@@ -57,6 +63,17 @@ public final class Pipeline {
         hasRows = statement.getMoreResults();
       }
     }
+  }
+
+  /** Runs one query and returns its converted rows. */
+  public static <T> List<T> queryRows(
+      Connection connection, String query, RowMapper<T> mapper, Object... values)
+      throws SQLException {
+    List<T> results = new ArrayList<>();
+    new Pipeline()
+        .addQuery(query, row -> results.add(mapper.mapRow(row)), values)
+        .execute(connection);
+    return results;
   }
 
   /** Returns a {@code bigint[]} parameter. */

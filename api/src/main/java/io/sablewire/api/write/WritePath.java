@@ -1,9 +1,13 @@
 package io.sablewire.api.write;
 
+import io.sablewire.api.outbox.OutboxMetrics;
+import io.sablewire.api.outbox.OutboxReconciler;
 import io.sablewire.changelog.ChangeLogProducer;
+import io.sablewire.changelog.KafkaOffsetReader;
 import io.sablewire.core.build.StoreReader;
 import io.sablewire.runtime.KafkaOptions;
 import io.sablewire.runtime.Node;
+import io.sablewire.zonedb.Shard;
 import io.sablewire.zonedb.ZoneDatabase;
 
 /** Starts the write path of an API node. */
@@ -15,6 +19,14 @@ public final class WritePath {
       Node node, ZoneDatabase database, KafkaOptions kafka, StoreReader store, WriteOptions options)
       throws InterruptedException {
     ChangeLogProducer log = node.closeOnShutdown(ChangeLogProducer.open(kafka, "api"));
+    KafkaOffsetReader offsets = node.closeOnShutdown(new KafkaOffsetReader(kafka));
+    OutboxMetrics metrics = new OutboxMetrics(node.getMetrics());
+    OutboxReconciler.Delays delays = new OutboxReconciler.Delays(options.changeRetention);
+    for (Shard shard : database.getShards()) {
+      node.startThread(
+          "outbox-" + shard.getIndex(),
+          new OutboxReconciler(shard, store, log, offsets, metrics, delays)::run);
+    }
     return node.closeOnShutdown(
         new GroupCommitWriter(
             database,

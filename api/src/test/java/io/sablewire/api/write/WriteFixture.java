@@ -22,7 +22,6 @@ import io.sablewire.zonedb.Pipeline;
 import io.sablewire.zonedb.ZoneDatabase;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -98,11 +97,9 @@ public final class WriteFixture implements AutoCloseable {
 
   /** Returns the first column of a query on the shard of {@code zone}. */
   public List<String> queryTexts(Zone zone, String sql, Object... values) throws SQLException {
-    List<String> texts = new ArrayList<>();
     try (Connection connection = database.getShard(zone.id()).getPrimaryConnection()) {
-      new Pipeline().addQuery(sql, row -> texts.add(row.getString(1)), values).execute(connection);
+      return Pipeline.queryRows(connection, sql, row -> row.getString(1), values);
     }
-    return texts;
   }
 
   long countRRsets(Zone zone) throws SQLException {

@@ -1,0 +1,57 @@
+package io.sablewire.api.write;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sablewire.api.write.PendingWrite.Cost;
+import io.sablewire.api.write.PendingWrite.Flow;
+import io.sablewire.api.write.WriteQueue.Lane;
+import io.sablewire.api.write.WriteQueue.Slice;
+import io.sablewire.api.write.WriteRequest.Rebuild;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class FairnessTest {
+  private final WriteQueue queue = new WriteQueue();
+
+  @Test
+  void putsACustomerInTheNextBatchDespiteAProductsBacklog() throws Exception {
+    for (int zoneId = 0; zoneId < 50_000; zoneId++) {
+      addWrite("product", zoneId);
+    }
+    addWrite("customer", -1);
+    assertThat(queue.takeBatch(Lane.SHARED))
+        .hasSize((int) WriteQueue.MAX_BATCH_COST.eventCount())
+        .anyMatch(slice -> slice.flow().account().equals("customer"));
+  }
+
+  @Test
+  void reachesASmallZoneInTwoBatchesBehindTwentyBurstsOfItsAccount() throws Exception {
+    for (int i = 0; i < 20_000; i++) {
+      addWrite("alice", i % 20);
+    }
+    addWrite("alice", -1);
+    queue.releaseSlices(queue.takeBatch(Lane.SHARED), WriteQueue.Release.EXECUTED);
+    List<Slice> second = queue.takeBatch(Lane.SHARED);
+    assertThat(second).map(Slice::flow).contains(new Flow("alice", -1L));
+  }
+
+  @Test
+  void limitsBytesAndLeavesCapacityForOtherAccounts() {
+    AdmissionControl admission = new AdmissionControl(new Cost(1_000_000, 1000));
+    Cost cost = new Cost(1, 10);
+    int admittedCount = 0;
+    while (admission.tryAcquire(new Flow("product", admittedCount), cost)) {
+      admittedCount++;
+    }
+    assertThat(admittedCount).isEqualTo(50);
+    assertThat(admission.tryAcquire(new Flow("customer", 0), cost)).isTrue();
+
+    admission.release(new Flow("customer", 0), cost);
+    admission.release(new Flow("product", 0), cost);
+    assertThat(admission.tryAcquire(new Flow("product", 0), cost)).isTrue();
+  }
+
+  private void addWrite(String account, long zoneId) {
+    queue.addWrite(new PendingWrite(new Rebuild(new ZoneTarget(zoneId, account))));
+  }
+}

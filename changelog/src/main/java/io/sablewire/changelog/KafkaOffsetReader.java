@@ -1,0 +1,64 @@
+package io.sablewire.changelog;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Maps;
+import io.sablewire.runtime.KafkaOptions;
+import io.sablewire.runtime.KafkaTopics;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Properties;
+import java.util.concurrent.ExecutionException;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.CommonClientConfigs;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.ListOffsetsResult;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
+
+/** Reads the change log's end offsets and the builders' committed offsets from Kafka. */
+public final class KafkaOffsetReader implements LogOffsets.Reader, AutoCloseable {
+  private static final List<TopicPartition> PARTITIONS =
+      IntStream.range(0, KafkaTopics.CHANGE_PARTITION_COUNT)
+          .mapToObj(index -> new TopicPartition(KafkaTopics.CHANGES, index))
+          .toList();
+
+  private final Admin admin;
+
+  public KafkaOffsetReader(KafkaOptions options) {
+    Properties properties = options.createAdminProperties("log-offsets");
+    properties.put(
+        CommonClientConfigs.DEFAULT_API_TIMEOUT_MS_CONFIG,
+        properties.get(CommonClientConfigs.REQUEST_TIMEOUT_MS_CONFIG));
+    admin = Admin.create(properties);
+  }
+
+  @Override
+  public LogOffsets readOffsets() throws InterruptedException {
+    try {
+      ListOffsetsResult endQuery =
+          admin.listOffsets(Maps.toMap(PARTITIONS, _ -> OffsetSpec.latest()));
+      Map<TopicPartition, OffsetAndMetadata> committed =
+          admin
+              .listConsumerGroupOffsets(ChangeLogProducer.CONSUMER_GROUP)
+              .partitionsToOffsetAndMetadata()
+              .get();
+      Map<TopicPartition, ListOffsetsResult.ListOffsetsResultInfo> ends = endQuery.all().get();
+      return new LogOffsets(
+          PARTITIONS.stream().map(committed::get).map(at -> at == null ? 0 : at.offset()).toList(),
+          PARTITIONS.stream()
+              .map(partition -> requireNonNull(ends.get(partition)).offset())
+              .toList());
+    } catch (ExecutionException e) {
+      throw new KafkaException("Cannot read the offsets of the change log: " + e.getCause(), e);
+    }
+  }
+
+  @Override
+  public void close() {
+    admin.close(Duration.ZERO);
+  }
+}

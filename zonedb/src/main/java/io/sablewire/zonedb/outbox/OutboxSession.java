@@ -1,0 +1,299 @@
+package io.sablewire.zonedb.outbox;
+
+import static io.sablewire.zonedb.Pipeline.toInts;
+import static io.sablewire.zonedb.Pipeline.toLongs;
+import static io.sablewire.zonedb.Pipeline.toTexts;
+
+import com.google.common.collect.Sets;
+import io.sablewire.core.model.Change;
+import io.sablewire.core.model.DnsName;
+import io.sablewire.zonedb.Pipeline;
+import io.sablewire.zonedb.Rows;
+import io.sablewire.zonedb.SessionProfile;
+import io.sablewire.zonedb.Shard;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * The outbox's SQL, on one connection to a primary. Transaction ids from one session must not be
+ * used in another: after a failover, the new primary may assign them again.
+ */
+public final class OutboxSession implements AutoCloseable {
+  public static final int PAGE_SIZE = 1000;
+
+  /** Bounds the work that one step repeats after a failure. */
+  private static final int TRANSACTIONS_PER_STEP = 500;
+
+  private static final SessionProfile PROFILE =
+      SessionProfile.createIndexed(
+          "outbox",
+          1,
+          Duration.ofMinutes(2),
+          Map.of("lock_timeout", "2s", "idle_in_transaction_session_timeout", "10s"));
+
+  private static final String SCAN_CHANGES =
+      """
+      SELECT domain, max(version) FROM (
+        SELECT domain, version FROM changes
+        WHERE transaction_id >= ?::text::xid8 AND transaction_id < ?::text::xid8
+          AND transaction_id <> ALL (?::text[]::xid8[])
+        UNION ALL
+        SELECT domain, version FROM changes WHERE transaction_id = ANY (?::text[]::xid8[])) AS new
+      GROUP BY domain ORDER BY domain
+      """;
+  private static final String ADD_BACKLOG =
+      """
+      INSERT INTO outbox_backlog AS old (domain, version, log_partition, log_offset)
+      SELECT * FROM unnest(?::text[], ?::bigint[], ?::int[], ?::bigint[])
+      ON CONFLICT (domain) DO UPDATE SET version = excluded.version, log_offset = excluded.log_offset,
+        attempt_count = 0, retry_at = least(old.retry_at, now())
+      WHERE excluded.version > old.version
+      """;
+  private static final String READ_PASSED_BACKLOG =
+      """
+      SELECT domain, version FROM unnest(?::bigint[]) WITH ORDINALITY AS log(committed, number),
+        LATERAL (SELECT domain, version FROM outbox_backlog
+          WHERE log_partition = log.number - 1 AND log_offset <= log.committed AND retry_at <= now()
+          ORDER BY log_offset LIMIT ?) AS passed
+      """;
+  private static final String POSTPONE_BACKLOG =
+      """
+      UPDATE outbox_backlog SET log_offset = new.log_offset, attempt_count = attempt_count + 1,
+        retry_at = now() + interval '2 seconds' * power(2, least(attempt_count, 5))
+      FROM unnest(?::text[], ?::bigint[]) AS new(domain, log_offset)
+      WHERE outbox_backlog.domain = new.domain
+      """;
+  private static final String EXPIRE_CHANGES =
+      """
+      DELETE FROM changes
+      WHERE transaction_id >= ?::text::xid8 AND transaction_id < ?::text::xid8
+        AND created_at < now() - ? * interval '1 millisecond'
+        AND NOT EXISTS (SELECT FROM outbox_backlog WHERE domain = changes.domain)
+      """;
+
+  /** The highest version of a domain among some changes. */
+  public record Entry(DnsName domain, long version) {}
+
+  /** An entry whose event, if the change log has it, lies below {@code logOffset}. */
+  public record LoggedEntry(Entry entry, int logPartition, long logOffset) {}
+
+  /** Returns the entries of a page that must go to the backlog. */
+  @FunctionalInterface
+  public interface PageFilter {
+    List<LoggedEntry> selectUnapplied(List<Entry> page) throws InterruptedException;
+  }
+
+  private final Connection connection;
+
+  public OutboxSession(Shard shard) throws SQLException {
+    connection = shard.getPrimaryConnection(PROFILE);
+  }
+
+  /** Takes or renews the lease and returns the scanned transactions, unless another node has it. */
+  public Optional<TransactionSet> acquireLease(String owner, Duration duration)
+      throws SQLException {
+    return queryRows(
+            """
+            UPDATE outbox_cursor
+            SET lease_owner = ?, lease_expires_at = now() + ? * interval '1 millisecond'
+            WHERE lease_owner = ? OR lease_expires_at NOT BETWEEN now() AND now() + interval '1 minute'
+            RETURNING next_transaction_id, open_transaction_ids
+            """,
+            OutboxSession::readTransactionSet,
+            owner,
+            duration.toMillis(),
+            owner)
+        .stream()
+        .findAny();
+  }
+
+  /** Returns the transactions that have ended. */
+  public TransactionSet readSnapshot() throws SQLException {
+    return queryRows(
+            """
+            SELECT pg_snapshot_xmax(snapshot)::text::bigint,
+              ARRAY(SELECT pg_snapshot_xip(snapshot)::text::bigint)
+            FROM pg_current_snapshot() AS snapshot
+            """,
+            OutboxSession::readTransactionSet)
+        .getFirst();
+  }
+
+  private static TransactionSet readTransactionSet(ResultSet row) throws SQLException {
+    return new TransactionSet(row.getLong(1), Set.of((Long[]) row.getArray(2).getArray()));
+  }
+
+  /**
+   * Scans a bounded number of the transactions that are in {@code ended} but not in {@code
+   * scanned}. Stores the new cursor atomically with the backlog entries, and returns it.
+   */
+  public TransactionSet scanChanges(TransactionSet scanned, TransactionSet ended, PageFilter filter)
+      throws SQLException, InterruptedException {
+    long firstId = findFirstTransaction(scanned.nextId()).map(Head::id).orElse(ended.nextId());
+    TransactionSet next = scanned.union(ended.truncate(firstId + TRANSACTIONS_PER_STEP));
+    connection.setAutoCommit(false);
+    try (PreparedStatement statement = connection.prepareStatement(SCAN_CHANGES)) {
+      statement.setFetchSize(PAGE_SIZE);
+      statement.setLong(1, scanned.nextId());
+      statement.setLong(2, next.nextId());
+      statement.setObject(3, toTexts(next.openIds(), id -> id));
+      statement.setObject(4, toTexts(Sets.filter(scanned.openIds(), next::contains), id -> id));
+      try (ResultSet rows = statement.executeQuery()) {
+        for (List<Entry> page = readPage(rows); !page.isEmpty(); page = readPage(rows)) {
+          addBacklog(filter.selectUnapplied(page));
+        }
+      }
+    }
+    executeCommand(
+        "UPDATE outbox_cursor SET next_transaction_id = ?, open_transaction_ids = ?",
+        next.nextId(),
+        toLongs(next.openIds(), id -> id));
+    connection.commit();
+    connection.setAutoCommit(true);
+    return next;
+  }
+
+  private static List<Entry> readPage(ResultSet rows) throws SQLException {
+    List<Entry> page = new ArrayList<>();
+    while (page.size() < PAGE_SIZE && rows.next()) {
+      page.add(readEntry(rows));
+    }
+    return page;
+  }
+
+  private static Entry readEntry(ResultSet row) throws SQLException {
+    return new Entry(DnsName.parse(row.getString(1)), row.getLong(2));
+  }
+
+  private void addBacklog(List<LoggedEntry> entries) throws SQLException {
+    if (!entries.isEmpty()) {
+      executeCommand(
+          ADD_BACKLOG,
+          toTexts(entries, logged -> logged.entry().domain()),
+          toLongs(entries, logged -> logged.entry().version()),
+          toInts(entries, LoggedEntry::logPartition),
+          toLongs(entries, LoggedEntry::logOffset));
+    }
+  }
+
+  /** Counts the backlog's domains, up to {@code limit}. */
+  public int countBacklog(int limit) throws SQLException {
+    return queryRows(
+            "SELECT count(*) FROM (SELECT FROM outbox_backlog ORDER BY retry_at LIMIT ?) AS head",
+            row -> row.getInt(1),
+            limit)
+        .getFirst();
+  }
+
+  /** Reads a page of the entries that are due and whose log offset the builders have passed. */
+  public List<Entry> readPassedBacklog(List<Long> committedOffsets) throws SQLException {
+    return queryRows(
+        READ_PASSED_BACKLOG,
+        OutboxSession::readEntry,
+        toLongs(committedOffsets, offset -> offset),
+        PAGE_SIZE / committedOffsets.size());
+  }
+
+  /** Reads the oldest entries that have been due for {@code delay}. */
+  public List<Entry> readOverdueBacklog(Duration delay, int limit) throws SQLException {
+    return queryRows(
+        """
+        SELECT domain, version FROM outbox_backlog
+        WHERE retry_at <= now() - ? * interval '1 millisecond' ORDER BY retry_at LIMIT ?
+        """,
+        OutboxSession::readEntry,
+        delay.toMillis(),
+        limit);
+  }
+
+  /** Removes the backlog's entries up to the given versions. */
+  public void removeBacklog(List<Entry> applied) throws SQLException {
+    executeCommand(
+        """
+        DELETE FROM outbox_backlog AS old USING unnest(?::text[], ?::bigint[]) AS applied(domain, version)
+        WHERE old.domain = applied.domain AND old.version <= applied.version
+        """,
+        toTexts(applied, Entry::domain),
+        toLongs(applied, Entry::version));
+  }
+
+  /** Doubles the retry delay of entries, from 2 up to 64 seconds. */
+  public void postponeBacklog(List<LoggedEntry> entries) throws SQLException {
+    executeCommand(
+        POSTPONE_BACKLOG,
+        toTexts(entries, logged -> logged.entry().domain()),
+        toLongs(entries, LoggedEntry::logOffset));
+  }
+
+  /** Reads the changes that {@code entries} name, each with its first {@code maxHints} hints. */
+  public List<Change> readChanges(List<Entry> entries, int maxHints) throws SQLException {
+    return queryRows(
+        """
+        SELECT domain, version, history_token, previous_token, zone_id, kind, setting_names,
+          name_keys[1:?] AS name_keys, types[1:?] AS types
+        FROM unnest(?::text[], ?::bigint[]) AS entry(domain, version) JOIN changes USING (domain, version)
+        """,
+        row -> Rows.readChange(row, DnsName.parse(row.getString("domain"))),
+        maxHints,
+        maxHints,
+        toTexts(entries, Entry::domain),
+        toLongs(entries, Entry::version));
+  }
+
+  /**
+   * Deletes the expired changes of a bounded number of transactions, from {@code fromId} on. Keeps
+   * those that are not scanned and those of domains in the backlog.
+   *
+   * @return the id from which to continue, or 0 if nothing more has expired
+   */
+  public long expireChanges(long fromId, TransactionSet scanned, Duration retention)
+      throws SQLException {
+    Head head = findFirstTransaction(fromId).orElse(null);
+    if (head == null
+        || head.age().compareTo(retention) <= 0
+        || head.id() >= scanned.getFirstMissingId()) {
+      return 0;
+    }
+    long endId = Math.min(head.id() + TRANSACTIONS_PER_STEP / 5, scanned.getFirstMissingId());
+    executeCommand(EXPIRE_CHANGES, head.id(), endId, retention.toMillis());
+    return endId;
+  }
+
+  private record Head(long id, Duration age) {}
+
+  private Optional<Head> findFirstTransaction(long fromId) throws SQLException {
+    return queryRows(
+            """
+            SELECT transaction_id::text::bigint AS id,
+              (extract(epoch FROM now() - created_at) * 1000)::bigint AS age_ms
+            FROM changes WHERE transaction_id >= ?::text::xid8 ORDER BY transaction_id LIMIT 1
+            """,
+            row -> new Head(row.getLong(1), Duration.ofMillis(row.getLong(2))),
+            fromId)
+        .stream()
+        .findAny();
+  }
+
+  private <T> List<T> queryRows(String sql, Pipeline.RowMapper<T> mapper, Object... values)
+      throws SQLException {
+    return Pipeline.queryRows(connection, sql, mapper, values);
+  }
+
+  private void executeCommand(String sql, Object... values) throws SQLException {
+    new Pipeline().addCommand(sql, values).execute(connection);
+  }
+
+  /** Returns the connection to its pool, which rolls back an unfinished scan. */
+  @Override
+  public void close() throws SQLException {
+    connection.close();
+  }
+}
