@@ -2,7 +2,6 @@ package io.sablewire.store;
 
 import com.google.common.base.Ticker;
 import com.google.common.collect.ImmutableSet;
-import com.google.common.collect.Sets;
 import com.google.common.net.HostAndPort;
 import io.sablewire.store.proto.StoreRpc.Report;
 import io.sablewire.store.proto.StoreRpc.Site;
@@ -13,7 +12,6 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -36,13 +34,13 @@ public final class ClusterMonitor implements AutoCloseable {
       Comparator.comparing(Site::getIsReachable).thenComparingLong(Site::getPosition);
 
   private final Object lock = new Object();
+  private final ThresholdWaiters waiters = new ThresholdWaiters();
   private final List<RootConnection> roots = new ArrayList<>();
   private final LagTracker lagTracker = new LagTracker(Ticker.systemTicker());
   private final ScheduledExecutorService timer =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("store-monitor").daemon().factory());
   // The fields below are guarded by lock.
-  private final NavigableMap<Long, Set<CompletableFuture<Boolean>>> waiters = new TreeMap<>();
   private int preferredIndex;
   private boolean isClosed;
 
@@ -78,26 +76,21 @@ public final class ClusterMonitor implements AutoCloseable {
   }
 
   /** Completes once every reachable node serves {@code position}, or after {@code timeout}. */
-  @SuppressWarnings("UndefinedEquals") // The sets compare by identity.
   CompletableFuture<SyncStatus> awaitPosition(long position, Duration timeout) {
-    CompletableFuture<Boolean> waiter = new CompletableFuture<>();
     synchronized (lock) {
       if (getClusterPosition() >= position) {
         return CompletableFuture.completedFuture(getSyncStatus(position));
       }
-      waiters.computeIfAbsent(position, _ -> Sets.newIdentityHashSet()).add(waiter);
       roots.forEach(root -> root.requestPosition(position));
+      return waiters
+          .addWaiter(position, timeout)
+          .thenApply(
+              _ -> {
+                synchronized (lock) {
+                  return getSyncStatus(position);
+                }
+              });
     }
-    return waiter
-        .completeOnTimeout(false, timeout.toNanos(), TimeUnit.NANOSECONDS)
-        .thenApply(
-            _ -> {
-              synchronized (lock) {
-                waiters.computeIfPresent(
-                    position, (_, set) -> set.remove(waiter) && set.isEmpty() ? null : set);
-                return getSyncStatus(position);
-              }
-            });
   }
 
   private SyncStatus getSyncStatus(long position) {
@@ -204,18 +197,16 @@ public final class ClusterMonitor implements AutoCloseable {
   }
 
   private void handleChange() {
-    List<CompletableFuture<Boolean>> satisfiedWaiters = new ArrayList<>();
+    long clusterPosition;
     synchronized (lock) {
       for (RootConnection root : roots) {
         if (root.report != null) {
           lagTracker.recordHead(root.report.getPosition());
         }
       }
-      var satisfied = waiters.headMap(getClusterPosition(), true);
-      satisfied.values().forEach(satisfiedWaiters::addAll);
-      satisfied.clear();
+      clusterPosition = getClusterPosition();
     }
-    satisfiedWaiters.forEach(waiter -> waiter.complete(true));
+    waiters.releaseWaiters(clusterPosition);
   }
 
   @Override

@@ -140,7 +140,8 @@ public final class EdgeLogWriter implements AutoCloseable {
 
   /** Returns a position at or after every record that was committed before this call. */
   public CompletableFuture<Long> appendBarrier() {
-    return appendControlRecord(LogRecord.getDefaultInstance());
+    return appendControlRecord(
+        LogRecord.newBuilder().setNonce(ThreadLocalRandom.current().nextLong()).build());
   }
 
   /** Appends a small record that holds no batches. */

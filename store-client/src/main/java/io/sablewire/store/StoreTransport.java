@@ -31,6 +31,7 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
@@ -104,7 +105,10 @@ public final class StoreTransport {
 
   /** Starts a server that refuses calls without the cluster token. */
   public Server startServer(
-      HostAndPort address, Optional<TlsFiles> tls, List<BindableService> services)
+      HostAndPort address,
+      Optional<TlsFiles> tls,
+      Executor executor,
+      List<BindableService> services)
       throws IOException {
     NettyServerBuilder builder =
         NettyServerBuilder.forAddress(new InetSocketAddress(address.getHost(), address.getPort()))
@@ -116,6 +120,7 @@ public final class StoreTransport {
             .permitKeepAliveTime(1, TimeUnit.SECONDS)
             .maxConcurrentCallsPerConnection(MAX_CALLS_PER_CONNECTION)
             .maxInboundMessageSize(MAX_MESSAGE_BYTES)
+            .executor(executor)
             .intercept(new TokenCheck());
     if (tls.isPresent()) {
       builder.sslContext(

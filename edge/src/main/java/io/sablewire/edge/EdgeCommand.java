@@ -1,0 +1,154 @@
+package io.sablewire.edge;
+
+import com.google.common.net.HostAndPort;
+import io.grpc.Server;
+import io.sablewire.edge.dns.DnsResponder;
+import io.sablewire.edge.replica.EdgeStore;
+import io.sablewire.edge.replica.FrameCache;
+import io.sablewire.edge.replica.RocksSettings;
+import io.sablewire.edge.replication.CheckpointInstaller;
+import io.sablewire.edge.replication.CheckpointSource;
+import io.sablewire.edge.replication.DigestCoordinator;
+import io.sablewire.edge.replication.EdgeMetrics;
+import io.sablewire.edge.replication.KafkaUpstream;
+import io.sablewire.edge.replication.NodeStatus;
+import io.sablewire.edge.replication.ParentUpstream;
+import io.sablewire.edge.replication.ReplicationService;
+import io.sablewire.edge.replication.Replicator;
+import io.sablewire.edge.replication.Subtree;
+import io.sablewire.edge.replication.Upstream;
+import io.sablewire.runtime.KafkaOptions;
+import io.sablewire.runtime.KafkaTopics;
+import io.sablewire.runtime.Node;
+import io.sablewire.runtime.NodeOptions;
+import io.sablewire.runtime.UsageException;
+import io.sablewire.runtime.dns.DnsServer;
+import io.sablewire.runtime.dns.DnsServerLimits;
+import io.sablewire.store.ClusterMonitor;
+import io.sablewire.store.EdgeLogWriter;
+import io.sablewire.store.StoreTransport;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ForkJoinPool;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+/** Runs an edge node: a replica of the store, a relay for other nodes, and a DNS server. */
+@Command(name = "edge", description = "Run an edge node in the foreground.")
+public final class EdgeCommand implements Callable<Integer> {
+  @Mixin NodeOptions nodeOptions;
+  @Mixin KafkaOptions kafka;
+  @Mixin EdgeOptions options;
+
+  @Override
+  public Integer call() throws Exception {
+    options.validate(kafka.isConfigured());
+    nodeOptions.checkListenAddress("--store-listen", options.storeAddress);
+    return Node.run(nodeOptions, this::startNode);
+  }
+
+  private void startNode(Node node) throws IOException, InterruptedException {
+    StoreTransport transport = StoreTransport.fromOptions(nodeOptions);
+    Path directory = lockDataDirectory(node);
+    RocksSettings settings =
+        new RocksSettings(options.cacheMegabytes << 20, options.frameRetentionMegabytes << 20);
+    EdgeStore store = node.closeOnShutdown(new EdgeStore(directory.resolve("replica"), settings));
+    FrameCache frames = node.closeOnShutdown(new FrameCache(directory.resolve("frames"), settings));
+    node.addReadinessCheck("caught_up", store::isReady);
+    new DomainRoutes(store).registerRoutes(node);
+    startDnsServer(node, store);
+
+    EdgeMetrics metrics = new EdgeMetrics(node.getMetrics());
+    NodeStatus status =
+        new NodeStatus(
+            nodeOptions.getName(),
+            options.getAdvertisedAddress(),
+            kafka.isConfigured(),
+            store,
+            metrics);
+    Subtree subtree = new Subtree(status, options.maxChildCount, metrics);
+    Upstream upstream =
+        node.closeOnShutdown(
+            kafka.isConfigured()
+                ? connectToKafka(node, transport, status, subtree, metrics)
+                : new ParentUpstream(options.parents, transport, status, subtree, metrics));
+    CheckpointSource checkpoints =
+        new CheckpointSource(
+            directory.resolve("checkpoints"), store, options.checkpointMegabytesPerSecond << 20);
+    Executor executor = createReadExecutor();
+    Server server =
+        transport.startServer(
+            options.storeAddress,
+            nodeOptions.getTlsFiles(),
+            executor,
+            List.of(
+                new StoreService(store, subtree, executor),
+                new ReplicationService(status, subtree, frames, upstream, checkpoints)));
+    CheckpointInstaller installer =
+        new CheckpointInstaller(directory.resolve("download"), store, transport);
+    node.startThread("heartbeat", subtree::runHeartbeats);
+    node.startThread("checkpoint-expiry", checkpoints::runExpiry);
+    node.startThread(
+        "replication",
+        new Replicator(upstream, status, frames, subtree, installer, metrics)::runReplication);
+    node.closeOnShutdown(server::shutdownNow);
+  }
+
+  private Path lockDataDirectory(Node node) throws IOException {
+    Path directory = Files.createDirectories(options.dataDirectory);
+    FileChannel lockFile =
+        node.closeOnShutdown(
+            FileChannel.open(
+                directory.resolve("edge.lock"),
+                StandardOpenOption.CREATE,
+                StandardOpenOption.WRITE));
+    if (lockFile.tryLock() == null) {
+      throw new UsageException("Another edge node uses --data-directory=%s", directory);
+    }
+    return directory;
+  }
+
+  private void startDnsServer(Node node, EdgeStore store) {
+    DnsServerLimits defaults = DnsServerLimits.createDefault();
+    node.closeOnShutdown(
+        new DnsServer(
+            new InetSocketAddress(options.dnsAddress.getHost(), options.dnsAddress.getPort()),
+            new DnsServerLimits(
+                options.dnsThreadCount, defaults.maxTcpConnections(), defaults.tcpIdleTimeout()),
+            new DnsResponder(store, node.getMetrics())));
+  }
+
+  private Upstream connectToKafka(
+      Node node, StoreTransport transport, NodeStatus status, Subtree subtree, EdgeMetrics metrics)
+      throws InterruptedException {
+    List<HostAndPort> otherRoots =
+        options.peers.stream()
+            .filter(peer -> !peer.equals(options.getAdvertisedAddress()))
+            .toList();
+    ClusterMonitor peers = node.closeOnShutdown(new ClusterMonitor(otherRoots, transport));
+    KafkaTopics.ensureTopics(kafka);
+    EdgeLogWriter writer = node.closeOnShutdown(new EdgeLogWriter(kafka, nodeOptions.getName()));
+    DigestCoordinator coordinator = new DigestCoordinator(status, subtree, peers, writer, metrics);
+    node.startThread(
+        "digest-coordinator",
+        () -> coordinator.runRounds(Duration.ofSeconds(options.digestIntervalSeconds)));
+    return new KafkaUpstream(kafka, writer, peers, options.peers, status, metrics);
+  }
+
+  /** The server's limit on calls per connection bounds the executor's queue. */
+  private static Executor createReadExecutor() {
+    return new ForkJoinPool(
+        Math.clamp(2L * Runtime.getRuntime().availableProcessors(), 4, 32),
+        ForkJoinPool.defaultForkJoinWorkerThreadFactory,
+        null,
+        true);
+  }
+}

@@ -1,0 +1,130 @@
+package io.sablewire.edge;
+
+import com.google.common.net.HostAndPort;
+import com.google.common.net.InetAddresses;
+import io.sablewire.runtime.AddressConverter;
+import io.sablewire.runtime.UsageException;
+import io.sablewire.runtime.dns.DnsServerLimits;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The flags of an edge node. */
+final class EdgeOptions {
+  @Option(
+      names = "--data-directory",
+      required = true,
+      paramLabel = "DIRECTORY",
+      description = "Directory of the replica.")
+  Path dataDirectory;
+
+  @Option(
+      names = "--dns-listen",
+      required = true,
+      paramLabel = "HOST:PORT",
+      converter = AddressConverter.class,
+      description = "Address of DNS over UDP and TCP.")
+  HostAndPort dnsAddress;
+
+  @Option(
+      names = "--store-listen",
+      required = true,
+      paramLabel = "HOST:PORT",
+      converter = AddressConverter.class,
+      description = "Address of store RPC and replication.")
+  HostAndPort storeAddress;
+
+  @Option(
+      names = "--store-advertise",
+      paramLabel = "HOST:PORT",
+      converter = AddressConverter.class,
+      description = "Store address that other nodes use. Default: --store-listen.")
+  @Nullable HostAndPort advertisedAddress;
+
+  @Option(
+      names = "--parents",
+      split = ",",
+      paramLabel = "HOST:PORT",
+      converter = AddressConverter.class,
+      description =
+          "Store addresses of roots or relays. The node attaches to or below one of them.")
+  List<HostAndPort> parents = new ArrayList<>();
+
+  @Option(
+      names = "--peers",
+      split = ",",
+      paramLabel = "HOST:PORT",
+      converter = AddressConverter.class,
+      description = "On a root: store addresses of all roots, for checkpoints, digests and lag.")
+  List<HostAndPort> peers = new ArrayList<>();
+
+  @Option(
+      names = "--max-children",
+      paramLabel = "COUNT",
+      description = "Nodes that may stream from this one. Default: ${DEFAULT-VALUE}.")
+  int maxChildCount = 16;
+
+  @Option(
+      names = "--cache-megabytes",
+      paramLabel = "MIB",
+      description = "Memory of RocksDB's block cache and write buffers. Default: ${DEFAULT-VALUE}.")
+  long cacheMegabytes = 512;
+
+  @Option(
+      names = "--frame-retention-megabytes",
+      paramLabel = "MIB",
+      description = "Disk space for frames that children have missed. Default: ${DEFAULT-VALUE}.")
+  long frameRetentionMegabytes = 512;
+
+  @Option(
+      names = "--checkpoint-megabytes-per-second",
+      paramLabel = "MIB",
+      description = "Total rate of checkpoint uploads. Default: ${DEFAULT-VALUE}.")
+  long checkpointMegabytesPerSecond = 500;
+
+  @Option(
+      names = "--digest-interval-seconds",
+      paramLabel = "SECONDS",
+      description = "On a root: time between digest rounds of 16 MiB. Default: ${DEFAULT-VALUE}.")
+  long digestIntervalSeconds = 10;
+
+  @Option(
+      names = "--dns-threads",
+      paramLabel = "COUNT",
+      description = "Threads that answer DNS queries. Default: ${DEFAULT-VALUE}.")
+  int dnsThreadCount = DnsServerLimits.createDefault().threadCount();
+
+  /** Throws a {@link UsageException} for flags that are inconsistent or out of range. */
+  void validate(boolean isRoot) {
+    if (isRoot != parents.isEmpty()) {
+      throw new UsageException(
+          "Set either --kafka-bootstrap (a root) or --parents (any other node)");
+    }
+    if (!isRoot && !peers.isEmpty()) {
+      throw new UsageException("--peers applies only to a root");
+    }
+    String host = getAdvertisedAddress().getHost();
+    if (InetAddresses.isInetAddress(host) && InetAddresses.forString(host).isAnyLocalAddress()) {
+      throw new UsageException(
+          "Other nodes cannot connect to %s: set --store-advertise", getAdvertisedAddress());
+    }
+    checkMinimum("--max-children", maxChildCount, 1);
+    checkMinimum("--cache-megabytes", cacheMegabytes, 8);
+    checkMinimum("--frame-retention-megabytes", frameRetentionMegabytes, 1);
+    checkMinimum("--checkpoint-megabytes-per-second", checkpointMegabytesPerSecond, 1);
+    checkMinimum("--digest-interval-seconds", digestIntervalSeconds, 1);
+    checkMinimum("--dns-threads", dnsThreadCount, 1);
+  }
+
+  private static void checkMinimum(String flag, long value, long minimum) {
+    if (value < minimum) {
+      throw new UsageException("%s=%d must be at least %d", flag, value, minimum);
+    }
+  }
+
+  HostAndPort getAdvertisedAddress() {
+    return advertisedAddress == null ? storeAddress : advertisedAddress;
+  }
+}

@@ -1,0 +1,202 @@
+package io.sablewire.edge;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.util.concurrent.MoreExecutors;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import io.grpc.Status;
+import io.grpc.stub.StreamObserver;
+import io.sablewire.core.keys.KeyRange;
+import io.sablewire.core.model.Bytes;
+import io.sablewire.core.model.DnsName;
+import io.sablewire.edge.replica.EdgeStore;
+import io.sablewire.edge.replica.ReplicaSnapshot;
+import io.sablewire.edge.replication.Subtree;
+import io.sablewire.edge.rpc.Calls;
+import io.sablewire.edge.rpc.ServerStream;
+import io.sablewire.store.StoreClient;
+import io.sablewire.store.format.StoreCodec;
+import io.sablewire.store.proto.StoreGrpc.StoreImplBase;
+import io.sablewire.store.proto.StoreRpc.AwaitVersionRequest;
+import io.sablewire.store.proto.StoreRpc.ListBuildsReply;
+import io.sablewire.store.proto.StoreRpc.ListBuildsRequest;
+import io.sablewire.store.proto.StoreRpc.ListDomainsRequest;
+import io.sablewire.store.proto.StoreRpc.ReadReply;
+import io.sablewire.store.proto.StoreRpc.ReadRequest;
+import io.sablewire.store.proto.StoreRpc.Report;
+import io.sablewire.store.proto.StoreRpc.WatchRequest;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+
+/** Serves reads of the replica, and status reports, to store clients. */
+final class StoreService extends StoreImplBase {
+  /** A client repeats a read that times out, on another root if this one lags. */
+  private static final Duration POSITION_TIMEOUT = Duration.ofSeconds(1);
+
+  private static final int MAX_PAGES_BYTES = 8 << 20;
+
+  private final EdgeStore store;
+  private final Subtree subtree;
+  private final Executor executor;
+
+  StoreService(EdgeStore store, Subtree subtree, Executor executor) {
+    this.store = store;
+    this.subtree = subtree;
+    this.executor = executor;
+  }
+
+  @Override
+  public void read(ReadRequest request, StreamObserver<ReadReply> responses) {
+    sendRead(responses, request.getMinPosition(), snapshot -> readAll(snapshot, request));
+  }
+
+  @Override
+  public void listDomains(ListDomainsRequest request, StreamObserver<ReadReply> responses) {
+    sendRead(
+        responses,
+        request.getMinPosition(),
+        snapshot -> {
+          DnsName after =
+              request.hasAfterDomain() ? StoreCodec.decodeDomain(request.getAfterDomain()) : null;
+          int maxCount = checkCount(request.getMaxCount());
+          return createReply(snapshot)
+              .addAllStates(
+                  request.getOpenWorkPartitionsCount() == 0
+                      ? snapshot.listStates(after, maxCount)
+                      : snapshot.listOpenWork(request.getOpenWorkPartitionsList(), after, maxCount))
+              .build();
+        });
+  }
+
+  @Override
+  public void listBuilds(ListBuildsRequest request, StreamObserver<ListBuildsReply> responses) {
+    sendRead(
+        responses,
+        request.getMinPosition(),
+        snapshot ->
+            ListBuildsReply.newBuilder()
+                .addAllBuilds(
+                    snapshot.listBuilds(request.getZoneId(), checkCount(request.getMaxCount())))
+                .build());
+  }
+
+  @Override
+  public void awaitVersion(AwaitVersionRequest request, StreamObserver<ReadReply> responses) {
+    DnsName domain = StoreCodec.decodeDomain(request.getDomain());
+    Calls.sendReply(
+        responses,
+        () ->
+            readAfter(
+                store.awaitVersion(
+                    domain, request.getVersion(), Duration.ofMillis(request.getTimeoutMillis())),
+                0,
+                snapshot -> createReply(snapshot).addStates(snapshot.readState(domain)).build()));
+  }
+
+  @Override
+  public StreamObserver<WatchRequest> watch(StreamObserver<Report> responses) {
+    ServerStream<Report> stream = new ServerStream<>(responses);
+    Subtree.Watcher watcher = subtree.addWatcher(stream::offerMessage);
+    return new StreamObserver<>() {
+      @Override
+      public void onNext(WatchRequest request) {
+        watcher.requestPosition(request.getPosition());
+      }
+
+      @Override
+      public void onError(Throwable error) {
+        watcher.close();
+      }
+
+      @Override
+      public void onCompleted() {
+        watcher.close();
+        stream.closeStream(Status.OK);
+      }
+    };
+  }
+
+  private <T> void sendRead(
+      StreamObserver<T> responses, long minPosition, Function<ReplicaSnapshot, T> read) {
+    Calls.sendReply(
+        responses,
+        () ->
+            readAfter(
+                !store.isReady() || store.getCursor().position() >= minPosition
+                    ? CompletableFuture.completedFuture(true)
+                    : store.awaitPosition(minPosition, POSITION_TIMEOUT),
+                minPosition,
+                read));
+  }
+
+  private <T> CompletableFuture<T> readAfter(
+      CompletableFuture<Boolean> wait, long minPosition, Function<ReplicaSnapshot, T> read) {
+    return wait.thenApplyAsync(
+        _ -> {
+          try (ReplicaSnapshot snapshot = store.openSnapshot()) {
+            long position = snapshot.getCursor().position();
+            checkState(
+                position >= minPosition,
+                "position=%s is below minPosition=%s",
+                position,
+                minPosition);
+            return read.apply(snapshot);
+          }
+        },
+        wait.isDone() ? MoreExecutors.directExecutor() : executor);
+  }
+
+  private static ReadReply.Builder createReply(ReplicaSnapshot snapshot) {
+    return ReadReply.newBuilder().setPosition(snapshot.getCursor().position());
+  }
+
+  private static ReadReply readAll(ReplicaSnapshot snapshot, ReadRequest request) {
+    ReadReply.Builder reply = createReply(snapshot);
+    for (ByteString domain : request.getDomainsList()) {
+      reply.addStates(snapshot.readState(StoreCodec.decodeDomain(domain)));
+    }
+    long valueBytes = 0;
+    for (ByteString key : request.getKeysList()) {
+      byte[] value = snapshot.getValue(key.toByteArray());
+      if (value != null) {
+        valueBytes += value.length;
+        if (valueBytes > StoreClient.MAX_VALUE_BYTES) {
+          throw Status.RESOURCE_EXHAUSTED.asRuntimeException();
+        }
+        reply.getValuesBuilder().addKeys(key).addValues(UnsafeByteOperations.unsafeWrap(value));
+      }
+    }
+    long[] remainingBytes = {MAX_PAGES_BYTES};
+    for (ReadRequest.Range range : request.getRangesList()) {
+      ReadReply.Entries.Builder page = ReadReply.Entries.newBuilder().setNext(range.getFrom());
+      if (remainingBytes[0] > 0 && range.getMaxKeys() > 0) {
+        Bytes next =
+            snapshot.scanEdgeKeys(
+                new KeyRange(
+                    StoreCodec.decodeBytes(range.getFrom()), StoreCodec.decodeBytes(range.getTo())),
+                (key, value) -> {
+                  page.addKeys(UnsafeByteOperations.unsafeWrap(key));
+                  page.addValues(UnsafeByteOperations.unsafeWrap(value));
+                  remainingBytes[0] -= key.length + value.length;
+                  return remainingBytes[0] > 0 && page.getKeysCount() < range.getMaxKeys();
+                });
+        page.setNext(StoreCodec.encodeBytes(next));
+      }
+      reply.addPages(page);
+    }
+    return reply.build();
+  }
+
+  private static int checkCount(int maxCount) {
+    if (maxCount < 1 || maxCount > StoreClient.MAX_LIST_COUNT) {
+      throw Status.INVALID_ARGUMENT
+          .withDescription(
+              "maxCount=%d is not in 1..%d".formatted(maxCount, StoreClient.MAX_LIST_COUNT))
+          .asRuntimeException();
+    }
+    return maxCount;
+  }
+}

@@ -1,0 +1,165 @@
+package io.sablewire.edge.replica;
+
+import static java.util.Objects.requireNonNull;
+
+import io.sablewire.core.model.DnsName;
+import io.sablewire.core.store.DomainState;
+import io.sablewire.edge.dns.DnsStore;
+import io.sablewire.store.ThresholdWaiters;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A node's current replica, and whether it may be read. The replication thread alone opens,
+ * replaces and writes it; the read methods are thread-safe.
+ */
+public final class EdgeStore implements DnsStore, AutoCloseable {
+  private final Path directory;
+  private final RocksSettings settings;
+  private final ThresholdWaiters positionWaiters = new ThresholdWaiters();
+  private final Map<DnsName, ThresholdWaiters> versionWaiters = new ConcurrentHashMap<>();
+  private volatile @Nullable Replica replica;
+  // Either null or replica. It is set once that replica has applied a fresh barrier.
+  private volatile @Nullable Replica servingReplica;
+
+  public EdgeStore(Path directory, RocksSettings settings) {
+    this.directory = directory;
+    this.settings = settings;
+  }
+
+  /** Opens the replica if it is closed, and throws if a reader found it corrupt. */
+  public void ensureOpen() {
+    if (replica == null) {
+      replica = new Replica(directory, settings);
+    }
+    ReplicaException corruption = replica.getCorruption();
+    if (corruption != null) {
+      throw corruption;
+    }
+  }
+
+  public AppliedFrame applyFrame(byte[] frame) {
+    AppliedFrame applied = FrameApplier.applyFrame(requireNonNull(replica), frame);
+    positionWaiters.releaseWaiters(getCursor().position());
+    for (DomainState state : applied.states()) {
+      ThresholdWaiters waiters = versionWaiters.get(state.domain());
+      if (waiters != null) {
+        waiters.releaseWaiters(state.version().number());
+      }
+    }
+    return applied;
+  }
+
+  public void startServing() {
+    servingReplica = replica;
+  }
+
+  /** Stops serving and deletes the replica. */
+  public void discardReplica() {
+    close();
+    Directories.deleteDirectory(directory);
+  }
+
+  /**
+   * Verifies the checkpoint in {@code source}, and moves it over the replica unless it is older.
+   */
+  public void installCheckpoint(Path source) {
+    try (Replica checkpoint = new Replica(source, settings)) {
+      checkpoint.verifyChecksums();
+      if (checkpoint.getCursor().position() < getCursor().position()) {
+        throw new ReplicaException(
+            ReplicaException.Kind.OTHER,
+            "Checkpoint position=%d is below the replica's position=%d"
+                .formatted(checkpoint.getCursor().position(), getCursor().position()));
+      }
+    }
+    discardReplica();
+    try {
+      Files.move(source, directory);
+    } catch (IOException e) {
+      throw new ReplicaException("move the checkpoint to directory=" + directory, e);
+    }
+  }
+
+  public LogCursor getCursor() {
+    Replica current = replica;
+    return current == null ? LogCursor.START : current.getCursor();
+  }
+
+  @Override
+  public boolean isReady() {
+    Replica current = servingReplica;
+    return current != null && current.getCorruption() == null;
+  }
+
+  /**
+   * {@inheritDoc}
+   *
+   * @throws NotServingException unless {@link #isReady}
+   */
+  @Override
+  public ReplicaSnapshot openSnapshot() {
+    Replica current = servingReplica;
+    ReplicaSnapshot snapshot =
+        current == null || current.getCorruption() != null ? null : current.tryOpenSnapshot();
+    if (snapshot == null) {
+      throw new NotServingException();
+    }
+    return snapshot;
+  }
+
+  /** Completes, on the replication thread, once {@code position} is applied or after a timeout. */
+  public CompletableFuture<Boolean> awaitPosition(long position, Duration timeout) {
+    CompletableFuture<Boolean> waiter = positionWaiters.addWaiter(position, timeout);
+    positionWaiters.releaseWaiters(getCursor().position());
+    return waiter;
+  }
+
+  /** Like {@link #awaitPosition}, for a domain's version. */
+  public CompletableFuture<Boolean> awaitVersion(DnsName domain, long version, Duration timeout) {
+    CompletableFuture<Boolean> result = new CompletableFuture<>();
+    ThresholdWaiters waiters =
+        versionWaiters.compute(
+            domain,
+            (_, existing) -> {
+              ThresholdWaiters updated = existing == null ? new ThresholdWaiters() : existing;
+              var _ = updated.addWaiter(version, timeout).thenAccept(result::complete);
+              return updated;
+            });
+    CompletableFuture<Boolean> cleanedResult =
+        result.whenComplete(
+            (_, _) ->
+                versionWaiters.computeIfPresent(
+                    domain, (_, existing) -> existing.isEmpty() ? null : existing));
+    try (ReplicaSnapshot snapshot = openSnapshot()) {
+      waiters.releaseWaiters(snapshot.readState(domain).getVersion());
+    }
+    return cleanedResult;
+  }
+
+  /** Returns RocksDB's estimate of pending compaction; 0 while the replica cannot be read. */
+  public long estimateCompactionDebtBytes() {
+    try (ReplicaSnapshot snapshot = openSnapshot()) {
+      return snapshot.estimateCompactionDebtBytes();
+    } catch (NotServingException | ReplicaException e) {
+      return 0;
+    }
+  }
+
+  /** Stops serving and closes the replica. {@link #ensureOpen} opens it again. */
+  @Override
+  public void close() {
+    Replica current = replica;
+    servingReplica = null;
+    replica = null;
+    if (current != null) {
+      current.close();
+    }
+  }
+}

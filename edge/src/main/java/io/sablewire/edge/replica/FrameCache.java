@@ -1,0 +1,121 @@
+package io.sablewire.edge.replica;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.primitives.Longs;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.WriteBatch;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The newest frames, by position, from which children stream. Frames are immutable, so the cache
+ * may have gaps and may be lost. One thread appends; any thread reads.
+ */
+public final class FrameCache implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(FrameCache.class);
+
+  private final Path directory;
+  private final RocksSettings settings;
+  private final ReadOptions readOptions;
+  // The write lock guards opening and closing only.
+  private final ReadWriteLock databaseLock = new ReentrantReadWriteLock();
+  private @Nullable RocksDB database;
+  // Guarded by this.
+  private long endPosition;
+
+  public FrameCache(Path directory, RocksSettings settings) {
+    this.directory = directory;
+    this.settings = settings;
+    readOptions = new ReadOptions().setFillCache(false);
+  }
+
+  /** Opens the cache if it is closed, and empties it if it is corrupt. */
+  public void ensureOpen() {
+    if (database != null) {
+      return;
+    }
+    databaseLock.writeLock().lock();
+    try {
+      if (!Files.exists(directory.resolve("CURRENT"))) {
+        Directories.deleteDirectory(directory);
+      }
+      database = RocksDB.open(settings.frames, directory.toString());
+    } catch (RocksDBException e) {
+      throw handleFailure(e);
+    } finally {
+      databaseLock.writeLock().unlock();
+    }
+  }
+
+  /** Stores the frames that follow {@code position}, and wakes the readers. */
+  public void appendFrames(long position, List<byte[]> frames) {
+    try (WriteBatch writes = new WriteBatch()) {
+      for (int i = 0; i < frames.size(); i++) {
+        writes.put(Longs.toByteArray(position + i + 1), frames.get(i));
+      }
+      requireNonNull(database).write(settings.write, writes);
+    } catch (RocksDBException e) {
+      throw handleFailure(e);
+    }
+    synchronized (this) {
+      endPosition = position + frames.size();
+      notifyAll();
+    }
+  }
+
+  private ReplicaException handleFailure(RocksDBException cause) {
+    ReplicaException failure = new ReplicaException("use the frame cache " + directory, cause);
+    if (failure.getKind() != ReplicaException.Kind.CORRUPTION) {
+      return failure;
+    }
+    close();
+    Directories.deleteDirectory(directory);
+    return new ReplicaException(ReplicaException.Kind.OTHER, failure.getMessage() + "; emptied it");
+  }
+
+  /** Waits until a frame after {@code position} was appended, and returns the newest position. */
+  public synchronized long awaitFrames(long position, Duration timeout)
+      throws InterruptedException {
+    if (endPosition <= position) {
+      TimeUnit.NANOSECONDS.timedWait(this, timeout.toNanos());
+    }
+    return endPosition;
+  }
+
+  /** Returns the frame that advances the log to {@code position}, or null if it is not retained. */
+  public byte @Nullable [] findFrame(long position) {
+    databaseLock.readLock().lock();
+    try {
+      return database == null ? null : database.get(readOptions, Longs.toByteArray(position));
+    } catch (RocksDBException e) {
+      LOG.warn("Cannot read the cached frame at position={}: {}", position, e.getMessage());
+      return null;
+    } finally {
+      databaseLock.readLock().unlock();
+    }
+  }
+
+  @Override
+  public void close() {
+    databaseLock.writeLock().lock();
+    try {
+      if (database != null) {
+        database.close();
+        database = null;
+      }
+    } finally {
+      databaseLock.writeLock().unlock();
+    }
+  }
+}

@@ -1,0 +1,199 @@
+package io.sablewire.edge.replica;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.sablewire.core.keys.KeyRange;
+import io.sablewire.runtime.UsageException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.Phaser;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.ColumnFamilyDescriptor;
+import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.WriteBatch;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One open RocksDB replica. One thread writes; any thread reads through snapshots. */
+public final class Replica implements AutoCloseable {
+  /** The version of the layout in {@link ReplicaKeys}. */
+  static final int FORMAT_VERSION = 1;
+
+  private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
+  private static final int HEADER_BYTES = 16;
+
+  final RocksDB database;
+  final ColumnFamilyHandle builds;
+
+  /** Differs for each opening, because only then are table file names never reused. */
+  final String instanceId = UUID.randomUUID().toString();
+
+  private final RocksSettings settings;
+  private final List<ColumnFamilyHandle> handles = new ArrayList<>();
+  // One party for each snapshot that is not released, and one for close().
+  private final Phaser openSnapshots = new Phaser(1);
+  private final AtomicBoolean isCompacting = new AtomicBoolean();
+  private volatile ReplicaSnapshot current;
+  private volatile boolean isClosing;
+  private volatile @Nullable ReplicaException corruption;
+
+  /** Opens or creates the replica in {@code directory}. */
+  public Replica(Path directory, RocksSettings settings) {
+    this.settings = settings;
+    if (!Files.exists(directory.resolve("CURRENT"))) {
+      Directories.deleteDirectory(directory);
+    }
+    try {
+      database =
+          RocksDB.open(
+              settings.database,
+              directory.toString(),
+              List.of(
+                  new ColumnFamilyDescriptor(RocksDB.DEFAULT_COLUMN_FAMILY, settings.keys),
+                  new ColumnFamilyDescriptor("builds".getBytes(UTF_8), settings.builds)),
+              handles);
+    } catch (RocksDBException e) {
+      throw new ReplicaException("open directory=" + directory, e);
+    }
+    builds = handles.get(1);
+    try {
+      current = createSnapshot(readCursor(directory));
+    } catch (RuntimeException e) {
+      closeDatabase();
+      throw e;
+    }
+  }
+
+  private LogCursor readCursor(Path directory) {
+    byte[] value;
+    try {
+      value = database.get(ReplicaKeys.HEADER);
+    } catch (RocksDBException e) {
+      throw new ReplicaException("read the replica header", e);
+    }
+    if (value == null) {
+      return LogCursor.START;
+    }
+    ByteBuffer header = ByteBuffer.wrap(value);
+    int formatVersion = header.getInt();
+    if (formatVersion != FORMAT_VERSION) {
+      throw new UsageException(
+          "Replica directory=%s has formatVersion=%d, but this program supports %d: run a matching"
+              + " release, or empty the directory to bootstrap again",
+          directory, formatVersion, FORMAT_VERSION);
+    }
+    return new LogCursor(header.getLong(), header.getInt());
+  }
+
+  public LogCursor getCursor() {
+    return current.getCursor();
+  }
+
+  /** Returns the newest snapshot, which the caller closes; null once the replica is closing. */
+  public @Nullable ReplicaSnapshot tryOpenSnapshot() {
+    while (!isClosing) {
+      ReplicaSnapshot snapshot = current;
+      if (snapshot.tryRetain()) {
+        return snapshot;
+      }
+    }
+    return null;
+  }
+
+  /** Returns the newest snapshot without a reference. Only the writing thread may use it. */
+  ReplicaSnapshot getWriterSnapshot() {
+    return current;
+  }
+
+  /** Writes {@code batch} atomically with {@code cursor}, and publishes the result to readers. */
+  void commitBatch(WriteBatch batch, LogCursor cursor) throws RocksDBException {
+    ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES).putInt(FORMAT_VERSION);
+    batch.put(
+        ReplicaKeys.HEADER,
+        header.putLong(cursor.position()).putInt(cursor.frameChecksum()).array());
+    database.write(settings.write, batch);
+    ReplicaSnapshot previous = current;
+    current = createSnapshot(cursor);
+    previous.close();
+  }
+
+  private ReplicaSnapshot createSnapshot(LogCursor cursor) {
+    openSnapshots.register();
+    return new ReplicaSnapshot(this, cursor);
+  }
+
+  void handleSnapshotRelease() {
+    openSnapshots.arriveAndDeregister();
+  }
+
+  boolean isClosing() {
+    return isClosing;
+  }
+
+  /** Wraps a failure, and remembers it if it shows corruption. */
+  ReplicaException recordFailure(String operation, Exception cause) {
+    ReplicaException failure = new ReplicaException(operation, cause);
+    if (failure.getKind() == ReplicaException.Kind.CORRUPTION) {
+      corruption = failure;
+    }
+    return failure;
+  }
+
+  void markCorrupt(String reason) {
+    corruption = new ReplicaException(ReplicaException.Kind.CORRUPTION, reason);
+  }
+
+  @Nullable ReplicaException getCorruption() {
+    return corruption;
+  }
+
+  /** Reads every block of every table file and checks its checksum. */
+  public void verifyChecksums() {
+    try {
+      database.verifyChecksum();
+    } catch (RocksDBException e) {
+      throw recordFailure("verify the table files", e);
+    }
+  }
+
+  /** Removes the tombstones of {@code range} in the background, unless such a job is running. */
+  void startCompaction(KeyRange range) {
+    if (isCompacting.compareAndSet(false, true)) {
+      openSnapshots.register();
+      Thread.ofPlatform().name("range-compaction").daemon().start(() -> compactRange(range));
+    }
+  }
+
+  private void compactRange(KeyRange range) {
+    try {
+      database.compactRange(range.from().array(), range.to().array());
+    } catch (RocksDBException e) {
+      LOG.warn("{}", recordFailure("compact range=" + range, e).getMessage());
+    } finally {
+      isCompacting.set(false);
+      openSnapshots.arriveAndDeregister();
+    }
+  }
+
+  /** Waits for the readers, whose scans now fail, and closes the database. */
+  @Override
+  public void close() {
+    isClosing = true;
+    database.cancelAllBackgroundWork(false);
+    current.close();
+    openSnapshots.arriveAndAwaitAdvance();
+    closeDatabase();
+  }
+
+  private void closeDatabase() {
+    handles.forEach(ColumnFamilyHandle::close);
+    database.close();
+  }
+}

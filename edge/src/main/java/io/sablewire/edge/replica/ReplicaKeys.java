@@ -1,0 +1,63 @@
+package io.sablewire.edge.replica;
+
+import io.sablewire.core.keys.KeyRange;
+import io.sablewire.core.model.Bytes;
+import io.sablewire.core.model.DnsName;
+import io.sablewire.core.model.Partitions;
+import io.sablewire.store.format.StoreCodec;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+
+/**
+ * The records that a replica keeps above the edge keys. All are a function of the log.
+ *
+ * <pre>
+ * 0x80                        format version (4), position (8), checksum of the last frame (4)
+ * 0x81, domain                State message
+ * 0x82, partition, domain     empty; present while the domain has open work
+ * 0x83                        the open transfers, oldest first: id (8), fragment count (4)
+ * 0x84, transfer id, index    fragment data
+ * </pre>
+ *
+ * <p>The column family {@code builds} maps zone id and inverted sequence to a Build message.
+ */
+final class ReplicaKeys {
+  static final byte[] HEADER = StoreCodec.EDGE_KEYS_END.array();
+  static final byte[] TRANSFERS = {(byte) 0x83};
+  static final Bytes STATE_PREFIX = Bytes.parseHex("81");
+  static final Bytes STATES_END = Bytes.parseHex("82");
+  static final Bytes END = Bytes.parseHex("ff");
+
+  private ReplicaKeys() {}
+
+  static Bytes getStateKey(DnsName domain) {
+    return STATE_PREFIX.concat(domain.key().bytes());
+  }
+
+  static Bytes getOpenWorkPrefix(int partition) {
+    return Bytes.wrap(new byte[] {(byte) 0x82, (byte) partition});
+  }
+
+  static Bytes getOpenWorkKey(DnsName domain) {
+    return getOpenWorkPrefix(Partitions.getPartition(domain)).concat(domain.key().bytes());
+  }
+
+  static byte[] getFragmentKey(long transferId, int index) {
+    return ByteBuffer.allocate(13).put((byte) 0x84).putLong(transferId).putInt(index).array();
+  }
+
+  static byte[] getBuildKey(long zoneId, long sequence) {
+    return ByteBuffer.allocate(16).putLong(zoneId).putLong(~sequence).array();
+  }
+
+  /** Returns the keys that start with {@code prefix}, which must not be all 0xff. */
+  static KeyRange getPrefixRange(Bytes prefix) {
+    int length = prefix.length();
+    while (prefix.array()[length - 1] == (byte) 0xff) {
+      length--;
+    }
+    byte[] end = Arrays.copyOf(prefix.array(), length);
+    end[length - 1]++;
+    return new KeyRange(prefix, Bytes.wrap(end));
+  }
+}

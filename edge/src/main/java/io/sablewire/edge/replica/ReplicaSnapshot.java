@@ -1,0 +1,269 @@
+package io.sablewire.edge.replica;
+
+import com.google.common.collect.Comparators;
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
+import com.google.common.primitives.Longs;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Parser;
+import io.sablewire.core.keys.EdgeKeys;
+import io.sablewire.core.keys.KeyRange;
+import io.sablewire.core.model.Bytes;
+import io.sablewire.core.model.DnsName;
+import io.sablewire.core.model.NameKey;
+import io.sablewire.core.store.DomainState;
+import io.sablewire.edge.dns.DnsSnapshot;
+import io.sablewire.store.format.StoreCodec;
+import io.sablewire.store.proto.LogFormat.Build;
+import io.sablewire.store.proto.LogFormat.Digest;
+import io.sablewire.store.proto.LogFormat.DigestRequest;
+import io.sablewire.store.proto.LogFormat.State;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.Checkpoint;
+import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
+import org.rocksdb.Slice;
+import org.rocksdb.Snapshot;
+
+/**
+ * A replica at one log position. It is shared and reference-counted: each opener closes it exactly
+ * once. Failed reads throw {@link ReplicaException}.
+ */
+public final class ReplicaSnapshot implements DnsSnapshot {
+  private static final long MAX_SKIPPED_TOMBSTONES = 200_000;
+  private static final long COMPACTION_TRIGGER_TOMBSTONES = 2000;
+
+  /** Receives the entries of a scan, and returns whether to continue after this one. */
+  public interface Visitor {
+    boolean visitEntry(byte[] key, byte[] value);
+  }
+
+  private final Replica replica;
+  private final LogCursor cursor;
+  private final Snapshot snapshot;
+  private final ReadOptions readOptions;
+  private final AtomicInteger referenceCount = new AtomicInteger(1);
+
+  ReplicaSnapshot(Replica replica, LogCursor cursor) {
+    this.replica = replica;
+    this.cursor = cursor;
+    snapshot = replica.database.getSnapshot();
+    readOptions = new ReadOptions().setSnapshot(snapshot);
+  }
+
+  public LogCursor getCursor() {
+    return cursor;
+  }
+
+  @Override
+  public byte @Nullable [] getValue(byte[] key) {
+    try {
+      return replica.database.get(readOptions, key);
+    } catch (RocksDBException e) {
+      throw replica.recordFailure("read a key", e);
+    }
+  }
+
+  @Override
+  public boolean containsKeyWithPrefix(byte[] prefix) {
+    KeyRange range = ReplicaKeys.getPrefixRange(Bytes.wrap(prefix));
+    try {
+      try {
+        return containsKey(range, COMPACTION_TRIGGER_TOMBSTONES);
+      } catch (RocksDBException e) {
+        if (e.getStatus().getCode() != org.rocksdb.Status.Code.Incomplete) {
+          throw e;
+        }
+        replica.startCompaction(range);
+        return containsKey(range, MAX_SKIPPED_TOMBSTONES);
+      }
+    } catch (RocksDBException e) {
+      throw replica.recordFailure("seek prefix=" + range.from(), e);
+    }
+  }
+
+  private boolean containsKey(KeyRange range, long maxSkippedKeys) throws RocksDBException {
+    try (Slice end = new Slice(range.to().array());
+        ReadOptions options = createRangeOptions(end).setMaxSkippableInternalKeys(maxSkippedKeys);
+        RocksIterator iterator = replica.database.newIterator(options)) {
+      iterator.seek(range.from().array());
+      iterator.status();
+      return iterator.isValid();
+    }
+  }
+
+  private ReadOptions createRangeOptions(Slice end) {
+    return new ReadOptions(readOptions).setIterateUpperBound(end);
+  }
+
+  @Override
+  public long getDomainVersion(byte[] domainKey) {
+    return readState(EdgeKeys.decodeDomain(Bytes.wrap(domainKey))).getVersion();
+  }
+
+  /** Returns the state of {@code domain}, which is the empty state before its first batch. */
+  public State readState(DnsName domain) {
+    byte[] value = getValue(ReplicaKeys.getStateKey(domain).array());
+    return value == null
+        ? StoreCodec.encodeState(DomainState.createEmpty(domain))
+        : parseValue(State.parser(), value);
+  }
+
+  /** Lists the states after {@code after} in name order. */
+  public List<State> listStates(@Nullable DnsName after, int maxCount) {
+    Bytes from =
+        after == null ? ReplicaKeys.STATE_PREFIX : ReplicaKeys.getStateKey(after).getSuccessor();
+    List<State> states = new ArrayList<>();
+    scanRange(
+        null,
+        new KeyRange(from, ReplicaKeys.STATES_END),
+        (_, value) -> states.add(parseValue(State.parser(), value)) && states.size() < maxCount);
+    return states;
+  }
+
+  /** Lists the states with open work after {@code after}, by partition and then by name. */
+  public List<State> listOpenWork(
+      Collection<Integer> partitions, @Nullable DnsName after, int maxCount) {
+    Bytes from = after == null ? Bytes.EMPTY : ReplicaKeys.getOpenWorkKey(after).getSuccessor();
+    List<State> states = new ArrayList<>();
+    for (int partition : new TreeSet<>(partitions)) {
+      if (states.size() == maxCount) {
+        break;
+      }
+      KeyRange range = ReplicaKeys.getPrefixRange(ReplicaKeys.getOpenWorkPrefix(partition));
+      scanRange(
+          null,
+          new KeyRange(Comparators.max(from, range.from()), range.to()),
+          (key, _) -> {
+            Bytes domain = Bytes.wrap(key).slice(range.from().length(), key.length);
+            states.add(readState(new DnsName(new NameKey(domain))));
+            return states.size() < maxCount;
+          });
+    }
+    return states;
+  }
+
+  /** Lists a zone's builds, newest first. */
+  public List<Build> listBuilds(long zoneId, int maxCount) {
+    List<Build> builds = new ArrayList<>();
+    scanRange(
+        replica.builds,
+        new KeyRange(
+            Bytes.wrap(Longs.toByteArray(zoneId)),
+            Bytes.wrap(ReplicaKeys.getBuildKey(zoneId, 0)).getSuccessor()),
+        (_, value) -> builds.add(parseValue(Build.parser(), value)) && builds.size() < maxCount);
+    return builds;
+  }
+
+  /** Visits the edge keys of {@code range} in order, and returns where the unread part begins. */
+  public Bytes scanEdgeKeys(KeyRange range, Visitor visitor) {
+    Bytes end = Comparators.min(range.to(), StoreCodec.EDGE_KEYS_END);
+    Bytes next = scanRange(null, new KeyRange(range.from(), end), visitor);
+    return next.equals(end) ? range.to() : next;
+  }
+
+  /** Hashes the edge keys and the replica's own records, from the request's start key. */
+  public Digest computeDigest(DigestRequest request) {
+    Hasher hasher = Hashing.murmur3_128().newHasher();
+    long[] remainingBytes = {Integer.toUnsignedLong(request.getMaxBytes())};
+    Bytes next =
+        scanRange(
+            null,
+            new KeyRange(StoreCodec.decodeBytes(request.getStartKey()), ReplicaKeys.END),
+            (key, value) -> {
+              hasher.putInt(key.length).putInt(value.length).putBytes(key).putBytes(value);
+              remainingBytes[0] -= key.length + value.length;
+              return remainingBytes[0] > 0;
+            });
+    return Digest.newBuilder()
+        .setPosition(cursor.position())
+        .setHash(hasher.hash().asLong())
+        .setNextKey(StoreCodec.encodeBytes(next.equals(ReplicaKeys.END) ? Bytes.EMPTY : next))
+        .build();
+  }
+
+  private Bytes scanRange(@Nullable ColumnFamilyHandle family, KeyRange range, Visitor visitor) {
+    if (!range.contains(range.from())) {
+      return range.to();
+    }
+    // Scans bypass the block cache, so that they do not evict the working set of DNS queries.
+    try (Slice end = new Slice(range.to().array());
+        ReadOptions options = createRangeOptions(end).setFillCache(false);
+        RocksIterator iterator =
+            family == null
+                ? replica.database.newIterator(options)
+                : replica.database.newIterator(family, options)) {
+      boolean isContinuing = true;
+      for (iterator.seek(range.from().array()); iterator.isValid(); iterator.next()) {
+        if (replica.isClosing()) {
+          throw new ReplicaException(ReplicaException.Kind.OTHER, "The replica is closing");
+        }
+        if (!isContinuing) {
+          return Bytes.wrap(iterator.key());
+        }
+        isContinuing = visitor.visitEntry(iterator.key(), iterator.value());
+      }
+      iterator.status();
+      return range.to();
+    } catch (RocksDBException e) {
+      throw replica.recordFailure("scan range=" + range, e);
+    }
+  }
+
+  private <T> T parseValue(Parser<T> parser, byte[] value) {
+    try {
+      return parser.parseFrom(value);
+    } catch (InvalidProtocolBufferException e) {
+      throw replica.recordFailure("parse a stored value", e);
+    }
+  }
+
+  /**
+   * Hard-links a copy of the replica, at this position or later, into the new {@code directory}.
+   *
+   * @return an id that checkpoints share if their table files of equal name are identical
+   */
+  public String createCheckpoint(Path directory) {
+    try (Checkpoint checkpoint = Checkpoint.create(replica.database)) {
+      checkpoint.createCheckpoint(directory.toString());
+      return replica.instanceId;
+    } catch (RocksDBException e) {
+      throw new ReplicaException("create a checkpoint in directory=" + directory, e);
+    }
+  }
+
+  long estimateCompactionDebtBytes() {
+    try {
+      return replica.database.getLongProperty("rocksdb.estimate-pending-compaction-bytes");
+    } catch (RocksDBException e) {
+      throw replica.recordFailure("read the compaction debt", e);
+    }
+  }
+
+  /** Returns an action that makes the node discard this snapshot's replica. */
+  public Consumer<String> getQuarantineAction() {
+    return replica::markCorrupt;
+  }
+
+  boolean tryRetain() {
+    return referenceCount.getAndUpdate(count -> count == 0 ? 0 : count + 1) != 0;
+  }
+
+  @Override
+  public void close() {
+    if (referenceCount.decrementAndGet() == 0) {
+      readOptions.close();
+      replica.database.releaseSnapshot(snapshot);
+      replica.handleSnapshotRelease();
+    }
+  }
+}

@@ -1,0 +1,95 @@
+package io.sablewire.edge.replica;
+
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.BloomFilter;
+import org.rocksdb.Cache;
+import org.rocksdb.ColumnFamilyOptions;
+import org.rocksdb.CompactionOptionsFIFO;
+import org.rocksdb.CompactionStyle;
+import org.rocksdb.CompressionType;
+import org.rocksdb.DBOptions;
+import org.rocksdb.HyperClockCache;
+import org.rocksdb.IndexType;
+import org.rocksdb.Options;
+import org.rocksdb.WriteOptions;
+
+/** The RocksDB options of a node, derived from one memory budget. They live as long as it does. */
+public final class RocksSettings {
+  private static final long MIB = 1 << 20;
+  private static final long MAX_BUILD_HISTORY_BYTES = 256 * MIB;
+  private static final int MAX_WRITE_BUFFER_COUNT = 4;
+
+  static {
+    RocksLibrary.loadLibrary();
+  }
+
+  final DBOptions database;
+  final ColumnFamilyOptions keys;
+  final ColumnFamilyOptions builds;
+  final Options frames;
+
+  // Without sync: the log restores a lost tail, and the start-up barrier hides it until then.
+  final WriteOptions write = new WriteOptions().setMemtableInsertHintPerBatch(true);
+
+  /** Half of {@code memoryBytes} is block cache, and the rest bounds the write buffers. */
+  public RocksSettings(long memoryBytes, long frameRetentionBytes) {
+    long writeBufferBytes = Math.clamp(memoryBytes / 8, MIB, 64 * MIB);
+    long smallBufferBytes = Math.max(MIB, writeBufferBytes / 4);
+    Cache cache = new HyperClockCache(memoryBytes / 2, 0, -1, false);
+    database =
+        new DBOptions()
+            .setCreateIfMissing(true)
+            .setCreateMissingColumnFamilies(true)
+            .setAllowFAllocate(false)
+            .setMaxBackgroundJobs(Math.clamp(memoryBytes / (64 * MIB), 2, 6))
+            .setMaxFileOpeningThreads(2)
+            .setMaxTotalWalSize(MAX_WRITE_BUFFER_COUNT * writeBufferBytes)
+            .setAvoidUnnecessaryBlockingIO(true)
+            .setBytesPerSync(MIB)
+            .setMaxLogFileSize(4 * MIB)
+            .setKeepLogFileNum(3)
+            .setStatsDumpPeriodSec(0);
+    keys =
+        new ColumnFamilyOptions()
+            .setWriteBufferSize(writeBufferBytes)
+            .setMaxWriteBufferNumber(MAX_WRITE_BUFFER_COUNT)
+            .setMemtableWholeKeyFiltering(true)
+            .setMemtablePrefixBloomSizeRatio(0.02)
+            // Each range delete in a memtable slows every read of it.
+            .setMemtableMaxRangeDeletions(64)
+            .setCompressionType(CompressionType.LZ4_COMPRESSION)
+            .setTableFormatConfig(
+                createTableConfig(cache)
+                    .setFilterPolicy(new BloomFilter(10))
+                    .setPartitionFilters(true));
+    builds =
+        createFifoOptions(cache, smallBufferBytes, MAX_BUILD_HISTORY_BYTES)
+            .setCompressionType(CompressionType.LZ4_COMPRESSION);
+    frames =
+        new Options(
+            database,
+            createFifoOptions(cache, smallBufferBytes, frameRetentionBytes)
+                .setCompressionType(CompressionType.NO_COMPRESSION));
+  }
+
+  /** Index and filter blocks are partitioned and cached, so memory does not grow with the data. */
+  private static BlockBasedTableConfig createTableConfig(Cache cache) {
+    return new BlockBasedTableConfig()
+        .setBlockCache(cache)
+        .setIndexType(IndexType.kTwoLevelIndexSearch)
+        .setCacheIndexAndFilterBlocks(true)
+        .setCacheIndexAndFilterBlocksWithHighPriority(true)
+        .setPinTopLevelIndexAndFilter(true)
+        .setPinL0FilterAndIndexBlocksInCache(true);
+  }
+
+  private static ColumnFamilyOptions createFifoOptions(
+      Cache cache, long writeBufferBytes, long maxBytes) {
+    return new ColumnFamilyOptions()
+        .setWriteBufferSize(writeBufferBytes)
+        .setMaxWriteBufferNumber(MAX_WRITE_BUFFER_COUNT)
+        .setCompactionStyle(CompactionStyle.FIFO)
+        .setCompactionOptionsFIFO(new CompactionOptionsFIFO().setMaxTableFilesSize(maxBytes))
+        .setTableFormatConfig(createTableConfig(cache));
+  }
+}

@@ -1,0 +1,168 @@
+package io.sablewire.edge.replication;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.util.concurrent.RateLimiter;
+import com.google.protobuf.ByteString;
+import io.grpc.Status;
+import io.sablewire.edge.replica.Directories;
+import io.sablewire.edge.replica.EdgeStore;
+import io.sablewire.edge.replica.ReplicaException;
+import io.sablewire.edge.replica.ReplicaSnapshot;
+import io.sablewire.edge.rpc.ServerStream;
+import io.sablewire.store.proto.ReplicationRpc.CheckpointManifest;
+import io.sablewire.store.proto.ReplicationRpc.FileChunk;
+import io.sablewire.store.proto.ReplicationRpc.FileRequest;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Creates checkpoints of the replica and streams their files under one rate limit. Thread-safe. */
+public final class CheckpointSource {
+  private static final Logger LOG = LoggerFactory.getLogger(CheckpointSource.class);
+  private static final int CHUNK_BYTES = 256 << 10;
+  private static final int MAX_TRANSFERS = 128;
+
+  /** Nodes that join within this time share a checkpoint, and so one memtable flush. */
+  private static final Duration REUSE_PERIOD = Duration.ofSeconds(5);
+
+  /** A checkpoint pins table files, so it is deleted when nobody has read it for this long. */
+  private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(30);
+
+  private final Path directory;
+  private final EdgeStore store;
+  private final RateLimiter bytesLimiter;
+  private final Semaphore transfers = new Semaphore(MAX_TRANSFERS);
+  private final Executor creator =
+      Executors.newSingleThreadExecutor(Thread.ofPlatform().name("checkpoint").daemon().factory());
+  private final Map<String, Long> lastUseNanos = new ConcurrentHashMap<>();
+  // Confined to creator.
+  private @Nullable CheckpointManifest newest;
+  private long newestNanos;
+
+  public CheckpointSource(Path directory, EdgeStore store, long bytesPerSecond) {
+    this.directory = directory;
+    this.store = store;
+    bytesLimiter = RateLimiter.create((double) bytesPerSecond);
+    Directories.deleteDirectory(directory);
+  }
+
+  CompletableFuture<CheckpointManifest> openCheckpoint(long minPosition) {
+    return CompletableFuture.supplyAsync(() -> getOrCreateCheckpoint(minPosition), creator);
+  }
+
+  private CheckpointManifest getOrCreateCheckpoint(long minPosition) {
+    try (ReplicaSnapshot snapshot = store.openSnapshot()) {
+      long position = snapshot.getCursor().position();
+      checkState(
+          position >= minPosition, "position=%s is below minPosition=%s", position, minPosition);
+      if (newest != null
+          && newest.getPosition() >= minPosition
+          && System.nanoTime() - newestNanos < REUSE_PERIOD.toNanos()) {
+        return newest;
+      }
+      String id = UUID.randomUUID().toString();
+      Path checkpoint = Files.createDirectories(directory).resolve(id);
+      CheckpointManifest.Builder manifest =
+          CheckpointManifest.newBuilder()
+              .setCheckpointId(id)
+              .setPosition(position)
+              .setSourceId(snapshot.createCheckpoint(checkpoint));
+      newestNanos = System.nanoTime();
+      lastUseNanos.put(id, newestNanos);
+      for (Path file : MoreFiles.listFiles(checkpoint)) {
+        manifest
+            .addFilesBuilder()
+            .setName(file.getFileName().toString())
+            .setSizeBytes(Files.size(file));
+      }
+      newest = manifest.build();
+      return newest;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  void startTransfer(FileRequest request, ServerStream<FileChunk> stream) {
+    if (!lastUseNanos.containsKey(request.getCheckpointId())
+        || !CheckpointInstaller.isValidFileName(request.getName())
+        || request.getOffset() < 0) {
+      stream.closeStream(Status.NOT_FOUND.withDescription("No such checkpoint, file or offset"));
+    } else if (!transfers.tryAcquire()) {
+      stream.closeStream(
+          Status.UNAVAILABLE.withDescription("maxTransfers=" + MAX_TRANSFERS + " reached"));
+    } else {
+      Thread.ofPlatform()
+          .name("checkpoint-transfer")
+          .daemon()
+          .start(() -> sendFile(request, stream));
+    }
+  }
+
+  private void sendFile(FileRequest request, ServerStream<FileChunk> stream) {
+    String id = request.getCheckpointId();
+    try (InputStream input =
+        Files.newInputStream(directory.resolve(id).resolve(request.getName()))) {
+      input.skipNBytes(request.getOffset());
+      byte[] buffer = new byte[CHUNK_BYTES];
+      int length;
+      while ((length = input.readNBytes(buffer, 0, buffer.length)) > 0) {
+        bytesLimiter.acquire(length);
+        lastUseNanos.replace(id, System.nanoTime());
+        ByteString data = ByteString.copyFrom(buffer, 0, length);
+        if (!stream.sendMessage(
+            FileChunk.newBuilder().setData(data).setChecksum(computeChecksum(data)).build())) {
+          break;
+        }
+      }
+      stream.closeStream(Status.OK);
+    } catch (IOException | InterruptedException e) {
+      stream.closeStream(Status.UNAVAILABLE.withDescription(e.toString()));
+    } finally {
+      transfers.release();
+    }
+  }
+
+  static int computeChecksum(ByteString data) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(data.asReadOnlyByteBuffer());
+    return (int) checksum.getValue();
+  }
+
+  /** Deletes idle checkpoints, until interrupted. */
+  public void runExpiry() throws InterruptedException {
+    while (true) {
+      Thread.sleep(REUSE_PERIOD);
+      lastUseNanos.forEach(
+          (id, useNanos) -> {
+            if (System.nanoTime() - useNanos > IDLE_TIMEOUT.toNanos()) {
+              deleteCheckpoint(id);
+            }
+          });
+    }
+  }
+
+  private void deleteCheckpoint(String id) {
+    try {
+      Directories.deleteDirectory(directory.resolve(id));
+      lastUseNanos.remove(id);
+    } catch (ReplicaException e) {
+      LOG.warn("{}", e.getMessage());
+    }
+  }
+}

@@ -1,0 +1,62 @@
+package io.sablewire.edge.replication;
+
+import io.prometheus.metrics.core.metrics.Counter;
+import io.prometheus.metrics.core.metrics.GaugeWithCallback;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.sablewire.edge.replica.AppliedFrame;
+import io.sablewire.runtime.LatencyHistogram;
+import java.util.function.DoubleSupplier;
+
+/** The metrics of replication and apply. */
+public final class EdgeMetrics {
+  final Counter parentConnections;
+  final Counter installedCheckpoints;
+  final Counter quarantines;
+  final Counter digests;
+  final Counter digestMismatches;
+  final Counter batches;
+
+  private final PrometheusRegistry registry;
+  private final Counter keysWritten;
+  private final LatencyHistogram.Stage applyTime;
+
+  public EdgeMetrics(PrometheusRegistry registry) {
+    this.registry = registry;
+    keysWritten = addCounter("keys_written", "Puts, deletes and range deletes of edge keys.");
+    batches =
+        addCounter("batches", "Batches by outcome: accepted, rejected, malformed.", "outcome");
+    parentConnections = addCounter("parent_connections", "Subscriptions to a parent.");
+    installedCheckpoints = addCounter("checkpoints_installed", "Checkpoints installed from peers.");
+    quarantines = addCounter("quarantines", "Replicas discarded as corrupt or divergent.");
+    digests = addCounter("digests", "Key ranges hashed for comparison with other nodes.");
+    digestMismatches = addCounter("digest_mismatches", "Digest rounds in which nodes disagreed.");
+    applyTime =
+        new LatencyHistogram(registry, "sablewire_edge_stage_seconds", "Time per edge-log frame.")
+            .getStage("apply");
+  }
+
+  private Counter addCounter(String name, String help, String... labelNames) {
+    return Counter.builder()
+        .name("sablewire_edge_" + name + "_total")
+        .help(help)
+        .labelNames(labelNames)
+        .withoutExemplars()
+        .register(registry);
+  }
+
+  void addGauge(String name, String help, DoubleSupplier value) {
+    GaugeWithCallback.builder()
+        .name("sablewire_edge_" + name)
+        .help(help)
+        .callback(callback -> callback.call(value.getAsDouble()))
+        .register(registry);
+  }
+
+  void recordFrame(AppliedFrame frame, long startNanos) {
+    applyTime.recordSince(startNanos);
+    keysWritten.inc(frame.keyCount());
+    batches.labelValues("accepted").inc(frame.acceptedCount());
+    batches.labelValues("rejected").inc(frame.rejectedCount());
+    batches.labelValues("malformed").inc(frame.malformedCount());
+  }
+}

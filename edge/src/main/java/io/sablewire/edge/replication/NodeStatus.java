@@ -1,0 +1,122 @@
+package io.sablewire.edge.replication;
+
+import com.google.common.base.Ticker;
+import com.google.common.collect.Comparators;
+import com.google.common.net.HostAndPort;
+import io.sablewire.edge.replica.EdgeStore;
+import io.sablewire.store.LagTracker;
+import io.sablewire.store.proto.LogFormat.Digest;
+import io.sablewire.store.proto.ReplicationRpc.Heartbeat;
+import io.sablewire.store.proto.StoreRpc.Site;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** This node's identity, lag and path in the relay tree. Thread-safe. */
+public final class NodeStatus {
+  /** Children look for another parent when theirs lags, or has no upstream, for this long. */
+  private static final Duration DEGRADED_TIMEOUT = Duration.ofSeconds(1);
+
+  final String name;
+  final EdgeStore store;
+  final LagTracker lagTracker = new LagTracker(Ticker.systemTicker());
+
+  /** The latest digest that this node computed. */
+  volatile Digest digest = Digest.getDefaultInstance();
+
+  private final HostAndPort address;
+  private final boolean isRoot;
+  private volatile @Nullable Heartbeat parentHeartbeat;
+  private volatile long detachNanos = System.nanoTime();
+
+  public NodeStatus(
+      String name, HostAndPort address, boolean isRoot, EdgeStore store, EdgeMetrics metrics) {
+    this.name = name;
+    this.address = address;
+    this.isRoot = isRoot;
+    this.store = store;
+    metrics.addGauge("position", "Edge-log records applied.", this::getPosition);
+    metrics.addGauge(
+        "lag_seconds",
+        "Age of the oldest known record that is not applied, or time without a parent.",
+        () -> getLag().toMillis() / 1e3);
+    metrics.addGauge("tree_depth", "Number of ancestors.", () -> getAncestors().size());
+    metrics.addGauge(
+        "compaction_debt_bytes", "Pending compaction.", store::estimateCompactionDebtBytes);
+  }
+
+  boolean isRoot() {
+    return isRoot;
+  }
+
+  long getPosition() {
+    return store.getCursor().position();
+  }
+
+  void recordParentHeartbeat(Heartbeat heartbeat) {
+    parentHeartbeat = heartbeat;
+    lagTracker.recordHead(heartbeat.getHeadPosition());
+  }
+
+  void markDetached() {
+    if (parentHeartbeat != null) {
+      detachNanos = System.nanoTime();
+      parentHeartbeat = null;
+    }
+  }
+
+  boolean isParentDegraded() {
+    Heartbeat heartbeat = parentHeartbeat;
+    return heartbeat != null && heartbeat.getIsDegraded();
+  }
+
+  boolean isDegraded() {
+    return isParentDegraded() || getLag().compareTo(DEGRADED_TIMEOUT) > 0;
+  }
+
+  /** Returns whether the node {@code childName} may stream from this one without a cycle. */
+  boolean isEligibleParent(String childName) {
+    return store.isReady()
+        && hasUpstream()
+        && !childName.equals(name)
+        && !getAncestors().contains(childName);
+  }
+
+  private boolean hasUpstream() {
+    return isRoot || parentHeartbeat != null;
+  }
+
+  private Duration getLag() {
+    Duration lag = lagTracker.getLag(getPosition());
+    return hasUpstream()
+        ? lag
+        : Comparators.max(lag, Duration.ofNanos(System.nanoTime() - detachNanos));
+  }
+
+  private List<String> getAncestors() {
+    Heartbeat heartbeat = parentHeartbeat;
+    return heartbeat == null ? List.of() : heartbeat.getPathList();
+  }
+
+  Heartbeat createHeartbeat() {
+    return Heartbeat.newBuilder()
+        .setHeadPosition(Math.max(lagTracker.getHeadPosition(), getPosition()))
+        .addAllPath(getAncestors())
+        .addPath(name)
+        .setIsDegraded(isDegraded())
+        .build();
+  }
+
+  Site createSite() {
+    return Site.newBuilder()
+        .setName(name)
+        .setAddress(address.toString())
+        .setPosition(getPosition())
+        .setLagMillis(getLag().toMillis())
+        .setIsReachable(true)
+        .setIsServing(store.isReady())
+        .setCompactionDebtBytes(store.estimateCompactionDebtBytes())
+        .setDigest(digest)
+        .build();
+  }
+}

@@ -1,0 +1,122 @@
+package io.sablewire.edge.replication;
+
+import com.google.common.net.HostAndPort;
+import io.sablewire.edge.replica.AppliedFrame;
+import io.sablewire.edge.replica.EdgeStore;
+import io.sablewire.edge.replica.FrameCache;
+import io.sablewire.edge.replica.LogCursor;
+import io.sablewire.edge.replica.ReplicaException;
+import io.sablewire.runtime.Backoff;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The replication thread: it receives frames, forwards them, applies them and repairs the replica.
+ */
+public final class Replicator {
+  private static final Logger LOG = LoggerFactory.getLogger(Replicator.class);
+
+  private final Upstream upstream;
+  private final EdgeStore store;
+  private final FrameCache frameCache;
+  private final Subtree subtree;
+  private final CheckpointInstaller installer;
+  private final DigestChecker digestChecker;
+  private final EdgeMetrics metrics;
+  private final Backoff backoff = new Backoff(Duration.ofMillis(50), Duration.ofSeconds(2));
+  // Null while the replica serves.
+  private @Nullable StartupBarrier barrier;
+
+  public Replicator(
+      Upstream upstream,
+      NodeStatus status,
+      FrameCache frameCache,
+      Subtree subtree,
+      CheckpointInstaller installer,
+      EdgeMetrics metrics) {
+    this.upstream = upstream;
+    this.store = status.store;
+    this.frameCache = frameCache;
+    this.subtree = subtree;
+    this.installer = installer;
+    this.metrics = metrics;
+    digestChecker = new DigestChecker(status, metrics);
+    barrier = new StartupBarrier(upstream);
+  }
+
+  /** Replicates until interrupted. */
+  public void runReplication() throws InterruptedException {
+    while (!Thread.interrupted()) {
+      try {
+        replicateFrames();
+      } catch (ReplicaException e) {
+        recoverReplica(e);
+        subtree.publishChange();
+        backoff.sleep();
+      }
+    }
+  }
+
+  private void replicateFrames() throws InterruptedException {
+    store.ensureOpen();
+    frameCache.ensureOpen();
+    LogCursor cursor = store.getCursor();
+    Upstream.Poll poll = upstream.poll(cursor);
+    if (poll.checkpointSource() != null) {
+      installCheckpoint(poll.checkpointSource());
+      return;
+    }
+    if (!poll.frames().isEmpty()) {
+      // Frames are committed, so children get them before this node has applied them.
+      frameCache.appendFrames(cursor.position(), poll.frames());
+      poll.frames().forEach(this::applyFrame);
+      backoff.reset();
+    }
+    if (barrier != null && barrier.checkPassed(store.getCursor().position())) {
+      barrier = null;
+      store.startServing();
+      subtree.publishChange();
+      LOG.info("Serving at position={}", store.getCursor().position());
+      installer.deleteDownloads();
+    }
+  }
+
+  private void applyFrame(byte[] frame) {
+    long startNanos = System.nanoTime();
+    AppliedFrame applied = store.applyFrame(frame);
+    subtree.publishChange();
+    metrics.recordFrame(applied, startNanos);
+    digestChecker.handleRecord(applied.record());
+  }
+
+  private void installCheckpoint(HostAndPort source) throws InterruptedException {
+    if (installer.tryInstallCheckpoint(source)) {
+      metrics.installedCheckpoints.inc();
+    } else {
+      backoff.sleep();
+    }
+    if (!store.isReady()) {
+      barrier = new StartupBarrier(upstream);
+    }
+  }
+
+  private void recoverReplica(ReplicaException failure) {
+    switch (failure.getKind()) {
+      case CORRUPTION -> {
+        LOG.error("Discarding the replica to bootstrap again: {}", failure.getMessage());
+        metrics.quarantines.inc();
+        barrier = new StartupBarrier(upstream);
+        store.discardReplica();
+      }
+      case OTHER -> {
+        LOG.error("Reopening the replica: {}", failure.getMessage());
+        barrier = new StartupBarrier(upstream);
+        store.close();
+        frameCache.close();
+      }
+      case DISK_FULL, UNSUPPORTED_FORMAT -> LOG.error("Retrying: {}", failure.getMessage());
+    }
+  }
+}

@@ -1,0 +1,49 @@
+package io.sablewire.edge.replication;
+
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides when a newly opened replica may serve. Its disk may be old, so it must first apply a
+ * record that was appended after it opened: that record follows everything the node ever served.
+ */
+final class StartupBarrier {
+  /**
+   * A barrier that took longer than this to reach is renewed, so the node starts nearly current.
+   */
+  private static final Duration MAX_CATCH_UP_TIME = Duration.ofSeconds(1);
+
+  private static final int MAX_RENEWALS = 4;
+
+  private final Upstream upstream;
+  private @Nullable CompletableFuture<Long> barrier;
+  private long requestPosition;
+  private long requestNanos;
+  private int renewalCount;
+
+  StartupBarrier(Upstream upstream) {
+    this.upstream = upstream;
+  }
+
+  /** Returns whether a replica at {@code position} may serve, and requests a barrier if needed. */
+  boolean checkPassed(long position) {
+    if (barrier != null && barrier.state() == Future.State.SUCCESS) {
+      // A barrier that the replica had passed before the request belongs to a different log.
+      if (barrier.resultNow() > position || barrier.resultNow() <= requestPosition) {
+        return false;
+      }
+      if (System.nanoTime() - requestNanos < MAX_CATCH_UP_TIME.toNanos()
+          || renewalCount++ == MAX_RENEWALS) {
+        return true;
+      }
+    }
+    if (barrier == null || barrier.isDone()) {
+      requestPosition = position;
+      requestNanos = System.nanoTime();
+      barrier = upstream.appendBarrier();
+    }
+    return false;
+  }
+}
