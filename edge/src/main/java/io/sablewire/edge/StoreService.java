@@ -17,6 +17,7 @@ import io.sablewire.edge.rpc.Calls;
 import io.sablewire.edge.rpc.ServerStream;
 import io.sablewire.store.StoreClient;
 import io.sablewire.store.format.StoreCodec;
+import io.sablewire.store.proto.LogFormat.State;
 import io.sablewire.store.proto.StoreGrpc.StoreImplBase;
 import io.sablewire.store.proto.StoreRpc.AwaitVersionRequest;
 import io.sablewire.store.proto.StoreRpc.ListBuildsReply;
@@ -93,7 +94,13 @@ final class StoreService extends StoreImplBase {
                 store.awaitVersion(
                     domain, request.getVersion(), Duration.ofMillis(request.getTimeoutMillis())),
                 0,
-                snapshot -> createReply(snapshot).addStates(snapshot.readState(domain)).build()));
+                snapshot -> {
+                  State state = snapshot.readState(domain);
+                  return ReadReply.newBuilder()
+                      .setPosition(state.getPosition())
+                      .addStates(state)
+                      .build();
+                }));
   }
 
   @Override

@@ -145,7 +145,8 @@ public final class StoreClient implements StoreReader, AutoCloseable {
 
   /**
    * Returns the state of {@code domain}, as the only state of the result, once a root has applied
-   * {@code version} or after {@code timeout}.
+   * {@code version} or after {@code timeout}. The result's position is that of the domain's last
+   * accepted batch.
    */
   public CompletableFuture<Result> awaitVersion(DnsName domain, long version, Duration timeout) {
     Deadline deadline = Deadline.after(timeout.toNanos(), TimeUnit.NANOSECONDS);

@@ -1,7 +1,10 @@
 package io.sablewire.edge.replica;
 
+import com.google.common.collect.EnumMultiset;
+import com.google.common.collect.Multiset;
 import io.sablewire.core.keys.KeyRange;
 import io.sablewire.core.model.DnsName;
+import io.sablewire.core.plan.ScopeKind;
 import io.sablewire.core.store.BatchGuard;
 import io.sablewire.core.store.BuildRecord;
 import io.sablewire.core.store.DomainState;
@@ -30,6 +33,7 @@ final class FrameApplier {
   private final WriteBatch writes;
   private final LogCursor cursor;
   private final Map<DnsName, DomainState> acceptedStates = new HashMap<>();
+  private final Multiset<ScopeKind> newBuilds = EnumMultiset.create(ScopeKind.class);
   private LogRecord record = LogRecord.getDefaultInstance();
   private int acceptedCount;
   private int rejectedCount;
@@ -59,6 +63,7 @@ final class FrameApplier {
       return new AppliedFrame(
           applier.record,
           applier.acceptedStates.values(),
+          applier.newBuilds,
           applier.acceptedCount,
           applier.rejectedCount,
           applier.malformedCount,
@@ -119,13 +124,20 @@ final class FrameApplier {
     }
     DomainState state = batch.state();
     writes.put(
-        ReplicaKeys.getStateKey(domain).array(), StoreCodec.encodeState(state).toByteArray());
+        ReplicaKeys.getStateKey(domain).array(),
+        StoreCodec.encodeState(state).toBuilder()
+            .setPosition(cursor.position())
+            .build()
+            .toByteArray());
     if (state.hasOpenWork() && !current.hasOpenWork()) {
       writes.put(ReplicaKeys.getOpenWorkKey(domain).array(), new byte[0]);
     } else if (current.hasOpenWork() && !state.hasOpenWork()) {
       writes.delete(ReplicaKeys.getOpenWorkKey(domain).array());
     }
     for (BuildRecord build : batch.builds()) {
+      if (build.sequence() == state.sequence()) {
+        newBuilds.add(build.scope());
+      }
       writes.put(
           replica.builds,
           ReplicaKeys.getBuildKey(build.zoneId(), build.sequence()),

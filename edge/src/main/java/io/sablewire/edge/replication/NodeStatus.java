@@ -2,7 +2,10 @@ package io.sablewire.edge.replication;
 
 import com.google.common.base.Ticker;
 import com.google.common.collect.Comparators;
+import com.google.common.collect.Multiset;
 import com.google.common.net.HostAndPort;
+import com.google.common.util.concurrent.AtomicLongMap;
+import io.sablewire.core.plan.ScopeKind;
 import io.sablewire.edge.replica.EdgeStore;
 import io.sablewire.store.LagTracker;
 import io.sablewire.store.proto.LogFormat.Digest;
@@ -10,6 +13,7 @@ import io.sablewire.store.proto.ReplicationRpc.Heartbeat;
 import io.sablewire.store.proto.StoreRpc.Site;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** This node's identity, lag and path in the relay tree. Thread-safe. */
@@ -26,6 +30,7 @@ public final class NodeStatus {
 
   private final HostAndPort address;
   private final boolean isRoot;
+  private final AtomicLongMap<String> buildsByScope = AtomicLongMap.create();
   private volatile @Nullable Heartbeat parentHeartbeat;
   private volatile long detachNanos = System.nanoTime();
 
@@ -56,6 +61,10 @@ public final class NodeStatus {
   void recordParentHeartbeat(Heartbeat heartbeat) {
     parentHeartbeat = heartbeat;
     lagTracker.recordHead(heartbeat.getHeadPosition());
+  }
+
+  void recordBuilds(Multiset<ScopeKind> scopes) {
+    scopes.forEachEntry((scope, count) -> buildsByScope.addAndGet(scope.toString(), count));
   }
 
   void markDetached() {
@@ -117,6 +126,7 @@ public final class NodeStatus {
         .setIsServing(store.isReady())
         .setCompactionDebtBytes(store.estimateCompactionDebtBytes())
         .setDigest(digest)
+        .putAllBuildsByScope(isRoot ? buildsByScope.asMap() : Map.of())
         .build();
   }
 }

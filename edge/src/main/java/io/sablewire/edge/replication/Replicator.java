@@ -19,6 +19,7 @@ public final class Replicator {
   private static final Logger LOG = LoggerFactory.getLogger(Replicator.class);
 
   private final Upstream upstream;
+  private final NodeStatus status;
   private final EdgeStore store;
   private final FrameCache frameCache;
   private final Subtree subtree;
@@ -37,6 +38,7 @@ public final class Replicator {
       CheckpointInstaller installer,
       EdgeMetrics metrics) {
     this.upstream = upstream;
+    this.status = status;
     this.store = status.store;
     this.frameCache = frameCache;
     this.subtree = subtree;
@@ -88,6 +90,7 @@ public final class Replicator {
     AppliedFrame applied = store.applyFrame(frame);
     subtree.publishChange();
     metrics.recordFrame(applied, startNanos);
+    status.recordBuilds(applied.newBuilds());
     digestChecker.handleRecord(applied.record());
   }
 

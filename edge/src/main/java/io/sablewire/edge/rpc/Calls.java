@@ -10,6 +10,7 @@ import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Adapters between gRPC calls and {@link CompletableFuture}. */
 public final class Calls {
@@ -21,7 +22,7 @@ public final class Calls {
         call,
         new FutureCallback<>() {
           @Override
-          public void onSuccess(T value) {
+          public void onSuccess(@Nullable T value) {
             result.complete(value);
           }
 
