@@ -63,6 +63,25 @@ CREATE INDEX rrsets_wildcards ON rrsets (generation, length(name_key))
 CREATE INDEX rrsets_delegations ON rrsets (generation, length(name_key)) WHERE type = 2;
 CREATE INDEX rrsets_dnames ON rrsets (generation, length(name_key)) WHERE type = 39;
 
+-- A large import is a packed generation, whose id is negative. Its names start in this table, about
+-- 80 in a row (Segment), and the first write to a name moves that name to rrsets (SegmentStore).
+-- Truncation by vacuum would take an exclusive lock, which stalls edits and standbys.
+CREATE TABLE name_segments (
+  generation bigint NOT NULL CHECK (generation < 0),
+  rrset_count int NOT NULL,
+  has_wildcard boolean NOT NULL,
+  has_delegation boolean NOT NULL,
+  has_dname boolean NOT NULL,
+  last_key bytea NOT NULL,
+  names bytea NOT NULL,
+  PRIMARY KEY (generation, last_key)
+) WITH (vacuum_truncate = false, autovacuum_vacuum_scale_factor = 0.05);
+CREATE INDEX name_segments_wildcards ON name_segments (generation, length(last_key))
+  WHERE has_wildcard;
+CREATE INDEX name_segments_delegations ON name_segments (generation, length(last_key))
+  WHERE has_delegation;
+CREATE INDEX name_segments_dnames ON name_segments (generation, length(last_key)) WHERE has_dname;
+
 -- Generations that are not live. Only an 'importing' one can become live, which deletes its row.
 -- The rrsets of a 'retired' one are deleted in the background.
 CREATE SEQUENCE generation_ids;

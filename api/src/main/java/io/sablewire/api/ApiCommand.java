@@ -15,6 +15,8 @@ import io.sablewire.api.status.StatusReader;
 import io.sablewire.api.write.WriteOptions;
 import io.sablewire.api.write.WritePath;
 import io.sablewire.api.write.ZoneWriter;
+import io.sablewire.api.zonefile.ImportOptions;
+import io.sablewire.api.zonefile.ZoneFileRoutes;
 import io.sablewire.runtime.AddressConverter;
 import io.sablewire.runtime.KafkaOptions;
 import io.sablewire.runtime.Node;
@@ -46,6 +48,7 @@ public final class ApiCommand implements Callable<Integer> {
   @Mixin DatabaseOptions databaseOptions;
   @Mixin StoreOptions storeOptions;
   @Mixin WriteOptions writeOptions;
+  @Mixin ImportOptions importOptions;
 
   @Option(
       names = "--listen",
@@ -93,6 +96,7 @@ public final class ApiCommand implements Callable<Integer> {
             new RRsetRoutes(writer, zones),
             new ZoneRoutes(writer, zones, statusReader, new AccountRegistry(accounts)),
             new BuildRoutes(writer, zones, store, statusReader),
+            ZoneFileRoutes.start(node, database, writer, dataDirectory, importOptions),
             new AccountRoutes(accounts, authenticator));
     node.closeOnShutdown(
         new ApiServer(node.getVertx(), serverOptions, node.getMetrics(), authenticator, groups));

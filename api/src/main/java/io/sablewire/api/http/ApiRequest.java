@@ -31,6 +31,13 @@ public final class ApiRequest {
     return context;
   }
 
+  /** Ends the response of a streaming handler. */
+  public void sendResponse(ApiResponse response) {
+    if (!context.response().closed()) {
+      JsonOutput.sendResponse(context.response(), JsonOutput.JSON, response);
+    }
+  }
+
   public Principal getPrincipal() {
     return principal;
   }

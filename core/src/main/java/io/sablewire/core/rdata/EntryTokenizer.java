@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import io.sablewire.core.model.InvalidInputException;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Splits master-file text (RFC 1035 section 5.1) into entries and tokens. A token keeps its quotes
@@ -50,9 +51,25 @@ public final class EntryTokenizer {
     return text[offset] == ' ' || text[offset] == '\t';
   }
 
+  public int getOffset() {
+    return offset;
+  }
+
   /** Reads one line, or several inside parentheses. A blank line has no tokens. */
   public List<String> readEntry() {
     List<String> tokens = new ArrayList<>(8);
+    if (!scanEntry(tokens)) {
+      throw new InvalidInputException("'(' has no matching ')'");
+    }
+    return tokens;
+  }
+
+  /** Skips an entry. Returns false if the text ends inside parentheses. */
+  public boolean skipEntry() {
+    return scanEntry(null);
+  }
+
+  private boolean scanEntry(@Nullable List<String> tokens) {
     int depth = 0;
     while (offset < end) {
       switch (text[offset]) {
@@ -62,7 +79,7 @@ public final class EntryTokenizer {
           offset += isCrlf ? 2 : 1;
           lineBreakCount++;
           if (depth == 0) {
-            return tokens;
+            return true;
           }
         }
         case ';' -> {
@@ -81,22 +98,24 @@ public final class EntryTokenizer {
           }
           offset++;
         }
-        default -> tokens.add(readToken());
+        default -> {
+          int start = offset;
+          skipToken();
+          if (tokens != null) {
+            tokens.add(new String(text, start, offset - start, ISO_8859_1));
+          }
+        }
       }
     }
-    if (depth > 0) {
-      throw new InvalidInputException("'(' has no matching ')'");
-    }
-    return tokens;
+    return depth == 0;
   }
 
   private boolean isAtLineEnd() {
     return offset == end || text[offset] == '\n' || text[offset] == '\r';
   }
 
-  /** Reads a token, which may contain quoted parts, as in {@code alpn="h2,h3"}. */
-  private String readToken() {
-    int start = offset;
+  /** Skips a token, which may contain quoted parts, as in {@code alpn="h2,h3"}. */
+  private void skipToken() {
     boolean isQuoted = false;
     for (; !isAtLineEnd(); offset++) {
       byte character = text[offset];
@@ -114,7 +133,6 @@ public final class EntryTokenizer {
     if (isQuoted) {
       throw new InvalidInputException("a quoted string is not closed on its line");
     }
-    return new String(text, start, offset - start, ISO_8859_1);
   }
 
   private static boolean isDelimiter(byte character) {

@@ -76,12 +76,19 @@ public final class RdataCodec {
       if (tokens.size() == 1 && (type == Type.A || type == Type.AAAA)) {
         return parseAddress(type, tokens.getFirst());
       }
-      byte[] text = joinTokens(type, tokens);
+      if (type == Type.LOC) {
+        return LocationParser.parse(tokens);
+      }
+      if (ExtraTypes.isComposed(type)) {
+        return ExtraTypes.parse(type, tokens, origin);
+      }
+      int layoutType = ExtraTypes.getLayoutType(type);
+      byte[] text = joinTokens(layoutType, tokens);
       // Tokenizer allocates an 8 KiB buffer unless the stream already has one.
       Tokenizer tokenizer =
           new Tokenizer(new BufferedInputStream(new ByteArrayInputStream(text), text.length + 1));
       byte[] wire =
-          Record.fromString(Name.root, type, DClass.IN, 0, tokenizer, origin)
+          Record.fromString(Name.root, layoutType, DClass.IN, 0, tokenizer, origin)
               .rdataToWireCanonical();
       if (wire.length > MAX_RDATA_BYTES) {
         throw new IOException("the data exceeds %d bytes".formatted(MAX_RDATA_BYTES));
@@ -113,8 +120,11 @@ public final class RdataCodec {
       if (type == Type.AAAA) {
         return formatIpv6Address(wire);
       }
-      if (type == Type.TXT || type == Type.SPF) {
+      if (isStringList(type)) {
         return formatStrings(wire);
+      }
+      if (ExtraTypes.isComposed(type)) {
+        return ExtraTypes.format(type, rdata);
       }
       String text = decodeRecord(type, wire).rdataToString();
       if (LOSSLESS_TYPES.contains(type) || (isPrintable(text) && parse(type, text).equals(rdata))) {
@@ -124,6 +134,10 @@ public final class RdataCodec {
     } catch (IOException | RuntimeException e) {
       return formatGeneric(wire);
     }
+  }
+
+  private static boolean isStringList(int type) {
+    return ExtraTypes.getLayoutType(type) == Type.TXT || type == Type.SPF;
   }
 
   private static boolean isPrintable(String text) {
@@ -213,10 +227,13 @@ public final class RdataCodec {
   }
 
   private static Bytes canonicalizeWire(int type, byte[] wire) throws IOException {
-    if (wire.length == 0 && (type == Type.TXT || type == Type.SPF)) {
+    if (wire.length == 0 && isStringList(type)) {
       throw new IOException("the record has no data");
     }
-    byte[] canonical = decodeRecord(type, wire).rdataToWireCanonical();
+    byte[] canonical =
+        ExtraTypes.isComposed(type)
+            ? parse(type, ExtraTypes.format(type, Bytes.wrap(wire))).array()
+            : decodeRecord(type, wire).rdataToWireCanonical();
     if (!Ascii.equalsIgnoreCase(new String(wire, ISO_8859_1), new String(canonical, ISO_8859_1))) {
       throw new IOException("the data is not in the uncompressed wire format of this type");
     }
@@ -224,7 +241,9 @@ public final class RdataCodec {
   }
 
   private static Record decodeRecord(int type, byte[] wire) throws IOException {
-    Record record = Record.newRecord(Name.root, type, DClass.IN, 0, wire.length, wire);
+    Record record =
+        Record.newRecord(
+            Name.root, ExtraTypes.getLayoutType(type), DClass.IN, 0, wire.length, wire);
     if (record == null) {
       throw new IOException("the data is not valid for this type");
     }

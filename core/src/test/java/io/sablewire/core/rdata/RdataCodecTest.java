@@ -32,6 +32,13 @@ class RdataCodecTest {
           TXT     | @                                | "@"
           CAA     | 0 issue "ca.example; id=1"       | 0 issue "ca.example; id=1"
           HTTPS   | 1 . alpn="h2,h3" port=8443       | 1 . alpn=h2,h3 port=8443
+          LOC     | 60 9 N 24 39 1.5 W -4.35m 20     | 60 09 0 N 24 39 1.500 W -4.35m 20m 10000m 10m
+          NID     | 10 14:4fff:ff20:EE64             | 10 0014:4fff:ff20:ee64
+          L32     | \\# 6 000a0a010200               | 10 10.1.2.0
+          LP      | 10 L64.example.                  | 10 l64.example.
+          EUI48   | \\# 6 00005e00532a               | 00-00-5e-00-53-2a
+          CSYNC   | \\# 12 000000420003000460000008  | 66 3 A NS AAAA
+          AMTRELAY| \\# 6 0a81cb00710f               | 10 1 1 203.0.113.15
           TYPE999 | \\# 2 0A0B                       | \\# 2 0A0B
           """)
   void formatsCanonicalText(String mnemonic, String input, String expected) {
@@ -83,7 +90,7 @@ class RdataCodecTest {
     Random random = new Random(1);
     int acceptedCount = 0;
     for (int i = 0; i < 40_000; i++) {
-      int type = random.nextInt(10) == 0 ? 256 + random.nextInt(2) : 1 + random.nextInt(66);
+      int type = random.nextInt(20) == 0 ? 256 + random.nextInt(5) : 1 + random.nextInt(109);
       byte[] wire = new byte[random.nextInt(20)];
       for (int j = 0; j < wire.length; j++) {
         wire[j] = (byte) random.nextInt(random.nextBoolean() ? 4 : 256);

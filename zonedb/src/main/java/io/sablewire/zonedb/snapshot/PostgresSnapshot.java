@@ -15,6 +15,7 @@ import io.sablewire.core.model.RRset;
 import io.sablewire.core.model.Zone;
 import io.sablewire.core.model.ZoneTraits;
 import io.sablewire.zonedb.Rows;
+import io.sablewire.zonedb.bulk.SegmentStore;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -23,8 +24,10 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,6 +43,7 @@ public final class PostgresSnapshot implements ZoneSnapshot {
       SnapshotSql.READ_DOMAINS + ";" + SnapshotSql.READ_CHANGES;
 
   private final Connection connection;
+  private final SegmentStore segments;
   private final boolean isPrimary;
   private final Map<Long, Long> importedRowCounts = new HashMap<>();
 
@@ -51,9 +55,15 @@ public final class PostgresSnapshot implements ZoneSnapshot {
     T decode(ResultSet rows) throws SQLException;
   }
 
+  @FunctionalInterface
+  private interface Step<T> {
+    T run() throws SQLException;
+  }
+
   PostgresSnapshot(Connection connection, boolean isPrimary) {
     this.connection = connection;
     this.isPrimary = isPrimary;
+    segments = new SegmentStore(connection);
   }
 
   @Override
@@ -132,7 +142,7 @@ public final class PostgresSnapshot implements ZoneSnapshot {
     }
     return executeQuery(
         SnapshotSql.READ_NAMES,
-        rows -> decodeNames(queries, maxBytes, rows),
+        rows -> segments.completeNames(queries, decodeNames(queries, maxBytes, rows), maxBytes),
         generations,
         keys,
         maxBytes);
@@ -168,6 +178,11 @@ public final class PostgresSnapshot implements ZoneSnapshot {
 
   @Override
   public List<Page> readRanges(List<RangeQuery> queries, long maxBytes) {
+    return runStep(
+        () -> segments.readRanges(queries, maxBytes, rest -> readRowRanges(rest, maxBytes)));
+  }
+
+  private List<Page> readRowRanges(List<RangeQuery> queries, long maxBytes) {
     if (queries.isEmpty()) {
       return List.of();
     }
@@ -188,23 +203,39 @@ public final class PostgresSnapshot implements ZoneSnapshot {
 
   @Override
   public List<ZoneTraits> probeTraits(List<Long> generations) {
+    return probeTraits(generations, Set.of());
+  }
+
+  /** Returns the traits that a generation would have without {@code names}. */
+  public ZoneTraits probeTraitsExcluding(long generation, Collection<NameKey> names) {
+    return probeTraits(List.of(generation), Set.copyOf(names)).getFirst();
+  }
+
+  private List<ZoneTraits> probeTraits(List<Long> generations, Set<NameKey> excludedNames) {
     if (generations.isEmpty()) {
       return List.of();
     }
+    Iterator<Long> generationIterator = generations.iterator();
     return queryRows(
         SnapshotSql.PROBE_TRAITS,
-        row -> new ZoneTraits(row.getBoolean(1), row.getBoolean(2), row.getBoolean(3)),
-        toLongArray(generations));
+        row ->
+            segments.completeTraits(
+                generationIterator.next(),
+                new ZoneTraits(row.getBoolean(1), row.getBoolean(2), row.getBoolean(3)),
+                excludedNames),
+        toLongArray(generations),
+        toByteArrays(excludedNames.stream().map(NameKey::bytes)));
   }
 
   @Override
   public Bytes findSplitKey(long generation, KeyRange range, int rowCount) {
+    Bytes end = runStep(() -> segments.findSplitKey(generation, range, rowCount));
     return executeQuery(
         SnapshotSql.FIND_SPLIT_KEY,
-        rows -> rows.next() ? Bytes.wrap(rows.getBytes(1)) : range.to(),
+        rows -> rows.next() ? Bytes.wrap(rows.getBytes(1)) : end,
         generation,
         range.from().array(),
-        range.to().array(),
+        end.array(),
         (long) Math.max(0, rowCount - 1));
   }
 
@@ -280,14 +311,23 @@ public final class PostgresSnapshot implements ZoneSnapshot {
   }
 
   private <T> T executeQuery(String sql, ResultDecoder<T> decoder, Object... parameters) {
-    try (PreparedStatement statement = connection.prepareStatement(sql)) {
+    return runStep(
+        () -> {
+          try (PreparedStatement statement = connection.prepareStatement(sql)) {
+            for (int i = 0; i < parameters.length; i++) {
+              statement.setObject(i + 1, parameters[i]);
+            }
+            statement.execute();
+            return decoder.decode(statement.getResultSet());
+          }
+        });
+  }
+
+  private <T> T runStep(Step<T> step) {
+    try {
       // The driver sends BEGIN together with the first statement.
       connection.setAutoCommit(false);
-      for (int i = 0; i < parameters.length; i++) {
-        statement.setObject(i + 1, parameters[i]);
-      }
-      statement.execute();
-      return decoder.decode(statement.getResultSet());
+      return step.run();
     } catch (SQLException e) {
       throw new SnapshotException(e);
     }

@@ -73,12 +73,12 @@ final class SnapshotSql {
       SELECT
         EXISTS (SELECT FROM rrsets WHERE generation = q.generation
           AND position('\\x002a00'::bytea IN '\\x00'::bytea || name_key) > 0
-          ORDER BY length(name_key) OFFSET 0),
+          AND name_key <> ALL (excluded_keys) ORDER BY length(name_key) OFFSET 0),
         EXISTS (SELECT FROM rrsets WHERE generation = q.generation AND type = 2
-          ORDER BY length(name_key) OFFSET 0),
+          AND name_key <> ALL (excluded_keys) ORDER BY length(name_key) OFFSET 0),
         EXISTS (SELECT FROM rrsets WHERE generation = q.generation AND type = 39
-          ORDER BY length(name_key) OFFSET 0)
-      FROM unnest(?::bigint[]) q(generation)""";
+          AND name_key <> ALL (excluded_keys) ORDER BY length(name_key) OFFSET 0)
+      FROM unnest(?::bigint[]) q(generation), (SELECT ?::bytea[]) e(excluded_keys)""";
 
   static final String FIND_SPLIT_KEY =
       """

@@ -4,16 +4,21 @@ import static io.sablewire.zonedb.Pipeline.toByteArrays;
 import static io.sablewire.zonedb.Pipeline.toInts;
 import static io.sablewire.zonedb.Pipeline.toLongs;
 import static io.sablewire.zonedb.Pipeline.toTexts;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.toList;
 
 import com.google.common.collect.ImmutableSet;
 import io.sablewire.core.build.ReadLimitException;
 import io.sablewire.core.model.DnsName;
+import io.sablewire.core.model.NameKey;
 import io.sablewire.core.model.Partitions;
 import io.sablewire.core.model.RRset;
 import io.sablewire.zonedb.Pipeline;
 import io.sablewire.zonedb.Rows;
 import io.sablewire.zonedb.SessionProfile;
 import io.sablewire.zonedb.Shard;
+import io.sablewire.zonedb.bulk.SegmentStore;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -174,6 +179,7 @@ public final class WriteTransaction implements AutoCloseable {
     if (queries.isEmpty()) {
       return;
     }
+    unpackNames(queries);
     List<SortedMap<Integer, RRset>> results =
         queries.stream()
             .map(address -> rows.storedNames.computeIfAbsent(address, _ -> new TreeMap<>()))
@@ -192,6 +198,16 @@ public final class WriteTransaction implements AutoCloseable {
             toLongs(queries, NameAddress::generation),
             toByteArrays(queries, address -> address.name().bytes().array()))
         .execute(connection);
+  }
+
+  private void unpackNames(List<NameAddress> addresses) throws SQLException {
+    Map<Long, List<NameKey>> namesByGeneration =
+        addresses.stream()
+            .filter(address -> SegmentStore.isPacked(address.generation()))
+            .collect(groupingBy(NameAddress::generation, mapping(NameAddress::name, toList())));
+    for (Map.Entry<Long, List<NameKey>> entry : namesByGeneration.entrySet()) {
+      new SegmentStore(connection).unpackNames(entry.getKey(), entry.getValue());
+    }
   }
 
   /** Writes the modifications and commits. After an exception, the outcome is unknown. */

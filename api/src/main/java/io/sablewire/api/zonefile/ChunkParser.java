@@ -1,0 +1,220 @@
+package io.sablewire.api.zonefile;
+
+import com.google.common.base.Ascii;
+import com.google.common.primitives.Ints;
+import io.sablewire.api.zonefile.ChunkReader.Chunk;
+import io.sablewire.core.model.Bytes;
+import io.sablewire.core.model.DnsName;
+import io.sablewire.core.model.InvalidInputException;
+import io.sablewire.core.model.NameKey;
+import io.sablewire.core.rdata.EntryTokenizer;
+import io.sablewire.core.rdata.RdataCodec;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.xbill.DNS.Type;
+
+/** Parses the entries of one chunk (RFC 1035 section 5.1, RFC 2308 section 4). */
+final class ChunkParser {
+  /**
+   * What a record may inherit from earlier records.
+   *
+   * @param owner the last owner; null if there is none
+   * @param ttl the last explicit TTL, or {@link Directives#NO_TTL}
+   */
+  record Inherited(@Nullable DnsName owner, int ttl) {
+    static final Inherited NONE = new Inherited(null, Directives.NO_TTL);
+  }
+
+  private final DnsName domain;
+  private final Chunk chunk;
+  private final Supplier<Inherited> previousChunk;
+  private final ImportReport report;
+  private final Consumer<ParsedRecord> consumer;
+  private final List<Runnable> deferredRecords = new ArrayList<>();
+  private Directives directives;
+  private @Nullable DnsName lastOwner;
+  private int lastTtl = Directives.NO_TTL;
+
+  /** Creates a parser that calls {@code previousChunk}, which may block, as late as possible. */
+  ChunkParser(
+      DnsName domain,
+      Chunk chunk,
+      Supplier<Inherited> previousChunk,
+      ImportReport report,
+      Consumer<ParsedRecord> consumer) {
+    this.domain = domain;
+    this.chunk = chunk;
+    this.previousChunk = previousChunk;
+    this.report = report;
+    this.consumer = consumer;
+    directives = chunk.directives();
+  }
+
+  /** Passes the records to the consumer in any order, and returns what the next chunk inherits. */
+  Inherited parseChunk() {
+    EntryTokenizer tokenizer = new EntryTokenizer(chunk.text(), 0, chunk.end());
+    while (tokenizer.hasRemaining()) {
+      long line = chunk.firstLine() + tokenizer.getLineBreakCount();
+      boolean isDirective = chunk.text()[tokenizer.getOffset()] == '$';
+      boolean isIndented = tokenizer.isNextEntryIndented();
+      try {
+        List<String> tokens = tokenizer.readEntry();
+        if (isDirective) {
+          parseDirective(tokens, line);
+        } else if (!tokens.isEmpty()) {
+          if (!isIndented) {
+            lastOwner = parseOwner(tokens.getFirst(), line);
+          }
+          parseRecord(lastOwner, tokens, isIndented ? 0 : 1, line, false);
+        }
+      } catch (InvalidInputException e) {
+        // An earlier line may be wrong too.
+        deferredRecords.forEach(Runnable::run);
+        throw e instanceof ZoneFileException ? e : new ZoneFileException(line, e);
+      }
+    }
+    deferredRecords.forEach(Runnable::run);
+    boolean needsTtl = lastTtl == Directives.NO_TTL && directives.defaultTtl() == Directives.NO_TTL;
+    return new Inherited(
+        lastOwner != null ? lastOwner : previousChunk.get().owner(),
+        needsTtl ? previousChunk.get().ttl() : lastTtl);
+  }
+
+  private void parseDirective(List<String> tokens, long line) {
+    directives = directives.applyDirective(tokens);
+    if (Ascii.equalsIgnoreCase(tokens.getFirst(), GenerateDirective.NAME)) {
+      GenerateDirective directive = GenerateDirective.parse(tokens);
+      report.countGeneratedRecords(directive.recordCount());
+      for (int i = 0; i < directive.recordCount(); i++) {
+        List<String> record = directive.expandRecord(i);
+        parseRecord(parseOwner(record.getFirst(), line), record, 1, line, true);
+      }
+    }
+  }
+
+  private DnsName parseOwner(String token, long line) {
+    DnsName owner = DnsName.fromName(directives.parseName(token));
+    if (!token.endsWith(".") && !domain.isRoot() && endsWithDomainTwice(owner)) {
+      report.addWarning(
+          line, () -> "%s repeats the zone name; is a final dot missing?".formatted(owner));
+    }
+    return owner;
+  }
+
+  private boolean endsWithDomainTwice(DnsName name) {
+    return name.isWithin(domain)
+        && domain.relativize(name).bytes().startsWith(domain.key().bytes());
+  }
+
+  /** Parses {@code [ttl] [class] type rdata}. A null {@code owner} is the previous chunk's. */
+  private void parseRecord(
+      @Nullable DnsName owner, List<String> tokens, int start, long line, boolean isGenerated) {
+    int index = start;
+    int ttl = Directives.NO_TTL;
+    for (; index < tokens.size(); index++) {
+      String token = tokens.get(index);
+      char first = token.charAt(0);
+      if (ttl == Directives.NO_TTL && ((first >= '0' && first <= '9') || first == '-')) {
+        ttl = Directives.parseTtl(token);
+      } else if (!isClass(token)) {
+        break;
+      }
+    }
+    if (index == tokens.size()) {
+      throw new InvalidInputException("The record has no type");
+    }
+    int type = parseType(tokens.get(index), index == 0);
+    List<String> data = tokens.subList(index + 1, tokens.size());
+    Bytes rdata =
+        RdataCodec.parse(type, isGenerated ? unquoteData(type, data) : data, directives.origin());
+    if (ttl != Directives.NO_TTL) {
+      lastTtl = ttl;
+    } else if (directives.defaultTtl() != Directives.NO_TTL) {
+      ttl = directives.defaultTtl();
+    } else {
+      if (lastTtl == Directives.NO_TTL) {
+        lastTtl = inheritTtl(type, rdata);
+      }
+      ttl = lastTtl;
+    }
+    if (owner != null) {
+      addRecord(owner, type, ttl, rdata, line);
+    } else {
+      int finalTtl = ttl;
+      deferredRecords.add(() -> addRecord(inheritOwner(line), type, finalTtl, rdata, line));
+    }
+  }
+
+  /** In {@code $GENERATE}, BIND requires quotes around data of several fields. */
+  private static List<String> unquoteData(int type, List<String> data) {
+    if (type == Type.TXT || data.size() != 1 || !data.getFirst().matches("\".*\"")) {
+      return data;
+    }
+    byte[] text = data.getFirst().getBytes(StandardCharsets.ISO_8859_1);
+    return new EntryTokenizer(text, 1, text.length - 1).readEntry();
+  }
+
+  private static boolean isClass(String token) {
+    if (token.length() != 2 && token.length() < 6) {
+      return false;
+    }
+    String text = Ascii.toUpperCase(token);
+    if (text.equals("IN") || text.equals("CLASS1")) {
+      return true;
+    }
+    if (text.equals("CH") || text.equals("HS") || text.startsWith("CLASS")) {
+      throw new InvalidInputException(
+          "Class %s is not supported; only IN is".formatted(Directives.quoteToken(token)));
+    }
+    return false;
+  }
+
+  private static int parseType(String token, boolean isFirstToken) {
+    int type = Type.value(Ascii.toUpperCase(token));
+    if (type < 0) {
+      throw new InvalidInputException(
+          "Unknown record type or class %s%s"
+              .formatted(
+                  Directives.quoteToken(token),
+                  isFirstToken ? "; an owner name or a directive must not be indented" : ""));
+    }
+    return type;
+  }
+
+  private int inheritTtl(int type, Bytes rdata) {
+    int ttl = previousChunk.get().ttl();
+    if (ttl == Directives.NO_TTL && type == Type.SOA) {
+      // Before RFC 2308, the last field of the SOA record was the default TTL.
+      ttl = Ints.fromByteArray(rdata.slice(rdata.length() - Integer.BYTES, rdata.length()).array());
+    }
+    if (ttl < 0) {
+      throw new InvalidInputException("The record has no TTL; add one, or a $TTL line before it");
+    }
+    return ttl;
+  }
+
+  private DnsName inheritOwner(long line) {
+    DnsName owner = previousChunk.get().owner();
+    if (owner == null) {
+      throw new ZoneFileException(line, "the first record is indented, so it has no owner name");
+    }
+    return owner;
+  }
+
+  private void addRecord(DnsName owner, int type, int ttl, Bytes rdata, long line) {
+    if (type == Type.SOA && !owner.equals(domain)) {
+      throw new ZoneFileException(
+          line, "the SOA record is at %s, but the zone is %s".formatted(owner, domain));
+    }
+    if (owner.isWithin(domain)) {
+      NameKey name = domain.relativize(owner);
+      consumer.accept(ParsedRecord.encode(name, type, line, ttl, rdata));
+    } else {
+      report.addOutOfZoneRecord(line, owner);
+    }
+  }
+}

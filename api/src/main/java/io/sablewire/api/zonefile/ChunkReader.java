@@ -1,0 +1,96 @@
+package io.sablewire.api.zonefile;
+
+import com.google.common.primitives.Bytes;
+import io.sablewire.core.model.InvalidInputException;
+import io.sablewire.core.rdata.EntryTokenizer;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+import org.xbill.DNS.Name;
+
+/**
+ * Cuts a zone file between entries and tracks its directives, so that the chunks can be parsed in
+ * parallel. After a syntax error it returns the faulty text as the last chunk, whose parser reports
+ * the error.
+ */
+final class ChunkReader {
+  /** Holds the largest record, 65,535 bytes, with every byte escaped. */
+  static final int MAX_ENTRY_BYTES = 1 << 20;
+
+  private static final byte[] UTF8_BYTE_ORDER_MARK = {(byte) 0xef, (byte) 0xbb, (byte) 0xbf};
+
+  /** The entries in {@code text} up to {@code end}, and the state in which they start. */
+  @SuppressWarnings("ArrayRecordComponent")
+  record Chunk(byte[] text, int end, long firstLine, Directives directives) {}
+
+  private final InputStream input;
+  private final int chunkBytes;
+  private byte @Nullable [] remainder;
+  private Directives directives;
+  private long line = 1;
+  private boolean isFinished;
+
+  ChunkReader(InputStream input, Name origin, int chunkBytes) {
+    this.input = input;
+    this.chunkBytes = chunkBytes;
+    directives = new Directives(origin, Directives.NO_TTL);
+  }
+
+  /** Returns the next chunk, which may be empty, or null at the end of the file. */
+  @Nullable Chunk readChunk() throws IOException {
+    if (isFinished) {
+      return null;
+    }
+    byte[] prefix = remainder == null ? readFileStart() : remainder;
+    byte[] text = Bytes.concat(prefix, input.readNBytes(chunkBytes));
+    isFinished = text.length < prefix.length + chunkBytes;
+    Chunk whole = new Chunk(text, text.length, line, directives);
+    if (isFinished) {
+      return whole;
+    }
+    try {
+      int end = findChunkEnd(text);
+      if (end == 0 && text.length > MAX_ENTRY_BYTES) {
+        throw new ZoneFileException(
+            line, "the entry exceeds %d bytes; a ')' may be missing".formatted(MAX_ENTRY_BYTES));
+      }
+      remainder = Arrays.copyOfRange(text, end, text.length);
+      return new Chunk(text, end, whole.firstLine(), whole.directives());
+    } catch (ZoneFileException e) {
+      throw e;
+    } catch (InvalidInputException e) {
+      isFinished = true;
+      return whole;
+    }
+  }
+
+  private byte[] readFileStart() throws IOException {
+    byte[] start = input.readNBytes(UTF8_BYTE_ORDER_MARK.length);
+    if (start.length > 1 && (start[0] & 0xfe) == 0xfe && (start[1] & 0xfe) == 0xfe) {
+      throw new ZoneFileException(1, "the file is UTF-16; save it as UTF-8 or ASCII");
+    }
+    return Arrays.equals(start, UTF8_BYTE_ORDER_MARK) ? new byte[0] : start;
+  }
+
+  /** Returns the offset after the last complete entry, and advances the state to it. */
+  private int findChunkEnd(byte[] text) {
+    // A final CR may be the first half of a CRLF.
+    int limit = text.length - (text[text.length - 1] == '\r' ? 1 : 0);
+    while (limit > 0 && text[limit - 1] != '\n' && text[limit - 1] != '\r') {
+      limit--;
+    }
+    EntryTokenizer tokenizer = new EntryTokenizer(text, 0, limit);
+    int end = 0;
+    int lineCount = 0;
+    while (tokenizer.hasRemaining() && tokenizer.skipEntry()) {
+      if (text[end] == '$') {
+        directives = directives.applyDirective(new EntryTokenizer(text, end, limit).readEntry());
+      }
+      end = tokenizer.getOffset();
+      lineCount = tokenizer.getLineBreakCount();
+    }
+    line += lineCount;
+    return end;
+  }
+}

@@ -1,0 +1,147 @@
+package io.sablewire.api.zonefile;
+
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sablewire.core.model.DnsName;
+import io.sablewire.core.model.InvalidInputException;
+import io.sablewire.core.model.NameKey;
+import io.sablewire.core.model.RRset;
+import io.sablewire.core.model.Setting;
+import io.sablewire.core.model.ZoneSettings;
+import io.sablewire.core.rdata.RdataCodec;
+import io.sablewire.core.rdata.RecordTypes;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import org.xbill.DNS.Type;
+
+/** What an import finds besides the stored records, in bounded memory. Thread-safe. */
+final class ImportReport {
+  static final int MAX_WARNING_COUNT = 100;
+  static final int MAX_GENERATED_RECORD_COUNT = 10_000_000;
+
+  /** An apex SOA, NS or DS record that was not imported. */
+  record SkippedRecord(long line, String name, String type, String data, String reason) {}
+
+  record Warning(long line, String message) {}
+
+  private final DnsName domain;
+  private final boolean importsApex;
+  private final TreeMap<Long, String> warningsByLine = new TreeMap<>();
+  private final List<SkippedRecord> skipped = new ArrayList<>();
+  private final ObjectNode settings = JsonNodeFactory.instance.objectNode();
+  private long warningCount;
+  private long generatedRecordCount;
+  private long firstOutOfZoneLine = Long.MAX_VALUE;
+
+  ImportReport(DnsName domain, boolean importsApex) {
+    this.domain = domain;
+    this.importsApex = importsApex;
+  }
+
+  /** Returns whether the RRset is a setting or belongs in the parent zone, and is not stored. */
+  static boolean isUnstored(NameKey name, int type) {
+    return name.isApex() && (type == Type.SOA || type == Type.NS || type == Type.DS);
+  }
+
+  /** Keeps one warning for each of the lowest lines. */
+  synchronized void addWarning(long line, Supplier<String> message) {
+    warningCount++;
+    if (warningsByLine.size() < MAX_WARNING_COUNT || line < warningsByLine.lastKey()) {
+      warningsByLine.computeIfAbsent(line, _ -> message.get());
+      if (warningsByLine.size() > MAX_WARNING_COUNT) {
+        warningsByLine.pollLastEntry();
+      }
+    }
+  }
+
+  synchronized void addOutOfZoneRecord(long line, DnsName owner) {
+    firstOutOfZoneLine = Math.min(firstOutOfZoneLine, line);
+    addWarning(line, () -> "%s is outside the zone %s and was ignored".formatted(owner, domain));
+  }
+
+  /** Refuses another zone's file, which would otherwise delete every record of this zone. */
+  synchronized void checkZoneMatches(long inZoneRecordCount) {
+    if (inZoneRecordCount == 0 && firstOutOfZoneLine != Long.MAX_VALUE) {
+      throw new ZoneFileException(
+          firstOutOfZoneLine, "this record and all others are outside the zone " + domain);
+    }
+  }
+
+  synchronized void countGeneratedRecords(int recordCount) {
+    generatedRecordCount += recordCount;
+    if (generatedRecordCount > MAX_GENERATED_RECORD_COUNT) {
+      throw new InvalidInputException(
+          "$GENERATE may create at most %d records in one file"
+              .formatted(MAX_GENERATED_RECORD_COUNT));
+    }
+  }
+
+  /** Turns an unstored apex RRset into settings, or reports its distinct {@code records}. */
+  synchronized void addApexRRset(RRset rrset, List<ParsedRecord> records) {
+    int type = rrset.type();
+    if (type == Type.SOA && records.size() > 1) {
+      throw new InvalidInputException(
+          "The zone already has another SOA record, on line " + records.getFirst().getLine());
+    }
+    List<String> texts = records.stream().map(r -> RdataCodec.format(type, r.getRdata())).toList();
+    if (importsApex && type != Type.DS) {
+      ObjectNode patch =
+          type == Type.SOA
+              ? convertSoa(rrset.ttl(), texts.getFirst())
+              : convertNs(rrset.ttl(), texts);
+      settings.setAll(ZoneSettings.validatePatch(patch));
+      return;
+    }
+    for (int i = 0; i < records.size(); i++) {
+      skipped.add(
+          new SkippedRecord(
+              records.get(i).getLine(),
+              domain.toString(),
+              RecordTypes.formatType(type),
+              texts.get(i),
+              type == Type.DS
+                  ? "DS records of the apex belong in the parent zone"
+                  : "the apex SOA and NS records are zone settings; ?apex=import imports them"));
+    }
+  }
+
+  private static ObjectNode convertSoa(int ttl, String text) {
+    // The third field is the serial, which is always the domain's version.
+    String[] fields = text.split(" ", -1);
+    return JsonNodeFactory.instance
+        .objectNode()
+        .put(Setting.SOA_TTL.toString(), ttl)
+        .put(Setting.SOA_MNAME.toString(), fields[0])
+        .put(Setting.SOA_RNAME.toString(), fields[1])
+        .put(Setting.SOA_REFRESH.toString(), Long.parseLong(fields[3]))
+        .put(Setting.SOA_RETRY.toString(), Long.parseLong(fields[4]))
+        .put(Setting.SOA_EXPIRE.toString(), Long.parseLong(fields[5]))
+        .put(Setting.SOA_MINIMUM.toString(), Long.parseLong(fields[6]));
+  }
+
+  private static ObjectNode convertNs(int ttl, List<String> nameservers) {
+    ObjectNode patch = JsonNodeFactory.instance.objectNode().put(Setting.NS_TTL.toString(), ttl);
+    nameservers.forEach(patch.putArray(Setting.NAMESERVERS.toString())::add);
+    return patch;
+  }
+
+  synchronized ObjectNode getSettings() {
+    return settings.deepCopy();
+  }
+
+  synchronized List<SkippedRecord> getSkippedRecords() {
+    return List.copyOf(skipped);
+  }
+
+  synchronized long getWarningCount() {
+    return warningCount;
+  }
+
+  synchronized List<Warning> getWarnings() {
+    return warningsByLine.entrySet().stream()
+        .map(entry -> new Warning(entry.getKey(), entry.getValue()))
+        .toList();
+  }
+}

@@ -1,0 +1,121 @@
+package io.sablewire.api.zonefile;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.AbstractIterator;
+import com.google.common.collect.Iterators;
+import com.google.common.collect.PeekingIterator;
+import io.sablewire.core.model.Bytes;
+import io.sablewire.core.model.DnsName;
+import io.sablewire.core.model.InvalidInputException;
+import io.sablewire.core.model.NameKey;
+import io.sablewire.core.model.NameRecords;
+import io.sablewire.core.model.RRset;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Groups sorted records into validated names. An error names the last line that contributes. */
+final class NameAssembler extends AbstractIterator<NameRecords> {
+  private final DnsName domain;
+  private final PeekingIterator<ParsedRecord> records;
+  private final ImportReport report;
+  private long lastLine;
+  private long recordCount;
+
+  NameAssembler(DnsName domain, Iterator<ParsedRecord> sortedRecords, ImportReport report) {
+    this.domain = domain;
+    this.records = Iterators.peekingIterator(sortedRecords);
+    this.report = report;
+  }
+
+  /** Returns the number of distinct records so far, the apex SOA and NS included. */
+  long getRecordCount() {
+    return recordCount;
+  }
+
+  @Override
+  protected @Nullable NameRecords computeNext() {
+    while (records.hasNext()) {
+      try {
+        NameRecords name = readName(peekRecord().getName());
+        if (!name.rrsets().isEmpty()) {
+          return name;
+        }
+      } catch (InvalidInputException e) {
+        throw new ZoneFileException(lastLine, e);
+      }
+    }
+    return endOfData();
+  }
+
+  private NameRecords readName(NameKey name) {
+    List<RRset> rrsets = new ArrayList<>(2);
+    int rdataBytes = 0;
+    lastLine = 0;
+    // Past the size limit, validate fails.
+    while (hasNextAt(name) && rdataBytes <= NameRecords.MAX_RDATA_BYTES) {
+      RRset rrset = readRRset(name);
+      if (!ImportReport.isUnstored(name, rrset.type())) {
+        rrsets.add(rrset);
+        rdataBytes += rrset.encodedRdata().length();
+      }
+    }
+    NameRecords result = new NameRecords(name, rrsets);
+    result.validate(domain);
+    return result;
+  }
+
+  private RRset readRRset(NameKey name) {
+    ParsedRecord first = requireNonNull(records.next());
+    int type = first.getType();
+    int ttl = first.getTtl();
+    lastLine = Math.max(lastLine, first.getLine());
+    if (!hasNextAt(name, type) && !name.isApex()) {
+      recordCount++;
+      return new RRset(type, ttl, List.of(first.getRdata()));
+    }
+    Map<Bytes, ParsedRecord> distinct = new LinkedHashMap<>();
+    distinct.put(first.getRdata(), first);
+    // Past the size limit, the RRset constructor fails.
+    for (int rdataBytes = 0; hasNextAt(name, type) && rdataBytes <= RRset.MAX_WIRE_BYTES; ) {
+      ParsedRecord record = requireNonNull(records.next());
+      Bytes rdata = record.getRdata();
+      if (distinct.putIfAbsent(rdata, record) == null) {
+        rdataBytes += rdata.length();
+        lastLine = Math.max(lastLine, record.getLine());
+      }
+      if (record.getTtl() != first.getTtl()) {
+        // RFC 2181 section 5.2.
+        ttl = Math.min(ttl, record.getTtl());
+        report.addWarning(
+            record.getLine(),
+            () ->
+                "TTL %d differs from TTL %d on line %d in the same RRset; the lowest is used"
+                    .formatted(record.getTtl(), first.getTtl(), first.getLine()));
+      }
+    }
+    RRset rrset = new RRset(type, ttl, distinct.keySet());
+    recordCount += distinct.size();
+    if (ImportReport.isUnstored(name, type)) {
+      report.addApexRRset(rrset, List.copyOf(distinct.values()));
+      lastLine = 0;
+    }
+    return rrset;
+  }
+
+  private ParsedRecord peekRecord() {
+    return requireNonNull(records.peek());
+  }
+
+  private boolean hasNextAt(NameKey name) {
+    return records.hasNext() && peekRecord().hasName(name);
+  }
+
+  private boolean hasNextAt(NameKey name, int type) {
+    return hasNextAt(name) && peekRecord().getType() == type;
+  }
+}

@@ -1,0 +1,48 @@
+package io.sablewire.api.zonefile;
+
+import io.sablewire.api.http.ApiException;
+import java.io.InterruptedIOException;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Ends the transfer of a client that stalls or trickles while it holds a slot or a snapshot. */
+final class TransferTimeout {
+  private static final Duration MAX_STALL = Duration.ofSeconds(90);
+
+  /** A blocking call that returns null after a timeout. */
+  interface TimedWait<T> {
+    @Nullable T await(long timeout, TimeUnit unit) throws InterruptedException;
+  }
+
+  private final int minBytesPerSecond;
+  private long remainingNanos = MAX_STALL.toNanos();
+
+  TransferTimeout(int minBytesPerSecond) {
+    this.minBytesPerSecond = minBytesPerSecond;
+  }
+
+  <T> T awaitClient(TimedWait<T> wait) throws InterruptedIOException {
+    long startNanos = System.nanoTime();
+    T result;
+    try {
+      result = wait.await(remainingNanos, TimeUnit.NANOSECONDS);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("The transfer was interrupted");
+    }
+    remainingNanos -= System.nanoTime() - startNanos;
+    if (result == null) {
+      throw new ApiException(
+          408,
+          "The transfer stalled for %d seconds or stayed below %d bytes per second"
+              .formatted(MAX_STALL.toSeconds(), minBytesPerSecond));
+    }
+    return result;
+  }
+
+  void addTransferredBytes(int byteCount) {
+    long earnedNanos = TimeUnit.SECONDS.toNanos(byteCount) / minBytesPerSecond;
+    remainingNanos = Math.min(MAX_STALL.toNanos(), remainingNanos + earnedNanos);
+  }
+}

@@ -1,0 +1,124 @@
+package io.sablewire.api.zonefile;
+
+import io.sablewire.api.http.ApiException;
+import io.sablewire.api.http.ApiRequest;
+import io.sablewire.api.http.ApiResponse;
+import io.sablewire.api.http.BlockingExecutor;
+import io.sablewire.api.http.RouteGroup;
+import io.sablewire.api.http.Routes;
+import io.sablewire.api.routes.ZoneAccess;
+import io.sablewire.api.write.ZoneTarget;
+import io.sablewire.api.write.ZoneWriter;
+import io.sablewire.runtime.Node;
+import io.sablewire.zonedb.Shard;
+import io.sablewire.zonedb.ZoneDatabase;
+import io.sablewire.zonedb.bulk.GenerationCleaner;
+import io.sablewire.zonedb.query.ZoneQueries;
+import io.sablewire.zonedb.query.ZoneRow;
+import io.vertx.core.Context;
+import io.vertx.core.Future;
+import io.vertx.core.http.HttpHeaders;
+import io.vertx.core.http.HttpMethod;
+import io.vertx.ext.web.RoutingContext;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+
+/** Streams zone files in and out. */
+public final class ZoneFileRoutes implements RouteGroup {
+  private static final String PATH = "/v1/zones/:id/zonefile";
+  private static final int MAX_WAITING_COUNT = 256;
+
+  /** A running import may buffer about 32 MiB, outside the parser threads. */
+  private static final int MAX_RUNNING_IMPORT_COUNT =
+      Math.clamp(Runtime.getRuntime().maxMemory() >> 27, 4, 16);
+
+  private final ZoneQueries zones;
+  private final ZoneImporter importer;
+  private final ZoneExporter exporter;
+  private final BlockingExecutor executor = new BlockingExecutor("zone file", MAX_WAITING_COUNT);
+  private final TransferSlots importSlots = new TransferSlots("import", MAX_RUNNING_IMPORT_COUNT);
+  private final TransferSlots exportSlots =
+      new TransferSlots("export", ZoneExporter.MAX_RUNNING_COUNT);
+
+  private ZoneFileRoutes(ZoneDatabase database, ZoneImporter importer) {
+    this.importer = importer;
+    zones = new ZoneQueries(database);
+    exporter = new ZoneExporter(database);
+  }
+
+  /** Creates the routes, and starts to remove replaced generations and deleted zones. */
+  public static ZoneFileRoutes start(
+      Node node,
+      ZoneDatabase database,
+      ZoneWriter writer,
+      Path dataDirectory,
+      ImportOptions options)
+      throws IOException {
+    for (Shard shard : database.getShards()) {
+      GenerationCleaner cleaner = new GenerationCleaner(shard, GenerationCleaner.IMPORT_EXPIRY);
+      node.startThread("generation-cleaner-" + shard.getIndex(), cleaner::runCleanup);
+    }
+    return new ZoneFileRoutes(
+        database, node.closeOnShutdown(new ZoneImporter(database, writer, dataDirectory, options)));
+  }
+
+  @Override
+  public void registerRoutes(Routes routes) {
+    routes.addStreaming(HttpMethod.PUT, PATH, this::importZoneFile, "apex");
+    routes.addStreaming(HttpMethod.GET, PATH, this::exportZoneFile);
+  }
+
+  private void importZoneFile(ApiRequest request) {
+    RoutingContext context = request.getContext();
+    String encoding = context.request().getHeader(HttpHeaders.CONTENT_ENCODING);
+    if (encoding != null && !encoding.equalsIgnoreCase("identity")) {
+      throw new ApiException(415, "Content-Encoding=%s is not supported".formatted(encoding));
+    }
+    boolean importsApex =
+        Boolean.TRUE.equals(request.getQueryParameter("apex", ZoneFileRoutes::parseApexMode));
+    ZoneTarget target = request.getZoneTarget();
+    UploadStream body = new UploadStream(context);
+    runTask(
+            context,
+            () -> {
+              ZoneRow row = ZoneAccess.readZone(zones, request);
+              return importSlots.runTransfer(
+                  request.getPrincipal(),
+                  () -> importer.importZoneFile(target, row.zone().domain(), body, importsApex));
+            })
+        .onSuccess(result -> request.sendResponse(ApiResponse.ok(result)));
+  }
+
+  private static boolean parseApexMode(String mode) {
+    return switch (mode) {
+      case "import" -> true;
+      case "skip" -> false;
+      default -> throw new IllegalArgumentException("expected import or skip");
+    };
+  }
+
+  private void exportZoneFile(ApiRequest request) {
+    RoutingContext context = request.getContext();
+    context.request().resume();
+    DownloadStream body = new DownloadStream(context.response(), "text/dns");
+    runTask(
+            context,
+            () -> {
+              ZoneRow row = ZoneAccess.readZone(zones, request);
+              return exportSlots.runTransfer(
+                  request.getPrincipal(),
+                  () -> {
+                    exporter.exportZone(row, body);
+                    return row;
+                  });
+            })
+        .onSuccess(_ -> context.response().end());
+  }
+
+  /** Runs {@code task} off the event loop. A failure fails the request or resets its response. */
+  private <T> Future<T> runTask(RoutingContext context, Callable<T> task) {
+    Context eventLoop = context.vertx().getOrCreateContext();
+    return Future.fromCompletionStage(executor.submit(task), eventLoop).onFailure(context::fail);
+  }
+}

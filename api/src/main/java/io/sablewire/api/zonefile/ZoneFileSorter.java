@@ -1,0 +1,126 @@
+package io.sablewire.api.zonefile;
+
+import io.sablewire.api.zonefile.ChunkParser.Inherited;
+import io.sablewire.api.zonefile.ChunkReader.Chunk;
+import io.sablewire.core.model.DnsName;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
+
+/** Parses zone files into sorted runs, on a bounded pool that all imports of a node share. */
+final class ZoneFileSorter implements AutoCloseable {
+  static final int DEFAULT_CHUNK_BYTES = 8 << 20;
+
+  /** The object headers and references of one {@link ParsedRecord} in a list. */
+  private static final int RECORD_OVERHEAD_BYTES = 40;
+
+  private static final int MAX_RUN_HEAP_BYTES = 24 << 20;
+
+  private final ExecutorService pool;
+  private final Semaphore idleThreads;
+  private final int chunkBytes;
+
+  ZoneFileSorter(int threadCount, int chunkBytes) {
+    this.chunkBytes = chunkBytes;
+    pool =
+        Executors.newFixedThreadPool(
+            threadCount, Thread.ofPlatform().daemon().name("import-parser-", 1).factory());
+    idleThreads = new Semaphore(threadCount, true);
+  }
+
+  /** Adds the records of {@code input} to {@code spillFile}, or throws the file's first error. */
+  void sortRecords(DnsName domain, InputStream input, ImportReport report, SpillFile spillFile)
+      throws IOException, InterruptedException {
+    ChunkReader reader = new ChunkReader(input, domain.toName(), chunkBytes);
+    Deque<CompletableFuture<Inherited>> pending = new ArrayDeque<>();
+    CompletableFuture<Inherited> last = CompletableFuture.completedFuture(Inherited.NONE);
+    try {
+      for (Chunk next = reader.readChunk(); next != null; next = reader.readChunk()) {
+        Chunk chunk = next;
+        CompletableFuture<Inherited> previous = last;
+        // Chunks start in order, so a parser that waits for the previous one cannot deadlock.
+        idleThreads.acquire();
+        last =
+            CompletableFuture.supplyAsync(
+                () -> {
+                  try {
+                    RunBuffer run = new RunBuffer(spillFile);
+                    Inherited inherited =
+                        new ChunkParser(domain, chunk, previous::join, report, run).parseChunk();
+                    run.flushRun();
+                    return inherited;
+                  } finally {
+                    idleThreads.release();
+                  }
+                },
+                pool);
+        pending.add(last);
+        while (!pending.isEmpty() && pending.peek().state() == CompletableFuture.State.SUCCESS) {
+          pending.remove();
+        }
+        if (pending.stream().anyMatch(CompletableFuture::isCompletedExceptionally)) {
+          break;
+        }
+      }
+    } catch (IOException | RuntimeException | InterruptedException e) {
+      awaitChunks(pending);
+      throw e;
+    }
+    awaitChunks(pending);
+    report.checkZoneMatches(spillFile.getRecordCount());
+  }
+
+  /** Waits until no parser uses the spill file, then throws the error of the earliest chunk. */
+  private static void awaitChunks(Deque<CompletableFuture<Inherited>> chunks) {
+    chunks.forEach(chunk -> chunk.exceptionally(_ -> Inherited.NONE).join());
+    try {
+      chunks.forEach(CompletableFuture::join);
+    } catch (CompletionException e) {
+      if (e.getCause() instanceof RuntimeException cause) {
+        throw cause;
+      }
+      throw e;
+    }
+  }
+
+  @Override
+  public void close() {
+    pool.shutdown();
+  }
+
+  private static final class RunBuffer implements Consumer<ParsedRecord> {
+    private final SpillFile spillFile;
+    private final List<ParsedRecord> records = new ArrayList<>();
+    private int heapBytes;
+
+    RunBuffer(SpillFile spillFile) {
+      this.spillFile = spillFile;
+    }
+
+    @Override
+    public void accept(ParsedRecord record) {
+      records.add(record);
+      heapBytes += record.getBytes().length + RECORD_OVERHEAD_BYTES;
+      if (heapBytes >= MAX_RUN_HEAP_BYTES) {
+        flushRun();
+      }
+    }
+
+    void flushRun() {
+      if (!records.isEmpty()) {
+        spillFile.addRun(records);
+      }
+      records.clear();
+      heapBytes = 0;
+    }
+  }
+}

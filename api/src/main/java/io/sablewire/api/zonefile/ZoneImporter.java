@@ -1,0 +1,112 @@
+package io.sablewire.api.zonefile;
+
+import static java.util.Objects.requireNonNull;
+
+import io.sablewire.api.write.WriteRequest;
+import io.sablewire.api.write.ZoneTarget;
+import io.sablewire.api.write.ZoneWriter;
+import io.sablewire.api.zonefile.ImportReport.SkippedRecord;
+import io.sablewire.api.zonefile.ImportReport.Warning;
+import io.sablewire.core.model.DnsName;
+import io.sablewire.runtime.UsageException;
+import io.sablewire.zonedb.ZoneDatabase;
+import io.sablewire.zonedb.bulk.GenerationLoader;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Sorts a zone file, loads it into a new generation, and makes that generation live. */
+final class ZoneImporter implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(ZoneImporter.class);
+
+  /**
+   * The response to an import. {@code recordCount} counts distinct records, except skipped ones.
+   */
+  record Result(
+      long version,
+      long recordCount,
+      List<SkippedRecord> skipped,
+      long warningCount,
+      List<Warning> warnings) {}
+
+  private final ZoneDatabase database;
+  private final ZoneWriter writer;
+  private final Path spillDirectory;
+  private final ZoneFileSorter sorter;
+  private final long packedRecordCount;
+  private final long maxSpillBytes;
+  private final AtomicLong availableSpillBytes;
+
+  ZoneImporter(ZoneDatabase database, ZoneWriter writer, Path spillDirectory, ImportOptions options)
+      throws IOException {
+    if (options.threadCount < 1 || options.sortSpaceMib < 1) {
+      throw new UsageException(
+          "--import-threads=%d and --import-sort-space-mib=%d must be positive",
+          options.threadCount, options.sortSpaceMib);
+    }
+    this.database = database;
+    this.writer = writer;
+    this.spillDirectory = Files.createDirectories(spillDirectory);
+    sorter = new ZoneFileSorter(options.threadCount, ZoneFileSorter.DEFAULT_CHUNK_BYTES);
+    packedRecordCount = options.packedRecordCount;
+    maxSpillBytes = Math.multiplyExact(options.sortSpaceMib, 1 << 20);
+    availableSpillBytes = new AtomicLong(maxSpillBytes);
+  }
+
+  /** Replaces all records of the zone or, if it throws anything but an unknown outcome, none. */
+  Result importZoneFile(ZoneTarget target, DnsName domain, InputStream input, boolean importsApex)
+      throws IOException, SQLException, InterruptedException {
+    long startNanos = System.nanoTime();
+    ImportReport report = new ImportReport(domain, importsApex);
+    try (SpillFile spillFile = new SpillFile(spillDirectory, availableSpillBytes, maxSpillBytes)) {
+      sorter.sortRecords(domain, input, report, spillFile);
+      long sortedNanos = System.nanoTime();
+      GenerationLoader loader =
+          GenerationLoader.createGeneration(
+              database.getShard(domain),
+              target.zoneId(),
+              spillFile.getRecordCount() >= packedRecordCount);
+      try {
+        NameAssembler names = new NameAssembler(domain, spillFile.mergeRuns(), report);
+        while (names.hasNext()) {
+          loader.addName(requireNonNull(names.next()));
+        }
+        loader.finishLoad();
+        WriteRequest request =
+            new WriteRequest.SwitchGeneration(
+                target, loader.getGeneration(), loader.getRRsetCount(), report.getSettings());
+        long version = writer.submit(request).join().getVersion();
+        LOG.atInfo()
+            .addKeyValue("domain", domain)
+            .addKeyValue("version", version)
+            .addKeyValue("record_count", names.getRecordCount())
+            .addKeyValue("spill_bytes", spillFile.getByteCount())
+            .addKeyValue("sort_ms", Duration.ofNanos(sortedNanos - startNanos).toMillis())
+            .addKeyValue("load_ms", Duration.ofNanos(System.nanoTime() - sortedNanos).toMillis())
+            .log("Imported a zone file");
+        List<SkippedRecord> skipped = report.getSkippedRecords();
+        return new Result(
+            version,
+            names.getRecordCount() - skipped.size(),
+            skipped,
+            report.getWarningCount(),
+            report.getWarnings());
+      } catch (SQLException | RuntimeException e) {
+        loader.abandonGeneration();
+        throw e;
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    sorter.close();
+  }
+}

@@ -1,0 +1,168 @@
+package io.sablewire.zonedb.bulk;
+
+import io.sablewire.core.model.Bytes;
+import io.sablewire.zonedb.SessionProfile;
+import io.sablewire.zonedb.Shard;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Deletes the records of retired generations, and retires imports whose node has stopped. Several
+ * cleaners may work on one shard. Snapshots that still read a generation are not affected.
+ */
+public final class GenerationCleaner {
+  /** An import refreshes its row with every batch. */
+  public static final Duration IMPORT_EXPIRY = Duration.ofMinutes(1);
+
+  private static final Logger LOG = LoggerFactory.getLogger(GenerationCleaner.class);
+  private static final SessionProfile PROFILE =
+      SessionProfile.createIndexed("cleanup", 1, Duration.ofMinutes(1), Map.of());
+  private static final Duration IDLE_INTERVAL = Duration.ofSeconds(1);
+  private static final int MAX_GENERATIONS_PER_BATCH = 64;
+
+  /** Each limit covers about 40 pages, which the WAL may have to hold as full-page images. */
+  private static final int MAX_ROWS_PER_BATCH = 2_000;
+
+  private static final int ROWS_PER_SEGMENT = 12;
+
+  /** Starts at a key, so that a batch does not rescan the index entries of earlier batches. */
+  private static final String DELETE_TEMPLATE =
+      """
+      WITH deleted AS (
+        DELETE FROM TABLE_NAME WHERE ctid = ANY (ARRAY(
+          SELECT ctid FROM TABLE_NAME WHERE generation = ? AND KEY_COLUMN >= ?
+          ORDER BY KEY_COLUMN LIMIT ?))
+        RETURNING KEY_COLUMN AS key)
+      SELECT count(*) OVER (), key FROM deleted ORDER BY key DESC LIMIT 1
+      """;
+
+  private final Shard shard;
+  private final Duration importExpiry;
+  private final Table rrsets = new Table("rrsets", "name_key");
+  private final Table segments = new Table("name_segments", "last_key");
+
+  public GenerationCleaner(Shard shard, Duration importExpiry) {
+    this.shard = shard;
+    this.importExpiry = importExpiry;
+  }
+
+  /** Cleans until the thread is interrupted, and is idle for at least half of the time. */
+  public void runCleanup() throws InterruptedException {
+    while (true) {
+      long startNanos = System.nanoTime();
+      Duration delay = IDLE_INTERVAL;
+      try {
+        if (cleanBatch()) {
+          delay = Duration.ofNanos(System.nanoTime() - startNanos);
+        }
+      } catch (SQLException e) {
+        LOG.warn("Cannot clean generations of shard={}: {}", shard.getIndex(), e.toString());
+      }
+      Thread.sleep(delay);
+    }
+  }
+
+  /** Runs one transaction. Returns false if it found no retired generation. */
+  public boolean cleanBatch() throws SQLException, InterruptedException {
+    try (Connection connection = shard.getPrimaryConnection(PROFILE)) {
+      connection.setAutoCommit(false);
+      List<Long> generations = lockGenerations(connection);
+      int rowBudget = MAX_ROWS_PER_BATCH;
+      List<Long> emptied = new ArrayList<>();
+      for (long generation : generations) {
+        if (SegmentStore.isPacked(generation)) {
+          int limit = Math.ceilDiv(rowBudget, ROWS_PER_SEGMENT);
+          rowBudget -= ROWS_PER_SEGMENT * segments.deleteRows(connection, generation, limit);
+        }
+        if (rowBudget > 0) {
+          rowBudget -= rrsets.deleteRows(connection, generation, rowBudget);
+        }
+        if (rowBudget <= 0) {
+          break;
+        }
+        emptied.add(generation);
+      }
+      try (PreparedStatement statement =
+          connection.prepareStatement(
+              "DELETE FROM detached_generations WHERE generation = ANY (?)")) {
+        statement.setObject(1, emptied.toArray(Long[]::new));
+        statement.executeUpdate();
+      }
+      connection.commit();
+      connection.setAutoCommit(true);
+      if (!generations.isEmpty()) {
+        StandbyPacer.awaitStandbys(connection);
+      }
+      return !generations.isEmpty();
+    } catch (SQLException e) {
+      // The batch may have been rolled back, so rows may remain before the cursors.
+      rrsets.resetCursor();
+      segments.resetCursor();
+      throw e;
+    }
+  }
+
+  private List<Long> lockGenerations(Connection connection) throws SQLException {
+    try (PreparedStatement statement =
+        connection.prepareStatement(
+            """
+            WITH locked AS (
+              SELECT generation, state FROM detached_generations
+              WHERE state = 'retired' OR updated_at < now() - ? * interval '1 millisecond'
+              ORDER BY generation LIMIT ? FOR UPDATE SKIP LOCKED),
+            expired AS (
+              UPDATE detached_generations SET state = 'retired'
+              WHERE generation = ANY (ARRAY(SELECT generation FROM locked WHERE state <> 'retired')))
+            SELECT generation FROM locked ORDER BY generation
+            """)) {
+      statement.setLong(1, importExpiry.toMillis());
+      statement.setInt(2, MAX_GENERATIONS_PER_BATCH);
+      List<Long> generations = new ArrayList<>();
+      try (ResultSet row = statement.executeQuery()) {
+        while (row.next()) {
+          generations.add(row.getLong(1));
+        }
+      }
+      return generations;
+    }
+  }
+
+  /** A table and the position of the last full batch in it. No rows remain before that position. */
+  private static final class Table {
+    private final String deleteSql;
+    private long cursorGeneration;
+    private Bytes cursorKey = Bytes.EMPTY;
+
+    Table(String name, String keyColumn) {
+      deleteSql = DELETE_TEMPLATE.replace("TABLE_NAME", name).replace("KEY_COLUMN", keyColumn);
+    }
+
+    void resetCursor() {
+      cursorKey = Bytes.EMPTY;
+    }
+
+    int deleteRows(Connection connection, long generation, int limit) throws SQLException {
+      try (PreparedStatement statement = connection.prepareStatement(deleteSql)) {
+        statement.setLong(1, generation);
+        statement.setBytes(2, (generation == cursorGeneration ? cursorKey : Bytes.EMPTY).array());
+        statement.setInt(3, limit);
+        try (ResultSet row = statement.executeQuery()) {
+          int rowCount = row.next() ? row.getInt(1) : 0;
+          if (rowCount == limit) {
+            cursorGeneration = generation;
+            cursorKey = Bytes.wrap(row.getBytes(2));
+          }
+          return rowCount;
+        }
+      }
+    }
+  }
+}

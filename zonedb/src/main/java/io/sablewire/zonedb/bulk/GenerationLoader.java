@@ -1,0 +1,188 @@
+package io.sablewire.zonedb.bulk;
+
+import io.sablewire.core.model.NameRecords;
+import io.sablewire.runtime.Backoff;
+import io.sablewire.zonedb.SessionProfile;
+import io.sablewire.zonedb.Shard;
+import io.sablewire.zonedb.SqlErrors;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.SQLTransientException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import org.jspecify.annotations.Nullable;
+import org.postgresql.util.PSQLState;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Fills a new, detached generation in short transactions, without the domain lock. One batch is
+ * written while the next is encoded. Not thread-safe.
+ */
+public final class GenerationLoader {
+  private static final Logger LOG = LoggerFactory.getLogger(GenerationLoader.class);
+  private static final SessionProfile PROFILE =
+      new SessionProfile("import", 4, Duration.ofSeconds(30), Map.of());
+
+  /** Small, because another zone's commit may have to wait for one batch to reach a standby. */
+  private static final int BATCH_BYTES = 256 << 10;
+
+  private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(30);
+
+  private final Shard shard;
+  private final long generation;
+  private CopyBuffer batch;
+  private Segment.Builder segment = new Segment.Builder();
+  private @Nullable FutureTask<?> pendingWrite;
+  private long rrsetCount;
+
+  private GenerationLoader(Shard shard, long generation) {
+    this.shard = shard;
+    this.generation = generation;
+    batch = createBatch();
+  }
+
+  /** Registers an {@code importing} generation; see {@link SegmentStore} for {@code isPacked}. */
+  public static GenerationLoader createGeneration(Shard shard, long zoneId, boolean isPacked)
+      throws SQLException {
+    try (Connection connection = shard.getPrimaryConnection(PROFILE);
+        PreparedStatement statement =
+            connection.prepareStatement(
+                """
+                INSERT INTO detached_generations (generation, zone_id, state)
+                VALUES (? * nextval('generation_ids'), ?, 'importing') RETURNING generation
+                """)) {
+      statement.setInt(1, isPacked ? -1 : 1);
+      statement.setLong(2, zoneId);
+      try (ResultSet row = statement.executeQuery()) {
+        row.next();
+        return new GenerationLoader(shard, row.getLong(1));
+      }
+    }
+  }
+
+  public long getGeneration() {
+    return generation;
+  }
+
+  public long getRRsetCount() {
+    return rrsetCount;
+  }
+
+  /** Adds a name that has at least one RRset and follows the previous name in key order. */
+  public void addName(NameRecords records) throws SQLException, InterruptedException {
+    rrsetCount += records.rrsets().size();
+    if (SegmentStore.isPacked(generation)) {
+      if (!segment.hasCapacity(records)) {
+        closeSegment();
+      }
+      segment.addName(records);
+    } else {
+      batch.addRRsets(generation, records);
+    }
+    if (batch.getByteCount() >= BATCH_BYTES) {
+      startWrite();
+    }
+  }
+
+  /** Returns when every added name is committed. */
+  public void finishLoad() throws SQLException, InterruptedException {
+    if (!segment.isEmpty()) {
+      closeSegment();
+    }
+    startWrite();
+    awaitWrite();
+  }
+
+  /** Hands the generation to {@link GenerationCleaner}, unless it has become live. */
+  public void abandonGeneration() {
+    try (Connection connection = shard.getPrimaryConnection(PROFILE)) {
+      updateState(connection, "retired");
+    } catch (SQLException e) {
+      LOG.warn("Cannot retire generation={}; it will expire: {}", generation, e.toString());
+    }
+  }
+
+  private CopyBuffer createBatch() {
+    return SegmentStore.isPacked(generation)
+        ? CopyBuffer.createForSegments()
+        : CopyBuffer.createForRRsets();
+  }
+
+  private void closeSegment() {
+    batch.addSegment(generation, segment.build());
+    segment = new Segment.Builder();
+  }
+
+  private void startWrite() throws SQLException, InterruptedException {
+    awaitWrite();
+    CopyBuffer rows = batch;
+    batch = createBatch();
+    pendingWrite =
+        new FutureTask<>(
+            () -> {
+              writeBatchWithRetries(rows);
+              return rows.getByteCount();
+            });
+    Thread.ofVirtual().name("import-copy").start(pendingWrite);
+  }
+
+  private void awaitWrite() throws SQLException, InterruptedException {
+    try {
+      if (pendingWrite != null) {
+        pendingWrite.get();
+      }
+    } catch (ExecutionException e) {
+      if (e.getCause() instanceof SQLException cause) {
+        throw cause;
+      }
+      throw new IllegalStateException("Cannot load generation=" + generation, e);
+    }
+  }
+
+  private void writeBatchWithRetries(CopyBuffer rows) throws SQLException, InterruptedException {
+    long deadline = System.nanoTime() + RETRY_TIMEOUT.toNanos();
+    Backoff backoff = new Backoff(Duration.ofMillis(50), Duration.ofSeconds(1));
+    for (boolean isRetry = false; ; isRetry = true) {
+      try (Connection connection = shard.getPrimaryConnection(PROFILE)) {
+        StandbyPacer.awaitStandbys(connection);
+        connection.setAutoCommit(false);
+        // The row lock fences this batch against the cleaner, and the time is the heartbeat.
+        if (!updateState(connection, "importing")) {
+          break;
+        }
+        rows.copyRows(connection);
+        connection.commit();
+        return;
+      } catch (SQLException e) {
+        if (isRetry && PSQLState.UNIQUE_VIOLATION.getState().equals(e.getSQLState())) {
+          // An earlier attempt committed, and its reply was lost.
+          return;
+        }
+        if (!SqlErrors.isTransient(e) || System.nanoTime() - deadline > 0) {
+          throw e;
+        }
+        backoff.sleep();
+      }
+    }
+    throw new SQLTransientException(
+        "The import into generation=%d stalled and has expired".formatted(generation));
+  }
+
+  private boolean updateState(Connection connection, String state) throws SQLException {
+    try (PreparedStatement statement =
+        connection.prepareStatement(
+            """
+            UPDATE detached_generations SET state = ?, updated_at = now()
+            WHERE generation = ? AND state = 'importing'
+            """)) {
+      statement.setString(1, state);
+      statement.setLong(2, generation);
+      return statement.executeUpdate() == 1;
+    }
+  }
+}

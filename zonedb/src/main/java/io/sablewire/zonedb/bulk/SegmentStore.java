@@ -1,0 +1,354 @@
+package io.sablewire.zonedb.bulk;
+
+import static io.sablewire.zonedb.Pipeline.toByteArrays;
+import static io.sablewire.zonedb.Pipeline.toInts;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Iterables;
+import io.sablewire.core.build.ReadLimitException;
+import io.sablewire.core.build.ZoneSnapshot.NameQuery;
+import io.sablewire.core.build.ZoneSnapshot.Page;
+import io.sablewire.core.build.ZoneSnapshot.RangeQuery;
+import io.sablewire.core.keys.KeyRange;
+import io.sablewire.core.model.Bytes;
+import io.sablewire.core.model.NameKey;
+import io.sablewire.core.model.NameRecords;
+import io.sablewire.core.model.RRset;
+import io.sablewire.core.model.ZoneTraits;
+import io.sablewire.zonedb.Pipeline;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The {@code name_segments} of packed generations, in the caller's transaction. A large import
+ * stores about 80 names in each row (journal/giant-zone-storage.md).
+ *
+ * <p>Invariant: a name of a packed generation is in one segment or in {@code rrsets}, never in
+ * both. A segment is never empty, and its names are above the previous {@code last_key} and not
+ * above its own. Writers call {@link #unpackNames} and then see only rows; readers combine both
+ * tables.
+ */
+public final class SegmentStore {
+  /** Bounds a result, because one segment can be as large as the largest name. */
+  private static final int MAX_NAMES_PER_QUERY = 256;
+
+  private static final int TYPICAL_RRSETS_PER_SEGMENT = 64;
+
+  /** The TID scan returns each segment once. */
+  private static final String FIND_SEGMENTS =
+      """
+      SELECT last_key, names FROM name_segments WHERE ctid = ANY (ARRAY(
+        SELECT found.ctid FROM unnest(?::bytea[]) query(name_key) CROSS JOIN LATERAL (
+          SELECT ctid FROM name_segments WHERE generation = ? AND last_key >= query.name_key
+          ORDER BY last_key LIMIT 1) found))
+      """;
+
+  /** Returns null in place of the segments that start past the byte limit. */
+  private static final String SCAN_SEGMENTS =
+      """
+      SELECT last_key, CASE WHEN sum(octet_length(names)) OVER (ROWS UNBOUNDED PRECEDING)
+        - octet_length(names) < ? THEN names END
+      FROM (
+        SELECT last_key, names FROM name_segments
+        WHERE generation = ? AND last_key >= ? AND last_key <= coalesce((
+          SELECT last_key FROM name_segments WHERE generation = ? AND last_key >= ?
+          ORDER BY last_key LIMIT 1), ?)
+        ORDER BY last_key LIMIT ?) page
+      """;
+
+  private static final String FIND_SPLIT_KEY =
+      """
+      SELECT last_key, NULL::bytea FROM (
+        SELECT last_key, sum(rrset_count) OVER (ORDER BY last_key ROWS UNBOUNDED PRECEDING) AS total
+        FROM name_segments WHERE generation = ? AND last_key > ? AND last_key < ?) counted
+      WHERE total >= ? LIMIT 1
+      """;
+
+  /** Only the partial indexes have this order, so the plan does not depend on statistics. */
+  private static final String FIND_TRAIT_SEGMENT =
+      """
+      SELECT last_key, names FROM name_segments
+      WHERE generation = ? AND %s AND last_key <> ALL (?::bytea[]) ORDER BY length(last_key) LIMIT 1
+      """;
+
+  private static final Map<String, Predicate<ZoneTraits>> TRAITS_BY_COLUMN =
+      Map.of(
+          "has_wildcard", ZoneTraits::hasWildcard,
+          "has_delegation", ZoneTraits::hasDelegation,
+          "has_dname", ZoneTraits::hasDname);
+
+  private static final String DELETE_SEGMENTS =
+      "DELETE FROM name_segments WHERE generation = ? AND last_key = ANY (?::bytea[])";
+
+  private static final String INSERT_SEGMENTS =
+      """
+      INSERT INTO name_segments
+        (generation, last_key, rrset_count, has_wildcard, has_delegation, has_dname, names)
+      SELECT ?, * FROM unnest(?::bytea[], ?::int[], ?::bool[], ?::bool[], ?::bool[], ?::bytea[])
+      """;
+
+  private static final String INSERT_RRSETS =
+      """
+      INSERT INTO rrsets (generation, name_key, type, ttl, rdata)
+      SELECT ?, * FROM unnest(?::bytea[], ?::int[], ?::int[], ?::bytea[])
+      """;
+
+  /** A result row. {@code names} is null if the segment starts past a byte limit. */
+  private record SegmentRow(Bytes lastKey, @Nullable Bytes names) {
+    List<NameRecords> decodeNames() {
+      return Segment.decodeNames(requireNonNull(names).array());
+    }
+  }
+
+  private record RRsetRow(NameKey name, RRset rrset) {}
+
+  private final Connection connection;
+
+  public SegmentStore(Connection connection) {
+    this.connection = connection;
+  }
+
+  /** Returns whether {@code generation} may have segments. */
+  public static boolean isPacked(long generation) {
+    return generation < 0;
+  }
+
+  /** Moves {@code names} from segments to {@code rrsets}. The caller holds the domain lock. */
+  public void unpackNames(long generation, Collection<NameKey> names) throws SQLException {
+    for (List<NameKey> slice : Iterables.partition(names, MAX_NAMES_PER_QUERY)) {
+      Set<NameKey> selected = Set.copyOf(slice);
+      List<Bytes> replacedKeys = new ArrayList<>();
+      List<Segment> remainders = new ArrayList<>();
+      List<RRsetRow> rows = new ArrayList<>();
+      for (SegmentRow segment : findSegments(generation, slice)) {
+        int previousRowCount = rows.size();
+        Segment.Builder remainder = new Segment.Builder();
+        for (NameRecords records : segment.decodeNames()) {
+          if (selected.contains(records.name())) {
+            records.rrsets().forEach(rrset -> rows.add(new RRsetRow(records.name(), rrset)));
+          } else {
+            remainder.addName(records);
+          }
+        }
+        if (rows.size() > previousRowCount) {
+          replacedKeys.add(segment.lastKey());
+          if (!remainder.isEmpty()) {
+            remainders.add(remainder.build());
+          }
+        }
+      }
+      if (!rows.isEmpty()) {
+        replaceSegments(generation, replacedKeys, remainders, rows);
+      }
+    }
+  }
+
+  private void replaceSegments(
+      long generation, List<Bytes> replacedKeys, List<Segment> segments, List<RRsetRow> rows)
+      throws SQLException {
+    List<ZoneTraits> traits = segments.stream().map(Segment::traits).toList();
+    new Pipeline()
+        .addCommand(DELETE_SEGMENTS, generation, toByteArrays(replacedKeys, Bytes::array))
+        .addCommand(
+            INSERT_SEGMENTS,
+            generation,
+            toByteArrays(segments, segment -> segment.lastKey().bytes().array()),
+            toInts(segments, Segment::rrsetCount),
+            traits.stream().map(ZoneTraits::hasWildcard).toArray(Boolean[]::new),
+            traits.stream().map(ZoneTraits::hasDelegation).toArray(Boolean[]::new),
+            traits.stream().map(ZoneTraits::hasDname).toArray(Boolean[]::new),
+            toByteArrays(segments, segment -> segment.names().array()))
+        .addCommand(
+            INSERT_RRSETS,
+            generation,
+            toByteArrays(rows, row -> row.name().bytes().array()),
+            toInts(rows, row -> row.rrset().type()),
+            toInts(rows, row -> row.rrset().ttl()),
+            toByteArrays(rows, row -> row.rrset().encodedRdata().array()))
+        .execute(connection);
+  }
+
+  /**
+   * Adds the packed names to {@code rowResults}, which are the answers of {@code rrsets}.
+   *
+   * @throws ReadLimitException if the RDATA of all results exceeds {@code maxBytes}
+   */
+  public List<List<NameRecords>> completeNames(
+      List<NameQuery> queries, List<List<NameRecords>> rowResults, long maxBytes)
+      throws SQLException {
+    if (queries.stream().noneMatch(query -> isPacked(query.generation()))) {
+      return rowResults;
+    }
+    List<List<NameRecords>> results = new ArrayList<>(rowResults);
+    long totalBytes =
+        results.stream().flatMap(List::stream).mapToLong(NameRecords::getRdataBytes).sum();
+    for (int i = 0; i < queries.size(); i++) {
+      NameQuery query = queries.get(i);
+      if (!isPacked(query.generation())) {
+        continue;
+      }
+      Map<NameKey, NameRecords> found = new HashMap<>();
+      results.get(i).forEach(records -> found.put(records.name(), records));
+      List<NameKey> missing = query.names().stream().filter(n -> !found.containsKey(n)).toList();
+      for (List<NameKey> slice : Iterables.partition(missing, MAX_NAMES_PER_QUERY)) {
+        Set<NameKey> selected = Set.copyOf(slice);
+        for (SegmentRow segment : findSegments(query.generation(), slice)) {
+          for (NameRecords records : segment.decodeNames()) {
+            if (selected.contains(records.name())) {
+              found.put(records.name(), records);
+              totalBytes += records.getRdataBytes();
+            }
+          }
+        }
+        if (totalBytes > maxBytes) {
+          throw new ReadLimitException(maxBytes);
+        }
+      }
+      results.set(i, query.names().stream().filter(found::containsKey).map(found::get).toList());
+    }
+    return results;
+  }
+
+  private List<SegmentRow> findSegments(long generation, List<NameKey> names) throws SQLException {
+    return querySegments(
+        FIND_SEGMENTS, toByteArrays(names, name -> name.bytes().array()), generation);
+  }
+
+  private List<SegmentRow> querySegments(String sql, Object... parameters) throws SQLException {
+    List<SegmentRow> segments = new ArrayList<>();
+    Pipeline.RowHandler handler =
+        row -> {
+          byte[] names = row.getBytes(2);
+          segments.add(
+              new SegmentRow(
+                  Bytes.wrap(row.getBytes(1)), names == null ? null : Bytes.wrap(names)));
+        };
+    new Pipeline().addQuery(sql, handler, parameters).execute(connection);
+    return segments;
+  }
+
+  /** Reads ranges of any generations. {@code rowReader} reads the same from {@code rrsets}. */
+  public List<Page> readRanges(
+      List<RangeQuery> queries, long maxBytes, Function<List<RangeQuery>, List<Page>> rowReader)
+      throws SQLException {
+    List<RangeQuery> rowQueries = new ArrayList<>(queries);
+    Map<Integer, Page> packedPages = new HashMap<>();
+    long remainingBytes = Math.max(1, maxBytes);
+    for (int i = 0; i < queries.size(); i++) {
+      RangeQuery query = queries.get(i);
+      if (isPacked(query.generation())) {
+        Page page = readRange(query, remainingBytes);
+        remainingBytes -= page.names().stream().mapToLong(NameRecords::getRdataBytes).sum();
+        packedPages.put(i, page);
+        KeyRange covered = new KeyRange(query.range().from(), page.next());
+        rowQueries.set(i, new RangeQuery(query.generation(), covered, query.maxRows()));
+      }
+    }
+    List<Page> pages = new ArrayList<>(rowReader.apply(rowQueries));
+    packedPages.forEach((index, page) -> pages.set(index, mergePages(page, pages.get(index))));
+    return pages;
+  }
+
+  /** Reads the packed names at the start of a range. Progresses if {@code maxBytes} is positive. */
+  private Page readRange(RangeQuery query, long maxBytes) throws SQLException {
+    KeyRange range = query.range();
+    // The first segment may have no name in the range.
+    int maxSegments = query.maxRows() / TYPICAL_RRSETS_PER_SEGMENT + 2;
+    List<SegmentRow> segments =
+        querySegments(
+            SCAN_SEGMENTS,
+            maxBytes,
+            query.generation(),
+            range.from().array(),
+            query.generation(),
+            range.to().array(),
+            range.to().array(),
+            (long) maxSegments);
+    List<NameRecords> names = new ArrayList<>();
+    int rrsetCount = 0;
+    Bytes next = range.from();
+    for (SegmentRow segment : segments) {
+      if (segment.names() == null) {
+        return new Page(names, next);
+      }
+      for (NameRecords records : segment.decodeNames()) {
+        if (range.contains(records.name().bytes())) {
+          if (rrsetCount >= Math.max(1, query.maxRows())) {
+            return new Page(names, records.name().bytes());
+          }
+          names.add(records);
+          rrsetCount += records.rrsets().size();
+        }
+      }
+      next = segment.lastKey().getSuccessor();
+    }
+    return new Page(
+        names, segments.size() == maxSegments && range.contains(next) ? next : range.to());
+  }
+
+  /** Merges a page of segments with the page of {@code rrsets} up to {@code packed.next()}. */
+  private static Page mergePages(Page packed, Page rows) {
+    List<NameRecords> names = new ArrayList<>(packed.names().size() + rows.names().size());
+    int rowIndex = 0;
+    for (NameRecords records : packed.names()) {
+      if (records.name().bytes().compareTo(rows.next()) >= 0) {
+        break;
+      }
+      while (rowIndex < rows.names().size()
+          && rows.names().get(rowIndex).name().compareTo(records.name()) < 0) {
+        names.add(rows.names().get(rowIndex++));
+      }
+      names.add(records);
+    }
+    names.addAll(rows.names().subList(rowIndex, rows.names().size()));
+    return new Page(names, rows.next());
+  }
+
+  /** Returns a key about {@code rrsetCount} packed RRsets into the range, or the range's end. */
+  public Bytes findSplitKey(long generation, KeyRange range, int rrsetCount) throws SQLException {
+    if (!isPacked(generation)) {
+      return range.to();
+    }
+    List<SegmentRow> found =
+        querySegments(
+            FIND_SPLIT_KEY,
+            generation,
+            range.from().array(),
+            range.to().array(),
+            (long) rrsetCount);
+    return found.isEmpty() ? range.to() : found.getFirst().lastKey();
+  }
+
+  /**
+   * Returns {@code rowTraits} together with the traits of the packed names that are not excluded.
+   */
+  public ZoneTraits completeTraits(
+      long generation, ZoneTraits rowTraits, Set<NameKey> excludedNames) throws SQLException {
+    ZoneTraits traits = rowTraits;
+    for (Map.Entry<String, Predicate<ZoneTraits>> trait : TRAITS_BY_COLUMN.entrySet()) {
+      List<Bytes> seenKeys = new ArrayList<>();
+      while (isPacked(generation) && !trait.getValue().test(traits)) {
+        String sql = FIND_TRAIT_SEGMENT.replace("%s", trait.getKey());
+        List<SegmentRow> found =
+            querySegments(sql, generation, toByteArrays(seenKeys, Bytes::array));
+        if (found.isEmpty()) {
+          break;
+        }
+        seenKeys.add(found.getFirst().lastKey());
+        for (NameRecords records : found.getFirst().decodeNames()) {
+          traits = excludedNames.contains(records.name()) ? traits : traits.include(records);
+        }
+      }
+    }
+    return traits;
+  }
+}
