@@ -28,5 +28,11 @@
       <artifactId>sablewire-edge</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <!-- The broker, which local clusters and generated deployments run. -->
+    <dependency>
+      <groupId>org.apache.kafka</groupId>
+      <artifactId>kafka_2.13</artifactId>
+      <version>${kafka.version}</version>
+    </dependency>
   </dependencies>
 </project>

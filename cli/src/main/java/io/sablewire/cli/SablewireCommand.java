@@ -1,0 +1,48 @@
+package io.sablewire.cli;
+
+import io.sablewire.api.ApiCommand;
+import io.sablewire.builder.BuilderCommand;
+import io.sablewire.cli.local.LocalCommand;
+import io.sablewire.edge.EdgeCommand;
+import io.sablewire.runtime.UsageException;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ScopeType;
+
+/** The entry point of {@code bin/sablewire}. */
+@Command(
+    name = "sablewire",
+    description = "Turns DNS edits into edge data with targeted builds.",
+    version = "sablewire 0.1.0",
+    mixinStandardHelpOptions = true,
+    scope = ScopeType.INHERIT,
+    subcommands = {
+      LocalCommand.class,
+      ApiCommand.class,
+      BuilderCommand.class,
+      EdgeCommand.class,
+    })
+public final class SablewireCommand {
+  private SablewireCommand() {}
+
+  public static void main(String[] arguments) {
+    System.exit(createCommandLine(new SablewireCommand()).execute(arguments));
+  }
+
+  /** Returns a parser for {@code command} that prints a {@link UsageException} as one line. */
+  public static CommandLine createCommandLine(Object command) {
+    return new CommandLine(command)
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .setExpandAtFiles(false)
+        .setExecutionExceptionHandler(
+            (exception, commandLine, _) -> {
+              if (exception instanceof UsageException) {
+                commandLine.getErr().println("error: " + exception.getMessage());
+              } else {
+                exception.printStackTrace(commandLine.getErr());
+              }
+              // Not 1, which means "keys differ" for verify.
+              return CommandLine.ExitCode.USAGE;
+            });
+  }
+}

@@ -1,0 +1,46 @@
+package io.sablewire.cli.launch;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.sablewire.runtime.UsageException;
+import java.io.File;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+
+/** Builds and runs command lines. */
+public final class Commands {
+  private Commands() {}
+
+  @SafeVarargs
+  public static List<String> concatenate(List<String>... parts) {
+    List<String> command = new ArrayList<>();
+    for (List<String> part : parts) {
+      command.addAll(part);
+    }
+    return command;
+  }
+
+  /** Runs {@code command} with a short {@code input}; returns its output, or throws if it fails. */
+  public static String run(List<String> command, String input)
+      throws IOException, InterruptedException {
+    Process process =
+        new ProcessBuilder(command).directory(new File("/")).redirectErrorStream(true).start();
+    try (OutputStream stream = process.getOutputStream()) {
+      stream.write(input.getBytes(UTF_8));
+    }
+    String output = new String(process.getInputStream().readAllBytes(), UTF_8);
+    if (process.waitFor() != 0) {
+      throw new UsageException("%s exited with %d: %s", command, process.exitValue(), output);
+    }
+    return output;
+  }
+
+  static String quoteForShell(List<String> command) {
+    return command.stream()
+        .map(argument -> "'" + argument.replace("'", "'\\''") + "'")
+        .collect(Collectors.joining(" "));
+  }
+}

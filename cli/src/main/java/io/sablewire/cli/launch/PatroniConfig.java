@@ -1,0 +1,156 @@
+package io.sablewire.cli.launch;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.io.Resources;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Configures Patroni, and the guard that makes its promotions safe with quorum commit. */
+record PatroniConfig(NodeContext context) {
+  /** While this file exists in a node's directory, the guard allows one unchecked promotion. */
+  static final String FORCE_PROMOTION_FILE = "force-promotion";
+
+  private static final String PYTHON = "/usr/bin/python3";
+  private static final String GUARD_FILE = "postgres_guard.py";
+
+  List<String> prepareCommand(boolean hasData) throws IOException {
+    PrivateFiles.write(
+        context.resolveFile(GUARD_FILE),
+        Resources.toString(Resources.getResource(GUARD_FILE), UTF_8));
+    // JSON is valid YAML.
+    JsonFiles.write(context.resolveFile("patroni.yml"), createConfig(hasData));
+    Path tools = Installation.findFailoverTools();
+    return Commands.concatenate(
+        List.of("env", "PYTHONPATH=" + tools.resolve("usr/lib/python3/dist-packages")),
+        List.of("HOME=" + context.getDirectory(), "PYTHONDONTWRITEBYTECODE=1"),
+        createGuardCommand("run"));
+  }
+
+  private List<String> createGuardCommand(String mode) {
+    return List.of(
+        PYTHON,
+        context.resolveFile(GUARD_FILE).toString(),
+        mode,
+        context.resolveFile("patroni.yml").toString());
+  }
+
+  private Map<String, Object> createConfig(boolean hasData) {
+    Map<String, Object> config = new LinkedHashMap<>();
+    config.put("name", context.node().name());
+    config.put("scope", "shard-" + context.node().shard());
+    config.put("watchdog", Map.of("mode", "off"));
+    // The v2 API: with v3, Patroni 3.0 renews the leader key without comparing its owner.
+    config.put("etcd", createEtcdSection());
+    config.put("restapi", createRestSection());
+    config.put("postgresql", createPostgresSection());
+    if (context.layout().tls()) {
+      config.put("ctl", Map.of("cacert", formatPath(NodeContext.AUTHORITY_FILE)));
+    }
+    // Without this section a node that has no data waits for a primary instead of running initdb.
+    if (hasData) {
+      config.put("bootstrap", Map.of("dcs", createSharedSettings()));
+    }
+    Map<String, Object> members = new LinkedHashMap<>();
+    for (NodeSpec member : context.layout().findShardNodes(context.node().shard())) {
+      members.put(member.name(), Map.of("host", member.host(), "port", member.findPort("client")));
+    }
+    config.put(
+        "guard",
+        Map.of(
+            "members",
+            members,
+            "ttl",
+            computeLockTtlSeconds(),
+            "timeout_factor",
+            context.computeTimeoutFactor()));
+    return config;
+  }
+
+  private Map<String, Object> createSharedSettings() {
+    int factor = context.computeTimeoutFactor();
+    return Map.of(
+        "ttl",
+        computeLockTtlSeconds(),
+        "loop_wait",
+        1,
+        "retry_timeout",
+        3 * factor,
+        "primary_start_timeout",
+        0,
+        "failsafe_mode",
+        true,
+        "check_timeline",
+        true,
+        // The guard decides which node is advanced enough.
+        "maximum_lag_on_failover",
+        Long.MAX_VALUE,
+        "postgresql",
+        Map.of("parameters", Map.of("max_connections", 500)));
+  }
+
+  private Map<String, Object> createEtcdSection() {
+    Map<String, Object> section = new LinkedHashMap<>();
+    section.put(
+        "hosts",
+        ClusterLayout.joinAddresses(context.layout().findNodes(Role.COORDINATOR), "client"));
+    if (context.layout().tls()) {
+      section.put("protocol", "https");
+      section.put(
+          "cacert", formatPath(NodeContext.COORDINATOR_PREFIX + NodeContext.AUTHORITY_FILE));
+      section.put("cert", formatPath(NodeContext.COORDINATOR_PREFIX + NodeContext.IDENTITY_FILE));
+    }
+    return section;
+  }
+
+  private Map<String, Object> createRestSection() {
+    Map<String, Object> section = new LinkedHashMap<>();
+    section.put("listen", context.node().formatAddress("manager"));
+    section.put("connect_address", context.node().formatAddress("manager"));
+    section.put("authentication", createCredentials());
+    if (context.layout().tls()) {
+      section.put("certfile", formatPath(NodeContext.IDENTITY_FILE));
+    }
+    return section;
+  }
+
+  private Map<String, Object> createPostgresSection() {
+    Map<String, Object> credentials = createCredentials();
+    credentials.put("sslmode", context.layout().tls() ? "verify-full" : "disable");
+    if (context.layout().tls()) {
+      credentials.put("sslrootcert", formatPath(NodeContext.AUTHORITY_FILE));
+    }
+    Map<String, Object> section = new LinkedHashMap<>();
+    section.put("listen", context.node().formatAddress("client"));
+    section.put("connect_address", context.node().formatAddress("client"));
+    section.put("data_dir", context.getDataDirectory().toString());
+    section.put("bin_dir", Installation.findPostgresProgram(""));
+    section.put("pgpass", formatPath("pgpass"));
+    section.put("authentication", Map.of("superuser", credentials, "replication", credentials));
+    section.put("pg_hba", PostgresParameters.createAuthenticationRules(context));
+    section.put("parameters", PostgresParameters.createParameters(context));
+    section.put("pre_promote", Commands.quoteForShell(createGuardCommand("check-promotion")));
+    section.put("use_pg_rewind", true);
+    section.put("remove_data_directory_on_rewind_failure", true);
+    section.put("basebackup", Map.of("checkpoint", "fast"));
+    return section;
+  }
+
+  private Map<String, Object> createCredentials() {
+    Map<String, Object> credentials = new LinkedHashMap<>();
+    credentials.put("username", DatabaseDriver.USER);
+    credentials.put("password", context.readSecret(Secret.DATABASE_PASSWORD));
+    return credentials;
+  }
+
+  private int computeLockTtlSeconds() {
+    return 3 * context.computeTimeoutFactor();
+  }
+
+  private String formatPath(String fileName) {
+    return context.resolveFile(fileName).toString();
+  }
+}

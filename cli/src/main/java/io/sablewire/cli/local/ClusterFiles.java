@@ -1,0 +1,56 @@
+package io.sablewire.cli.local;
+
+import io.sablewire.cli.launch.ClusterLayout;
+import io.sablewire.cli.launch.NodeContext;
+import io.sablewire.cli.launch.NodeProcess;
+import io.sablewire.cli.launch.NodeSpec;
+import io.sablewire.cli.launch.Role;
+import io.sablewire.cli.launch.Secret;
+import io.sablewire.cli.local.ClusterFile.NodeEntry;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+
+/** Derives {@link ClusterFile} from a layout and the files in a cluster directory. */
+public final class ClusterFiles {
+  public static final String SECRETS_DIRECTORY = "secrets";
+  public static final String KAFKA_CONFIG_FILE = "kafka-client.properties";
+
+  private ClusterFiles() {}
+
+  public static ClusterFile describeCluster(ClusterLayout layout, Path directory) {
+    Path secrets = directory.resolve(SECRETS_DIRECTORY);
+    Path authority = secrets.resolve(NodeContext.AUTHORITY_FILE);
+    return new ClusterFile(
+        layout.findNodes(Role.API).stream().map(node -> layout.formatUrl(node, "client")).toList(),
+        Secret.OPERATOR_TOKEN.readValue(secrets),
+        Secret.CLUSTER_TOKEN.readValue(secrets),
+        layout.formatKafkaBootstrap(),
+        layout.listDatabaseUrls(Secret.DATABASE_PASSWORD.readValue(secrets), authority),
+        layout.listRootStoreAddresses(),
+        layout.tls() ? authority.toString() : null,
+        layout.tls() ? secrets.resolve(KAFKA_CONFIG_FILE).toString() : null,
+        layout.nodes().stream()
+            .map(node -> describeNode(new NodeContext(layout, node, directory)))
+            .toList());
+  }
+
+  private static NodeEntry describeNode(NodeContext context) {
+    NodeSpec node = context.node();
+    return new NodeEntry(
+        node.name(),
+        node.role(),
+        new NodeProcess(context).findLastPid().orElse(null),
+        context.getDataDirectory().toString(),
+        context.getLogFile().toString(),
+        node.role().isApplication() ? context.layout().formatUrl(node, "admin") : null,
+        findAddress(node, "client"),
+        findAddress(node, "dns"),
+        findAddress(node, "dns-update"),
+        findAddress(node, "store"),
+        node.role() == Role.DATABASE ? node.shard() : null);
+  }
+
+  private static @Nullable String findAddress(NodeSpec node, String portName) {
+    return node.ports().containsKey(portName) ? node.formatAddress(portName) : null;
+  }
+}

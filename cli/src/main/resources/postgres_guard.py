@@ -1,0 +1,256 @@
+"""Makes Patroni's failover safe with quorum commit on a primary and two standbys.
+
+A commit is on the primary and on at least one standby, so any two nodes hold every commit,
+unless one of them restarted with an old disk. Patroni elects a candidate; this script decides
+whether that candidate provably holds every commit.
+
+run CONFIG              Becomes Patroni. A child process stops PostgreSQL if Patroni dies or
+                        freezes, and marks the server once it has caught up with a primary.
+check-promotion CONFIG  Patroni's pre_promote hook. Exits with 0 if promotion loses no commit.
+"""
+
+import json
+import os
+import signal
+import sys
+import threading
+import time
+from contextlib import closing, suppress
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+import psycopg2
+import psycopg2.extensions
+import urllib3
+
+CAUGHT_UP_MARKER = "guard-caught-up"
+POLL_SECONDS = 0.05
+PROMOTION_TIMEOUT_SECONDS = 5
+FREEZE_TIMEOUT_SECONDS = 1
+LOST_WAL_CHECK_SECONDS = 3
+
+STATE_QUERY = """
+SELECT pg_is_in_recovery(),
+       EXISTS (SELECT FROM pg_stat_activity WHERE application_name = %s),
+       EXISTS (SELECT FROM pg_stat_activity WHERE backend_type = 'startup'
+               AND wait_event IN ('RecoveryRetrieveRetryInterval', 'RecoveryWalStream')),
+       current_setting('primary_conninfo'),
+       (SELECT coalesce(sender_host || ':' || sender_port, 'connecting')
+        FROM pg_stat_wal_receiver)
+"""
+
+
+@dataclass(frozen=True)
+class ServerState:
+    is_standby: bool
+    is_caught_up: bool
+    has_replayed_all: bool
+    upstreams: frozenset[str]
+    """The configured primary and the connected one, as HOST:PORT."""
+    position: tuple[int, int]
+    """The timeline and the LSN of the end of the flushed WAL."""
+
+
+class Shard:
+    """The members of one shard, seen from the member that CONFIG describes."""
+
+    def __init__(self, config_file: Path) -> None:
+        self.config_file = config_file
+        self.config: dict[str, Any] = json.loads(config_file.read_text())
+        self.name: str = self.config["name"]
+        self.members: dict[str, dict[str, Any]] = self.config["guard"]["members"]
+        self.peers = [name for name in self.members if name != self.name]
+        self.timeout_factor: int = self.config["guard"]["timeout_factor"]
+        self.lock_ttl_seconds: int = self.config["guard"]["ttl"]
+        self.data_directory = Path(self.config["postgresql"]["data_dir"])
+
+    def format_address(self, name: str) -> str:
+        return "{host}:{port}".format(**self.members[name])
+
+    def connect(self, name: str, **options: Any) -> Any:
+        credentials = dict(self.config["postgresql"]["authentication"]["superuser"])
+        credentials["user"] = credentials.pop("username")
+        connection = psycopg2.connect(
+            dbname="postgres", connect_timeout=2, tcp_user_timeout=2000, keepalives_idle=1,
+            **self.members[name], **credentials, **options)
+        connection.autocommit = True
+        return connection
+
+    def read_state(self, name: str) -> ServerState | None:
+        try:
+            with closing(self.connect(name, replication="database")) as connection:
+                cursor = connection.cursor()
+                cursor.execute(STATE_QUERY, (CAUGHT_UP_MARKER,))
+                is_standby, is_caught_up, has_replayed_all, conninfo, sender = cursor.fetchone()
+                # Read last: once a server has no upstream, its position is final.
+                cursor.execute("IDENTIFY_SYSTEM")
+                _, timeline, lsn, _ = cursor.fetchone()
+        except psycopg2.Error:
+            return None
+        upstreams = {sender} - {None, "connecting"}
+        if conninfo:
+            upstreams.add("{host}:{port}".format(**psycopg2.extensions.parse_dsn(conninfo)))
+        high, low = lsn.split("/")
+        position = (int(timeline), int(high, 16) << 32 | int(low, 16))
+        return ServerState(is_standby, is_caught_up, has_replayed_all, frozenset(upstreams), position)
+
+
+def log(message: str) -> None:
+    print(time.strftime("%Y-%m-%d %H:%M:%S"), "GUARD:", message, file=sys.stderr, flush=True)
+
+
+def is_promotion_safe(address: str, own: ServerState, peers: list[ServerState | None]) -> bool:
+    """Returns whether the standby at address holds every commit, and no other can be made."""
+    # A witness can no longer acknowledge the old primary's commits, and has none that own lacks.
+    witnesses = [
+        peer for peer in peers
+        if peer and peer.is_standby and peer.upstreams <= {address} and peer.position <= own.position
+    ]
+    if own.is_caught_up and any(witness.is_caught_up for witness in witnesses):
+        return True
+    # A node that has not caught up since it started may have an old disk, so all must be compared.
+    return len(witnesses) == len(peers) and all(witness.has_replayed_all for witness in witnesses)
+
+
+def check_promotion(shard: Shard) -> bool:
+    override_file = shard.config_file.with_name("force-promotion")
+    if override_file.exists():
+        override_file.unlink()
+        log(f"promotion allowed by {override_file}")
+        return True
+    states: dict[str, ServerState | None] = dict.fromkeys(shard.peers)
+
+    def poll_peer(name: str) -> None:
+        while True:
+            states[name] = shard.read_state(name)
+            time.sleep(POLL_SECONDS)
+
+    # One thread per peer: the failed primary may take the whole connection timeout.
+    for peer in shard.peers:
+        threading.Thread(target=poll_peer, args=(peer,), daemon=True).start()
+    deadline = time.monotonic() + PROMOTION_TIMEOUT_SECONDS * shard.timeout_factor
+    own = None
+    while time.monotonic() < deadline:
+        peers = list(states.values())
+        own = shard.read_state(shard.name)
+        if own and is_promotion_safe(shard.format_address(shard.name), own, peers):
+            log(f"promotion allowed: own={own} peers={peers}")
+            return True
+        time.sleep(POLL_SECONDS)
+    log(f"promotion refused: own={own} peers={states}")
+    return False
+
+
+def wait_until_caught_up(shard: Shard) -> None:
+    """Returns when this server is the primary or has all WAL that its primary had at one time."""
+    target = None
+    while True:
+        time.sleep(POLL_SECONDS * 2)
+        own = shard.read_state(shard.name)
+        if own and (not own.is_standby or (target and own.position >= target)):
+            return
+        for peer in shard.peers:
+            if own and own.upstreams == {shard.format_address(peer)}:
+                primary = shard.read_state(peer)
+                if primary and not primary.is_standby:
+                    if not target or target[0] != primary.position[0]:
+                        target = primary.position
+
+
+def maintain_marker(shard: Shard) -> None:
+    """Holds a session named CAUGHT_UP_MARKER from catch-up until the server restarts."""
+    while True:
+        wait_until_caught_up(shard)
+        with suppress(psycopg2.Error):
+            with closing(shard.connect(shard.name, application_name=CAUGHT_UP_MARKER)) as session:
+                log("caught up")
+                while True:
+                    session.cursor().execute("SELECT pg_sleep(60)")
+
+
+def has_lost_wal(shard: Shard) -> bool:
+    """Returns whether this standby needs WAL that its primary has already removed."""
+    own = shard.read_state(shard.name)
+    if not own or not own.is_standby or not own.has_replayed_all:
+        return False
+    for peer in shard.peers:
+        if own.upstreams == {shard.format_address(peer)}:
+            with suppress(psycopg2.Error), closing(shard.connect(peer)) as connection:
+                cursor = connection.cursor()
+                cursor.execute(
+                    "SELECT min(substr(name, 9)) > substr(pg_walfile_name('0/1'::pg_lsn + %s), 9)"
+                    " FROM pg_ls_waldir() WHERE name ~ '^[0-9A-F]{24}$'", (own.position[1],))
+                return bool(cursor.fetchone()[0])
+    return False
+
+
+def reinitialize_after_lost_wal(shard: Shard) -> None:
+    """Has Patroni copy the primary again, which it never decides by itself."""
+    from patroni.request import PatroniRequest
+
+    rest = shard.config["restapi"]
+    url = f"{'https' if 'certfile' in rest else 'http'}://{rest['connect_address']}/reinitialize"
+    config = {**shard.config, "restapi": {"auth": "{username}:{password}".format(**rest["authentication"])}}
+    while True:
+        time.sleep(LOST_WAL_CHECK_SECONDS)
+        if has_lost_wal(shard):
+            log("the primary has removed WAL that this standby needs; reinitializing")
+            with suppress(urllib3.exceptions.HTTPError):
+                PatroniRequest(config).request("POST", url, {})
+
+
+def stop_postgres(shard: Shard) -> None:
+    """Shuts PostgreSQL down immediately, as a failure of the whole machine would."""
+    with suppress(OSError, ValueError):
+        pid = int((shard.data_directory / "postmaster.pid").read_text().split("\n")[0])
+        if Path(f"/proc/{pid}/cwd").resolve() == shard.data_directory.resolve():
+            os.kill(pid, signal.SIGQUIT)
+            os.kill(pid, signal.SIGCONT)
+
+
+def watch_patroni(shard: Shard, patroni_pid: int) -> None:
+    """Without Patroni, a deposed primary would keep accepting connections that can never commit."""
+    for target in (maintain_marker, reinitialize_after_lost_wal):
+        threading.Thread(target=target, args=(shard,), daemon=True).start()
+    last_running_time = time.monotonic()
+    while os.getppid() == patroni_pid:
+        # After the whole machine was frozen, the leader lock may belong to another node.
+        is_primary = not (shard.data_directory / "standby.signal").exists()
+        if is_primary and time.monotonic() - last_running_time > shard.lock_ttl_seconds:
+            stop_postgres(shard)
+        with suppress(OSError):
+            if Path(f"/proc/{patroni_pid}/stat").read_text().rpartition(") ")[2][0] != "T":
+                last_running_time = time.monotonic()
+        if time.monotonic() - last_running_time > FREEZE_TIMEOUT_SECONDS:
+            stop_postgres(shard)
+        time.sleep(POLL_SECONDS)
+    stop_postgres(shard)
+    # Also ends a pg_basebackup or pg_rewind that Patroni left behind.
+    if os.getpgrp() == patroni_pid:
+        os.killpg(patroni_pid, signal.SIGKILL)
+
+
+def wait_for_primary(shard: Shard) -> None:
+    """Patroni polls only every 10 s until the first primary has published its settings."""
+    log("the data directory is empty; waiting for a primary to copy")
+    while not any(state and not state.is_standby for state in map(shard.read_state, shard.peers)):
+        time.sleep(POLL_SECONDS * 4)
+
+
+def main() -> None:
+    mode, config_file = sys.argv[1:]
+    shard = Shard(Path(config_file))
+    if mode == "check-promotion":
+        os._exit(0 if check_promotion(shard) else 1)
+    if not (shard.data_directory / "PG_VERSION").exists():
+        wait_for_primary(shard)
+    patroni_pid = os.getpid()
+    if os.fork() == 0:
+        watch_patroni(shard, patroni_pid)
+        os._exit(0)
+    os.execv(sys.executable, [sys.executable, "-m", "patroni", config_file])
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,38 @@
+#!/usr/bin/env bash
+# Unpacks Debian's Patroni and etcd into the tools directory, and prints that directory.
+# Unpacking needs no root, starts no system service, and lets a release archive carry the result.
+set -euo pipefail
+
+home_directory=$(dirname "$(dirname "$(readlink -f "$0")")")
+tools_directory=${SABLEWIRE_TOOLS:-$home_directory/dist/tools}
+packages=(etcd-server patroni python3-click python3-colorama python3-dateutil python3-dnspython python3-etcd
+  python3-pkg-resources python3-psutil python3-psycopg2 python3-six python3-urllib3 python3-yaml)
+
+if [[ ! -d $tools_directory ]]; then
+  if ! command -v apt-get >/dev/null || [[ ! -x /usr/bin/python3 ]]; then
+    echo "Database failover needs apt-get and /usr/bin/python3, or SABLEWIRE_TOOLS set to a" \
+      "directory with usr/bin/patroni and usr/bin/etcd. 'local up --small' needs neither." >&2
+    exit 1
+  fi
+  echo "Downloading Patroni and etcd..." >&2
+  mkdir -p "$(dirname "$tools_directory")"
+  work_directory=$(mktemp -d -p "$(dirname "$tools_directory")")
+  trap 'rm -rf "$work_directory"' EXIT
+  (
+    cd "$work_directory"
+    apt_options=(-qq -o "APT::Sandbox::User=$(id -un)")
+    if ! apt-get "${apt_options[@]}" download "${packages[@]}" 2>/dev/null; then
+      # The system's package lists are missing or stale, and only root may update them.
+      mkdir -p lists/partial cache
+      apt_options+=(-o "Dir::State::Lists=$PWD/lists" -o "Dir::Cache=$PWD/cache")
+      apt-get "${apt_options[@]}" update
+      apt-get "${apt_options[@]}" download "${packages[@]}"
+    fi
+    for package in ./*.deb; do
+      dpkg-deb -x "$package" root
+    done
+    /usr/bin/python3 -m compileall -qq root/usr/lib/python3 || true
+    mv -T root "$tools_directory" || [[ -d $tools_directory ]]
+  ) >&2
+fi
+echo "$tools_directory"

@@ -1,0 +1,57 @@
+package io.sablewire.systemtests.harness;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+
+/**
+ * Free loopback ports below the ephemeral range. A socket on the first port of a block reserves the
+ * block against other tests, in any process.
+ */
+public final class PortRange implements AutoCloseable {
+  private static final int FIRST_PORT = 30000;
+  private static final int END_PORT = 32700;
+  private static final int BLOCK_SIZE = 100;
+
+  private final ServerSocket reservation;
+
+  private PortRange(ServerSocket reservation) {
+    this.reservation = reservation;
+  }
+
+  /** Reserves 99 consecutive ports. */
+  public static PortRange reserve() throws IOException {
+    for (int blockStart = FIRST_PORT; blockStart < END_PORT; blockStart += BLOCK_SIZE) {
+      ServerSocket reservation = null;
+      try {
+        reservation = bindPort(blockStart);
+        for (int port = blockStart + 1; port < blockStart + BLOCK_SIZE; port++) {
+          bindPort(port).close();
+        }
+        return new PortRange(reservation);
+      } catch (IOException e) {
+        if (reservation != null) {
+          reservation.close();
+        }
+      }
+    }
+    throw new IOException("No free port block in %d..%d".formatted(FIRST_PORT, END_PORT));
+  }
+
+  public int getBasePort() {
+    return reservation.getLocalPort() + 1;
+  }
+
+  public int getPortCount() {
+    return BLOCK_SIZE - 1;
+  }
+
+  @Override
+  public void close() throws IOException {
+    reservation.close();
+  }
+
+  private static ServerSocket bindPort(int port) throws IOException {
+    return new ServerSocket(port, 1, InetAddress.getLoopbackAddress());
+  }
+}

@@ -1,0 +1,221 @@
+package io.sablewire.systemtests.harness;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.google.common.base.Suppliers;
+import com.google.common.collect.ObjectArrays;
+import io.sablewire.cli.client.ApiClient;
+import io.sablewire.cli.launch.NodeProcess;
+import io.sablewire.cli.launch.PrivateFiles;
+import io.sablewire.cli.local.ClusterFile;
+import io.sablewire.cli.local.ClusterSize;
+import io.sablewire.cli.local.ClusterStatus;
+import io.sablewire.cli.local.LocalCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+import picocli.CommandLine;
+
+/**
+ * A local cluster in a temporary directory, on free ports. Node logs are kept in {@code
+ * target/cluster-logs}. Tests on a shared cluster use their own domains and inject no faults.
+ */
+public final class TestCluster implements AutoCloseable {
+  /** Long enough for any one step on a busy machine with two cores. */
+  public static final Duration TIMEOUT = Duration.ofMinutes(3);
+
+  private static final Supplier<TestCluster> SHARED_SMALL =
+      Suppliers.memoize(() -> start("--small"));
+  private static final Supplier<TestCluster> SHARED_DEFAULT = Suppliers.memoize(() -> start());
+  private static final AtomicInteger DOMAIN_COUNTER = new AtomicInteger();
+
+  private final PortRange ports;
+  private final LocalCluster cluster;
+  private final AtomicBoolean isClosed = new AtomicBoolean();
+
+  private TestCluster() throws IOException {
+    ports = PortRange.reserve();
+    Path directory = Files.createTempDirectory("sablewire-cluster-");
+    Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwxr-xr-x"));
+    cluster = new LocalCluster(directory);
+    Runtime.getRuntime().addShutdownHook(new Thread(this::close));
+  }
+
+  /** Returns the shared cluster with one node of each role. Do not close it. */
+  public static TestCluster getSharedSmall() {
+    return SHARED_SMALL.get();
+  }
+
+  /** Returns the shared cluster that {@code local up} starts by default. Do not close it. */
+  public static TestCluster getSharedDefault() {
+    return SHARED_DEFAULT.get();
+  }
+
+  /** Starts a private cluster with the flags of {@code local up}, such as --small --builders=2. */
+  public static TestCluster start(String... flags) {
+    TestCluster testCluster = create();
+    try {
+      testCluster.startAll(flags);
+      return testCluster;
+    } catch (Exception e) {
+      testCluster.close();
+      throw new IllegalStateException("Cannot start the cluster", e);
+    }
+  }
+
+  /** Reserves a directory and ports, and starts nothing. */
+  public static TestCluster create() {
+    try {
+      return new TestCluster();
+    } catch (IOException e) {
+      throw new IllegalStateException("Cannot create the cluster directory", e);
+    }
+  }
+
+  /** Returns a domain name, without the trailing dot, that no other test uses. */
+  public static String createDomainName() {
+    return "zone-" + DOMAIN_COUNTER.incrementAndGet() + ".test";
+  }
+
+  /** Starts all nodes that are not running, as {@code local up} does. */
+  public void startAll(String... flags) throws Exception {
+    ClusterSize size =
+        CommandLine.populateCommand(
+            new ClusterSize(), ObjectArrays.concat(flags, "--base-port=" + getBasePort()));
+    int portCount = size.createLayout().nodes().stream().mapToInt(n -> n.ports().size()).sum();
+    checkArgument(portCount <= ports.getPortCount(), "portCount=%s is too large", portCount);
+    cluster.startAll(size);
+  }
+
+  public void stopAll() throws Exception {
+    cluster.stopAll();
+  }
+
+  public void killAll() throws Exception {
+    cluster.openNodes().applyInParallel(process -> killNode(process.getName()));
+  }
+
+  public int getBasePort() {
+    return ports.getBasePort();
+  }
+
+  public Path getDirectory() {
+    return cluster.getDirectory();
+  }
+
+  /** Reads cluster.json, whose pids change when nodes restart. */
+  public ClusterFile readFile() {
+    return ClusterFile.read(getDirectory());
+  }
+
+  public ApiClient createApiClient() {
+    return new ApiClient(readFile().apiUrls(), readFile().operatorToken());
+  }
+
+  public ClusterStatus probeStatus(long zoneId) throws Exception {
+    return ClusterStatus.probe(cluster, zoneId);
+  }
+
+  /** Runs {@code bin/sablewire ARGUMENTS --dir D}. */
+  public CommandResult runSablewire(String... arguments) throws IOException, InterruptedException {
+    return CommandResult.runSablewire(ObjectArrays.concat(arguments, "--dir=" + getDirectory()));
+  }
+
+  /** Runs {@code verify} until no zone is changing, and asserts that no key differs. */
+  public void assertVerified(String... flags) {
+    CommandResult result =
+        await()
+            .atMost(TIMEOUT)
+            .pollDelay(Duration.ZERO)
+            .until(
+                () -> runSablewire(ObjectArrays.concat("verify", flags)), r -> r.exitCode() != 3);
+    assertThat(result.exitCode()).as("verify: %s", result).isZero();
+  }
+
+  /** Starts a node and waits until it is ready. */
+  public void startNode(String name) throws Exception {
+    NodeProcess process = cluster.openNode(name);
+    checkState(
+        cluster.startNode(name) || process.waitUntilReady(TIMEOUT),
+        "node=%s is not ready. %s",
+        name,
+        process.describeLog());
+  }
+
+  /** Starts a node that may be unable to become ready. */
+  public void startNodeWithoutWaiting(String name) throws Exception {
+    cluster.launchNode(name);
+  }
+
+  public boolean isNodeReady(String name) throws InterruptedException {
+    return cluster.openNode(name).isReady();
+  }
+
+  public void stopNode(String name) throws Exception {
+    cluster.openNode(name).stop();
+  }
+
+  public void killNode(String name) throws IOException, InterruptedException {
+    NodeProcess process = cluster.openNode(name);
+    process.sendSignal("KILL");
+    checkState(process.waitUntilStopped(TIMEOUT), "node=%s survived SIGKILL", name);
+  }
+
+  public void pauseNode(String name) throws IOException, InterruptedException {
+    cluster.openNode(name).sendSignal("STOP");
+  }
+
+  public void resumeNode(String name) throws IOException, InterruptedException {
+    cluster.openNode(name).sendSignal("CONT");
+  }
+
+  public Path getDataDirectory(String name) {
+    return cluster.openNode(name).context().getDataDirectory();
+  }
+
+  /** Deletes the data of a node that is not running. */
+  public void emptyDataDirectory(String name) throws IOException, InterruptedException {
+    cluster.openNode(name).waitForFreePorts();
+    PrivateFiles.deleteRecursively(getDataDirectory(name));
+    Files.createDirectory(getDataDirectory(name));
+  }
+
+  public String readLog(String name) throws IOException {
+    return Files.readString(cluster.openNode(name).context().getLogFile());
+  }
+
+  /** Kills all nodes and deletes their data. */
+  @Override
+  public void close() {
+    if (isClosed.getAndSet(true)) {
+      return;
+    }
+    try (ports) {
+      if (Files.exists(getDirectory().resolve("logs"))) {
+        cluster.openNodes().applyInParallel(process -> process.stop(Duration.ZERO));
+        cluster.openNodes().applyInParallel(NodeProcess::waitForFreePorts);
+        Path logArchive = Files.createDirectories(Path.of("target", "cluster-logs"));
+        CommandResult.runProgram(
+                List.of(
+                    "cp",
+                    "-r",
+                    getDirectory() + "/logs",
+                    logArchive + "/" + getDirectory().getFileName()),
+                "")
+            .requireOutput();
+      }
+      PrivateFiles.deleteRecursively(getDirectory());
+    } catch (Exception e) {
+      throw new IllegalStateException("Cannot remove the cluster in " + getDirectory(), e);
+    }
+  }
+}
