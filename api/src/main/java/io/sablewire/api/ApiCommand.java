@@ -7,14 +7,17 @@ import io.sablewire.api.dnsupdate.DnsOperations;
 import io.sablewire.api.dnsupdate.DnsUpdateHandler;
 import io.sablewire.api.http.ApiServer;
 import io.sablewire.api.http.RouteGroup;
+import io.sablewire.api.operations.OperationsRoutes;
+import io.sablewire.api.operations.PartitionLagReader;
+import io.sablewire.api.operations.PropagationSampler;
 import io.sablewire.api.routes.AccountRoutes;
 import io.sablewire.api.routes.BuildRoutes;
+import io.sablewire.api.routes.ExplainRoutes;
 import io.sablewire.api.routes.RRsetRoutes;
 import io.sablewire.api.routes.ZoneRoutes;
 import io.sablewire.api.status.StatusReader;
 import io.sablewire.api.write.WriteOptions;
 import io.sablewire.api.write.WritePath;
-import io.sablewire.api.write.ZoneWriter;
 import io.sablewire.api.zonefile.ImportOptions;
 import io.sablewire.api.zonefile.ZoneFileRoutes;
 import io.sablewire.runtime.AddressConverter;
@@ -84,7 +87,13 @@ public final class ApiCommand implements Callable<Integer> {
     StoreClient store = node.closeOnShutdown(storeOptions.createClient(nodeOptions));
     ZoneDatabase database = node.closeOnShutdown(databaseOptions.open());
     database.migrateSchema();
-    ZoneWriter writer = WritePath.start(node, database, kafkaOptions, store, writeOptions);
+    PropagationSampler writer =
+        new PropagationSampler(
+            WritePath.start(node, database, kafkaOptions, store, writeOptions),
+            store,
+            node.getMetrics());
+    PartitionLagReader lagReader = node.closeOnShutdown(new PartitionLagReader(kafkaOptions));
+    OperationsRoutes.registerSiteMetrics(store, node.getMetrics());
 
     AccountStore accounts = new AccountStore(database);
     Authenticator authenticator = new Authenticator(operatorToken, accounts);
@@ -97,7 +106,9 @@ public final class ApiCommand implements Callable<Integer> {
             new ZoneRoutes(writer, zones, statusReader, new AccountRegistry(accounts)),
             new BuildRoutes(writer, zones, store, statusReader),
             ZoneFileRoutes.start(node, database, writer, dataDirectory, importOptions),
-            new AccountRoutes(accounts, authenticator));
+            new ExplainRoutes(writer, zones),
+            new AccountRoutes(accounts, authenticator),
+            new OperationsRoutes(nodeOptions.getName(), writer, lagReader, store));
     node.closeOnShutdown(
         new ApiServer(node.getVertx(), serverOptions, node.getMetrics(), authenticator, groups));
     if (dnsUpdateAddress != null) {

@@ -47,8 +47,9 @@ public final class ApiServer implements AutoCloseable {
             .register(metrics);
     router = Router.router(vertx);
     BlockingExecutor executor = new BlockingExecutor("request", MAX_BLOCKING_REQUESTS);
-    Routes routes = new RouteTable(router, authenticator, executor, new BodyReader());
+    RouteTable routes = new RouteTable(router, authenticator, executor, new BodyReader());
     groups.forEach(group -> group.registerRoutes(routes));
+    routes.addIndex();
     router.route().failureHandler(ProblemResponses::handleFailure);
     Problems.installErrorHandlers(router);
     options

@@ -110,9 +110,14 @@ public final class JsonInput {
     return elements;
   }
 
-  public boolean getBoolean() {
-    requireType(node.isBoolean(), "true or false");
-    return node.booleanValue();
+  /** Returns the value of an optional boolean member, which defaults to false. */
+  public boolean isMemberTrue(String name) {
+    JsonInput member = findMember(name);
+    if (member == null) {
+      return false;
+    }
+    member.requireType(member.node.isBoolean(), "true or false");
+    return member.node.booleanValue();
   }
 
   /** Returns an integer from 0 to 2^31 - 1. */

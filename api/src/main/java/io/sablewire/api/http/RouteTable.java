@@ -12,7 +12,9 @@ import io.vertx.ext.web.Router;
 import io.vertx.ext.web.RoutingContext;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
@@ -24,6 +26,9 @@ final class RouteTable implements Routes {
   private static final String CONTENT_SECURITY_POLICY =
       "default-src 'self'; img-src 'self' data:; frame-ancestors 'none'; form-action 'none'";
 
+  private record Endpoint(String method, String path, List<String> queryParameters) {}
+
+  private final List<Endpoint> endpoints = new ArrayList<>();
   private final Router router;
   private final Authenticator authenticator;
   private final BlockingExecutor executor;
@@ -88,11 +93,18 @@ final class RouteTable implements Routes {
                     .end(content));
   }
 
+  /** Adds {@code GET /v1}, which lists the endpoints. Must be the last registration. */
+  void addIndex() {
+    ApiResponse index = ApiResponse.ok(Map.of("endpoints", endpoints));
+    addAsync(HttpMethod.GET, "/v1", _ -> CompletableFuture.completedFuture(index));
+  }
+
   private void addRoute(
       HttpMethod method,
       String path,
       List<String> queryNames,
       BiConsumer<RoutingContext, Principal> handler) {
+    endpoints.add(new Endpoint(method.name(), path.replaceAll(":(\\w+)", "{$1}"), queryNames));
     router
         .route(method, path)
         .handler(

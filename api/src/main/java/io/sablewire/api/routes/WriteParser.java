@@ -69,8 +69,7 @@ final class WriteParser {
   private static RRsetPatch parseRRsetPatch(JsonInput input) {
     DnsName name = input.getMember("name").parseText(DnsName::parse);
     int type = input.getMember("type").parseText(RecordTypes::parseType);
-    JsonInput delete = input.findMember("delete");
-    if (delete != null && delete.getBoolean()) {
+    if (input.isMemberTrue("delete")) {
       if (input.findMember("records") != null) {
         throw input.createError("\"delete\" removes the whole RRset, so omit \"records\"");
       }

@@ -1,11 +1,11 @@
 package io.sablewire.zonedb.query;
 
-import io.sablewire.core.build.ZoneSnapshot;
 import io.sablewire.core.model.Change;
 import io.sablewire.core.model.DnsName;
 import io.sablewire.zonedb.Rows;
 import io.sablewire.zonedb.Shard;
 import io.sablewire.zonedb.ZoneDatabase;
+import io.sablewire.zonedb.snapshot.PostgresSnapshot;
 import io.sablewire.zonedb.snapshot.SnapshotSource;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -39,7 +39,7 @@ public final class ZoneQueries {
   }
 
   /** Opens a snapshot of the primary that holds {@code domain}, for a {@link ZoneView}. */
-  public ZoneSnapshot openSnapshot(DnsName domain) {
+  public PostgresSnapshot openSnapshot(DnsName domain) {
     return SNAPSHOTS.openOnPrimary(database.getShard(domain));
   }
 

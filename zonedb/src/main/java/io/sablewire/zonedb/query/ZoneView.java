@@ -35,10 +35,7 @@ public record ZoneView(ZoneSnapshot snapshot, Zone zone, long version) {
 
   /** Finds a zone that is not deleted. The caller keeps ownership of {@code snapshot}. */
   public static Optional<ZoneView> findZone(ZoneSnapshot snapshot, DnsName domain, long zoneId) {
-    ZoneSnapshot.DomainRow row =
-        snapshot
-            .readDomains(List.of(new ZoneSnapshot.ChangeQuery(domain, Long.MAX_VALUE)))
-            .getFirst();
+    ZoneSnapshot.DomainRow row = snapshot.readDomain(domain);
     return row.findZone(zoneId).map(zone -> new ZoneView(snapshot, zone, row.version().number()));
   }
 

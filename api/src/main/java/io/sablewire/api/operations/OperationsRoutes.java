@@ -1,0 +1,127 @@
+package io.sablewire.api.operations;
+
+import io.prometheus.metrics.core.metrics.GaugeWithCallback;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.sablewire.api.http.ApiRequest;
+import io.sablewire.api.http.ApiResponse;
+import io.sablewire.api.http.RouteGroup;
+import io.sablewire.api.http.Routes;
+import io.sablewire.core.plan.ScopeKind;
+import io.sablewire.store.ClusterMonitor;
+import io.sablewire.store.StoreClient;
+import io.sablewire.store.proto.StoreRpc.Site;
+import io.vertx.core.http.HttpMethod;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The cluster summary, the operations page that displays it, and the OpenAPI file. */
+public final class OperationsRoutes implements RouteGroup {
+  private record EdgeBody(
+      String name,
+      @Nullable String parent,
+      long position,
+      long lagMs,
+      boolean reachable,
+      boolean serving) {
+    static EdgeBody from(Site site) {
+      return new EdgeBody(
+          site.getName(),
+          site.getParent().isEmpty() ? null : site.getParent(),
+          site.getPosition(),
+          site.getLagMillis(),
+          site.getIsReachable(),
+          site.getIsServing());
+    }
+  }
+
+  private record ClusterBody(
+      String apiNode,
+      PropagationSampler.Summary propagation,
+      Map<String, Long> buildsByScope,
+      @Nullable List<PartitionLagReader.PartitionLag> partitions,
+      List<EdgeBody> edges) {}
+
+  private final String nodeName;
+  private final PropagationSampler sampler;
+  private final PartitionLagReader lagReader;
+  private final StoreClient store;
+
+  public OperationsRoutes(
+      String nodeName,
+      PropagationSampler sampler,
+      PartitionLagReader lagReader,
+      StoreClient store) {
+    this.nodeName = nodeName;
+    this.sampler = sampler;
+    this.lagReader = lagReader;
+    this.store = store;
+  }
+
+  /** Exports the view of the edge nodes, so that alerts need no scrape of a distant site. */
+  public static void registerSiteMetrics(StoreClient store, PrometheusRegistry metrics) {
+    GaugeWithCallback.builder()
+        .name("sablewire_site_serving")
+        .help("1 if the edge node is reachable and answers queries")
+        .labelNames("site")
+        .callback(
+            gauge ->
+                store
+                    .listSites()
+                    .forEach(
+                        site ->
+                            gauge.call(ClusterMonitor.isAnswering(site) ? 1 : 0, site.getName())))
+        .register(metrics);
+    GaugeWithCallback.builder()
+        .name("sablewire_site_lag_seconds")
+        .help("Replication lag of each edge node that answers queries")
+        .labelNames("site")
+        .callback(
+            gauge ->
+                store.listSites().stream()
+                    .filter(ClusterMonitor::isAnswering)
+                    .forEach(site -> gauge.call(site.getLagMillis() / 1e3, site.getName())))
+        .register(metrics);
+  }
+
+  @Override
+  public void registerRoutes(Routes routes) {
+    routes.addBlocking(HttpMethod.GET, "/v1/cluster", this::getCluster);
+    routes.addResource("/v1/openapi.yaml", "web/openapi.yaml", "application/yaml");
+    routes.addResource("/operations", "web/operations.html", "text/html; charset=utf-8");
+    routes.addResource("/operations.css", "web/operations.css", "text/css");
+    routes.addResource("/operations.js", "web/operations.js", "text/javascript");
+  }
+
+  private ApiResponse getCluster(ApiRequest request) {
+    request.requireOperator("read the cluster status");
+    List<PartitionLagReader.PartitionLag> partitions = lagReader.readPartitions().orElse(null);
+    List<Site> sites = store.listSites();
+    return ApiResponse.ok(
+        new ClusterBody(
+            nodeName,
+            sampler.getSummary(),
+            countBuilds(sites),
+            partitions,
+            sites.stream().map(EdgeBody::from).toList()));
+  }
+
+  /** Every node applies every build, so the one that has run longest has the largest counts. */
+  private static Map<String, Long> countBuilds(List<Site> sites) {
+    Map<String, Long> reported =
+        sites.stream()
+            .filter(Site::getIsReachable)
+            .map(Site::getBuildsByScopeMap)
+            .max(
+                Comparator.comparingLong(
+                    map -> map.values().stream().mapToLong(Long::longValue).sum()))
+            .orElse(Map.of());
+    Map<String, Long> counts = new LinkedHashMap<>();
+    for (ScopeKind scope : ScopeKind.values()) {
+      counts.put(scope.toString(), reported.getOrDefault(scope.toString(), 0L));
+    }
+    return counts;
+  }
+}

@@ -1,0 +1,132 @@
+package io.sablewire.api.operations;
+
+import com.google.common.collect.EvictingQueue;
+import com.google.common.math.Quantiles;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.sablewire.api.write.WriteRequest;
+import io.sablewire.api.write.WriteResult;
+import io.sablewire.api.write.ZoneWriter;
+import io.sablewire.core.model.Change;
+import io.sablewire.runtime.LatencyHistogram;
+import io.sablewire.store.StoreClient;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Measures, for a sample of this node's edits and zone updates, the time from submission until
+ * every reachable edge node serves the change. Thread-safe.
+ */
+public final class PropagationSampler implements ZoneWriter {
+  private static final Duration SAMPLE_INTERVAL = Duration.ofMillis(50);
+  private static final Duration WINDOW = Duration.ofMinutes(1);
+  private static final int MAX_SAMPLES = (int) WINDOW.dividedBy(SAMPLE_INTERVAL);
+
+  /** A change that is not visible by then is recorded with at least this latency. */
+  private static final Duration TIMEOUT = Duration.ofSeconds(30);
+
+  /** Percentiles of the last {@code windowSeconds}; null without samples. */
+  record Summary(
+      long windowSeconds,
+      int sampleCount,
+      @Nullable Double p50Ms,
+      @Nullable Double p90Ms,
+      @Nullable Double p99Ms,
+      @Nullable Double maxMs) {}
+
+  private record Sample(long endNanos, double latencyMillis) {}
+
+  private final ZoneWriter delegate;
+  private final StoreClient store;
+  private final LatencyHistogram.Stage histogram;
+  private final AtomicLong nextSampleNanos = new AtomicLong(System.nanoTime());
+  // Guarded by this.
+  private final Queue<Sample> samples = EvictingQueue.create(MAX_SAMPLES);
+
+  public PropagationSampler(ZoneWriter delegate, StoreClient store, PrometheusRegistry metrics) {
+    this.delegate = delegate;
+    this.store = store;
+    histogram =
+        new LatencyHistogram(
+                metrics,
+                "sablewire_propagation_seconds",
+                "Time from the submission of a sampled write until all reachable edge nodes serve it")
+            .getStage("total");
+  }
+
+  @Override
+  public CompletableFuture<WriteResult> submit(WriteRequest request) {
+    long startNanos = System.nanoTime();
+    CompletableFuture<WriteResult> result = delegate.submit(request);
+    if (isTargeted(request) && claimSample(startNanos)) {
+      var _ = result.thenAccept(saved -> measureChange(saved.change(), startNanos));
+    }
+    return result;
+  }
+
+  Summary getSummary() {
+    long oldestNanos = System.nanoTime() - WINDOW.toNanos();
+    List<Double> latencies;
+    synchronized (this) {
+      latencies =
+          samples.stream()
+              .filter(sample -> sample.endNanos() - oldestNanos >= 0)
+              .map(Sample::latencyMillis)
+              .toList();
+    }
+    Map<Integer, Double> values =
+        latencies.isEmpty()
+            ? Map.of()
+            : Quantiles.percentiles().indexes(50, 90, 99, 100).compute(latencies);
+    return new Summary(
+        WINDOW.toSeconds(),
+        latencies.size(),
+        values.get(50),
+        values.get(90),
+        values.get(99),
+        values.get(100));
+  }
+
+  private static boolean isTargeted(WriteRequest request) {
+    return request instanceof WriteRequest.PatchRRsets
+        || request instanceof WriteRequest.EditNames
+        || request instanceof WriteRequest.UpdateZone;
+  }
+
+  private boolean claimSample(long nowNanos) {
+    long nextNanos = nextSampleNanos.get();
+    return nowNanos - nextNanos >= 0
+        && nextSampleNanos.compareAndSet(nextNanos, nowNanos + SAMPLE_INTERVAL.toNanos());
+  }
+
+  private void measureChange(Change change, long startNanos) {
+    var _ =
+        store
+            .awaitVersion(change.domain(), change.version().number(), TIMEOUT)
+            .thenCompose(
+                result ->
+                    switch (result.states().getFirst().getProgress(change)) {
+                      case IN_SYNC ->
+                          store.awaitPosition(result.position(), TIMEOUT).thenApply(_ -> true);
+                      case PENDING -> CompletableFuture.completedFuture(true);
+                      // These have their own gauges, and no latency yet.
+                      case DELAYED, FAILED -> CompletableFuture.completedFuture(false);
+                    })
+            .exceptionally(_ -> true)
+            .thenAccept(
+                isMeasured -> {
+                  if (isMeasured) {
+                    recordSample(startNanos);
+                  }
+                });
+  }
+
+  private synchronized void recordSample(long startNanos) {
+    long endNanos = histogram.recordSince(startNanos);
+    samples.add(new Sample(endNanos, (endNanos - startNanos) / 1e6));
+  }
+}

@@ -1,0 +1,61 @@
+package io.sablewire.api.routes;
+
+import io.sablewire.api.explain.ChangeExplainer;
+import io.sablewire.api.http.ApiRequest;
+import io.sablewire.api.http.ApiResponse;
+import io.sablewire.api.http.JsonInput;
+import io.sablewire.api.http.RouteGroup;
+import io.sablewire.api.http.Routes;
+import io.sablewire.api.write.WriteRequest;
+import io.sablewire.api.write.WriteResult;
+import io.sablewire.api.write.ZoneWriter;
+import io.sablewire.zonedb.query.ZoneQueries;
+import io.sablewire.zonedb.snapshot.PostgresSnapshot;
+import io.vertx.core.http.HttpMethod;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Reports the scope and the edge keys of a change without saving it. */
+public final class ExplainRoutes implements RouteGroup {
+  private final ZoneWriter writer;
+  private final ZoneQueries zones;
+
+  public ExplainRoutes(ZoneWriter writer, ZoneQueries zones) {
+    this.writer = writer;
+    this.zones = zones;
+  }
+
+  @Override
+  public void registerRoutes(Routes routes) {
+    routes.addBlocking(HttpMethod.POST, "/v1/zones/:id/explain", this::explainChange);
+  }
+
+  private ApiResponse explainChange(ApiRequest request) {
+    WriteResult dryRun = writer.submit(new WriteRequest.DryRun(parseWrite(request))).join();
+    try (PostgresSnapshot snapshot = zones.openSnapshot(dryRun.change().domain())) {
+      return ApiResponse.ok(ChangeExplainer.explainChange(snapshot, dryRun));
+    }
+  }
+
+  private static WriteRequest.ZoneWrite parseWrite(ApiRequest request) {
+    JsonInput body = request.parseBody("rrsets", "status", "settings", "rebuild", "delete");
+    List<WriteRequest.ZoneWrite> writes = new ArrayList<>();
+    if (body.findMember("rrsets") != null) {
+      writes.add(WriteParser.parseRRsetPatches(request, body));
+    }
+    if (body.findMember("status") != null || body.findMember("settings") != null) {
+      writes.add(WriteParser.parseZoneUpdate(request, body));
+    }
+    if (body.isMemberTrue("rebuild")) {
+      writes.add(new WriteRequest.Rebuild(request.getZoneTarget()));
+    }
+    if (body.isMemberTrue("delete")) {
+      writes.add(new WriteRequest.DeleteZone(request.getZoneTarget()));
+    }
+    if (writes.size() != 1) {
+      throw body.createError(
+          "expected exactly one change: rrsets, status and settings, rebuild or delete");
+    }
+    return writes.getFirst();
+  }
+}

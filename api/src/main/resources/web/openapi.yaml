@@ -1,0 +1,662 @@
+openapi: 3.1.0
+info:
+  title: Sablewire API
+  version: 0.1.0
+  description: >-
+    A 2xx reply to a write means that it is saved. After a 4xx, nothing changed. After a 5xx, the
+    outcome is unknown. Names are case-insensitive and fully qualified, with or without the
+    trailing dot. Unknown query parameters and JSON members are refused.
+  license: {name: Apache-2.0, identifier: Apache-2.0}
+servers:
+  - url: /
+security:
+  - token: []
+paths:
+  /v1:
+    get:
+      operationId: listEndpoints
+      summary: List the endpoints of this node
+      responses:
+        "200":
+          description: Every authenticated endpoint
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [endpoints]
+                properties:
+                  endpoints:
+                    type: array
+                    items:
+                      type: object
+                      additionalProperties: false
+                      required: [method, path, query_parameters]
+                      properties:
+                        method: {type: string}
+                        path: {type: string}
+                        query_parameters: {type: array, items: {type: string}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/zones:
+    post:
+      operationId: createZone
+      summary: Create a zone
+      description: An account has at most one zone of a name; a second answers 409.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [name]
+              properties:
+                name: {type: string, examples: [example.com]}
+                account:
+                  $ref: "#/components/schemas/Identifier"
+                  description: Operator only. Created on first use; the default is `operator`.
+                status:
+                  $ref: "#/components/schemas/ZoneStatus"
+                  description: Operator only. The default is `pending`.
+                settings: {$ref: "#/components/schemas/Settings"}
+      responses:
+        "201": {$ref: "#/components/responses/Zone"}
+        default: {$ref: "#/components/responses/Problem"}
+    get:
+      operationId: listZones
+      summary: List zones in id order
+      parameters:
+        - {name: name, in: query, schema: {type: string}}
+        - {name: build_state, in: query, schema: {$ref: "#/components/schemas/BuildState"}}
+        - {name: account, in: query, description: Operator only, schema: {type: string}}
+        - $ref: "#/components/parameters/Cursor"
+        - $ref: "#/components/parameters/Limit"
+      responses:
+        "200":
+          description: One page
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [zones, next_cursor]
+                properties:
+                  zones: {type: array, items: {$ref: "#/components/schemas/Zone"}}
+                  next_cursor: {$ref: "#/components/schemas/NextCursor"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/zones/{id}:
+    parameters:
+      - $ref: "#/components/parameters/Id"
+    get:
+      operationId: getZone
+      summary: Read a zone and its build state
+      responses:
+        "200": {$ref: "#/components/responses/Zone"}
+        default: {$ref: "#/components/responses/Problem"}
+    patch:
+      operationId: updateZone
+      summary: Change the status or settings
+      description: Making a zone active or suspended turns the domain's previous owner into `moved`.
+      parameters:
+        - $ref: "#/components/parameters/IfMatch"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                status: {$ref: "#/components/schemas/ZoneStatus", description: Operator only}
+                settings: {$ref: "#/components/schemas/Settings"}
+      responses:
+        "200": {$ref: "#/components/responses/Zone"}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      operationId: deleteZone
+      summary: Delete a zone
+      parameters:
+        - $ref: "#/components/parameters/IfMatch"
+      responses:
+        "200": {$ref: "#/components/responses/Version"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/zones/{id}/rrsets:
+    parameters:
+      - $ref: "#/components/parameters/Id"
+    patch:
+      operationId: patchRRsets
+      summary: Replace or delete whole RRsets atomically
+      parameters:
+        - $ref: "#/components/parameters/IfMatch"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [rrsets]
+              properties:
+                rrsets: {$ref: "#/components/schemas/RRsetPatches"}
+      responses:
+        "200": {$ref: "#/components/responses/Version"}
+        default: {$ref: "#/components/responses/Problem"}
+    get:
+      operationId: listRRsets
+      summary: List RRsets in canonical order, without the apex SOA and NS
+      parameters:
+        - {name: name, in: query, schema: {type: string}}
+        - {name: type, in: query, schema: {type: string}}
+        - $ref: "#/components/parameters/Cursor"
+        - $ref: "#/components/parameters/Limit"
+      responses:
+        "200":
+          description: One page
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [rrsets, version, next_cursor]
+                properties:
+                  rrsets: {type: array, items: {$ref: "#/components/schemas/RRset"}}
+                  version: {$ref: "#/components/schemas/Version"}
+                  next_cursor: {$ref: "#/components/schemas/NextCursor"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/zones/{id}/zonefile:
+    parameters:
+      - $ref: "#/components/parameters/Id"
+    put:
+      operationId: importZoneFile
+      summary: Replace all records with those of an RFC 1035 zone file
+      parameters:
+        - name: apex
+          in: query
+          description: With `import`, the file's apex SOA and NS become settings.
+          schema: {type: string, enum: [skip, import]}
+        - $ref: "#/components/parameters/IfMatch"
+      requestBody:
+        required: true
+        content:
+          text/dns:
+            schema: {type: string}
+      responses:
+        "200":
+          description: The import is saved
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [version, record_count, skipped]
+                properties:
+                  version: {$ref: "#/components/schemas/Version"}
+                  record_count: {type: integer, format: int64}
+                  skipped: {type: array, items: {type: object}}
+        default: {$ref: "#/components/responses/Problem"}
+    get:
+      operationId: exportZoneFile
+      summary: Stream the zone as an RFC 1035 zone file
+      responses:
+        "200":
+          description: The zone file
+          content:
+            text/dns:
+              schema: {type: string}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/zones/{id}/rebuild:
+    parameters:
+      - $ref: "#/components/parameters/Id"
+    post:
+      operationId: rebuildZone
+      summary: Request a full build
+      description: The returned change is `in_sync` when the build has finished.
+      parameters:
+        - $ref: "#/components/parameters/IfMatch"
+      responses:
+        "202": {$ref: "#/components/responses/Version"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/zones/{id}/explain:
+    parameters:
+      - $ref: "#/components/parameters/Id"
+    post:
+      operationId: explainChange
+      summary: Validate a change and report its scope and edge keys, without saving it
+      parameters:
+        - $ref: "#/components/parameters/IfMatch"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              description: Exactly one of `rrsets`; `status` and `settings`; `rebuild`; `delete`.
+              additionalProperties: false
+              properties:
+                rrsets: {$ref: "#/components/schemas/RRsetPatches"}
+                status: {$ref: "#/components/schemas/ZoneStatus"}
+                settings: {$ref: "#/components/schemas/Settings"}
+                rebuild: {type: boolean}
+                delete: {type: boolean}
+      responses:
+        "200":
+          description: What a build of this change alone would do
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Explanation"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/zones/{id}/changes/{version}:
+    parameters:
+      - $ref: "#/components/parameters/Id"
+      - {name: version, in: path, required: true, schema: {type: integer, format: int64}}
+    get:
+      operationId: getChangeStatus
+      summary: Read or await the propagation of a change, also after the zone is deleted
+      parameters:
+        - name: wait_ms
+          in: query
+          description: Wait this long, at most 10 minutes, for the status `in_sync`.
+          schema: {type: integer, minimum: 0, default: 0}
+      responses:
+        "200":
+          description: "`in_sync` once every reachable edge node, and at least one, serves the change"
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [status, edges_in_sync, edges_total, edges_unreachable]
+                properties:
+                  status: {$ref: "#/components/schemas/BuildState"}
+                  edges_in_sync: {type: integer}
+                  edges_total: {type: integer}
+                  edges_unreachable: {type: integer}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/zones/{id}/builds:
+    parameters:
+      - $ref: "#/components/parameters/Id"
+    get:
+      operationId: listBuilds
+      summary: List recent builds, newest first, also after the zone is deleted
+      parameters:
+        - $ref: "#/components/parameters/Limit"
+      responses:
+        "200":
+          description: The retained builds. A sweep is one entry.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [builds]
+                properties:
+                  builds: {type: array, items: {$ref: "#/components/schemas/Build"}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/domains/{name}/accept-history:
+    parameters:
+      - {name: name, in: path, required: true, schema: {type: string}}
+    post:
+      operationId: acceptHistory
+      summary: Let the database overwrite the edge after a forked history (operator)
+      description: Answers 409 unless the domain is flagged as forked.
+      responses:
+        "202": {$ref: "#/components/responses/Version"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/cluster:
+    get:
+      operationId: getCluster
+      summary: Read the figures of the operations page (operator)
+      responses:
+        "200":
+          description: The cluster as this API node sees it
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Cluster"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/accounts:
+    post:
+      operationId: createAccount
+      summary: Create an account (operator)
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Account"}
+      responses:
+        "201":
+          description: The account
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Account"}
+        default: {$ref: "#/components/responses/Problem"}
+    get:
+      operationId: listAccounts
+      summary: List accounts in name order (operator)
+      parameters:
+        - $ref: "#/components/parameters/Cursor"
+        - $ref: "#/components/parameters/Limit"
+      responses:
+        "200":
+          description: One page
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [accounts, next_cursor]
+                properties:
+                  accounts: {type: array, items: {$ref: "#/components/schemas/Account"}}
+                  next_cursor: {$ref: "#/components/schemas/NextCursor"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/accounts/{account}/tokens:
+    parameters:
+      - $ref: "#/components/parameters/Account"
+    post:
+      operationId: createToken
+      summary: Create a token, and the account if necessary (operator)
+      description: Only this reply contains `token`.
+      requestBody: {$ref: "#/components/requestBodies/NewCredential"}
+      responses:
+        "201": {$ref: "#/components/responses/Credential"}
+        default: {$ref: "#/components/responses/Problem"}
+    get:
+      operationId: listTokens
+      summary: List an account's tokens (operator)
+      parameters:
+        - $ref: "#/components/parameters/Cursor"
+        - $ref: "#/components/parameters/Limit"
+      responses:
+        "200":
+          description: One page
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [tokens, next_cursor]
+                properties:
+                  tokens: {type: array, items: {$ref: "#/components/schemas/Credential"}}
+                  next_cursor: {$ref: "#/components/schemas/NextCursor"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/accounts/{account}/tokens/{id}:
+    parameters:
+      - $ref: "#/components/parameters/Account"
+      - $ref: "#/components/parameters/Id"
+    delete:
+      operationId: revokeToken
+      summary: Revoke a token on every node within 5 seconds (operator)
+      responses:
+        "200": {$ref: "#/components/responses/Credential"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/accounts/{account}/tsig-keys:
+    parameters:
+      - $ref: "#/components/parameters/Account"
+    post:
+      operationId: createTsigKey
+      summary: Create a TSIG key, and the account if necessary (operator)
+      description: Only this reply contains `secret`.
+      requestBody: {$ref: "#/components/requestBodies/NewCredential"}
+      responses:
+        "201": {$ref: "#/components/responses/Credential"}
+        default: {$ref: "#/components/responses/Problem"}
+    get:
+      operationId: listTsigKeys
+      summary: List an account's TSIG keys (operator)
+      parameters:
+        - $ref: "#/components/parameters/Cursor"
+        - $ref: "#/components/parameters/Limit"
+      responses:
+        "200":
+          description: One page
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [tsig_keys, next_cursor]
+                properties:
+                  tsig_keys: {type: array, items: {$ref: "#/components/schemas/Credential"}}
+                  next_cursor: {$ref: "#/components/schemas/NextCursor"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/accounts/{account}/tsig-keys/{id}:
+    parameters:
+      - $ref: "#/components/parameters/Account"
+      - $ref: "#/components/parameters/Id"
+    delete:
+      operationId: revokeTsigKey
+      summary: Revoke a TSIG key on every node within 5 seconds (operator)
+      responses:
+        "200": {$ref: "#/components/responses/Credential"}
+        default: {$ref: "#/components/responses/Problem"}
+components:
+  securitySchemes:
+    token: {type: http, scheme: bearer, description: The operator token or an account token}
+  parameters:
+    Id: {name: id, in: path, required: true, schema: {type: string}}
+    Account: {name: account, in: path, required: true, schema: {type: string}}
+    Cursor:
+      name: cursor
+      in: query
+      description: The `next_cursor` of the previous page
+      schema: {type: string}
+    Limit:
+      name: limit
+      in: query
+      schema: {type: integer, minimum: 1, maximum: 10000, default: 1000}
+    IfMatch:
+      name: If-Match
+      in: header
+      description: A version. Answers 412 if this zone changed after it.
+      schema: {type: string}
+  requestBodies:
+    NewCredential:
+      content:
+        application/json:
+          schema:
+            type: object
+            additionalProperties: false
+            properties:
+              description: {type: string, maxLength: 256}
+  responses:
+    Problem:
+      description: >-
+        RFC 9457 problem details. 400 malformed, 401 no valid token, 403 operator only, 404 not
+        found, 408 slow body, 409 conflict, 412 If-Match failed, 413 too large, 422 invalid, 429
+        overloaded, 5xx outcome unknown.
+      content:
+        application/problem+json:
+          schema:
+            type: object
+            required: [type, title, status, detail]
+            properties:
+              type: {type: string}
+              title: {type: string}
+              status: {type: integer}
+              detail: {type: string}
+    Version:
+      description: The write is saved
+      content:
+        application/json:
+          schema:
+            type: object
+            additionalProperties: false
+            required: [version]
+            properties:
+              version: {$ref: "#/components/schemas/Version"}
+    Zone:
+      description: The zone. In the reply to a write, `build.state` is always `pending`.
+      content:
+        application/json:
+          schema: {$ref: "#/components/schemas/Zone"}
+    Credential:
+      description: The token or TSIG key
+      content:
+        application/json:
+          schema: {$ref: "#/components/schemas/Credential"}
+  schemas:
+    Version: {type: integer, format: int64, description: The version of the zone's domain}
+    NextCursor:
+      type: [string, "null"]
+      description: Null on the last page. An earlier page may be short or empty.
+    Identifier: {type: string, pattern: "^[A-Za-z0-9_][A-Za-z0-9._@:+-]{0,127}$"}
+    Seconds: {type: [integer, "null"], minimum: 0, maximum: 2147483647}
+    ZoneStatus: {type: string, enum: [pending, active, suspended, moved]}
+    BuildState: {type: string, enum: [in_sync, pending, delayed, failed]}
+    Scope: {type: string, enum: [names, names_and_metadata, apex_and_metadata, full, purge]}
+    Settings:
+      type: object
+      description: A write sets the given members; null restores the default.
+      properties:
+        min_ttl: {$ref: "#/components/schemas/Seconds"}
+        flatten_cnames: {type: [boolean, "null"]}
+        nameservers: {type: [array, "null"], minItems: 1, maxItems: 32, items: {type: string}}
+        ns_ttl: {$ref: "#/components/schemas/Seconds"}
+        soa_mname: {type: [string, "null"]}
+        soa_rname: {type: [string, "null"]}
+        soa_ttl: {$ref: "#/components/schemas/Seconds"}
+        soa_refresh: {$ref: "#/components/schemas/Seconds"}
+        soa_retry: {$ref: "#/components/schemas/Seconds"}
+        soa_expire: {$ref: "#/components/schemas/Seconds"}
+        soa_minimum: {$ref: "#/components/schemas/Seconds"}
+        description: {type: [string, "null"], maxLength: 1024}
+    Zone:
+      type: object
+      additionalProperties: false
+      required: [id, name, account, status, version, settings, build]
+      properties:
+        id: {type: string}
+        name: {type: string}
+        account: {type: string}
+        status: {$ref: "#/components/schemas/ZoneStatus"}
+        version: {$ref: "#/components/schemas/Version"}
+        settings: {$ref: "#/components/schemas/Settings"}
+        build:
+          type: object
+          additionalProperties: false
+          required: [state, reason, progress]
+          properties:
+            state: {$ref: "#/components/schemas/BuildState"}
+            reason: {type: [string, "null"]}
+            progress: {type: number, minimum: 0, maximum: 1}
+    RRset:
+      type: object
+      additionalProperties: false
+      required: [name, type, ttl, records]
+      properties:
+        name: {type: string, examples: [www.example.com]}
+        type: {type: string, examples: [A, TYPE65280]}
+        ttl: {type: integer, minimum: 0, maximum: 2147483647}
+        records:
+          type: array
+          minItems: 1
+          description: RDATA in zone file syntax, with fully qualified names
+          items: {type: string, examples: [192.0.2.1]}
+    RRsetDeletion:
+      type: object
+      additionalProperties: false
+      required: [name, type, delete]
+      properties:
+        name: {type: string}
+        type: {type: string}
+        delete: {const: true}
+    RRsetPatches:
+      type: array
+      minItems: 1
+      maxItems: 10000
+      items:
+        oneOf:
+          - $ref: "#/components/schemas/RRset"
+          - $ref: "#/components/schemas/RRsetDeletion"
+    Build:
+      type: object
+      additionalProperties: false
+      required: [scope, reason, from_version, to_version, event_count, rows_read, keys_written]
+      properties:
+        scope: {$ref: "#/components/schemas/Scope"}
+        reason: {type: string}
+        from_version: {type: integer, format: int64}
+        to_version: {type: integer, format: int64}
+        event_count: {type: integer, format: int64}
+        rows_read: {type: integer, format: int64}
+        keys_written: {type: integer, format: int64}
+    Explanation:
+      type: object
+      additionalProperties: false
+      required: [scope, reason, version, keys_written, keys]
+      properties:
+        scope: {$ref: "#/components/schemas/Scope"}
+        reason: {type: string}
+        version: {$ref: "#/components/schemas/Version"}
+        keys_written: {type: integer}
+        keys:
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            required: [kind, name, action, key, value]
+            properties:
+              kind: {type: string, enum: [domain, metadata, name, zone]}
+              name: {type: string}
+              action: {type: string, enum: [put, delete, delete_range, unchanged]}
+              key: {type: string, description: Hex}
+              value: {type: [string, "null"], description: Hex; set for a put}
+    Account:
+      type: object
+      additionalProperties: false
+      required: [name]
+      properties:
+        name: {$ref: "#/components/schemas/Identifier"}
+    Credential:
+      type: object
+      additionalProperties: false
+      required: [id, account, description, created_at]
+      properties:
+        id: {type: string}
+        account: {type: string}
+        description: {type: string}
+        created_at: {type: string, format: date-time}
+        token: {type: string}
+        name: {type: string, description: The name of a TSIG key}
+        algorithm: {const: hmac-sha256}
+        secret: {type: string, contentEncoding: base64}
+    Cluster:
+      type: object
+      additionalProperties: false
+      required: [api_node, propagation, builds_by_scope, partitions, edges]
+      properties:
+        api_node: {type: string}
+        propagation:
+          type: object
+          additionalProperties: false
+          required: [window_seconds, sample_count, p50_ms, p90_ms, p99_ms, max_ms]
+          properties:
+            window_seconds: {type: integer}
+            sample_count: {type: integer}
+            p50_ms: {type: [number, "null"]}
+            p90_ms: {type: [number, "null"]}
+            p99_ms: {type: [number, "null"]}
+            max_ms: {type: [number, "null"]}
+        builds_by_scope: {type: object, additionalProperties: {type: integer, format: int64}}
+        partitions:
+          type: [array, "null"]
+          description: Null if Kafka does not answer
+          items:
+            type: object
+            additionalProperties: false
+            required: [partition, lag, builder]
+            properties:
+              partition: {type: integer}
+              lag: {type: integer, format: int64}
+              builder: {type: [string, "null"]}
+        edges:
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            required: [name, parent, position, lag_ms, reachable, serving]
+            properties:
+              name: {type: string}
+              parent: {type: [string, "null"]}
+              position: {type: integer, format: int64}
+              lag_ms: {type: integer, format: int64}
+              reachable: {type: boolean}
+              serving: {type: boolean}

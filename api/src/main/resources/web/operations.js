@@ -1,0 +1,299 @@
+// The operations page. Text from the API only ever becomes text nodes, never markup.
+
+/**
+ * @typedef {object} Propagation
+ * @property {number} window_seconds
+ * @property {number} sample_count
+ * @property {number | null} p50_ms
+ * @property {number | null} p90_ms
+ * @property {number | null} p99_ms
+ * @property {number | null} max_ms
+ *
+ * @typedef {{name: string, parent: string | null, position: number, lag_ms: number,
+ *   reachable: boolean, serving: boolean}} Edge
+ * @typedef {{partition: number, lag: number, builder: string | null}} Partition
+ * @typedef {{api_node: string, propagation: Propagation, builds_by_scope: Record<string, number>,
+ *   partitions: Partition[] | null, edges: Edge[]}} Cluster
+ * @typedef {{id: string, name: string, account: string, status: string,
+ *   build: {state: string, reason: string | null, progress: number}}} Zone
+ * @typedef {{zones: Zone[], next_cursor: string | null}} ZonePage
+ * @typedef {{scope: string, reason: string, from_version: number, to_version: number,
+ *   event_count: number, rows_read: number, keys_written: number}} Build
+ * @typedef {Node | string} Content
+ */
+
+const TOKEN_KEY = "sablewire-operator-token";
+const REFRESH_INTERVAL_MS = 2000;
+const REQUEST_TIMEOUT_MS = 15000;
+const MAX_ROWS = 50;
+
+/** The API did not accept the token as the operator's. */
+class AuthenticationError extends Error {}
+
+/** @type {(id: string) => HTMLElement} */
+const getElement = (id) => /** @type {HTMLElement} */ (document.getElementById(id));
+
+/** @type {(id: string) => HTMLInputElement} */
+const getInput = (id) => /** @type {HTMLInputElement} */ (getElement(id));
+
+/** @type {(value: number) => string} */
+const formatNumber = (value) => value.toLocaleString("en-US", { maximumFractionDigits: 1 });
+
+/** @type {(tag: string, className: string, ...children: Content[]) => HTMLElement} */
+function createElement(tag, className, ...children) {
+  const element = document.createElement(tag);
+  element.className = className;
+  element.append(...children);
+  return element;
+}
+
+/** @type {(text: string) => HTMLElement} */
+const createNote = (text) => createElement("p", "note", text);
+
+/** @type {(state: string) => HTMLElement} */
+const createState = (state) => createElement("span", state, state);
+
+/** @type {(fraction: number) => HTMLElement} */
+function createProgress(fraction) {
+  const bar = document.createElement("progress");
+  bar.value = fraction;
+  return createElement("span", "", bar, ` ${formatNumber(100 * fraction)}%`);
+}
+
+/** @type {(headers: string[], rows: Content[][], emptyText: string) => HTMLElement} */
+function createTable(headers, rows, emptyText) {
+  /** @type {(tag: string, cells: Content[]) => HTMLElement} */
+  const createRow = (tag, cells) =>
+    createElement("tr", "", ...cells.map((cell) => createElement(tag, "", cell)));
+  const bodyRows = rows.map((cells) => createRow("td", cells));
+  return rows.length === 0
+    ? createNote(emptyText)
+    : createElement("table", "", createRow("th", headers), ...bodyRows);
+}
+
+/** @type {<T>(path: string) => Promise<T>} */
+async function fetchJson(path) {
+  const response = await fetch(path, {
+    headers: { Authorization: `Bearer ${sessionStorage.getItem(TOKEN_KEY)}` },
+    signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
+  });
+  const body = await response.json();
+  if (!response.ok) {
+    throw new ([401, 403].includes(response.status) ? AuthenticationError : Error)(body.detail);
+  }
+  return body;
+}
+
+/** @type {(cluster: Cluster) => void} */
+function renderPropagation({ propagation, api_node }) {
+  const percentiles = {
+    p50: propagation.p50_ms,
+    p90: propagation.p90_ms,
+    p99: propagation.p99_ms,
+    max: propagation.max_ms,
+  };
+  getElement("propagation").replaceChildren(
+    ...Object.entries(percentiles).map(([label, value]) => {
+      const text = value === null ? "–" : `${formatNumber(value)} ms`;
+      return createElement(
+        "div",
+        "",
+        createElement("dt", "", label),
+        createElement("dd", "", text),
+      );
+    }),
+  );
+  getElement("propagation-note").textContent =
+    `From submission until every reachable edge node serves the change. Sampled writes through ` +
+    `${api_node} in the last ${propagation.window_seconds} s: ${propagation.sample_count}.`;
+}
+
+/** @type {(counts: Record<string, number>) => void} */
+function renderBuildMix(counts) {
+  const totalCount = Object.values(counts).reduce((sum, count) => sum + count, 0);
+  const rows = Object.entries(counts).map(([scope, count]) => [
+    scope,
+    formatNumber(count),
+    createProgress(count / Math.max(1, totalCount)),
+  ]);
+  getElement("build-mix").replaceChildren(
+    createTable(["Scope", "Builds", "Share"], rows, ""),
+    createNote("Since the longest-running root edge node started."),
+  );
+}
+
+/** @type {(partitions: Partition[] | null) => void} */
+function renderPartitions(partitions) {
+  const rows = (partitions ?? []).map(({ partition, lag, builder }) => [
+    String(partition),
+    formatNumber(lag),
+    builder ?? createState("unassigned"),
+  ]);
+  getElement("partitions").replaceChildren(
+    createTable(["Partition", "Uncommitted events", "Builder"], rows, "Kafka does not answer."),
+  );
+}
+
+/** @type {(edges: Edge[]) => void} */
+function renderEdges(edges) {
+  const childrenByParent = Map.groupBy(edges, (edge) => edge.parent);
+  const remaining = new Set(edges);
+  /** @type {Content[][]} */
+  const rows = [];
+  /** @type {(edge: Edge, depth: number) => void} */
+  function addSubtree(edge, depth) {
+    if (!remaining.delete(edge)) {
+      return;
+    }
+    const prefix = depth === 0 ? "" : `${"    ".repeat(depth - 1)}└─ `;
+    rows.push([
+      createElement("span", "tree", prefix + edge.name),
+      createState(edge.reachable ? (edge.serving ? "serving" : "starting") : "unreachable"),
+      edge.reachable ? `${formatNumber(edge.lag_ms)} ms` : "–",
+      formatNumber(edge.position),
+    ]);
+    for (const child of childrenByParent.get(edge.name) ?? []) {
+      addSubtree(child, depth + 1);
+    }
+  }
+  // Roots first, then any node whose last reported parent is unknown.
+  for (const edge of [...(childrenByParent.get(null) ?? []), ...edges]) {
+    addSubtree(edge, 0);
+  }
+  getElement("edges").replaceChildren(
+    createTable(["Node", "State", "Lag", "Log position"], rows, "No edge node has reported."),
+  );
+}
+
+/** @type {() => Promise<HTMLElement[]>} */
+async function loadFlaggedZones() {
+  /** @type {ZonePage[]} */
+  const pages = await Promise.all(
+    ["failed", "delayed"].map((state) =>
+      fetchJson(`/v1/zones?build_state=${state}&limit=${MAX_ROWS}`),
+    ),
+  );
+  const rows = pages
+    .flatMap((page) => page.zones)
+    .map(({ id, name, account, build }) => {
+      const link = createElement("a", "", name);
+      link.setAttribute("href", `#${id}`);
+      return [
+        link,
+        account,
+        createState(build.state),
+        createProgress(build.progress),
+        build.reason ?? "",
+      ];
+    });
+  const table = createTable(["Zone", "Account", "State", "Progress", "Reason"], rows, "None.");
+  return pages.some((page) => page.next_cursor !== null)
+    ? [table, createNote("The list is incomplete; page through /v1/zones?build_state= for all.")]
+    : [table];
+}
+
+/** @type {(zoneId: string, title: string) => Promise<HTMLElement>} */
+async function loadBuildTable(zoneId, title) {
+  /** @type {{builds: Build[]}} */
+  const { builds } = await fetchJson(`/v1/zones/${zoneId}/builds?limit=${MAX_ROWS}`);
+  const headers = ["Scope", "Reason", "Versions", "Events", "Rows read", "Keys written"];
+  const rows = builds.map((build) => [
+    build.scope,
+    build.reason,
+    `${build.from_version} → ${build.to_version}`,
+    ...[build.event_count, build.rows_read, build.keys_written].map(formatNumber),
+  ]);
+  const table = createTable(headers, rows, "No retained build.");
+  return createElement("div", "", createElement("h3", "", title), table);
+}
+
+/** Loads the builds of the zone id or name in the URL fragment. @type {() => Promise<HTMLElement[]>} */
+async function loadBuilds() {
+  const query = decodeURIComponent(location.hash.slice(1));
+  if (query === "") {
+    return [];
+  }
+  if (/^\d+$/.test(query)) {
+    return [await loadBuildTable(query, `Zone ${query}`)];
+  }
+  /** @type {ZonePage} */
+  const { zones } = await fetchJson(`/v1/zones?name=${encodeURIComponent(query)}&limit=10`);
+  const tables = zones.map(({ id, name, account, status }) =>
+    loadBuildTable(id, `${name} (account ${account}, ${status}, id ${id})`),
+  );
+  return zones.length === 0 ? [createNote(`No zone is named ${query}.`)] : Promise.all(tables);
+}
+
+/** Shows a failure inside its own section. @type {(id: string, loader: () => Promise<HTMLElement[]>) => Promise<void>} */
+async function refreshSection(id, loader) {
+  const fragment = location.hash;
+  const children = await loader().catch((error) => [createElement("p", "failed", error.message)]);
+  if (fragment === location.hash) {
+    getElement(id).replaceChildren(...children);
+  }
+}
+
+/** @type {(isSignedIn: boolean, errorText: string) => void} */
+function showView(isSignedIn, errorText) {
+  getElement("sign-in").hidden = isSignedIn;
+  getElement("sign-out").hidden = !isSignedIn;
+  getElement("dashboard").hidden = !isSignedIn;
+  getElement("update-time").hidden = !isSignedIn;
+  getElement("error").hidden = errorText === "";
+  getElement("error").textContent = errorText;
+}
+
+/** @type {(errorText: string) => void} */
+function signOut(errorText) {
+  sessionStorage.removeItem(TOKEN_KEY);
+  showView(false, errorText);
+}
+
+/** @type {() => Promise<void>} */
+async function refreshPage() {
+  if (sessionStorage.getItem(TOKEN_KEY) === null) {
+    return;
+  }
+  try {
+    /** @type {Cluster} */
+    const cluster = await fetchJson("/v1/cluster");
+    renderPropagation(cluster);
+    renderBuildMix(cluster.builds_by_scope);
+    renderPartitions(cluster.partitions);
+    renderEdges(cluster.edges);
+    getElement("update-time").textContent = `Updated ${new Date().toLocaleTimeString()}`;
+    showView(sessionStorage.getItem(TOKEN_KEY) !== null, "");
+  } catch (error) {
+    if (error instanceof AuthenticationError) {
+      signOut(error.message);
+    } else {
+      showView(true, `The figures are out of date. ${error}`);
+    }
+    return;
+  }
+  await Promise.all([
+    refreshSection("flagged-zones", loadFlaggedZones),
+    refreshSection("builds", loadBuilds),
+  ]);
+}
+
+getElement("sign-in").addEventListener("submit", (event) => {
+  event.preventDefault();
+  sessionStorage.setItem(TOKEN_KEY, getInput("token").value.trim());
+  getInput("token").value = "";
+  refreshPage();
+});
+getElement("sign-out").addEventListener("click", () => signOut(""));
+getElement("zone-search").addEventListener("submit", (event) => {
+  event.preventDefault();
+  location.hash = encodeURIComponent(getInput("zone-query").value.trim());
+});
+addEventListener("hashchange", () => refreshSection("builds", loadBuilds));
+
+showView(sessionStorage.getItem(TOKEN_KEY) !== null, "");
+while (true) {
+  if (!document.hidden) {
+    await refreshPage();
+  }
+  await new Promise((resolve) => setTimeout(resolve, REFRESH_INTERVAL_MS));
+}
