@@ -17,6 +17,7 @@ import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** Assembles the guarded batch of one domain from its zones' builds. */
 final class DomainBuild {
@@ -126,12 +127,16 @@ final class DomainBuild {
       if (isIncomplete && !owner.isSuspended()) {
         withheldZoneId = owner.zoneId();
         expected =
-            current != null && row.findZone(DomainValue.decode(current).zoneId()).isPresent()
-                ? current
-                : null;
+            row.zones().stream().anyMatch(zone -> pointsToZone(current, zone)) ? current : null;
       }
     }
     KeyDiff.addDifference(key, expected, current, mutations);
     return withheldZoneId;
+  }
+
+  /** Does not decode {@code domainValue}, which may be corrupt. */
+  private static boolean pointsToZone(@Nullable Bytes domainValue, Zone zone) {
+    return new DomainValue(zone.id(), false).encode().equals(domainValue)
+        || new DomainValue(zone.id(), true).encode().equals(domainValue);
   }
 }

@@ -70,7 +70,7 @@ final class DomainPlan {
     if (backlog != null && !isOverflowing) {
       advanceBacklog(backlog);
     }
-    request.repairScopes().forEach((zoneId, scope) -> getZoneBuild(zoneId).widen(scope, "audit"));
+    request.repairScopes().forEach(this::addRepair);
     reconcileZoneIds();
     for (SweepRange range : request.ranges()) {
       addRange(range);
@@ -96,6 +96,14 @@ final class DomainPlan {
     build.addChange(change, scope);
   }
 
+  /** A repair of more names than one build may read is a full build. */
+  private void addRepair(long zoneId, BuildScope scope) {
+    getZoneBuild(zoneId)
+        .widen(
+            scope.names().size() > limits.maxNames() ? BuildScope.of(ScopeKind.FULL) : scope,
+            "audit");
+  }
+
   /** Adds the next names of the backlog to the build. */
   private void advanceBacklog(Backlog open) {
     long doneVersion = open.afterVersion();
@@ -106,7 +114,6 @@ final class DomainPlan {
       Change change = Iterators.getNext(changes, null);
       if (change == null || change.version().number() != doneVersion + 1) {
         rebuildAllZones("changes are no longer retained");
-        backlog = null;
         return;
       }
       List<NameKey> names =
@@ -128,7 +135,9 @@ final class DomainPlan {
             : new Backlog(doneVersion, open.toVersion(), doneNames);
   }
 
+  /** Also ends the backlog, whose changes may be gone or belong to an abandoned history. */
   private void rebuildAllZones(String reason) {
+    backlog = null;
     liveZones.keySet().forEach(zoneId -> getZoneBuild(zoneId).widenToUnlistedNames(reason));
   }
 

@@ -135,8 +135,11 @@ final class GroupBuild {
               row,
               new ChangeHistory(snapshot, row, queries.get(i).afterVersion()));
       // A standby above the known versions may show a commit that a failover would lose.
+      // A failure flag stands for events of unknown versions, so only the primary can clear it.
       if (!snapshot.isPrimary()
-          && row.version().number() != Math.max(state.version().number(), request.eventVersion())) {
+          && (state.failure() != null
+              || row.version().number()
+                  != Math.max(state.version().number(), request.eventVersion()))) {
         setOutcome(i, new BuildOutcome.Lagging());
       } else if (nameCount > limits.maxNames()) {
         setOutcome(i, new BuildOutcome.NeedsIsolation());

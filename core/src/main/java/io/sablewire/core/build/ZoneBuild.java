@@ -102,12 +102,15 @@ final class ZoneBuild {
   }
 
   void addRange(SweepRange range, Set<Bytes> changedKeys) {
-    List<Mutation> current =
-        changedKeys.isEmpty()
-            ? range.mutations()
-            : range.mutations().stream()
-                .filter(mutation -> !changedKeys.contains(mutation.key()))
-                .toList();
+    List<Mutation> current = new ArrayList<>(range.mutations().size());
+    for (Mutation mutation : range.mutations()) {
+      if (changedKeys.contains(mutation.key())) {
+        // The edit may wait in a backlog, and the cursor must not pass a name that is not written.
+        names.add(EdgeKeys.decodeName(mutation.key()));
+      } else {
+        current.add(mutation);
+      }
+    }
     ranges.add(
         new SweepRange(
             zoneId,

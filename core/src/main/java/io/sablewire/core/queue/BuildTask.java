@@ -22,7 +22,8 @@ public final class BuildTask {
     this.entry = entry;
     this.work = work;
     this.rejectionCount = entry.rejectionCount;
-    this.needsPrimary = entry.needsPrimary;
+    // A repair has no event version by which a standby's lag would show.
+    this.needsPrimary = entry.needsPrimary || !work.repairResults.isEmpty();
     this.failureToRecord = entry.unrecordedFailure;
     this.request =
         new BuildRequest(
@@ -39,7 +40,7 @@ public final class BuildTask {
     return request;
   }
 
-  /** Returns whether a standby was already found lagging for this work. */
+  /** Returns whether the work is a repair, or a standby was already found lagging for it. */
   public boolean needsPrimary() {
     return needsPrimary;
   }

@@ -1,0 +1,22 @@
+package io.sablewire.core.simulation;
+
+/** What a schedule may inject. */
+enum Fault {
+  /** Events are duplicated, reordered, or dropped until the outbox publishes them again. */
+  UNRELIABLE_EVENTS,
+  /** Limits so low that full builds become sweeps and edits become backlogs. */
+  LOW_LIMITS,
+  LAGGING_STANDBYS,
+  LAGGING_ROOTS,
+  /** Other actors run between the reads of one build. */
+  INTERLEAVED_READS,
+  FAILED_READS,
+  /** Batches are reordered, duplicated or lost, and appends report unknown outcomes. */
+  UNRELIABLE_LOG,
+  /** A builder crashes, loses its partition, or keeps running after it was replaced. */
+  FAILOVERS,
+  RETENTION_GAPS,
+  RESTORES,
+  FAILING_DOMAINS,
+  CORRUPT_KEYS
+}

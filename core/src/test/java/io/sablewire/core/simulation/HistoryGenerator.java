@@ -1,0 +1,207 @@
+package io.sablewire.core.simulation;
+
+import com.google.common.collect.Iterables;
+import io.sablewire.core.model.Bytes;
+import io.sablewire.core.model.Change;
+import io.sablewire.core.model.Change.Kind;
+import io.sablewire.core.model.DnsName;
+import io.sablewire.core.model.DomainVersion;
+import io.sablewire.core.model.NameKey;
+import io.sablewire.core.model.NameRecords;
+import io.sablewire.core.model.RRset;
+import io.sablewire.core.model.Setting;
+import io.sablewire.core.model.ZoneStatus;
+import io.sablewire.core.simulation.DomainImage.ZoneImage;
+import io.sablewire.core.store.DomainState;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Random;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+
+/** Commits random writes. Few names and values are used, so that writes collide and revert. */
+final class HistoryGenerator {
+  static final List<NameKey> WILDCARD_NAMES = parseNames("*", "*.b", "a.*.c");
+  static final List<NameKey> NAMES =
+      parseNames(".", "*", "*.b", "a.*.c", "a", "a.a", "b", "c", "d*", "e", "f.e", "g", "h", "z");
+  static final String UNKNOWN_SETTING = "future_setting";
+  private static final List<Integer> TYPES = List.of(1, 1, 1, 1, 16, 16, 2, 39);
+  private static final int MAX_ZONES = 3;
+
+  private final ModelDatabase database;
+  private final Random random;
+
+  HistoryGenerator(ModelDatabase database, Random random) {
+    this.database = database;
+    this.random = random;
+  }
+
+  private static List<NameKey> parseNames(String... names) {
+    return Stream.of(names).map(name -> DnsName.parse(name).key()).toList();
+  }
+
+  <T> T chooseElement(Collection<T> elements) {
+    return Iterables.get(elements, random.nextInt(elements.size()));
+  }
+
+  DomainImage commitRandomWrite() {
+    DomainImage head = chooseElement(database.heads.values());
+    int choice = random.nextInt(100);
+    if (head.zones.isEmpty() || (choice < 5 && head.zones.size() < MAX_ZONES)) {
+      long id = database.generateZoneId(head.domain);
+      ZoneImage zone =
+          new ZoneImage(
+              id, chooseElement(List.of(ZoneStatus.values())), Map.of(), id, new TreeMap<>());
+      return commitZone(head, Kind.CREATE_ZONE, zone, List.of());
+    }
+    ZoneImage zone = chooseElement(head.zones.values());
+    if (choice < 55) {
+      return editRecords(head, zone);
+    } else if (choice < 68) {
+      return updateSetting(head, Kind.UPDATE_SETTINGS, zone);
+    } else if (choice < 78) {
+      ZoneImage updated = zone.withStatus(chooseElement(List.of(ZoneStatus.values())));
+      return choice < 76
+          ? commitZone(head, Kind.UPDATE_STATUS, updated, List.of())
+          : updateSetting(head, Kind.UPDATE_STATUS, updated);
+    } else if (choice < 90) {
+      return commitZone(head, Kind.IMPORT, editRows(zone, database.generateId(), 20), List.of());
+    } else if (choice < 96) {
+      // A rebuild request follows rows that were changed without a change entry.
+      Kind kind = choice < 94 ? Kind.REBUILD : Kind.UNKNOWN;
+      return commitZone(head, kind, editRows(zone, zone.generation(), 2), List.of());
+    }
+    SortedMap<Long, ZoneImage> zones = new TreeMap<>(head.zones);
+    zones.remove(zone.id());
+    return commitChange(head, createChange(head, zone.id(), Kind.DELETE_ZONE, List.of()), zones);
+  }
+
+  /** Accepts the database's history over that of the edge, as the operator command does. */
+  DomainImage acceptHistory(DomainState edge) {
+    DomainImage head = database.heads.get(edge.domain());
+    long number = Math.max(head.version.number(), edge.version().number()) + 1;
+    Change change =
+        new Change(
+            head.domain,
+            new DomainVersion(number, database.generateId()),
+            head.version.historyToken(),
+            head.zones.isEmpty() ? 0 : head.zones.firstKey(),
+            Kind.REBUILD,
+            List.of(),
+            List.of(),
+            List.of());
+    return database.commitImage(
+        new DomainImage(head, change, edge.version().historyToken(), head.zones));
+  }
+
+  private DomainImage editRecords(DomainImage head, ZoneImage zone) {
+    NavigableMap<NameKey, NameRecords> names = new TreeMap<>(zone.names());
+    Set<NameKey> editedNames = new LinkedHashSet<>();
+    Set<Integer> editedTypes = new TreeSet<>();
+    for (int count = random.nextInt(4) == 0 ? random.nextInt(2, 8) : 1; count > 0; count--) {
+      NameKey name = chooseElement(NAMES);
+      editedNames.add(name);
+      editedTypes.add(editRRset(names, name));
+    }
+    SortedMap<Long, ZoneImage> zones = new TreeMap<>(head.zones);
+    zones.put(zone.id(), zone.withNames(zone.generation(), names));
+    Change change =
+        new Change(
+            head.domain,
+            createNextVersion(head),
+            head.version.historyToken(),
+            zone.id(),
+            Kind.EDIT_RECORDS,
+            List.copyOf(editedNames),
+            List.copyOf(editedTypes),
+            List.of());
+    return commitChange(head, change, zones);
+  }
+
+  private ZoneImage editRows(ZoneImage zone, long generation, int maxEdits) {
+    NavigableMap<NameKey, NameRecords> names =
+        random.nextInt(5) == 0 ? new TreeMap<>() : new TreeMap<>(zone.names());
+    for (int count = random.nextInt(maxEdits + 1); count > 0; count--) {
+      editRRset(names, chooseElement(NAMES));
+    }
+    return zone.withNames(generation, names);
+  }
+
+  /** Replaces or deletes one RRset of {@code name}, and returns its type. */
+  private int editRRset(Map<NameKey, NameRecords> names, NameKey name) {
+    List<RRset> rrsets =
+        new ArrayList<>(names.containsKey(name) ? names.get(name).rrsets() : List.of());
+    boolean isDelete = random.nextInt(3) == 0;
+    int chosenType =
+        isDelete && !rrsets.isEmpty() ? chooseElement(rrsets).type() : chooseElement(TYPES);
+    int type = name.isApex() && chosenType == 2 ? 1 : chosenType;
+    rrsets.removeIf(rrset -> rrset.type() == type);
+    if (!isDelete) {
+      int ttl = random.nextBoolean() ? random.nextInt(2) : random.nextInt(1_000_000);
+      rrsets.add(new RRset(type, ttl, List.of(Bytes.parseHex("c0000201"))));
+    }
+    names.compute(name, (_, _) -> rrsets.isEmpty() ? null : new NameRecords(name, rrsets));
+    return type;
+  }
+
+  private DomainImage updateSetting(DomainImage head, Kind kind, ZoneImage zone) {
+    Map<String, Object> settings = new TreeMap<>(zone.settings());
+    Setting setting = chooseElement(List.of(Setting.values()));
+    String name = random.nextInt(20) == 0 ? UNKNOWN_SETTING : setting.toString();
+    int number = random.nextInt(3);
+    settings.put(
+        name,
+        switch (setting.getFormat()) {
+          case SECONDS -> number * 200;
+          case BOOLEAN -> number != 0;
+          case NAME, TEXT -> "n" + number + ".example.";
+          case NAME_LIST -> List.of("n" + number + ".example.", "m.example.");
+        });
+    if (random.nextInt(5) == 0) {
+      settings.remove(name);
+    }
+    ZoneImage updated =
+        new ZoneImage(zone.id(), zone.status(), settings, zone.generation(), zone.names());
+    return commitZone(head, kind, updated, List.of(name));
+  }
+
+  /** Commits {@code zone}. If it owns the domain, the previous owner becomes moved. */
+  private DomainImage commitZone(
+      DomainImage head, Kind kind, ZoneImage zone, List<String> settingNames) {
+    SortedMap<Long, ZoneImage> zones = new TreeMap<>(head.zones);
+    if (zone.status().isOwner()) {
+      zones.replaceAll(
+          (_, other) -> other.status().isOwner() ? other.withStatus(ZoneStatus.MOVED) : other);
+    }
+    zones.put(zone.id(), zone);
+    return commitChange(head, createChange(head, zone.id(), kind, settingNames), zones);
+  }
+
+  private Change createChange(DomainImage head, long zoneId, Kind kind, List<String> settingNames) {
+    return new Change(
+        head.domain,
+        createNextVersion(head),
+        head.version.historyToken(),
+        zoneId,
+        kind,
+        List.of(),
+        List.of(),
+        settingNames);
+  }
+
+  private DomainVersion createNextVersion(DomainImage head) {
+    return new DomainVersion(head.version.number() + 1, database.generateId());
+  }
+
+  private DomainImage commitChange(
+      DomainImage head, Change change, SortedMap<Long, ZoneImage> zones) {
+    return database.commitImage(new DomainImage(head, change, head.acceptedToken, zones));
+  }
+}

@@ -1,0 +1,117 @@
+package io.sablewire.core.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
+import io.sablewire.core.keys.EdgeKeys;
+import io.sablewire.core.model.Bytes;
+import io.sablewire.core.model.Change;
+import io.sablewire.core.model.NameKey;
+import io.sablewire.core.model.Setting;
+import io.sablewire.core.plan.BuildPlanner;
+import io.sablewire.core.plan.BuildScope;
+import io.sablewire.core.plan.ScopeKind;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.xbill.DNS.Type;
+
+/** Compares each planner rule with the smallest scope that the oracle's differences require. */
+class ScopeMinimalityTest {
+  /** These changes write no key of a zone today. Every build recomputes the domain key. */
+  static final Set<String> RULES_WITHOUT_KEYS =
+      Set.of("description", "update_status", HistoryGenerator.UNKNOWN_SETTING);
+
+  private static final String SEVERAL_RULES = "several rules";
+
+  static List<String> listRules() {
+    List<String> rules = new ArrayList<>(List.of("wildcard edit", "NS edit", "DNAME edit"));
+    rules.add(HistoryGenerator.UNKNOWN_SETTING);
+    Stream.of(Setting.values()).map(Setting::toString).forEach(rules::add);
+    Stream.of(Change.Kind.values())
+        .filter(kind -> kind != Change.Kind.UPDATE_SETTINGS)
+        .forEach(kind -> rules.add(kind.toString()));
+    return rules;
+  }
+
+  /** Returns the one rule that decides the scope of {@code change}. */
+  static String findRule(Change change) {
+    List<String> rules = new ArrayList<>(change.settingNames());
+    if (!Collections.disjoint(change.names(), HistoryGenerator.WILDCARD_NAMES)) {
+      rules.add("wildcard edit");
+    }
+    if (change.types().contains(Type.NS)) {
+      rules.add("NS edit");
+    }
+    if (change.types().contains(Type.DNAME)) {
+      rules.add("DNAME edit");
+    }
+    if (rules.isEmpty() || change.kind() == Change.Kind.UPDATE_STATUS) {
+      rules.add(change.kind().toString());
+    }
+    return rules.size() == 1 ? rules.getFirst() : SEVERAL_RULES;
+  }
+
+  @Test
+  void plansTheSmallestOfTheFiveScopesThatCoversEveryChangedKey() {
+    Map<String, ScopeKind> plannedKinds = new TreeMap<>();
+    Map<String, ScopeKind> requiredKinds = new TreeMap<>();
+    for (int seed = 0; seed < 300; seed++) {
+      HistoryGenerator generator = new HistoryGenerator(new ModelDatabase(1), new Random(seed));
+      for (int i = 0; i < 60; i++) {
+        DomainImage image = generator.commitRandomWrite();
+        BuildScope planned = BuildPlanner.TARGETED.classifyChange(image.change);
+        ScopeKind required = computeRequiredKind(image, planned.names());
+        assertThat(planned.kind())
+            .as("seed=%d %s", seed, image.change)
+            .isGreaterThanOrEqualTo(required);
+        assertThat(planned.names()).containsExactlyInAnyOrderElementsOf(image.change.names());
+        plannedKinds.merge(findRule(image.change), planned.kind(), ScopeKind::join);
+        requiredKinds.merge(findRule(image.change), required, ScopeKind::join);
+      }
+    }
+    plannedKinds.remove(SEVERAL_RULES);
+    assertThat(plannedKinds).containsOnlyKeys(listRules());
+    assertThat(
+            Maps.filterEntries(
+                plannedKinds, rule -> rule.getValue() != requiredKinds.get(rule.getKey())))
+        .as("rules that are wider than their changed keys require")
+        .containsOnlyKeys(
+            // The public interface fixes names_and_metadata. Only the domain key changes.
+            "update_status",
+            // A newer program may compile the setting into any key.
+            HistoryGenerator.UNKNOWN_SETTING,
+            // A new zone has only its metadata and apex, so a full build reads no more than those.
+            "create_zone");
+  }
+
+  private static ScopeKind computeRequiredKind(DomainImage image, Set<NameKey> plannedNames) {
+    Map<Bytes, Bytes> before = image.parent.getExpectedKeys();
+    Map<Bytes, Bytes> after = image.getExpectedKeys();
+    ScopeKind required = ScopeKind.NAMES;
+    for (Bytes key : Sets.union(before.keySet(), after.keySet())) {
+      if (EdgeKeys.ALL_DOMAIN_KEYS.contains(key)
+          || Objects.equals(before.get(key), after.get(key))) {
+        continue;
+      }
+      assertThat(EdgeKeys.decodeZoneId(key)).isEqualTo(image.change.zoneId());
+      if (!EdgeKeys.isNameKey(key)) {
+        required =
+            required.join(after.containsKey(key) ? ScopeKind.NAMES_AND_METADATA : ScopeKind.PURGE);
+      } else if (!plannedNames.contains(EdgeKeys.decodeName(key))) {
+        required =
+            required.join(
+                EdgeKeys.decodeName(key).isApex() ? ScopeKind.APEX_AND_METADATA : ScopeKind.FULL);
+      }
+    }
+    return required;
+  }
+}
