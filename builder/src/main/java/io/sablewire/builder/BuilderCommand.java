@@ -1,5 +1,7 @@
 package io.sablewire.builder;
 
+import io.sablewire.builder.audit.AuditOptions;
+import io.sablewire.builder.audit.Auditor;
 import io.sablewire.builder.sweep.SweepScheduler;
 import io.sablewire.changelog.ChangeLogProducer;
 import io.sablewire.core.build.BatchBuilder;
@@ -32,10 +34,12 @@ public final class BuilderCommand implements Callable<Integer> {
   @Mixin DatabaseOptions databaseOptions;
   @Mixin StoreOptions storeOptions;
   @Mixin BuilderOptions options;
+  @Mixin AuditOptions auditOptions;
 
   @Override
   public Integer call() throws Exception {
     options.validate();
+    auditOptions.validate();
     return Node.run(nodeOptions, this::startBuilder);
   }
 
@@ -97,6 +101,7 @@ public final class BuilderCommand implements Callable<Integer> {
       }
     }
     sweeps.startThreads(node);
+    Auditor.startThreads(node, database, client, scheduler, metrics, auditOptions);
     node.startThread(
         "open-work", new OpenWorkPoller(client, log, scheduler, sweeps::scheduleSweeps, metrics));
     ChangeConsumer consumer =

@@ -12,7 +12,7 @@ import io.sablewire.core.keys.KeyRange;
 import io.sablewire.core.keys.KeyValue;
 import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.DnsName;
-import io.sablewire.core.model.NameKey;
+import io.sablewire.store.format.StoreCodec;
 import io.sablewire.zonedb.Shard;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -99,7 +99,7 @@ public final class OrphanScanner {
       }
       scanGaps(gaps);
     }
-    scanGaps(List.of(new KeyRange(gapStart, NameKey.UPPER_BOUND)));
+    scanGaps(List.of(new KeyRange(gapStart, StoreCodec.EDGE_KEYS_END)));
   }
 
   private void scanGaps(List<KeyRange> gaps) {

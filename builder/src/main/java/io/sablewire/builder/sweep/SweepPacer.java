@@ -9,7 +9,7 @@ import java.util.function.Supplier;
  * Slows sweeps while edge nodes lag or compact, because bulk data ahead in the edge log delays
  * small zones. Sweeps never fall below a minimum rate. Thread-safe.
  */
-final class SweepPacer {
+public final class SweepPacer {
   private static final Duration MAX_ROOT_LAG = Duration.ofMillis(50);
   private static final Duration MAX_SITE_LAG = Duration.ofMillis(700);
   private static final long MAX_COMPACTION_DEBT_BYTES = 16L << 30;
@@ -21,13 +21,13 @@ final class SweepPacer {
   private long nextMaxRateNanos = System.nanoTime();
   private long lastGrantNanos = System.nanoTime();
 
-  SweepPacer(Supplier<StoreLoad> loads, int maxKeysPerSecond) {
+  public SweepPacer(Supplier<StoreLoad> loads, int maxKeysPerSecond) {
     this.loads = loads;
     this.maxKeysPerSecond = maxKeysPerSecond;
   }
 
   /** Waits until {@code keyCount} more keys may be written. */
-  void acquireKeys(int keyCount) throws InterruptedException {
+  public void acquireKeys(int keyCount) throws InterruptedException {
     if (keyCount > 0) {
       waitForTurn(keyCount);
     }

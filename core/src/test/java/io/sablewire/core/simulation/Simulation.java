@@ -198,7 +198,7 @@ final class Simulation {
   }
 
   void commitOffset(SimulatedBuilder builder, long offset) {
-    if (builder.equals(builders.getLast())) {
+    if (builder == builders.getLast()) {
       committedOffset = (int) offset;
     }
   }

@@ -248,10 +248,17 @@ public final class PostgresSnapshot implements ZoneSnapshot {
   /** Lists domains whose text form is above {@code afterName}, in the order of that form. */
   public List<ListedDomain> listDomains(String afterName, int maxCount) {
     return queryRows(
-        SnapshotSql.LIST_DOMAINS,
-        row -> new ListedDomain(DnsName.parse(row.getString(1)), row.getLong(2)),
-        afterName,
-        (long) maxCount);
+        SnapshotSql.LIST_DOMAINS, PostgresSnapshot::decodeListedDomain, afterName, (long) maxCount);
+  }
+
+  /** Returns domains from a random part of the table, in time that does not depend on its size. */
+  public List<ListedDomain> sampleDomains(int maxCount) {
+    return queryRows(
+        SnapshotSql.SAMPLE_DOMAINS, PostgresSnapshot::decodeListedDomain, (long) maxCount);
+  }
+
+  private static ListedDomain decodeListedDomain(ResultSet row) throws SQLException {
+    return new ListedDomain(DnsName.parse(row.getString(1)), row.getLong(2));
   }
 
   /** Lists the ids above {@code afterId} of zones that are not deleted, in order. */

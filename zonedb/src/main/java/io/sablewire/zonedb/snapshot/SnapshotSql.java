@@ -88,6 +88,13 @@ final class SnapshotSql {
   static final String LIST_DOMAINS =
       "SELECT name, version FROM domains WHERE name > ? ORDER BY name LIMIT ?";
 
+  /** Reads from a random heap page on. */
+  static final String SAMPLE_DOMAINS =
+      """
+      SELECT name, version FROM domains
+      WHERE ctid >= (SELECT format('(%s,0)', floor(random() * pg_relation_size('domains') / 8192))::tid)
+      LIMIT ?""";
+
   static final String LIST_ZONE_IDS =
       "SELECT id FROM zones WHERE id > ? AND deleted IS NOT TRUE ORDER BY id LIMIT ?";
 

@@ -93,6 +93,7 @@ class PostgresSnapshotTest {
       assertThat(snapshot.findZoneDomains(List.of(10L, 99L))).isEqualTo(Map.of(10L, domain));
       assertThat(snapshot.listDomains("a.test.", 1))
           .containsExactly(new PostgresSnapshot.ListedDomain(DnsName.parse("b.test"), 1));
+      assertThat(snapshot.sampleDomains(9)).isEqualTo(snapshot.listDomains("", 9));
       assertThat(snapshot.listZoneIds(0, 9)).containsExactly(11L, 12L);
       assertThat(snapshot.findAbsentDomains(List.of(domain, DnsName.ROOT)))
           .containsExactly(DnsName.ROOT);

@@ -79,6 +79,8 @@ class SnapshotPlanTest {
     SnapshotSource source = new SnapshotSource("plans", 1, Duration.ofMinutes(1));
     try (Connection connection = shard.getPrimaryConnection(source.getProfile());
         Statement statement = connection.createStatement()) {
+      assertThat(explainStatement(statement, SnapshotSql.SAMPLE_DOMAINS))
+          .contains("Tid Range Scan");
       for (Map.Entry<String, List<String>> entry : EXPECTED_INDEXES.entrySet()) {
         String plan = explainStatement(statement, entry.getKey());
         assertThat(

@@ -1,0 +1,257 @@
+package io.sablewire.builder.audit;
+
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.util.concurrent.RateLimiter;
+import io.prometheus.metrics.core.metrics.Counter;
+import io.sablewire.builder.BuildScheduler;
+import io.sablewire.builder.BuilderMetrics;
+import io.sablewire.core.audit.AuditListener;
+import io.sablewire.core.audit.Difference;
+import io.sablewire.core.audit.FullRebuild;
+import io.sablewire.core.audit.RangeComparer;
+import io.sablewire.core.build.StoreReader;
+import io.sablewire.core.model.DnsName;
+import io.sablewire.core.model.InvalidInputException;
+import io.sablewire.core.model.Zone;
+import io.sablewire.core.plan.BuildScope;
+import io.sablewire.core.store.DomainState;
+import io.sablewire.runtime.Node;
+import io.sablewire.store.StoreClient;
+import io.sablewire.zonedb.Shard;
+import io.sablewire.zonedb.ZoneDatabase;
+import io.sablewire.zonedb.snapshot.PostgresSnapshot;
+import io.sablewire.zonedb.snapshot.SnapshotSource;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.Semaphore;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Compares the owned domains with a full rebuild at a steady rate, and reports and repairs drift.
+ * It only finds keys: an ordinary guarded build re-reads and writes them.
+ */
+public final class Auditor implements Node.Task, AuditListener {
+  private static final Logger LOG = LoggerFactory.getLogger(Auditor.class);
+  private static final Duration READ_TIMEOUT = Duration.ofSeconds(30);
+  private static final Duration RETRY_INTERVAL = Duration.ofSeconds(2);
+
+  // Small reads, so that the audit adds no bursts to the latency of edits.
+  private static final int GROUP_DOMAINS = 64;
+  private static final int STEP_ROWS = 1024;
+  private static final int MAX_QUEUED_REPAIRS = 16;
+
+  private final DatabaseScan scan;
+  private final StoreReader store;
+  private final BuildScheduler scheduler;
+  private final Duration interval;
+  private final RateLimiter keyRate;
+  private final RateLimiter logRate = RateLimiter.create(10);
+  private final Semaphore repairPermits = new Semaphore(MAX_QUEUED_REPAIRS);
+  private final Counter comparedKeys;
+  private final Counter driftedKeys;
+  private final Counter invalidDomains;
+  private final Counter passes;
+
+  private Auditor(
+      DatabaseScan scan,
+      StoreReader store,
+      BuildScheduler scheduler,
+      BuilderMetrics metrics,
+      AuditOptions options) {
+    this.scan = scan;
+    this.store = store;
+    this.scheduler = scheduler;
+    interval = Duration.ofSeconds(options.intervalSeconds);
+    keyRate = RateLimiter.create(options.keysPerSecond);
+    comparedKeys =
+        metrics.createCounter("sablewire_audit_keys_total", "Edge keys that the auditor read.");
+    driftedKeys =
+        metrics.createCounter(
+            "sablewire_audit_drift_keys_total", "Edge keys that differed from a full rebuild.");
+    invalidDomains =
+        metrics.createCounter(
+            "sablewire_audit_invalid_domains_total", "Audits of domains whose rows are malformed.");
+    passes =
+        metrics.createCounter("sablewire_audit_passes_total", "Completed passes of the auditor.");
+  }
+
+  /** Starts the auditor and the backfill, and serves {@code POST /v1/backfill}. */
+  public static void startThreads(
+      Node node,
+      ZoneDatabase database,
+      StoreClient store,
+      BuildScheduler scheduler,
+      BuilderMetrics metrics,
+      AuditOptions options) {
+    SnapshotSource snapshots = new SnapshotSource("audit", 2, READ_TIMEOUT);
+    DatabaseScan scan = new DatabaseScan(database, snapshots, snapshots::openPreferringStandby);
+    Backfill backfill = new Backfill(scan, store, scheduler, metrics);
+    node.getAdminRouter()
+        .post("/v1/backfill")
+        .handler(node.createOperatorTokenCheck())
+        .handler(
+            context -> {
+              backfill.requestPass();
+              context.response().setStatusCode(202).end();
+            });
+    node.startThread("backfill", backfill);
+    node.startThread("auditor", new Auditor(scan, store, scheduler, metrics, options));
+  }
+
+  @Override
+  public void run() throws InterruptedException {
+    while (true) {
+      Thread.sleep(interval);
+      for (Shard shard : scan.getDatabase().getShards()) {
+        auditShard(shard);
+      }
+      OrphanScanner orphans = new OrphanScanner(scan, this::readPaced, this, (_, _) -> {});
+      runOrSkip(orphans::scanDomainKeys);
+      runOrSkip(orphans::scanZoneKeys);
+      passes.inc();
+    }
+  }
+
+  /** Starts at a random domain and wraps around, so that restarts leave no domain unaudited. */
+  private void auditShard(Shard shard) throws InterruptedException {
+    String start =
+        readWithRetries(shard, snapshot -> snapshot.sampleDomains(1)).stream()
+            .map(domain -> domain.name().toString())
+            .findFirst()
+            .orElse("");
+    auditNames(shard, start, _ -> true);
+    auditNames(shard, "", name -> name.toString().compareTo(start) <= 0);
+  }
+
+  private void auditNames(Shard shard, String afterName, Predicate<DnsName> isInRange)
+      throws InterruptedException {
+    String cursor = afterName;
+    while (true) {
+      String after = cursor;
+      List<DnsName> page =
+          readWithRetries(shard, snapshot -> snapshot.listDomains(after, GROUP_DOMAINS)).stream()
+              .map(PostgresSnapshot.ListedDomain::name)
+              .takeWhile(isInRange)
+              .toList();
+      if (page.isEmpty()) {
+        return;
+      }
+      keyRate.acquire(page.size());
+      runOrSkip(() -> auditDomains(shard, page.stream().filter(scheduler::isOwned).toList()));
+      cursor = page.getLast().toString();
+    }
+  }
+
+  private <T> T readWithRetries(Shard shard, Function<PostgresSnapshot, T> reader)
+      throws InterruptedException {
+    while (true) {
+      try {
+        return scan.readSnapshot(shard, reader);
+      } catch (RuntimeException e) {
+        LOG.warn("The auditor cannot list shard={}; retrying: {}", shard.getIndex(), e.toString());
+        Thread.sleep(RETRY_INTERVAL);
+      }
+    }
+  }
+
+  /** The next pass covers what a failure skips, so no domain can stop the auditor. */
+  private static void runOrSkip(Runnable step) throws InterruptedException {
+    try {
+      step.run();
+    } catch (RuntimeException e) {
+      LOG.warn("The auditor skips a step: {}", e.toString());
+      Thread.sleep(RETRY_INTERVAL);
+    }
+  }
+
+  private void auditDomains(Shard shard, List<DnsName> owned) {
+    if (owned.isEmpty()) {
+      return;
+    }
+    List<DnsName> settled =
+        store.read(StoreReader.Query.ofDomains(0, owned)).states().stream()
+            .filter(state -> !state.hasOpenWork())
+            .map(DomainState::domain)
+            .toList();
+    FullRebuild.Result rebuild =
+        scan.readSnapshot(
+            shard, snapshot -> FullRebuild.rebuildDomains(snapshot, settled, _ -> true));
+    rebuild.invalidDomains().forEach(this::reportInvalidDomain);
+    RangeComparer comparer = scan.createComparer(shard, this::readPaced, this);
+    comparer.compareRanges(rebuild.ranges());
+    for (Zone zone : rebuild.largeZones()) {
+      try {
+        scan.rebuildNames(
+            zone,
+            FullRebuild.NAMES_BELOW_APEX,
+            STEP_ROWS,
+            range -> {
+              if (!scheduler.isOwned(zone.domain())) {
+                throw new CancellationException("No longer the owner of domain=" + zone.domain());
+              }
+              comparer.compareRanges(List.of(range));
+            });
+      } catch (InvalidInputException e) {
+        reportInvalidDomain(zone.domain(), String.valueOf(e.getMessage()));
+      }
+    }
+  }
+
+  /** Charges a read for its keys or its seeks, whichever are more. */
+  private StoreReader.Result readPaced(StoreReader.Query query) {
+    StoreReader.Result result = store.read(query);
+    int keyCount = result.pages().stream().mapToInt(page -> page.entries().size()).sum();
+    comparedKeys.inc(keyCount);
+    keyRate.acquire(Math.max(GROUP_DOMAINS, Math.max(keyCount, query.ranges().size())));
+    return result;
+  }
+
+  private void reportInvalidDomain(DnsName domain, String reason) {
+    invalidDomains.inc();
+    LOG.atError()
+        .addKeyValue("domain", domain)
+        .log("The database holds a malformed row: {}", reason);
+  }
+
+  @Override
+  public void onDifferences(List<Difference> differences) {
+    DnsName domain = differences.getFirst().domain();
+    // One builder reports the keys that belong to no domain.
+    if (!scheduler.isOwned(requireNonNullElse(domain, DnsName.ROOT))) {
+      return;
+    }
+    driftedKeys.inc(differences.size());
+    if (logRate.tryAcquire()) {
+      LOG.atError()
+          .addKeyValue("domain", domain)
+          .log(
+              "Drift in {} edge keys; the first is {}", differences.size(), differences.getFirst());
+    }
+    // Keys of a zone that the database never had may be all that a restore from backup left of it.
+    if (domain != null) {
+      queueRepair(domain, Difference.computeRepairScopes(differences));
+    }
+  }
+
+  /** A build catches up on a lost event or flags a fork; normally it finds nothing to do. */
+  @Override
+  public void onChanging(DnsName domain) {
+    queueRepair(domain, Map.of());
+  }
+
+  private void queueRepair(DnsName domain, Map<Long, BuildScope> scopes) {
+    try {
+      repairPermits.acquire();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new CancellationException("The builder is stopping");
+    }
+    var _ = scheduler.addRepair(domain, scopes).whenComplete((_, _) -> repairPermits.release());
+  }
+}

@@ -1,0 +1,165 @@
+package io.sablewire.builder.audit;
+
+import com.google.common.collect.Lists;
+import io.prometheus.metrics.core.metrics.Counter;
+import io.sablewire.builder.BuildScheduler;
+import io.sablewire.builder.BuilderMetrics;
+import io.sablewire.builder.sweep.SweepPacer;
+import io.sablewire.core.build.StoreReader;
+import io.sablewire.core.store.DomainState;
+import io.sablewire.runtime.Node;
+import io.sablewire.store.StoreClient;
+import io.sablewire.zonedb.snapshot.PostgresSnapshot.ListedDomain;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiPredicate;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Builds the owned domains that the store lacks or holds at another version, as fast as the store
+ * accepts them. A pass starts on request, or when a random sample finds domains that stay absent.
+ */
+final class Backfill implements Node.Task {
+  private static final Logger LOG = LoggerFactory.getLogger(Backfill.class);
+  private static final Duration SAMPLE_INTERVAL = Duration.ofSeconds(2);
+  private static final int SAMPLE_DOMAINS = 64;
+  private static final int PAGE_DOMAINS = 2048;
+
+  /** Enough to keep the bulk workers busy; other bulk work waits behind these. */
+  private static final int MAX_QUEUED_BUILDS = 4096;
+
+  private final DatabaseScan scan;
+  private final StoreClient store;
+  private final BuildScheduler scheduler;
+  private final SweepPacer pacer;
+  private final Counter builtDomains;
+  private final BlockingQueue<Boolean> requests = new ArrayBlockingQueue<>(1);
+  private volatile boolean isRunning;
+
+  Backfill(DatabaseScan scan, StoreClient store, BuildScheduler scheduler, BuilderMetrics metrics) {
+    this.scan = scan;
+    this.store = store;
+    this.scheduler = scheduler;
+    pacer = new SweepPacer(store::getLoad, Integer.MAX_VALUE);
+    builtDomains =
+        metrics.createCounter(
+            "sablewire_backfill_domains_total", "Domains that the backfill built.");
+    metrics.registerGauge(
+        "sablewire_backfill_running",
+        "1 while a backfill pass runs or is requested.",
+        gauge -> gauge.call(isRunning || !requests.isEmpty() ? 1 : 0));
+  }
+
+  /** Requests a pass that starts after this call. */
+  void requestPass() {
+    requests.offer(true);
+  }
+
+  @Override
+  public void run() throws InterruptedException {
+    while (true) {
+      try {
+        List<ListedDomain> absent = findAbsent(sampleDomains());
+        // A new zone is absent too, but only until its event is built.
+        if (requests.poll(SAMPLE_INTERVAL.toMillis(), TimeUnit.MILLISECONDS) != null
+            || (!findAbsent(absent).isEmpty() && scheduler.getDomainCount() < MAX_QUEUED_BUILDS)) {
+          runPass();
+        }
+      } catch (RuntimeException e) {
+        LOG.warn("The backfill failed and will start again: {}", e.toString());
+        if (isRunning) {
+          requestPass();
+        }
+        Thread.sleep(SAMPLE_INTERVAL);
+      } finally {
+        isRunning = false;
+      }
+    }
+  }
+
+  private List<ListedDomain> sampleDomains() {
+    return scan.getDatabase().getShards().stream()
+        .flatMap(
+            shard ->
+                scan
+                    .readSnapshot(shard, snapshot -> snapshot.sampleDomains(SAMPLE_DOMAINS))
+                    .stream())
+        .toList();
+  }
+
+  private List<ListedDomain> findAbsent(List<ListedDomain> domains) {
+    return selectOwned(domains, (domain, state) -> domain.version() > 0 && state.batchId() == 0);
+  }
+
+  private List<ListedDomain> selectOwned(
+      List<ListedDomain> domains, BiPredicate<ListedDomain, DomainState> filter) {
+    List<ListedDomain> owned =
+        domains.stream().filter(domain -> scheduler.isOwned(domain.name())).toList();
+    if (owned.isEmpty()) {
+      return owned;
+    }
+    List<DomainState> states =
+        store
+            .read(StoreReader.Query.ofDomains(0, Lists.transform(owned, ListedDomain::name)))
+            .states();
+    return IntStream.range(0, owned.size())
+        .filter(i -> filter.test(owned.get(i), states.get(i)))
+        .mapToObj(owned::get)
+        .toList();
+  }
+
+  private void runPass() throws InterruptedException {
+    isRunning = true;
+    Set<Integer> partitions = scheduler.getOwnedPartitions();
+    LOG.info("Starting a backfill of partitions={}", partitions);
+    Semaphore permits = new Semaphore(MAX_QUEUED_BUILDS);
+    // The shards take turns, because each has its own workers.
+    Deque<Iterator<List<ListedDomain>>> listings = new ArrayDeque<>();
+    scan.getDatabase()
+        .getShards()
+        .forEach(shard -> listings.add(scan.listDomains(shard, "", PAGE_DOMAINS).iterator()));
+    while (!listings.isEmpty()) {
+      Iterator<List<ListedDomain>> pages = listings.removeFirst();
+      if (pages.hasNext()) {
+        buildPage(pages.next(), permits);
+        listings.addLast(pages);
+      }
+    }
+    permits.acquire(MAX_QUEUED_BUILDS);
+    LOG.info("Finished the backfill of partitions={}", partitions);
+    if (!partitions.containsAll(scheduler.getOwnedPartitions())) {
+      requestPass();
+    }
+  }
+
+  private void buildPage(List<ListedDomain> page, Semaphore permits) throws InterruptedException {
+    List<ListedDomain> stale =
+        selectOwned(
+            page,
+            (domain, state) ->
+                state.failure() == null && state.version().number() != domain.version());
+    pacer.acquireKeys(stale.size());
+    permits.acquire(stale.size());
+    for (ListedDomain domain : stale) {
+      var _ =
+          scheduler
+              .addRepair(domain.name(), Map.of())
+              .whenComplete(
+                  (_, error) -> {
+                    builtDomains.inc(error == null ? 1 : 0);
+                    permits.release();
+                  });
+    }
+  }
+}
