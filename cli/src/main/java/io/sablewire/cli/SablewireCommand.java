@@ -3,6 +3,7 @@ package io.sablewire.cli;
 import io.sablewire.api.ApiCommand;
 import io.sablewire.builder.BuilderCommand;
 import io.sablewire.cli.local.LocalCommand;
+import io.sablewire.cli.verify.VerifyCommand;
 import io.sablewire.edge.EdgeCommand;
 import io.sablewire.runtime.UsageException;
 import picocli.CommandLine;
@@ -18,6 +19,7 @@ import picocli.CommandLine.ScopeType;
     scope = ScopeType.INHERIT,
     subcommands = {
       LocalCommand.class,
+      VerifyCommand.class,
       ApiCommand.class,
       BuilderCommand.class,
       EdgeCommand.class,

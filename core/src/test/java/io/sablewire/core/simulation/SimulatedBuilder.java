@@ -93,7 +93,7 @@ final class SimulatedBuilder {
             .run();
       } else if (choice < 70) {
         consumeEvents();
-        startBuilds(Lane.values()[random.nextInt(Lane.values().length)]);
+        startBuilds(simulation.generator.chooseElement(List.of(Lane.values())));
       } else if (choice < 90) {
         pollOpenWork();
       } else if (choice < 95) {

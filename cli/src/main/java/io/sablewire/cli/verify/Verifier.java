@@ -1,0 +1,110 @@
+package io.sablewire.cli.verify;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Throwables;
+import com.google.common.collect.Maps;
+import com.google.common.net.HostAndPort;
+import io.sablewire.builder.audit.DatabaseScan;
+import io.sablewire.cli.launch.Role;
+import io.sablewire.cli.local.ClusterFile;
+import io.sablewire.runtime.Token;
+import io.sablewire.runtime.UsageException;
+import io.sablewire.store.StoreClient;
+import io.sablewire.store.StoreTransport;
+import io.sablewire.zonedb.Shard;
+import io.sablewire.zonedb.ZoneDatabase;
+import io.sablewire.zonedb.snapshot.SnapshotException;
+import io.sablewire.zonedb.snapshot.SnapshotSource;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Compares every edge node of a cluster with a full rebuild from its database. It writes nothing.
+ */
+public final class Verifier {
+  private static final Duration READ_TIMEOUT = Duration.ofMinutes(2);
+
+  /**
+   * How to verify.
+   *
+   * @param zoneId the only zone to compare; null for all zones and orphan keys
+   * @param settleTimeout how long domains that were changing are compared again
+   */
+  public record Options(@Nullable Long zoneId, Duration settleTimeout, int threadCount) {
+    public static final Options DEFAULT =
+        new Options(
+            null,
+            Duration.ofSeconds(10),
+            Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, 12));
+
+    public Options withZone(long id) {
+      return new Options(id, settleTimeout, threadCount);
+    }
+
+    public Options withSettleTimeout(Duration timeout) {
+      return new Options(zoneId, timeout, threadCount);
+    }
+  }
+
+  private Verifier() {}
+
+  /**
+   * Verifies all changes that were saved before the call.
+   *
+   * @throws UsageException if the database cannot be read or lacks the zone
+   */
+  public static VerifyReport verifyCluster(ClusterFile cluster, Options options)
+      throws InterruptedException {
+    Map<String, StoreClient> nodes = connectToNodes(cluster);
+    try (ZoneDatabase database = ZoneDatabase.open(cluster.databaseUrls());
+        TaskGroup tasks = new TaskGroup(options.threadCount())) {
+      SnapshotSource snapshots =
+          new SnapshotSource("verify", options.threadCount() + 1, READ_TIMEOUT);
+      Map<Shard, String> walPositions =
+          Maps.toMap(database.getShards(), snapshots::readWalPosition);
+      DatabaseScan scan =
+          new DatabaseScan(
+              database,
+              snapshots,
+              shard -> snapshots.openAtOrAfter(shard, requireNonNull(walPositions.get(shard))));
+      return new Verification(scan, Collections.unmodifiableMap(nodes), tasks, options.zoneId())
+          .run(options.settleTimeout());
+    } catch (SnapshotException | CompletionException e) {
+      for (Throwable cause : Throwables.getCausalChain(e)) {
+        if (cause instanceof SnapshotException) {
+          throw new UsageException("%s", String.valueOf(cause.getMessage()));
+        }
+      }
+      throw e;
+    } finally {
+      nodes.values().forEach(StoreClient::close);
+    }
+  }
+
+  private static Map<String, StoreClient> connectToNodes(ClusterFile cluster) {
+    StoreTransport transport =
+        new StoreTransport(
+            new Token(cluster.clusterToken()),
+            cluster.tlsCa() == null ? null : Path.of(cluster.tlsCa()));
+    Map<String, HostAndPort> addresses = new TreeMap<>();
+    for (ClusterFile.NodeEntry node : cluster.findNodes(Role.EDGE)) {
+      if (node.storeAddress() == null) {
+        throw new UsageException("Edge node=%s has no store_address in cluster.json", node.name());
+      }
+      addresses.put(node.name(), HostAndPort.fromString(node.storeAddress()));
+    }
+    if (addresses.isEmpty()) {
+      throw new UsageException("cluster.json lists no edge node");
+    }
+    return Maps.toMap(
+        addresses.keySet(),
+        name -> new StoreClient(List.of(requireNonNull(addresses.get(name))), transport));
+  }
+}

@@ -1,0 +1,61 @@
+package io.sablewire.cli.verify;
+
+import io.sablewire.cli.local.ClusterFile;
+import io.sablewire.runtime.UsageException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** The {@code verify} command. */
+@Command(
+    name = "verify",
+    description = "Compares every edge node's keys with a full rebuild from the database.",
+    exitCodeListHeading = "Exit codes:%n",
+    exitCodeList = {
+      "0:Every node is identical to the rebuild.",
+      "1:Keys differ.",
+      "2:A node, a domain or the database could not be read.",
+      "3:Nothing differs, but some zones were still changing."
+    })
+public final class VerifyCommand implements Callable<Integer> {
+  @Spec CommandSpec spec;
+
+  @Option(
+      names = "--dir",
+      paramLabel = "D",
+      description = "The directory of cluster.json. Default: ${DEFAULT-VALUE}.")
+  Path clusterDirectory = Path.of(ClusterFile.DEFAULT_DIRECTORY);
+
+  @Option(names = "--zone", paramLabel = "ID", description = "Compare only this zone.")
+  @Nullable Long zoneId;
+
+  @Option(
+      names = "--settle-timeout",
+      paramLabel = "SECONDS",
+      description = "How long to retry zones that are changing. Default: ${DEFAULT-VALUE}.")
+  long settleTimeoutSeconds = Verifier.Options.DEFAULT.settleTimeout().toSeconds();
+
+  @Option(
+      names = "--threads",
+      paramLabel = "N",
+      description = "Parallel comparisons. Default: ${DEFAULT-VALUE}.")
+  int threadCount = Verifier.Options.DEFAULT.threadCount();
+
+  @Override
+  public Integer call() throws InterruptedException {
+    if (threadCount < 1 || threadCount > 64 || settleTimeoutSeconds < 0) {
+      throw new UsageException("--threads must be 1 to 64 and --settle-timeout at least 0");
+    }
+    VerifyReport report =
+        Verifier.verifyCluster(
+            ClusterFile.read(clusterDirectory),
+            new Verifier.Options(zoneId, Duration.ofSeconds(settleTimeoutSeconds), threadCount));
+    spec.commandLine().getOut().println(report);
+    return report.getExitCode();
+  }
+}
