@@ -24,5 +24,12 @@
       <version>11.8.1</version>
       <classifier>linux64</classifier>
     </dependency>
+    <dependency>
+      <groupId>io.sablewire</groupId>
+      <artifactId>sablewire-store-client</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

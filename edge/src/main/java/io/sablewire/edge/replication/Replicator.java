@@ -45,7 +45,7 @@ public final class Replicator {
     this.installer = installer;
     this.metrics = metrics;
     digestChecker = new DigestChecker(status, metrics);
-    barrier = new StartupBarrier(upstream);
+    requireNewBarrier();
   }
 
   /** Replicates until interrupted. */
@@ -85,6 +85,10 @@ public final class Replicator {
     }
   }
 
+  private void requireNewBarrier() {
+    barrier = new StartupBarrier(upstream::appendBarrier, System::nanoTime);
+  }
+
   private void applyFrame(byte[] frame) {
     long startNanos = System.nanoTime();
     AppliedFrame applied = store.applyFrame(frame);
@@ -101,7 +105,7 @@ public final class Replicator {
       backoff.sleep();
     }
     if (!store.isReady()) {
-      barrier = new StartupBarrier(upstream);
+      requireNewBarrier();
     }
   }
 
@@ -110,12 +114,12 @@ public final class Replicator {
       case CORRUPTION -> {
         LOG.error("Discarding the replica to bootstrap again: {}", failure.getMessage());
         metrics.quarantines.inc();
-        barrier = new StartupBarrier(upstream);
+        requireNewBarrier();
         store.discardReplica();
       }
       case OTHER -> {
         LOG.error("Reopening the replica: {}", failure.getMessage());
-        barrier = new StartupBarrier(upstream);
+        requireNewBarrier();
         store.close();
         frameCache.close();
       }

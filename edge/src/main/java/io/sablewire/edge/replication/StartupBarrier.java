@@ -3,6 +3,8 @@ package io.sablewire.edge.replication;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,14 +19,16 @@ final class StartupBarrier {
 
   private static final int MAX_RENEWALS = 4;
 
-  private final Upstream upstream;
+  private final Supplier<CompletableFuture<Long>> appendBarrier;
+  private final LongSupplier nanoClock;
   private @Nullable CompletableFuture<Long> barrier;
   private long requestPosition;
   private long requestNanos;
   private int renewalCount;
 
-  StartupBarrier(Upstream upstream) {
-    this.upstream = upstream;
+  StartupBarrier(Supplier<CompletableFuture<Long>> appendBarrier, LongSupplier nanoClock) {
+    this.appendBarrier = appendBarrier;
+    this.nanoClock = nanoClock;
   }
 
   /** Returns whether a replica at {@code position} may serve, and requests a barrier if needed. */
@@ -34,15 +38,15 @@ final class StartupBarrier {
       if (barrier.resultNow() > position || barrier.resultNow() <= requestPosition) {
         return false;
       }
-      if (System.nanoTime() - requestNanos < MAX_CATCH_UP_TIME.toNanos()
+      if (nanoClock.getAsLong() - requestNanos < MAX_CATCH_UP_TIME.toNanos()
           || renewalCount++ == MAX_RENEWALS) {
         return true;
       }
     }
     if (barrier == null || barrier.isDone()) {
       requestPosition = position;
-      requestNanos = System.nanoTime();
-      barrier = upstream.appendBarrier();
+      requestNanos = nanoClock.getAsLong();
+      barrier = appendBarrier.get();
     }
     return false;
   }

@@ -1,0 +1,280 @@
+package io.sablewire.edge.replica;
+
+import static io.sablewire.store.TestBatches.createBatch;
+import static io.sablewire.store.TestBatches.createKey;
+import static io.sablewire.store.TestBatches.createPuts;
+import static io.sablewire.store.TestBatches.createState;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.collect.Iterables;
+import com.google.common.io.MoreFiles;
+import io.sablewire.core.keys.EdgeKeys;
+import io.sablewire.core.keys.KeyRange;
+import io.sablewire.core.model.Bytes;
+import io.sablewire.core.model.DnsName;
+import io.sablewire.core.model.NameKey;
+import io.sablewire.core.model.Partitions;
+import io.sablewire.core.plan.ScopeKind;
+import io.sablewire.core.store.BuildRecord;
+import io.sablewire.core.store.EdgeBatch;
+import io.sablewire.core.store.Failure;
+import io.sablewire.core.store.Mutation;
+import io.sablewire.runtime.UsageException;
+import io.sablewire.store.format.Frames;
+import io.sablewire.store.format.StoreCodec;
+import io.sablewire.store.proto.LogFormat.Build;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.rocksdb.RocksDBException;
+
+@Timeout(120)
+final class EdgeStoreTest {
+  static final RocksSettings SETTINGS = new RocksSettings(64 << 20, 1 << 20);
+  private static final DnsName DOMAIN = DnsName.parse("a.test");
+
+  @TempDir Path directory;
+  private EdgeStore store;
+
+  @BeforeEach
+  void openStore() {
+    store = new EdgeStore(directory.resolve("replica"), SETTINGS);
+    reopenStore();
+  }
+
+  @AfterEach
+  void closeStore() {
+    store.close();
+  }
+
+  @Test
+  void acceptsAChainOfBatchesInOneFrameAndRejectsAStaleParent() {
+    AppliedFrame applied =
+        applyBatches(
+            createBatch("a.test", 1, createPuts(1, 3, 8)),
+            createBatch("a.test", 2, List.of(new Mutation.Delete(createKey(1, 0)))),
+            createBatch("a.test", 2, createPuts(1, 9, 8)));
+    assertThat(List.of(applied.acceptedCount(), applied.rejectedCount())).containsExactly(2, 1);
+    assertThat(applied.keyCount()).isEqualTo(4);
+    reopenStore();
+    assertThat(listKeys()).containsExactly(createKey(1, 1), createKey(1, 2));
+    assertThat(store.getCursor().position()).isEqualTo(1);
+  }
+
+  @Test
+  void keepsAnOpenSnapshotUnchanged() {
+    applyBatches(createBatch("a.test", 1, createPuts(1, 1, 8)));
+    try (ReplicaSnapshot old = store.openSnapshot()) {
+      applyBatches(
+          createBatch("a.test", 2, List.of(new Mutation.DeleteRange(EdgeKeys.getZoneRange(1)))));
+      assertThat(old.getValue(createKey(1, 0).array())).hasSize(8);
+      assertThat(old.getDomainVersion(EdgeKeys.getDomainKey(DOMAIN).array())).isEqualTo(1);
+      assertThat(listKeys()).isEmpty();
+    }
+  }
+
+  @Test
+  void appliesASpanningBatchOnItsLastFrameAcrossRestarts() {
+    List<byte[]> frames = encodeSpanningBatch("a.test", 1);
+    for (byte[] frame : frames) {
+      assertThat(listKeys()).isEmpty();
+      applyBatches(createBatch("b.test", 1, List.of()));
+      store.applyFrame(frame);
+      reopenStore();
+    }
+    assertThat(listKeys()).hasSize(1200);
+    try (ReplicaSnapshot snapshot = store.openSnapshot()) {
+      assertThat(snapshot.getValue(ReplicaKeys.getFragmentKey(1, 0))).isNull();
+    }
+  }
+
+  @Test
+  void dropsATransferWithAMissingFragment() {
+    List<byte[]> frames = encodeSpanningBatch("a.test", 1);
+    store.applyFrame(frames.get(0));
+    store.applyFrame(frames.get(2));
+    store.applyFrame(frames.get(1));
+    store.applyFrame(frames.get(2));
+    assertThat(listKeys()).isEmpty();
+  }
+
+  @Test
+  void evictsOnlyTheOldestOpenTransfer() {
+    List<List<byte[]>> transfers = new ArrayList<>();
+    for (int id = 0; id <= FragmentAssembler.MAX_OPEN_TRANSFERS; id++) {
+      transfers.add(encodeSpanningBatch("d" + id + ".test", id));
+      store.applyFrame(transfers.getLast().get(0));
+    }
+    for (int id = 0; id < 2; id++) {
+      store.applyFrame(transfers.get(id).get(1));
+      assertThat(store.applyFrame(transfers.get(id).get(2)).acceptedCount()).isEqualTo(id);
+    }
+  }
+
+  @Test
+  void indexesOpenWorkByPartition() {
+    List<Integer> partitions = IntStream.range(0, Partitions.COUNT).boxed().toList();
+    for (int i = 0; i < 600; i++) {
+      applyBatches(
+          new EdgeBatch(
+              0, createState("d" + i + ".test", 1, new Failure("x", false)), List.of(), List.of()));
+    }
+    applyBatches(createBatch("d0.test", 2, List.of()));
+    try (ReplicaSnapshot snapshot = store.openSnapshot()) {
+      List<DnsName> listed = new ArrayList<>();
+      for (int pageIndex = 0; pageIndex < 100; pageIndex++) {
+        snapshot
+            .listOpenWork(partitions, Iterables.getLast(listed, null), 7)
+            .forEach(state -> listed.add(StoreCodec.decodeDomain(state.getDomain())));
+      }
+      assertThat(listed)
+          .hasSize(599)
+          .doesNotHaveDuplicates()
+          .doesNotContain(DnsName.parse("d0.test"));
+      assertThat(snapshot.listOpenWork(List.of(255), null, 600))
+          .hasSize(
+              (int)
+                  listed.stream().filter(domain -> Partitions.getPartition(domain) == 255).count());
+      assertThat(snapshot.listStates(DnsName.parse("d0.test"), 1000)).hasSize(599);
+    }
+  }
+
+  @Test
+  void listsBuildsNewestFirstAndReplacesTheEntryOfASweep() {
+    long[] buildSequences = {1, 2, 2};
+    for (int id = 1; id <= 3; id++) {
+      BuildRecord build =
+          new BuildRecord(7, buildSequences[id - 1], ScopeKind.FULL, "", 0, id, 0, 0, 0);
+      applyBatches(
+          new EdgeBatch(id - 1, createState("a.test", id, null), List.of(), List.of(build)));
+    }
+    try (ReplicaSnapshot snapshot = store.openSnapshot()) {
+      assertThat(snapshot.listBuilds(7, 10))
+          .extracting(Build::getToVersion)
+          .containsExactly(3L, 1L);
+      assertThat(snapshot.listBuilds(6, 10)).isEmpty();
+    }
+  }
+
+  @Test
+  void findsAKeyBehindManyTombstones() {
+    List<Mutation> puts = createPuts(1, 10_000, 1);
+    applyBatches(createBatch("a.test", 1, puts));
+    applyBatches(
+        createBatch(
+            "a.test",
+            2,
+            IntStream.range(0, 9999)
+                .<Mutation>mapToObj(i -> new Mutation.Delete(createKey(1, i)))
+                .toList()));
+    try (ReplicaSnapshot snapshot = store.openSnapshot()) {
+      assertThat(snapshot.containsKeyWithPrefix(EdgeKeys.getNameKey(1, NameKey.APEX).array()))
+          .isTrue();
+      assertThat(snapshot.containsKeyWithPrefix(createKey(1, 5).array())).isFalse();
+    }
+  }
+
+  @Test
+  void releasesVersionWaitersAtTheirVersion() {
+    CompletableFuture<Boolean> waiter = store.awaitVersion(DOMAIN, 2, Duration.ofMinutes(1));
+    applyBatches(createBatch("a.test", 1, List.of()));
+    assertThat(waiter).isNotDone();
+    applyBatches(createBatch("a.test", 2, List.of()));
+    assertThat(waiter).isCompletedWithValue(true);
+    assertThat(store.awaitVersion(DOMAIN, 1, Duration.ofMinutes(1))).isCompletedWithValue(true);
+  }
+
+  @Test
+  void refusesACheckpointOlderThanTheReplica() {
+    applyBatches(createBatch("a.test", 1, createPuts(1, 1, 8)));
+    Path checkpoint = createCheckpoint();
+    applyBatches(createBatch("a.test", 2, createPuts(1, 2, 8)));
+    assertThatThrownBy(() -> store.installCheckpoint(checkpoint))
+        .hasMessageContaining("position=1 is below");
+    assertThat(listKeys()).hasSize(2);
+  }
+
+  @Test
+  void refusesACorruptCheckpointAndQuarantinesACorruptReplica() throws IOException {
+    applyBatches(createBatch("a.test", 1, createPuts(1, 400, 1000)));
+    Path checkpoint = createCheckpoint();
+    // The checkpoint and the replica share the file through a hard link.
+    Path table =
+        Iterables.find(MoreFiles.listFiles(checkpoint), file -> file.toString().endsWith(".sst"));
+    try (FileChannel file = FileChannel.open(table, StandardOpenOption.WRITE)) {
+      file.write(ByteBuffer.allocate(16), 100_000);
+    }
+    assertThatThrownBy(() -> store.installCheckpoint(checkpoint))
+        .hasMessageContaining("checksum mismatch");
+    assertThat(store.isReady()).isTrue();
+    assertThatThrownBy(this::listKeys).isInstanceOf(ReplicaException.class);
+    assertThatThrownBy(store::openSnapshot).isInstanceOf(NotServingException.class);
+    assertThatThrownBy(store::ensureOpen)
+        .isInstanceOfSatisfying(
+            ReplicaException.class,
+            e -> assertThat(e.getKind()).isEqualTo(ReplicaException.Kind.CORRUPTION));
+  }
+
+  @Test
+  void refusesAReplicaOfAnotherFormatVersion() throws RocksDBException {
+    store.close();
+    try (Replica replica = new Replica(directory.resolve("replica"), SETTINGS)) {
+      replica.database.put(ReplicaKeys.HEADER, ByteBuffer.allocate(16).putInt(2).array());
+    }
+    assertThatThrownBy(store::ensureOpen)
+        .isInstanceOf(UsageException.class)
+        .hasMessageContaining("formatVersion=2");
+  }
+
+  private Path createCheckpoint() {
+    try (ReplicaSnapshot snapshot = store.openSnapshot()) {
+      snapshot.createCheckpoint(directory.resolve("checkpoint"));
+    }
+    return directory.resolve("checkpoint");
+  }
+
+  private void reopenStore() {
+    store.close();
+    store.ensureOpen();
+    assertThat(store.isReady()).isFalse();
+    store.startServing();
+  }
+
+  private static List<byte[]> encodeSpanningBatch(String domain, long transferId) {
+    List<byte[]> frames =
+        Frames.encodeFrames(
+            StoreCodec.encodeRecord(createBatch(domain, 1, createPuts(1, 1200, 1000))), transferId);
+    assertThat(frames).hasSize(3);
+    return frames;
+  }
+
+  private AppliedFrame applyBatches(EdgeBatch... batches) {
+    ByteArrayOutputStream payload = new ByteArrayOutputStream();
+    Arrays.stream(batches).map(StoreCodec::encodeRecord).forEach(payload::writeBytes);
+    return store.applyFrame(Frames.encodeFrame(payload.toByteArray()));
+  }
+
+  private List<Bytes> listKeys() {
+    List<Bytes> keys = new ArrayList<>();
+    try (ReplicaSnapshot snapshot = store.openSnapshot()) {
+      snapshot.scanEdgeKeys(
+          new KeyRange(Bytes.EMPTY, ReplicaKeys.END), (key, _) -> keys.add(Bytes.wrap(key)));
+    }
+    return keys;
+  }
+}

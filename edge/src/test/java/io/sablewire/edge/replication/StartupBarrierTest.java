@@ -1,0 +1,49 @@
+package io.sablewire.edge.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+final class StartupBarrierTest {
+  private final List<CompletableFuture<Long>> requests = new ArrayList<>();
+  private long nowNanos;
+  private final StartupBarrier barrier =
+      new StartupBarrier(
+          () -> {
+            requests.add(new CompletableFuture<>());
+            return requests.getLast();
+          },
+          () -> nowNanos);
+
+  @Test
+  void passesOnlyAtTheAcknowledgedPosition() {
+    assertThat(barrier.checkPassed(10)).isFalse();
+    requests.getLast().completeExceptionally(new IOException("no leader"));
+    assertThat(barrier.checkPassed(15)).isFalse();
+    requests.getLast().complete(20L);
+    assertThat(barrier.checkPassed(19)).isFalse();
+    assertThat(barrier.checkPassed(20)).isTrue();
+  }
+
+  @Test
+  void ignoresABarrierFromALogThatIsBehindTheReplica() {
+    assertThat(barrier.checkPassed(10)).isFalse();
+    requests.getLast().complete(3L);
+    assertThat(barrier.checkPassed(10)).isFalse();
+  }
+
+  @Test
+  void renewsTheBarrierAfterALongCatchUp() {
+    assertThat(barrier.checkPassed(0)).isFalse();
+    requests.getLast().complete(20L);
+    nowNanos += Duration.ofMinutes(1).toNanos();
+    assertThat(barrier.checkPassed(20)).isFalse();
+    requests.getLast().complete(30L);
+    assertThat(barrier.checkPassed(30)).isTrue();
+  }
+}

@@ -1,0 +1,114 @@
+package io.sablewire.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.sablewire.store.format.Frames;
+import io.sablewire.store.format.StoreCodec;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.stream.Collectors;
+import org.apache.kafka.clients.producer.MockProducer;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.errors.InterruptException;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+final class EdgeLogWriterTest {
+  private final Semaphore startedRequests = new Semaphore(0);
+  private final Semaphore allowedRequests = new Semaphore(0);
+  private final MockProducer<byte[], byte[]> producer =
+      new MockProducer<>(false, null, new ByteArraySerializer(), new ByteArraySerializer()) {
+        @Override
+        @SuppressWarnings("UnsynchronizedOverridesSynchronized") // Blocks without the monitor.
+        public void flush() {
+          startedRequests.release();
+          try {
+            allowedRequests.acquire();
+          } catch (InterruptedException e) {
+            throw new InterruptException(e);
+          }
+          super.flush();
+        }
+      };
+  private final EdgeLogWriter writer = new EdgeLogWriter(producer);
+
+  @BeforeEach
+  void holdOneRequestInFlight() throws InterruptedException {
+    var _ = writer.appendBarrier();
+    startedRequests.acquire();
+  }
+
+  @AfterEach
+  void closeWriter() {
+    writer.close();
+  }
+
+  @Test
+  void packsSmallBatchesIntoOneFrameAheadOfBulkFrames() {
+    CompletableFuture<Long> bulk = appendBatch("giant.test", 1, 1200);
+    CompletableFuture<Long> first = appendBatch("a.test", 1, 1);
+    CompletableFuture<Long> second = appendBatch("b.test", 1, 1);
+    allowedRequests.release(100);
+    assertThat(List.of(first.join(), second.join(), bulk.join())).containsExactly(2L, 2L, 5L);
+    assertThat(describeFrames())
+        .containsExactly("", "a.test./1 b.test./1", "fragment", "fragment", "fragment");
+  }
+
+  @Test
+  void keepsTheOrderOfOneDomainAcrossLanes() {
+    var _ = appendBatch("a.test", 1, 1);
+    var _ = appendBatch("a.test", 2, 100);
+    CompletableFuture<Long> last = appendBatch("a.test", 3, 1);
+    var _ = appendBatch("b.test", 1, 1);
+    allowedRequests.release(100);
+    assertThat(last.join()).isEqualTo(4);
+    assertThat(describeFrames())
+        .containsExactly("", "a.test./1 b.test./1", "a.test./2", "a.test./3");
+  }
+
+  @Test
+  void failsOnlyTheAppendsOfAFailedRequest() throws InterruptedException {
+    CompletableFuture<Long> failed = appendBatch("a.test", 1, 1);
+    allowedRequests.release();
+    startedRequests.acquire();
+    CompletableFuture<Long> next = appendBatch("b.test", 1, 1);
+    producer.errorNext(new KafkaException("no leader"));
+    allowedRequests.release(100);
+    assertThatThrownBy(failed::join).hasMessageContaining("no leader");
+    assertThat(next.join()).isEqualTo(3);
+  }
+
+  @Test
+  void failsQueuedAppendsWhenClosed() {
+    CompletableFuture<Long> queued = appendBatch("a.test", 1, 1);
+    writer.close();
+    assertThat(queued).isCompletedExceptionally();
+    assertThat(writer.appendBarrier()).isCompletedExceptionally();
+  }
+
+  private CompletableFuture<Long> appendBatch(String domain, long batchId, int kilobytes) {
+    return writer.append(
+        List.of(
+            TestBatches.createBatch(domain, batchId, TestBatches.createPuts(1, kilobytes, 1000))));
+  }
+
+  private List<String> describeFrames() {
+    return producer.history().stream()
+        .map(record -> Frames.decodeFrame(record.value()))
+        .map(
+            record ->
+                record.hasFragment()
+                    ? "fragment"
+                    : record.getBatchesList().stream()
+                        .map(StoreCodec::decodeBatch)
+                        .map(batch -> batch.domain() + "/" + batch.batchId())
+                        .collect(Collectors.joining(" ")))
+        .toList();
+  }
+}

@@ -1,0 +1,263 @@
+package io.sablewire.systemtests;
+
+import static io.sablewire.store.TestBatches.createBatch;
+import static io.sablewire.store.TestBatches.createKey;
+import static io.sablewire.store.TestBatches.createPuts;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import com.google.common.net.HostAndPort;
+import io.sablewire.cli.launch.Role;
+import io.sablewire.cli.local.ClusterFile;
+import io.sablewire.core.keys.EdgeKeys;
+import io.sablewire.core.keys.KeyValue;
+import io.sablewire.core.model.Bytes;
+import io.sablewire.core.store.Mutation;
+import io.sablewire.runtime.KafkaTopics;
+import io.sablewire.runtime.Token;
+import io.sablewire.store.EdgeLogWriter;
+import io.sablewire.store.StoreClient;
+import io.sablewire.store.StoreTransport;
+import io.sablewire.store.SyncStatus;
+import io.sablewire.store.proto.StoreRpc.Site;
+import io.sablewire.systemtests.harness.TestCluster;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.awaitility.core.ConditionFactory;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.rocksdb.ColumnFamilyDescriptor;
+import org.rocksdb.RocksDB;
+
+/**
+ * Two roots and three relays, as processes, with one child each. The test writes the edge log
+ * itself, so that it knows every key that each node must hold.
+ */
+final class EdgeTreeTest {
+  private static final int EDGE_COUNT = 5;
+  private static final String ROOT = "edge-2";
+  private static final String RELAY = "edge-5";
+  private static final SortedMap<Bytes, Bytes> EXPECTED_KEYS = new TreeMap<>();
+
+  private static TestCluster cluster;
+  private static EdgeLogWriter writer;
+  private static StoreClient store;
+  private static long zoneCount;
+
+  @BeforeAll
+  static void startCluster() throws Exception {
+    cluster =
+        TestCluster.start(
+            "--small",
+            "--edges=" + EDGE_COUNT,
+            "--root-edges=2",
+            "--set=edge:max-children=1",
+            "--set=edge:digest-interval-seconds=1");
+    for (String name : List.of("builder-1", "api-1", "database-1")) {
+      cluster.killNode(name);
+    }
+    writer = new EdgeLogWriter(cluster.readFile().createKafkaOptions(), "test");
+    store = createClient(cluster.readFile().storeAddresses());
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    store.close();
+    writer.close();
+    cluster.close();
+  }
+
+  @BeforeEach
+  @AfterEach
+  void assertAllNodesHoldTheExpectedKeys() {
+    long position = appendZone(10);
+    waitForSyncStatus(position, EDGE_COUNT);
+    List<KeyValue> expected =
+        EXPECTED_KEYS.entrySet().stream()
+            .map(entry -> new KeyValue(entry.getKey(), entry.getValue()))
+            .toList();
+    for (ClusterFile.NodeEntry node : cluster.readFile().findNodes(Role.EDGE)) {
+      try (StoreClient client = createClient(List.of(node.storeAddress()))) {
+        assertThat(ImmutableList.copyOf(client.scanKeys(position, EdgeKeys.ALL_ZONE_KEYS)))
+            .as(node.name())
+            .isEqualTo(expected);
+      }
+    }
+  }
+
+  @Test
+  void relaysASpanningBatchAndSkipsAForeignRecord() throws Exception {
+    long keysBefore = readMetric(RELAY, "keys_written_total");
+    try (var producer =
+        new KafkaProducer<byte[], byte[]>(
+            cluster.readFile().createKafkaOptions().createProducerProperties("foreign"))) {
+      producer
+          .send(new ProducerRecord<>(KafkaTopics.EDGE_LOG, "not a frame".getBytes(UTF_8)))
+          .get();
+    }
+    waitForSyncStatus(appendZone(25_000), EDGE_COUNT);
+    awaitCondition().until(() -> readMetric(RELAY, "keys_written_total") == keysBefore + 25_000);
+  }
+
+  @Test
+  void replacesAFrozenParent() throws Exception {
+    String parent = findRelayWithChild();
+    cluster.pauseNode(parent);
+    waitForSyncStatus(appendZone(10), EDGE_COUNT - 1);
+    awaitCondition().until(() -> !findSite(parent).getIsReachable());
+    cluster.resumeNode(parent);
+  }
+
+  @Test
+  void bootstrapsEmptyRootAndRelayAfterRetentionHasPassed() throws Exception {
+    for (String name : List.of(ROOT, RELAY)) {
+      cluster.killNode(name);
+      cluster.emptyDataDirectory(name);
+    }
+    long position = appendZone(1000);
+    waitForSyncStatus(position, EDGE_COUNT - 2);
+    try (Admin admin =
+        Admin.create(cluster.readFile().createKafkaOptions().createAdminProperties("test"))) {
+      admin
+          .deleteRecords(
+              Map.of(
+                  new TopicPartition(KafkaTopics.EDGE_LOG, 0),
+                  RecordsToDelete.beforeOffset(position)))
+          .all()
+          .get();
+    }
+    cluster.startNodeWithoutWaiting(ROOT);
+    cluster.startNode(RELAY);
+    cluster.startNode(ROOT);
+    assertThat(readMetric(ROOT, "checkpoints_installed_total")).isPositive();
+  }
+
+  @Test
+  void answersNothingWithoutABarrier() throws Exception {
+    cluster.killNode(RELAY);
+    appendZone(10);
+    cluster.pauseNode("log-1");
+    try {
+      cluster.startNodeWithoutWaiting(RELAY);
+      // The node catches up with its parent, which is not enough.
+      awaitCondition()
+          .ignoreExceptions()
+          .until(() -> readMetric(RELAY, "keys_written_total") >= 10);
+      assertThat(sendAdminRequest(RELAY, "/v1/domains/zone-1.test").statusCode()).isEqualTo(503);
+      assertThat(cluster.isNodeReady(RELAY)).isFalse();
+    } finally {
+      cluster.resumeNode("log-1");
+    }
+    cluster.startNode(RELAY);
+    HttpResponse<String> keys =
+        sendAdminRequest(RELAY, "/v1/domains/zone-1.test/keys?min_sequence=1");
+    assertThat(keys.headers().firstValue("Sablewire-Sequence")).contains("1");
+    assertThat(sendAdminRequest(RELAY, "/v1/domains/zone-1.test/keys?min_sequence=2").statusCode())
+        .isEqualTo(503);
+  }
+
+  @Test
+  void findsAndRepairsAKeyThatWasAlteredOnOneNode() throws Exception {
+    cluster.stopNode(RELAY);
+    String replica = cluster.getDataDirectory(RELAY).resolve("replica").toString();
+    RocksDB.loadLibrary();
+    try (RocksDB database =
+        RocksDB.open(
+            replica,
+            List.of(
+                new ColumnFamilyDescriptor(RocksDB.DEFAULT_COLUMN_FAMILY),
+                new ColumnFamilyDescriptor("builds".getBytes(UTF_8))),
+            new ArrayList<>())) {
+      database.put(createKey(1, 0).array(), "altered".getBytes(UTF_8));
+    }
+    cluster.startNode(RELAY);
+    awaitCondition().until(() -> readMetric(RELAY, "quarantines_total") == 1);
+    assertThat(readMetric("edge-1", "quarantines_total")).isZero();
+  }
+
+  /** Appends a batch that creates a zone, and returns its position. */
+  private static long appendZone(int keyCount) {
+    List<Mutation> puts = createPuts(++zoneCount, keyCount, 32);
+    for (Mutation put : puts) {
+      EXPECTED_KEYS.put(((Mutation.Put) put).key(), ((Mutation.Put) put).value());
+    }
+    return writer.append(List.of(createBatch("zone-" + zoneCount + ".test", 1, puts))).join();
+  }
+
+  private static void waitForSyncStatus(long position, int reachableCount) {
+    SyncStatus expected =
+        new SyncStatus(true, reachableCount, EDGE_COUNT, EDGE_COUNT - reachableCount);
+    awaitCondition()
+        .until(() -> store.awaitPosition(position, Duration.ofSeconds(1)).join(), expected::equals);
+  }
+
+  /** Three relays below two roots with one child each always include a parent of a relay. */
+  private static String findRelayWithChild() {
+    return awaitCondition()
+        .until(
+            () ->
+                store.listSites().stream()
+                    .filter(Site::getIsReachable)
+                    .map(Site::getParent)
+                    .filter(parent -> !parent.isEmpty() && !findSite(parent).getParent().isEmpty())
+                    .findAny(),
+            Optional::isPresent)
+        .orElseThrow();
+  }
+
+  private static Site findSite(String name) {
+    return Iterables.find(store.listSites(), site -> site.getName().equals(name));
+  }
+
+  private static ConditionFactory awaitCondition() {
+    return await().atMost(TestCluster.TIMEOUT).pollDelay(Duration.ZERO);
+  }
+
+  private static StoreClient createClient(List<String> addresses) {
+    return new StoreClient(
+        Lists.transform(addresses, HostAndPort::fromString),
+        new StoreTransport(new Token(cluster.readFile().clusterToken()), null));
+  }
+
+  private static long readMetric(String node, String name) throws Exception {
+    Matcher match =
+        Pattern.compile("(?m)^sablewire_edge_" + name + " (.*)$")
+            .matcher(sendAdminRequest(node, "/metrics").body());
+    assertThat(match.find()).as(name).isTrue();
+    return (long) Double.parseDouble(match.group(1));
+  }
+
+  private static HttpResponse<String> sendAdminRequest(String node, String path) throws Exception {
+    ClusterFile file = cluster.readFile();
+    try (HttpClient client = file.createHttpClientBuilder().build()) {
+      return client.send(
+          HttpRequest.newBuilder(URI.create(file.findNode(node).adminUrl() + path))
+              .header("Authorization", new Token(file.operatorToken()).toBearerHeader())
+              .build(),
+          HttpResponse.BodyHandlers.ofString());
+    }
+  }
+}
