@@ -3,10 +3,12 @@ package io.sablewire.cli.client;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Streams;
 import com.google.common.net.UrlEscapers;
+import io.sablewire.cli.local.ClusterFile;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.URI;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -32,6 +34,17 @@ public final class ApiClient implements AutoCloseable {
 
   public ApiClient(List<String> urls, String token, ClientOptions options) {
     transport = new HttpTransport(urls.stream().map(URI::create).toList(), token, options);
+  }
+
+  /**
+   * Creates a client of {@code urls} with the cluster's operator token and certificate authority.
+   */
+  public static ApiClient forCluster(
+      ClusterFile cluster, List<String> urls, ClientOptions options) {
+    return new ApiClient(
+        urls,
+        cluster.operatorToken(),
+        options.withCaFile(cluster.tlsCa() == null ? null : Path.of(cluster.tlsCa())));
   }
 
   /** Returns the final reply, whatever its status. Fails with an IOException if there is none. */
@@ -153,7 +166,8 @@ public final class ApiClient implements AutoCloseable {
     return UrlEscapers.urlPathSegmentEscaper().escape(segment);
   }
 
-  private static String formatQuery(Map<String, String> query) {
+  /** Returns the encoded query with its leading question mark, or nothing for an empty map. */
+  public static String formatQuery(Map<String, String> query) {
     return query.isEmpty()
         ? ""
         : query.entrySet().stream()

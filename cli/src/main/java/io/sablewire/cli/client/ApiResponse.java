@@ -32,7 +32,8 @@ public record ApiResponse(int status, MultiMap headers, String body, boolean may
         : body;
   }
 
-  ApiResponse requireSuccess(ApiRequest request) {
+  /** Returns this reply, or throws an {@link ApiException} if its status is not 2xx. */
+  public ApiResponse requireSuccess(ApiRequest request) {
     if (!isSuccess()) {
       throw new ApiException(request, this);
     }

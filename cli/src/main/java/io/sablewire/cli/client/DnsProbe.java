@@ -24,11 +24,19 @@ public final class DnsProbe {
 
   /** Creates a probe for {@code address}, given as HOST:PORT, with a query timeout of 2 s. */
   public DnsProbe(String address) {
+    this(parseAddress(address));
+  }
+
+  public DnsProbe(InetSocketAddress address) {
     this(address, Duration.ofSeconds(2));
   }
 
   public DnsProbe(String address, Duration queryTimeout) {
-    resolver = new SimpleResolver(parseAddress(address));
+    this(parseAddress(address), queryTimeout);
+  }
+
+  private DnsProbe(InetSocketAddress address, Duration queryTimeout) {
+    resolver = new SimpleResolver(address);
     resolver.setTimeout(queryTimeout);
   }
 

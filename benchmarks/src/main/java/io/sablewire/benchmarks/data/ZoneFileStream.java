@@ -1,0 +1,58 @@
+package io.sablewire.benchmarks.data;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import com.google.common.collect.Iterators;
+import java.io.ByteArrayInputStream;
+import java.io.InputStream;
+import java.io.SequenceInputStream;
+import java.util.Iterator;
+import java.util.function.ObjLongConsumer;
+import java.util.stream.LongStream;
+
+/** Generates zone files as streams, in constant memory. */
+public final class ZoneFileStream {
+  private static final int LINES_PER_CHUNK = 4096;
+
+  private ZoneFileStream() {}
+
+  /** Returns the zone's records without SOA and NS, with names in pseudorandom order. */
+  public static InputStream open(SeededZone zone, int revision) {
+    return open(
+        zone,
+        (text, nameIndex) -> {
+          long address = zone.getAddress(nameIndex, revision);
+          text.append(zone.getLabel(nameIndex)).append(" A ").append(address >>> 24);
+          for (int shift = 16; shift >= 0; shift -= 8) {
+            text.append('.').append((address >>> shift) & 255);
+          }
+        });
+  }
+
+  /** Returns one line from {@code lineWriter} for each record index of {@code zone}. */
+  public static InputStream open(SeededZone zone, ObjLongConsumer<StringBuilder> lineWriter) {
+    Iterator<InputStream> chunks =
+        LongStream.iterate(
+                0,
+                index -> index == 0 || index < zone.recordCount(),
+                index -> index + LINES_PER_CHUNK)
+            .mapToObj(startIndex -> generateChunk(zone, startIndex, lineWriter))
+            .iterator();
+    return new SequenceInputStream(Iterators.asEnumeration(chunks));
+  }
+
+  private static InputStream generateChunk(
+      SeededZone zone, long startIndex, ObjLongConsumer<StringBuilder> lineWriter) {
+    StringBuilder text = new StringBuilder(32 * LINES_PER_CHUNK);
+    if (startIndex == 0) {
+      text.append("$ORIGIN %s\n$TTL %d\n".formatted(zone.name(), SeededZone.TTL_SECONDS));
+    }
+    for (long index = startIndex;
+        index < Math.min(zone.recordCount(), startIndex + LINES_PER_CHUNK);
+        index++) {
+      lineWriter.accept(text, index);
+      text.append('\n');
+    }
+    return new ByteArrayInputStream(text.toString().getBytes(US_ASCII));
+  }
+}

@@ -1,0 +1,106 @@
+package io.sablewire.benchmarks.load;
+
+import com.google.common.primitives.ImmutableLongArray;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+
+/** Exact latency samples, each with its scheduled send time. Thread-safe. */
+public final class LatencySeries {
+  /** The latency of a refused or never-visible change. */
+  public static final long INFINITE = Long.MAX_VALUE;
+
+  private final ImmutableLongArray.Builder scheduledTimes = ImmutableLongArray.builder();
+  private final ImmutableLongArray.Builder latencies = ImmutableLongArray.builder();
+
+  /** A half-open range of {@link System#nanoTime} values. */
+  public record Window(long startNanos, long endNanos) {
+    public static Window since(long startNanos) {
+      return new Window(startNanos, System.nanoTime());
+    }
+
+    public double getSeconds() {
+      return (endNanos - startNanos) / 1e9;
+    }
+
+    boolean contains(long timeNanos) {
+      return timeNanos - startNanos >= 0 && timeNanos - endNanos < 0;
+    }
+  }
+
+  /** Nearest-rank percentiles in milliseconds; NaN without samples. */
+  public record Summary(
+      int count, int infiniteCount, double p50Ms, double p99Ms, double p999Ms, double maxMs) {
+    static Summary compute(LongStream latencyNanos) {
+      long[] sorted = latencyNanos.sorted().toArray();
+      return new Summary(
+          sorted.length,
+          (int) LongStream.of(sorted).filter(latency -> latency == INFINITE).count(),
+          getPercentile(sorted, 500),
+          getPercentile(sorted, 990),
+          getPercentile(sorted, 999),
+          getPercentile(sorted, 1000));
+    }
+
+    private static double getPercentile(long[] sorted, long perMille) {
+      if (sorted.length == 0) {
+        return Double.NaN;
+      }
+      long latency = sorted[(int) Math.ceilDiv(sorted.length * perMille, 1000) - 1];
+      return latency == INFINITE ? Double.POSITIVE_INFINITY : latency / 1e6;
+    }
+  }
+
+  public synchronized void addSample(long scheduledNanos, long latencyNanos) {
+    scheduledTimes.add(scheduledNanos);
+    latencies.add(latencyNanos);
+  }
+
+  public static LatencySeries merge(List<LatencySeries> parts) {
+    LatencySeries merged = new LatencySeries();
+    for (LatencySeries part : parts) {
+      synchronized (part) {
+        merged.scheduledTimes.addAll(part.scheduledTimes.build());
+        merged.latencies.addAll(part.latencies.build());
+      }
+    }
+    return merged;
+  }
+
+  public synchronized Summary summarize(Window window) {
+    ImmutableLongArray times = scheduledTimes.build();
+    return Summary.compute(
+        IntStream.range(0, times.length())
+            .filter(i -> window.contains(times.get(i)))
+            .mapToLong(latencies.build()::get));
+  }
+
+  /** Returns one summary for each second of {@code window}, by scheduled send time. */
+  public synchronized List<Summary> summarizeSeconds(Window window) {
+    List<LongStream.Builder> seconds = new ArrayList<>();
+    while (seconds.size() < window.getSeconds()) {
+      seconds.add(LongStream.builder());
+    }
+    ImmutableLongArray times = scheduledTimes.build();
+    ImmutableLongArray values = latencies.build();
+    for (int i = 0; i < times.length(); i++) {
+      if (window.contains(times.get(i))) {
+        seconds
+            .get((int) ((times.get(i) - window.startNanos()) / 1_000_000_000))
+            .add(values.get(i));
+      }
+    }
+    return seconds.stream().map(second -> Summary.compute(second.build())).toList();
+  }
+
+  /** Returns the time at which the last finite sample ended, or {@code defaultNanos} if later. */
+  public synchronized long getLastEndNanos(long defaultNanos) {
+    ImmutableLongArray times = scheduledTimes.build();
+    ImmutableLongArray values = latencies.build();
+    return IntStream.range(0, times.length())
+        .filter(i -> values.get(i) != INFINITE)
+        .mapToLong(i -> times.get(i) + values.get(i))
+        .reduce(defaultNanos, Math::max);
+  }
+}

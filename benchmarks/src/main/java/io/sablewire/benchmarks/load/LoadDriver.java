@@ -1,0 +1,213 @@
+package io.sablewire.benchmarks.load;
+
+import io.sablewire.benchmarks.data.Randomness;
+import io.sablewire.benchmarks.load.ChangeWriter.Outcome;
+import io.sablewire.benchmarks.load.Findings.Kind;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import java.util.random.RandomGenerator;
+
+/**
+ * Runs change streams through one writer and one tracker. Two drivers share no connection or
+ * thread, like two customers, and must not write the same register.
+ */
+public final class LoadDriver implements AutoCloseable {
+  /** Past this backlog a change is not sent and counts as refused. */
+  private static final int MAX_OUTSTANDING_CHANGES = 400_000;
+
+  /** Changes are sampled so that confirming them costs a stream at most this many queries. */
+  private static final int MAX_CONFIRMATIONS_PER_SECOND = 9_000;
+
+  private static final int READ_BACK_WINDOW = 128;
+  private static final int MAX_READ_BACK_QUERIES = 500_000;
+
+  private final ChangeWriter writer;
+  private final ProbeSettings settings;
+  private final Findings findings;
+  private final long seed;
+  private final VisibilityTracker tracker;
+  private final long runNonce = ThreadLocalRandom.current().nextLong();
+  private final Map<Register, RegisterHistory> histories = new ConcurrentHashMap<>(1 << 20);
+  private final List<ChangeStream> streams = new ArrayList<>();
+  private final AtomicInteger outstandingCount = new AtomicInteger();
+
+  /** Takes ownership of {@code writer}. */
+  public LoadDriver(ChangeWriter writer, ProbeSettings settings, Findings findings, long seed)
+      throws IOException {
+    this.writer = writer;
+    this.settings = settings;
+    this.findings = findings;
+    this.seed = seed;
+    tracker = new VisibilityTracker(settings, findings);
+  }
+
+  /** Starts Poisson arrivals at {@code rate} changes per second. */
+  public ChangeStream startStream(String name, double rate, Workload workload) {
+    return startStream(name, rate, 0, workload);
+  }
+
+  /** Starts {@code changeCount} changes, evenly spaced over one second. */
+  public ChangeStream startBurst(String name, int changeCount, Workload workload) {
+    return startStream(name, changeCount, changeCount, workload);
+  }
+
+  private ChangeStream startStream(String name, double rate, long changeCount, Workload workload) {
+    SplittableRandom arrivals = new SplittableRandom(Randomness.hash(seed, streams.size()));
+    RandomGenerator selections = arrivals.split();
+    int timedInterval =
+        (int) Math.max(1, Math.ceil(rate * settings.nodes().size() / MAX_CONFIRMATIONS_PER_SECOND));
+    ChangeStream stream =
+        new ChangeStream(
+            name,
+            rate,
+            changeCount,
+            timedInterval,
+            arrivals,
+            (source, scheduledNanos, isTimed) ->
+                submitChange(source, selectHistory(workload, selections), scheduledNanos, isTimed));
+    streams.add(stream);
+    return stream;
+  }
+
+  private RegisterHistory selectHistory(Workload workload, RandomGenerator random) {
+    RegisterHistory first = null;
+    for (Iterator<Register> candidates = workload.selectRegisters(random).iterator();
+        candidates.hasNext(); ) {
+      RegisterHistory history =
+          histories.computeIfAbsent(
+              candidates.next(), register -> new RegisterHistory(register, runNonce));
+      if (history.isIdle()) {
+        return history;
+      }
+      first = first == null ? history : first;
+    }
+    return Objects.requireNonNull(first, "The workload selected no register");
+  }
+
+  private void submitChange(
+      ChangeStream stream, RegisterHistory history, long scheduledNanos, boolean isTimed) {
+    if (outstandingCount.incrementAndGet() > MAX_OUTSTANDING_CHANGES) {
+      recordRefusal(stream, scheduledNanos, isTimed, "backlog exceeds " + MAX_OUTSTANDING_CHANGES);
+      return;
+    }
+    history.appendWrite(
+        ordinal ->
+            writer
+                .writeValue(history.register, history.getValue(ordinal))
+                .exceptionally(failure -> new Outcome(failure.toString(), true))
+                .thenAccept(
+                    outcome -> {
+                      history.recordOutcome(ordinal, outcome);
+                      if (!outcome.isSaved()) {
+                        recordRefusal(
+                            stream,
+                            scheduledNanos,
+                            isTimed,
+                            history.register + ": " + outcome.refusal());
+                        return;
+                      }
+                      boolean isLastReply =
+                          stream.recordReply(scheduledNanos, System.nanoTime() - scheduledNanos);
+                      if (isTimed || isLastReply) {
+                        timeVisibility(stream, history, ordinal, scheduledNanos);
+                      } else {
+                        outstandingCount.decrementAndGet();
+                      }
+                    }));
+  }
+
+  private void recordRefusal(
+      ChangeStream stream, long scheduledNanos, boolean isTimed, String description) {
+    findings.add(Kind.REFUSED_CHANGE, description);
+    stream.recordReply(scheduledNanos, LatencySeries.INFINITE);
+    if (isTimed) {
+      stream.getVisibility().addSample(scheduledNanos, LatencySeries.INFINITE);
+    }
+    outstandingCount.decrementAndGet();
+  }
+
+  private void timeVisibility(
+      ChangeStream stream, RegisterHistory history, int ordinal, long scheduledNanos) {
+    tracker.watchChange(
+        history,
+        ordinal,
+        scheduledNanos,
+        settings.nodes().size(),
+        latencyNanos -> {
+          if (latencyNanos == LatencySeries.INFINITE) {
+            findings.add(Kind.VISIBILITY_TIMEOUT, history.register.toString());
+          }
+          stream.getVisibility().addSample(scheduledNanos, latencyNanos);
+          outstandingCount.decrementAndGet();
+        });
+  }
+
+  /** Stops all streams and waits until each change is visible, refused or timed out. */
+  public void drainStreams() {
+    streams.forEach(ChangeStream::stop);
+    waitUntilOutstandingAtMost(0);
+  }
+
+  /**
+   * Checks that the last saved write of every register is served: by all nodes or, in a large run,
+   * by one at random. Returns the number of registers checked.
+   */
+  public long readBackRegisters() {
+    drainStreams();
+    int nodeCount = settings.nodes().size();
+    int requiredNodeCount =
+        (long) histories.size() * nodeCount <= MAX_READ_BACK_QUERIES ? nodeCount : 1;
+    long registerCount = 0;
+    for (RegisterHistory history : histories.values()) {
+      if (history.getSavedOrdinal() == 0 || findings.hasViolation()) {
+        continue;
+      }
+      waitUntilOutstandingAtMost(READ_BACK_WINDOW / requiredNodeCount);
+      outstandingCount.incrementAndGet();
+      registerCount++;
+      tracker.watchChange(
+          history,
+          history.isOrdered() ? history.getSavedOrdinal() : 1,
+          System.nanoTime(),
+          requiredNodeCount,
+          latencyNanos -> {
+            if (latencyNanos == LatencySeries.INFINITE) {
+              findings.add(Kind.LOST_CHANGE, history.register.toString());
+            }
+            outstandingCount.decrementAndGet();
+          });
+    }
+    waitUntilOutstandingAtMost(0);
+    return registerCount;
+  }
+
+  private void waitUntilOutstandingAtMost(int count) {
+    while (outstandingCount.get() > count && tracker.isRunning()) {
+      LockSupport.parkNanos(100_000);
+    }
+  }
+
+  public List<ChangeStream> getStreams() {
+    return List.copyOf(streams);
+  }
+
+  public long getQueryCount() {
+    return tracker.getQueryCount();
+  }
+
+  @Override
+  public void close() {
+    streams.forEach(ChangeStream::stop);
+    tracker.close();
+    writer.close();
+  }
+}

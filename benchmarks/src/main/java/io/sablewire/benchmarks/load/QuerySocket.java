@@ -1,0 +1,89 @@
+package io.sablewire.benchmarks.load;
+
+import io.sablewire.cli.client.DnsProbe;
+import java.io.Closeable;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.SocketAddress;
+import java.net.StandardSocketOptions;
+import java.nio.ByteBuffer;
+import java.nio.channels.DatagramChannel;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.xbill.DNS.Message;
+import org.xbill.DNS.Record;
+
+/**
+ * Sends queries from one non-blocking UDP socket and matches responses by id, source and question.
+ * It never retransmits. Not thread-safe.
+ *
+ * @param <T> the caller's context of a query
+ */
+final class QuerySocket<T> implements Closeable {
+  private static final int ID_COUNT = 1 << 16;
+  private static final int RECEIVE_BUFFER_BYTES = 4 << 20;
+
+  /** A question and its wire format, encoded once for all polls. */
+  record Query(Record question, ByteBuffer wire) {
+    static Query create(Register register) {
+      Message message =
+          DnsProbe.createQuery(register.getQueryName(), register.field().getQueryType());
+      return new Query(message.getQuestion(), ByteBuffer.wrap(message.toWire()));
+    }
+  }
+
+  record SentQuery<T>(Query query, int nodeIndex, long sentNanos, T context) {}
+
+  interface ResponseHandler<T> {
+    void handleResponse(SentQuery<T> sent, Message response, long receivedNanos) throws IOException;
+  }
+
+  private final List<InetSocketAddress> nodes;
+  private final DatagramChannel channel;
+  private final ByteBuffer receiveBuffer = ByteBuffer.allocateDirect(4096);
+  private final List<@Nullable SentQuery<T>> queriesById =
+      new ArrayList<>(Collections.nCopies(ID_COUNT, null));
+  private volatile long queryCount;
+
+  QuerySocket(List<InetSocketAddress> nodes) throws IOException {
+    this.nodes = nodes;
+    channel =
+        DatagramChannel.open().setOption(StandardSocketOptions.SO_RCVBUF, RECEIVE_BUFFER_BYTES);
+    channel.configureBlocking(false);
+  }
+
+  void sendQuery(Query query, int nodeIndex, T context) throws IOException {
+    long queryIndex = queryCount;
+    queryCount = queryIndex + 1;
+    int id = (int) (queryIndex % ID_COUNT);
+    queriesById.set(id, new SentQuery<>(query, nodeIndex, System.nanoTime(), context));
+    channel.send(query.wire().rewind().putShort(0, (short) id), nodes.get(nodeIndex));
+  }
+
+  /** Handles every response that has arrived, without blocking. */
+  void receiveResponses(ResponseHandler<T> handler) throws IOException {
+    for (SocketAddress source; (source = channel.receive(receiveBuffer.clear())) != null; ) {
+      long receivedNanos = System.nanoTime();
+      Message response = new Message(receiveBuffer.flip());
+      int id = response.getHeader().getID();
+      SentQuery<T> sent = queriesById.get(id);
+      if (sent != null
+          && source.equals(nodes.get(sent.nodeIndex()))
+          && sent.query().question().equals(response.getQuestion())) {
+        queriesById.set(id, null);
+        handler.handleResponse(sent, response, receivedNanos);
+      }
+    }
+  }
+
+  long getQueryCount() {
+    return queryCount;
+  }
+
+  @Override
+  public void close() throws IOException {
+    channel.close();
+  }
+}

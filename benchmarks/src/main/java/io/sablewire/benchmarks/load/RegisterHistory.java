@@ -1,0 +1,144 @@
+package io.sablewire.benchmarks.load;
+
+import io.sablewire.benchmarks.data.Randomness;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+import org.xbill.DNS.Flags;
+import org.xbill.DNS.Message;
+import org.xbill.DNS.Rcode;
+import org.xbill.DNS.Record;
+import org.xbill.DNS.Section;
+
+/**
+ * The writes to one register and what each node has served. Write number n, its <i>ordinal</i>,
+ * stores {@code baseValue + n} and is sent after write n - 1 has completed. An answer therefore
+ * identifies its write, and ordinals are in version order. Ordinal 0 is the initial value.
+ */
+final class RegisterHistory {
+  /** The result of {@link #decodeOrdinal} for an answer that no write explains. */
+  static final int WRONG_ANSWER = -1;
+
+  // Written addresses start here, above all seeded addresses.
+  private static final long MIN_WRITTEN_ADDRESS = 1L << 31;
+  // Written settings start here, above all defaults.
+  private static final long MIN_WRITTEN_SETTING = 1L << 24;
+  private static final CompletableFuture<?> NO_WRITE = CompletableFuture.completedFuture(null);
+
+  final Register register;
+  private final long baseValue;
+  private CompletableFuture<?> lastWrite = NO_WRITE;
+  private volatile int writeCount;
+  private volatile int savedOrdinal;
+  // The first ordinal whose write may take effect late, or 0.
+  private volatile int ambiguousOrdinal;
+
+  // Confined to the tracker thread: each node's highest ordinal and when that answer arrived.
+  private int @Nullable [] servedOrdinals;
+  private long @Nullable [] servedNanos;
+
+  /** {@code runNonce} makes values differ from those that earlier runs left in the register. */
+  RegisterHistory(Register register, long runNonce) {
+    this.register = register;
+    baseValue =
+        getMinWrittenValue()
+            + (Randomness.hash(runNonce, register.nameIndex() + register.zone().salt()) >>> 34);
+  }
+
+  private long getMinWrittenValue() {
+    return register.field() == Field.ADDRESS ? MIN_WRITTEN_ADDRESS : MIN_WRITTEN_SETTING;
+  }
+
+  long getValue(int ordinal) {
+    return baseValue + ordinal;
+  }
+
+  int getSavedOrdinal() {
+    return savedOrdinal;
+  }
+
+  /** Returns whether a write would be sent at once and stay ordered after the earlier ones. */
+  synchronized boolean isIdle() {
+    return lastWrite.isDone() && ambiguousOrdinal == 0;
+  }
+
+  /** Calls {@code sender} with the next ordinal once the previous write has completed. */
+  synchronized void appendWrite(IntFunction<CompletableFuture<?>> sender) {
+    int ordinal = writeCount + 1;
+    writeCount = ordinal;
+    lastWrite = lastWrite.handle((_, _) -> ordinal).thenCompose(sender::apply);
+  }
+
+  void recordOutcome(int ordinal, ChangeWriter.Outcome outcome) {
+    if (outcome.isSaved()) {
+      savedOrdinal = ordinal;
+    }
+    if (outcome.mayApplyLate() && ambiguousOrdinal == 0) {
+      ambiguousOrdinal = ordinal;
+    }
+  }
+
+  /** Returns false if a delayed duplicate could legitimately overwrite a later write. */
+  boolean isOrdered() {
+    return ambiguousOrdinal == 0 || ambiguousOrdinal == writeCount;
+  }
+
+  /**
+   * Returns the ordinal that {@code response} shows, or {@link #WRONG_ANSWER}.
+   *
+   * @param isFreshData whether values written by earlier runs are impossible
+   */
+  int decodeOrdinal(Message response, boolean isFreshData) {
+    List<Record> answers = response.getSection(Section.ANSWER);
+    if (!response.getHeader().getFlag(Flags.AA)) {
+      return WRONG_ANSWER;
+    }
+    if (response.getRcode() == Rcode.NXDOMAIN) {
+      return answers.isEmpty() && register.nameIndex() >= register.zone().recordCount()
+          ? 0
+          : WRONG_ANSWER;
+    }
+    if (response.getRcode() != Rcode.NOERROR
+        || answers.size() != 1
+        || answers.getFirst().getType() != register.field().getQueryType()
+        || !answers.getFirst().getName().equals(response.getQuestion().getName())) {
+      return WRONG_ANSWER;
+    }
+    long value = register.field().readValue(answers.getFirst());
+    if (value > baseValue && value <= getValue(writeCount)) {
+      return (int) (value - baseValue);
+    }
+    if (value >= getMinWrittenValue()) {
+      return isFreshData ? WRONG_ANSWER : 0;
+    }
+    return register.field() != Field.ADDRESS
+            || register.zone().isSeededAddress(register.nameIndex(), value)
+        ? 0
+        : WRONG_ANSWER;
+  }
+
+  void startRegressionChecks(int nodeCount) {
+    if (servedOrdinals == null) {
+      servedOrdinals = new int[nodeCount];
+      servedNanos = new long[nodeCount];
+    }
+  }
+
+  /**
+   * Records an answer and returns whether it is a regression: the node had already served a higher
+   * ordinal when the query was sent. Overlapping queries may be answered in any order.
+   */
+  boolean recordAnswer(int nodeIndex, int ordinal, long sentNanos, long receivedNanos) {
+    if (servedOrdinals == null || servedNanos == null) {
+      return false;
+    }
+    if (ordinal > servedOrdinals[nodeIndex]) {
+      servedOrdinals[nodeIndex] = ordinal;
+      servedNanos[nodeIndex] = receivedNanos;
+    }
+    return ordinal < servedOrdinals[nodeIndex]
+        && sentNanos - servedNanos[nodeIndex] >= 0
+        && isOrdered();
+  }
+}

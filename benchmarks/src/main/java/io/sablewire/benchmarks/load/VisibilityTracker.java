@@ -1,0 +1,297 @@
+package io.sablewire.benchmarks.load;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.sablewire.benchmarks.load.Findings.Kind;
+import io.sablewire.benchmarks.load.QuerySocket.Query;
+import io.sablewire.benchmarks.load.QuerySocket.SentQuery;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongConsumer;
+import org.xbill.DNS.Message;
+import org.xbill.DNS.Rcode;
+import org.xbill.DNS.Section;
+
+/**
+ * Polls DNS servers until each saved change is visible on every node that answers, and checks every
+ * answer. A reported time is never earlier than the true one. One thread owns all state.
+ */
+final class VisibilityTracker implements AutoCloseable {
+  /** The poll interval grows to keep polling near this rate, however many changes are pending. */
+  private static final long MAX_POLLS_PER_SECOND = 40_000;
+
+  /**
+   * The poll interval grows to this fraction of a change's age, which bounds the relative error.
+   */
+  private static final int AGE_PER_INTERVAL = 32;
+
+  private static final long SILENCE_NANOS = Duration.ofSeconds(2).toNanos();
+  private static final long RECHECK_INTERVAL_NANOS = Duration.ofMillis(2).toNanos();
+  private static final long LOOP_PARK_NANOS = 50_000;
+  private static final long IDLE_PARK_NANOS = 200_000;
+  private static final int MAX_POLLS_PER_ITERATION = 32;
+  private static final int MAX_RECHECK_CANDIDATES = 100_000;
+
+  /** A saved write that is awaited on {@code requiredNodeCount} nodes. */
+  private static final class Watch {
+    final RegisterHistory history;
+    final int ordinal;
+    final long startNanos;
+    final int requiredNodeCount;
+    final LongConsumer callback;
+    final Query query;
+    final BitSet confirmedNodes = new BitSet();
+    long visibleNanos;
+    long nextPollNanos = System.nanoTime();
+    int nextNodeIndex;
+    boolean isComplete;
+
+    Watch(
+        RegisterHistory history,
+        int ordinal,
+        long startNanos,
+        int requiredNodeCount,
+        LongConsumer callback) {
+      this.history = history;
+      this.ordinal = ordinal;
+      this.startNanos = startNanos;
+      this.requiredNodeCount = requiredNodeCount;
+      this.callback = callback;
+      query = Query.create(history.register);
+      visibleNanos = startNanos;
+    }
+  }
+
+  private static final class NodeState {
+    long minRoundTripNanos = Long.MAX_VALUE;
+    long lastAnswerNanos = System.nanoTime();
+  }
+
+  private final ProbeSettings settings;
+  private final Findings findings;
+  private final QuerySocket<Watch> socket;
+  private final List<NodeState> nodes;
+  private final boolean hasRemoteNodes;
+  // Bounded by the driver's limit on outstanding changes.
+  private final Queue<Watch> newWatches = new ConcurrentLinkedQueue<>();
+  private final PriorityQueue<Watch> pollQueue =
+      new PriorityQueue<>(Comparator.comparingLong(watch -> watch.nextPollNanos));
+  // A random sample of watches. They are queried again to find regressions and silent nodes.
+  private final List<Watch> recheckCandidates = new ArrayList<>();
+  private final BitSet silentNodes = new BitSet();
+  private final SplittableRandom random = new SplittableRandom(0);
+  private final Thread thread;
+  private long nextRecheckNanos = System.nanoTime();
+  private int recheckNodeIndex;
+  private int pendingCount;
+  private volatile boolean isClosed;
+
+  VisibilityTracker(ProbeSettings settings, Findings findings) throws IOException {
+    this.settings = settings;
+    this.findings = findings;
+    socket = new QuerySocket<>(settings.nodes());
+    nodes = settings.nodes().stream().map(_ -> new NodeState()).toList();
+    hasRemoteNodes =
+        settings.nodes().stream().anyMatch(node -> !node.getAddress().isLoopbackAddress());
+    thread = Thread.ofPlatform().daemon().name("visibility-tracker").unstarted(this::runLoop);
+    thread.start();
+  }
+
+  /**
+   * Calls {@code callback} with the nanoseconds from {@code startNanos} until {@code
+   * requiredNodeCount} nodes, or all that answer, serve {@code ordinal} or a later one; or with
+   * {@link LatencySeries#INFINITE}. Thread-safe.
+   */
+  void watchChange(
+      RegisterHistory history,
+      int ordinal,
+      long startNanos,
+      int requiredNodeCount,
+      LongConsumer callback) {
+    newWatches.add(new Watch(history, ordinal, startNanos, requiredNodeCount, callback));
+    LockSupport.unpark(thread);
+  }
+
+  long getQueryCount() {
+    return socket.getQueryCount();
+  }
+
+  boolean isRunning() {
+    return thread.isAlive();
+  }
+
+  private void runLoop() {
+    try (socket) {
+      while (!isClosed) {
+        socket.receiveResponses(this::handleResponse);
+        for (Watch watch; (watch = newWatches.poll()) != null; ) {
+          addWatch(watch);
+        }
+        long nowNanos = System.nanoTime();
+        recheckNextNode(nowNanos);
+        int pollCount = 0;
+        while (pollCount < MAX_POLLS_PER_ITERATION
+            && !pollQueue.isEmpty()
+            && nowNanos - pollQueue.element().nextPollNanos >= 0) {
+          pollNodes(pollQueue.remove(), nowNanos);
+          pollCount++;
+        }
+        if (pollCount < MAX_POLLS_PER_ITERATION) {
+          LockSupport.parkNanos(pendingCount > 0 ? LOOP_PARK_NANOS : IDLE_PARK_NANOS);
+        }
+      }
+    } catch (IOException | RuntimeException e) {
+      findings.add(Kind.FAILED_CHECK, "DNS probing failed: " + e);
+    }
+  }
+
+  private void addWatch(Watch watch) {
+    if (watch.requiredNodeCount == nodes.size()) {
+      watch.history.startRegressionChecks(nodes.size());
+    }
+    watch.nextNodeIndex = random.nextInt(nodes.size());
+    pendingCount++;
+    pollQueue.add(watch);
+    if (recheckCandidates.isEmpty()) {
+      nodes.forEach(node -> node.lastAnswerNanos = System.nanoTime());
+    }
+    if (recheckCandidates.size() < MAX_RECHECK_CANDIDATES) {
+      recheckCandidates.add(watch);
+    } else {
+      recheckCandidates.set(random.nextInt(MAX_RECHECK_CANDIDATES), watch);
+    }
+  }
+
+  private void recheckNextNode(long nowNanos) throws IOException {
+    if (recheckCandidates.isEmpty() || nowNanos - nextRecheckNanos < 0) {
+      return;
+    }
+    // Each node gets at least ten queries within the silence limit.
+    nextRecheckNanos =
+        nowNanos + Math.min(RECHECK_INTERVAL_NANOS, SILENCE_NANOS / 10 / nodes.size());
+    recheckNodeIndex = (recheckNodeIndex + 1) % nodes.size();
+    if (nowNanos - nodes.get(recheckNodeIndex).lastAnswerNanos > SILENCE_NANOS
+        && !silentNodes.get(recheckNodeIndex)) {
+      silentNodes.set(recheckNodeIndex);
+      findings.add(Kind.NODE_NOT_ANSWERING, "node=" + settings.nodes().get(recheckNodeIndex));
+    }
+    Watch watch = recheckCandidates.get(random.nextInt(recheckCandidates.size()));
+    socket.sendQuery(watch.query, recheckNodeIndex, watch);
+  }
+
+  private void pollNodes(Watch watch, long nowNanos) throws IOException {
+    if (watch.isComplete || completeIfVisible(watch)) {
+      return;
+    }
+    long ageNanos = nowNanos - watch.startNanos;
+    if (ageNanos > settings.visibilityTimeout().toNanos()) {
+      completeWatch(watch, LatencySeries.INFINITE);
+      return;
+    }
+    int queryCount = 1;
+    if (watch.confirmedNodes.isEmpty() && (!hasRemoteNodes || watch.requiredNodeCount == 1)) {
+      // While any one node lacks the change, so does the slowest: one query per interval suffices.
+      watch.nextNodeIndex = (watch.nextNodeIndex + 1) % nodes.size();
+      socket.sendQuery(watch.query, watch.nextNodeIndex, watch);
+    } else {
+      queryCount = queryUnconfirmedNodes(watch);
+    }
+    long budgetNanos = 1_000_000_000L * pendingCount * queryCount / MAX_POLLS_PER_SECOND;
+    watch.nextPollNanos =
+        nowNanos
+            + Math.max(
+                settings.pollInterval().toNanos(),
+                Math.max(ageNanos / AGE_PER_INTERVAL, budgetNanos));
+    pollQueue.add(watch);
+  }
+
+  private int queryUnconfirmedNodes(Watch watch) throws IOException {
+    int queryCount = 0;
+    for (int i = 0; i < nodes.size(); i++) {
+      if (!watch.confirmedNodes.get(i) && !silentNodes.get(i)) {
+        socket.sendQuery(watch.query, i, watch);
+        queryCount++;
+      }
+    }
+    return queryCount;
+  }
+
+  private void handleResponse(SentQuery<Watch> sent, Message response, long receivedNanos)
+      throws IOException {
+    if (response.getRcode() == Rcode.SERVFAIL) {
+      return; // A node that is catching up does not count as answering.
+    }
+    int nodeIndex = sent.nodeIndex();
+    NodeState node = nodes.get(nodeIndex);
+    node.lastAnswerNanos = receivedNanos;
+    node.minRoundTripNanos = Math.min(node.minRoundTripNanos, receivedNanos - sent.sentNanos());
+    silentNodes.clear(nodeIndex);
+
+    Watch watch = sent.context();
+    RegisterHistory history = watch.history;
+    int ordinal = history.decodeOrdinal(response, settings.isFreshData());
+    if (ordinal == RegisterHistory.WRONG_ANSWER) {
+      reportAnswer(Kind.WRONG_ANSWER, sent, response);
+    } else if (history.recordAnswer(nodeIndex, ordinal, sent.sentNanos(), receivedNanos)) {
+      reportAnswer(Kind.REGRESSION, sent, response);
+    }
+    if (watch.isComplete || ordinal < watch.ordinal || watch.confirmedNodes.get(nodeIndex)) {
+      return;
+    }
+    // The node answered at least a one-way delay ago. The change took another to reach it.
+    long delayNanos =
+        settings.subtractsNetworkDelay()
+            ? node.minRoundTripNanos
+            : hasRemoteNodes ? node.minRoundTripNanos / 2 : 0;
+    watch.visibleNanos = Math.max(watch.visibleNanos, receivedNanos - delayNanos);
+    watch.confirmedNodes.set(nodeIndex);
+    if (!completeIfVisible(watch) && !hasRemoteNodes && watch.confirmedNodes.cardinality() == 1) {
+      queryUnconfirmedNodes(watch);
+    }
+  }
+
+  private void reportAnswer(Kind kind, SentQuery<Watch> sent, Message response) {
+    findings.add(
+        kind,
+        "%s node=%s rcode=%s answer=%s"
+            .formatted(
+                sent.context().history.register,
+                settings.nodes().get(sent.nodeIndex()),
+                Rcode.string(response.getRcode()),
+                response.getSection(Section.ANSWER)));
+  }
+
+  private boolean completeIfVisible(Watch watch) {
+    int confirmedCount = watch.confirmedNodes.cardinality();
+    long excludedCount =
+        silentNodes.isEmpty()
+            ? 0
+            : silentNodes.stream().filter(i -> !watch.confirmedNodes.get(i)).count();
+    if (confirmedCount == 0
+        || confirmedCount < Math.min(watch.requiredNodeCount, nodes.size() - excludedCount)) {
+      return false;
+    }
+    completeWatch(watch, watch.visibleNanos - watch.startNanos);
+    return true;
+  }
+
+  private void completeWatch(Watch watch, long latencyNanos) {
+    watch.isComplete = true;
+    pendingCount--;
+    watch.callback.accept(latencyNanos);
+  }
+
+  @Override
+  public void close() {
+    isClosed = true;
+    Uninterruptibles.joinUninterruptibly(thread);
+  }
+}

@@ -1,0 +1,126 @@
+package io.sablewire.benchmarks.report;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import com.google.common.base.Ascii;
+import io.sablewire.benchmarks.load.Findings;
+import io.sablewire.benchmarks.load.LatencySeries;
+import io.sablewire.benchmarks.load.LatencySeries.Summary;
+import io.sablewire.benchmarks.load.LatencySeries.Window;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/** The figures of one run, as a short text summary and as JSON. */
+public final class Report {
+  private final Map<String, Object> parameters;
+  private final Map<String, Number> metrics = new LinkedHashMap<>();
+  private final Map<String, Summary> latencies = new LinkedHashMap<>();
+  private final Map<String, List<Summary>> timelines = new LinkedHashMap<>();
+  private final Map<String, Double> events = new LinkedHashMap<>();
+  private final Map<String, Object> details = new LinkedHashMap<>();
+  private final Map<String, Number> results = new LinkedHashMap<>();
+
+  public Report(Map<String, Object> parameters) {
+    this.parameters = parameters;
+  }
+
+  public void addMetric(String name, Number value) {
+    metrics.put(name, value);
+  }
+
+  /** Adds one of the scenario's main figures, which go on the last line. */
+  public void addResult(String name, Number value) {
+    results.put(name, value);
+  }
+
+  public Summary addLatency(String name, LatencySeries series, Window window) {
+    Summary summary = series.summarize(window);
+    if (summary.count() > 0) {
+      latencies.put(name, summary);
+    }
+    return summary;
+  }
+
+  /** Adds per-second percentiles, for the JSON file only. */
+  public void addTimeline(String name, LatencySeries series, Window window) {
+    timelines.put(name, series.summarizeSeconds(window));
+  }
+
+  /** Marks a time on the timelines, for the JSON file only. */
+  public void addEvent(String name, double seconds) {
+    events.put(name, seconds);
+  }
+
+  /** Adds a value for the JSON file only. */
+  public void addDetail(String name, Object value) {
+    details.put(name, value);
+  }
+
+  /** Prints the summary. Its last line starts with RESULT, or with NO RESULT after a violation. */
+  public void printSummary(PrintWriter output, Findings findings) {
+    if (!latencies.isEmpty()) {
+      output.printf(
+          "%-28s %8s %5s %8s %8s %8s %8s%n",
+          "latency (ms)", "count", "inf", "p50", "p99", "p99.9", "max");
+    }
+    latencies.forEach(
+        (name, summary) ->
+            output.printf(
+                Locale.ROOT,
+                "%-28s %8d %5d %8.1f %8.1f %8.1f %8.1f%n",
+                name,
+                summary.count(),
+                summary.infiniteCount(),
+                summary.p50Ms(),
+                summary.p99Ms(),
+                summary.p999Ms(),
+                summary.maxMs()));
+    output.println(formatValues(metrics));
+    findings.getExamples().forEach(example -> output.println(Ascii.truncate(example, 300, "...")));
+    if (!findings.getCounts().isEmpty()) {
+      output.println("findings: " + findings.getCounts());
+    }
+    String label =
+        "scenario=%s target=%s".formatted(parameters.get("scenario"), parameters.get("target"));
+    output.println(
+        findings.hasViolation()
+            ? "NO RESULT " + label
+            : "RESULT " + label + " " + formatValues(results));
+    output.flush();
+  }
+
+  public void writeJson(Path file, Findings findings) throws IOException {
+    Map<String, Object> document = new LinkedHashMap<>();
+    document.put("parameters", parameters);
+    document.put("valid", !findings.hasViolation());
+    document.put("results", findings.hasViolation() ? Map.of() : results);
+    document.put("metrics", metrics);
+    document.put("latencies", latencies);
+    document.put(
+        "findings", Map.of("counts", findings.getCounts(), "examples", findings.getExamples()));
+    document.put("events", events);
+    document.put("timelines", timelines);
+    document.putAll(details);
+    new ObjectMapper()
+        .setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+        .writeValue(file.toFile(), document);
+  }
+
+  private static String formatValues(Map<String, Number> values) {
+    return values.entrySet().stream()
+        .map(
+            entry ->
+                entry.getKey()
+                    + "="
+                    + (entry.getValue() instanceof Double value
+                        ? String.format(Locale.ROOT, "%.2f", value)
+                        : entry.getValue()))
+        .collect(Collectors.joining(" "));
+  }
+}

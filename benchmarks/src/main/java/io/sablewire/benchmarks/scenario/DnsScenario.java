@@ -1,0 +1,220 @@
+package io.sablewire.benchmarks.scenario;
+
+import com.google.common.util.concurrent.Futures;
+import io.sablewire.benchmarks.data.SeededZone;
+import io.sablewire.benchmarks.load.Findings.Kind;
+import io.sablewire.benchmarks.load.LatencySeries;
+import io.sablewire.benchmarks.load.LatencySeries.Window;
+import io.sablewire.benchmarks.system.Programs;
+import io.sablewire.benchmarks.system.SablewireTarget;
+import io.sablewire.cli.client.RRsetEdit;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+
+/** Measures the first replica with dnsperf: idle, during a rewrite, and after heavy deletes. */
+final class DnsScenario {
+  private static final int QUERY_FILE_LINE_COUNT = 1_000_000;
+  private static final int DEFAULT_RATE = 100_000;
+  private static final int LATENCY_PROBE_RATE = 2000;
+  private static final Pattern QUERY_RATE = Pattern.compile("Queries per second:\\s+([0-9.]+)");
+  private static final Pattern LOST_COUNT = Pattern.compile("Queries lost:\\s+([0-9]+)");
+  private static final Pattern RESPONSE_CODES = Pattern.compile("Response codes:[ \\t]+(.*)");
+  private static final Pattern VERBOSE_LATENCY =
+      Pattern.compile("(?m)^> (?:T .*|\\S+ \\S+ \\S+ ([0-9.]+))$");
+
+  private record QueryMix(
+      String name, String expectedRcode, Function<RandomGenerator, String> names) {}
+
+  private final BenchRun run;
+  private final String dnsperf = Programs.findProgram("dnsperf", "dnsperf");
+  private final Path queryFile;
+
+  private DnsScenario(BenchRun run, Path queryFile) {
+    this.run = run;
+    this.queryFile = queryFile;
+  }
+
+  static void runDns(BenchRun run) throws IOException, InterruptedException {
+    Path queryFile = Files.createTempFile("sablewire-queries", ".txt");
+    try {
+      new DnsScenario(run, queryFile).measureMixes();
+    } finally {
+      Files.delete(queryFile);
+    }
+  }
+
+  private void measureMixes() throws IOException, InterruptedException {
+    run.seedDataset();
+    LargeZone loaded = LargeZone.load(run, LargeZone.defineGiant(run));
+    SeededZone giant = loaded.zone();
+    QueryMix smallHits =
+        new QueryMix(
+            "small_hit",
+            "NOERROR",
+            random -> run.dataset.sampleZone(random).getOwnerName(random.nextInt(3)));
+    QueryMix giantHits =
+        new QueryMix(
+            "giant_hit",
+            "NOERROR",
+            random -> giant.getOwnerName(random.nextLong(giant.recordCount())));
+    writeQueries(giantHits);
+    runDnsperf(Duration.ofSeconds(Math.max(1, run.options.warmupSeconds)), List.of());
+    run.startMeasurement();
+    measureMaximumRate(smallHits);
+    measureMaximumRate(giantHits);
+    measureMaximumRate(
+        new QueryMix(
+            "giant_nxdomain",
+            "NXDOMAIN",
+            random ->
+                giant.getOwnerName(
+                    giant.recordCount() + random.nextInt(1 << 30, Integer.MAX_VALUE))));
+    if (run.target instanceof SablewireTarget sablewire) {
+      String wildcardParent = "wild." + giant.name();
+      sablewire.waitUntilInSync(
+          giant,
+          sablewire
+              .getClient()
+              .editRRsets(
+                  sablewire.getZoneId(giant),
+                  List.of(RRsetEdit.replace("*." + wildcardParent, "A", 60, "192.0.2.1")))
+              .join());
+      measureMaximumRate(
+          new QueryMix(
+              "giant_wildcard",
+              "NOERROR",
+              random -> giant.getLabel(random.nextInt()) + "." + wildcardParent));
+    }
+    measureDuringRewrite(loaded.getNextRevision(), giantHits);
+
+    SeededZone emptied =
+        new SeededZone(giant.name(), giant.account(), giant.index(), giant.salt(), 1);
+    run.target.importZone(emptied, 0).waitUntilVisible();
+    measureMaximumRate(
+        new QueryMix(
+            "after_deletes",
+            "NXDOMAIN",
+            random -> giant.getOwnerName(1 + random.nextLong(giant.recordCount()))));
+    run.endMeasurement();
+  }
+
+  private void measureMaximumRate(QueryMix mix) throws IOException, InterruptedException {
+    run.markEvent(mix.name());
+    writeQueries(mix);
+    reportRun(
+        mix.name(),
+        mix,
+        runDnsperf(run.options.getDuration(10), List.of("-c", "32", "-T", "4", "-q", "500")));
+  }
+
+  /** dnsperf reports no percentiles, so a second, slower instance prints each query's latency. */
+  private void measureDuringRewrite(LargeZone revision, QueryMix mix)
+      throws IOException, InterruptedException {
+    writeQueries(mix);
+    CompletableFuture<Window> rewrite =
+        GiantScenarios.timeRewrite(revision.importFile(run), run.markEvent("rewrite started"));
+    Duration duration = run.options.getDuration(10);
+    FutureTask<String> probe =
+        new FutureTask<>(
+            () -> runDnsperf(duration, List.of("-v", "-Q", Integer.toString(LATENCY_PROBE_RATE))));
+    Thread.startVirtualThread(probe);
+    reportRun(
+        "sweep",
+        mix,
+        runDnsperf(
+            duration,
+            List.of(
+                "-c",
+                "32",
+                "-T",
+                "4",
+                "-q",
+                "5000",
+                "-Q",
+                Integer.toString(run.options.getRate(DEFAULT_RATE)))));
+    LatencySeries latencies = new LatencySeries();
+    VERBOSE_LATENCY
+        .matcher(Futures.getUnchecked(probe))
+        .results()
+        .forEach(
+            line ->
+                latencies.addSample(
+                    0,
+                    line.group(1) == null
+                        ? LatencySeries.INFINITE
+                        : (long) (1e9 * Double.parseDouble(line.group(1)))));
+    run.report.addResult(
+        "sweep_p99_ms",
+        run.report.addLatency("query during the sweep", latencies, new Window(0, 1)).p99Ms());
+    run.report.addMetric("rewrite_s", rewrite.join().getSeconds());
+    revision.checkRevisionServed(run);
+  }
+
+  private void reportRun(String name, QueryMix mix, String output) {
+    run.report.addResult(
+        name + "_qps", Math.round(Double.parseDouble(findValue(QUERY_RATE, output))));
+    run.report.addMetric(name + "_lost", Long.parseLong(findValue(LOST_COUNT, output)));
+    String responseCodes = findValue(RESPONSE_CODES, output);
+    if (!responseCodes.startsWith(mix.expectedRcode()) || responseCodes.contains(",")) {
+      run.findings.add(
+          Kind.WRONG_ANSWER,
+          "mix=%s expectedRcode=%s responseCodes=%s"
+              .formatted(name, mix.expectedRcode(), responseCodes));
+    }
+  }
+
+  private static String findValue(Pattern pattern, String output) {
+    return pattern
+        .matcher(output)
+        .results()
+        .findFirst()
+        .orElseThrow(
+            () -> new IllegalStateException("dnsperf printed no " + pattern + ": " + output))
+        .group(1);
+  }
+
+  private void writeQueries(QueryMix mix) throws IOException {
+    SplittableRandom random = new SplittableRandom(run.options.seed);
+    Iterable<String> lines =
+        () ->
+            IntStream.range(0, QUERY_FILE_LINE_COUNT)
+                .mapToObj(_ -> mix.names().apply(random) + " A")
+                .iterator();
+    Files.write(queryFile, lines);
+  }
+
+  private String runDnsperf(Duration duration, List<String> arguments)
+      throws IOException, InterruptedException {
+    InetSocketAddress node = run.target.getDnsAddresses().getFirst();
+    List<String> command =
+        new ArrayList<>(
+            List.of(
+                dnsperf,
+                "-s",
+                node.getHostString(),
+                "-p",
+                Integer.toString(node.getPort()),
+                "-d",
+                queryFile.toString(),
+                "-l",
+                Long.toString(duration.toSeconds()),
+                "-t",
+                "1",
+                "-b",
+                "2048"));
+    command.addAll(arguments);
+    return Programs.runProgram(command);
+  }
+}

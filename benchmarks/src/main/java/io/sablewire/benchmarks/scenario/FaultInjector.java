@@ -1,0 +1,88 @@
+package io.sablewire.benchmarks.scenario;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.sablewire.benchmarks.data.SeededZone;
+import io.sablewire.benchmarks.load.LatencySeries.Window;
+import io.sablewire.benchmarks.system.SablewireTarget;
+import io.sablewire.cli.demo.ClusterController;
+import io.sablewire.cli.launch.Role;
+import io.sablewire.cli.local.ClusterFile;
+import io.sablewire.cli.local.ClusterFile.NodeEntry;
+import io.sablewire.runtime.UsageException;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Kills or pauses one node of a local cluster and brings it back. */
+final class FaultInjector {
+  private final BenchRun run;
+  private final SablewireTarget sablewire;
+  private final SeededZone zone;
+
+  /** A role selects the node that is responsible for {@code zone}. */
+  FaultInjector(BenchRun run, SeededZone zone) {
+    this.run = run;
+    this.sablewire = run.getSablewire();
+    this.zone = zone;
+  }
+
+  /** Returns the window in which the node was down, once it is ready again. */
+  Window injectFault(String victim, Duration duration) throws IOException, InterruptedException {
+    NodeEntry node = selectNode(victim);
+    ProcessHandle root =
+        ClusterController.findProcess(node)
+            .orElseThrow(
+                () ->
+                    new UsageException(
+                        "Victim node=%s is not running on this machine", node.name()));
+    List<ProcessHandle> processes = Stream.concat(Stream.of(root), root.descendants()).toList();
+    boolean isPause = run.options.pausesVictims;
+    long startNanos = run.markEvent(node.name() + (isPause ? " paused" : " killed"));
+    sendSignal(isPause ? "STOP" : "KILL", processes);
+    try {
+      Thread.sleep(duration);
+      return Window.since(startNanos);
+    } finally {
+      if (isPause) {
+        sendSignal("CONT", processes);
+      } else {
+        sablewire.getController().runLocal("start", node.name());
+      }
+      run.markEvent(node.name() + " running");
+    }
+  }
+
+  private NodeEntry selectNode(String victim) throws IOException {
+    ClusterFile cluster = sablewire.getController().readClusterFile();
+    return switch (victim) {
+      case "api" -> cluster.findNodes(Role.API).getFirst();
+      case "edge" -> cluster.findNodes(Role.EDGE).getFirst();
+      case "builder" -> cluster.findNode(readStatus().required("builder").asText());
+      case "log" -> cluster.findNode(readStatus().required("log_leader").asText());
+      case "database" ->
+          cluster.findNode(readStatus().requiredAt("/database_primaries/0").asText());
+      default -> cluster.findNode(victim);
+    };
+  }
+
+  private JsonNode readStatus() throws IOException {
+    return new ObjectMapper()
+        .readTree(
+            sablewire
+                .getController()
+                .runLocal("status", "--json", "--zone", sablewire.getZoneId(zone)));
+  }
+
+  private static void sendSignal(String signal, List<ProcessHandle> processes)
+      throws IOException, InterruptedException {
+    String pids =
+        processes.stream()
+            .map(process -> Long.toString(process.pid()))
+            .collect(Collectors.joining(" "));
+    // The exit code is ignored because a child process may have ended since it was listed.
+    new ProcessBuilder("sh", "-c", "kill -" + signal + " " + pids).start().waitFor();
+  }
+}

@@ -1,0 +1,109 @@
+package io.sablewire.benchmarks.scenario;
+
+import io.sablewire.benchmarks.data.Randomness;
+import io.sablewire.benchmarks.data.SeededZone;
+import io.sablewire.benchmarks.load.ChangeStream;
+import io.sablewire.benchmarks.load.LatencySeries;
+import io.sablewire.benchmarks.load.LatencySeries.Summary;
+import io.sablewire.benchmarks.load.LatencySeries.Window;
+import io.sablewire.benchmarks.load.LoadDriver;
+import io.sablewire.benchmarks.load.Workload;
+import io.sablewire.benchmarks.system.SablewireTarget;
+import io.sablewire.benchmarks.system.Target.AcceptedImport;
+import io.sablewire.runtime.UsageException;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+
+/**
+ * Steady load beside the rewrite of a giant zone and a burst. An import discards earlier record
+ * edits by design, so edits to the giant start when the upload ends, and so does the timed window.
+ */
+final class HeadlineScenario {
+  private static final Duration BURST_DELAY = Duration.ofSeconds(1);
+
+  private HeadlineScenario() {}
+
+  static void runHeadline(BenchRun run) throws IOException, InterruptedException {
+    run.seedDataset();
+    LargeZone loaded = LargeZone.load(run, LargeZone.defineGiant(run));
+    SeededZone giant = loaded.zone();
+    int partition = giant.getChangeLogPartition();
+    SeededZone burstZone =
+        LargeZone.load(run, run.dataset.defineZone("burst", 100, partition)).zone();
+    int[] neighborIndexes =
+        IntStream.range(0, run.dataset.zoneCount())
+            .parallel()
+            .filter(i -> run.dataset.getZone(i).getChangeLogPartition() == partition)
+            .toArray();
+    if (neighborIndexes.length == 0) {
+      throw new UsageException("No small zone is on the giant's partition: raise --zones");
+    }
+
+    // The rates sum to 800 edits and 120 setting changes per second, times this factor.
+    double factor =
+        (double) run.options.getRate(LoadScenarios.STEADY_RATE) / LoadScenarios.STEADY_RATE;
+    LoadDriver driver = run.createDriver();
+    driver.startStream("edits", 600 * factor, Workload.editRecords(run.dataset::sampleZone));
+    driver.startStream(
+        "settings", 90 * factor, run.createSettingsWorkload(run.dataset::sampleZone));
+    List<ChangeStream> headlineStreams = new ArrayList<>();
+    headlineStreams.add(
+        driver.startStream(
+            "neighbor_edits",
+            100 * factor,
+            Workload.editRecords(
+                random ->
+                    run.dataset.getZone(
+                        neighborIndexes[
+                            (int) Randomness.sampleZipf(random, neighborIndexes.length)]))));
+    if (run.target.supportsSettings()) {
+      headlineStreams.add(
+          driver.startStream("giant_settings", 30 * factor, Workload.flipSettings(_ -> giant)));
+    }
+    LoadDriver burstDriver = run.createDriver();
+    Workload burstWorkload = Workload.createRecords(_ -> burstZone);
+    LoadScenarios.warmUpBursts(run, burstDriver, burstWorkload);
+    run.waitForWarmup();
+
+    long uploadStartNanos = run.startMeasurement();
+    AcceptedImport rewrite = loaded.getNextRevision().importFile(run);
+    Window uploadWindow = Window.since(uploadStartNanos);
+    // Peers accept a file before they load it, and would discard an edit made in between.
+    if (run.target instanceof SablewireTarget) {
+      headlineStreams.add(
+          driver.startStream("giant_edits", 100 * factor, Workload.editRecords(_ -> giant)));
+    }
+    long rewriteStartNanos = run.markEvent("rewrite started");
+    CompletableFuture<Window> rewriteWindow =
+        GiantScenarios.timeRewrite(rewrite, rewriteStartNanos);
+    Thread.sleep(BURST_DELAY);
+    long burstStartNanos = run.markEvent("burst started");
+    ChangeStream burst = burstDriver.startBurst("burst", run.options.burstSize, burstWorkload);
+    burst.waitUntilSent();
+    burstDriver.drainStreams();
+    Window burstWindow = Window.since(burstStartNanos);
+    GiantScenarios.injectFaults(run, giant);
+    run.report.addMetric("upload_s", uploadWindow.getSeconds());
+    run.report.addMetric("rewrite_s", rewriteWindow.join().getSeconds());
+    Window window = new Window(rewriteStartNanos, run.markEvent("rewrite and burst visible"));
+    run.endMeasurement();
+
+    run.reportStreams(driver.getStreams(), window);
+    LatencySeries all = BenchRun.mergeSeries(driver.getStreams(), ChangeStream::getVisibility);
+    run.report.addLatency("all, during the burst", all, burstWindow);
+    run.report.addLatency("all, during the upload", all, uploadWindow);
+    run.report.addLatency("burst", burst.getVisibility(), window);
+    List<Summary> summaries =
+        headlineStreams.stream().map(stream -> stream.getVisibility().summarize(window)).toList();
+    run.report.addResult(
+        "p99_ms", summaries.stream().mapToDouble(Summary::p99Ms).max().orElseThrow());
+    run.report.addResult(
+        "p999_ms", summaries.stream().mapToDouble(Summary::p999Ms).max().orElseThrow());
+    run.report.addResult(
+        "max_ms", summaries.stream().mapToDouble(Summary::maxMs).max().orElseThrow());
+  }
+}

@@ -1,0 +1,96 @@
+package io.sablewire.benchmarks.scenario;
+
+import com.google.common.collect.Streams;
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import io.sablewire.benchmarks.data.SeededZone;
+import io.sablewire.benchmarks.load.Findings.Kind;
+import io.sablewire.benchmarks.load.LatencySeries.Window;
+import io.sablewire.benchmarks.system.SablewireTarget;
+import io.sablewire.cli.client.DnsProbe;
+import io.sablewire.cli.client.RRsetEdit;
+import io.sablewire.cli.demo.ClusterController;
+import io.sablewire.cli.launch.Role;
+import io.sablewire.cli.local.ClusterFile.NodeEntry;
+import io.sablewire.runtime.UsageException;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.xbill.DNS.Message;
+import org.xbill.DNS.Rcode;
+import org.xbill.DNS.Type;
+
+/** Scenarios that fill an empty store or an empty edge node. */
+final class RecoveryScenarios {
+  private RecoveryScenarios() {}
+
+  /** Copies the data set into the database, times the backfill, and then runs the steady load. */
+  static void runBackfill(BenchRun run) throws IOException, InterruptedException {
+    SablewireTarget sablewire = run.getSablewire();
+    run.logProgress("copying %d zones into the database", run.dataset.zoneCount());
+    long startNanos = System.nanoTime();
+    sablewire.copyDatasetToDatabase();
+    run.report.addMetric("copy_s", Window.since(startNanos).getSeconds());
+    run.report.addMetric(
+        "record_count",
+        run.dataset.streamZones().parallel().mapToLong(SeededZone::recordCount).sum());
+    run.logProgress("filling the store");
+    startNanos = System.nanoTime();
+    sablewire.backfillStore();
+    run.report.addResult("backfill_s", Window.since(startNanos).getSeconds());
+    run.waitUntilDatasetServed();
+    LoadScenarios.measureConstantLoad(run, LoadScenarios.startSteadyStreams(run));
+  }
+
+  /** Empties the last edge node's disk and times its first answer, which must be the newest. */
+  static void runEdgeRestore(BenchRun run) throws IOException, InterruptedException {
+    SablewireTarget sablewire = run.getSablewire();
+    ClusterController controller = sablewire.getController();
+    NodeEntry edge = controller.readClusterFile().findNodes(Role.EDGE).getLast();
+    if (ClusterController.findProcess(edge).isEmpty()) {
+      throw new UsageException("Edge node=%s is not running on this machine", edge.name());
+    }
+    run.seedDataset();
+    SeededZone giant = LargeZone.load(run, LargeZone.defineGiant(run)).zone();
+    controller.runLocal("stop", edge.name());
+    Path dataDirectory = Path.of(edge.dataDirectory());
+    MoreFiles.deleteDirectoryContents(dataDirectory, RecursiveDeleteOption.ALLOW_INSECURE);
+    String name = "restored." + giant.name();
+    String text = Long.toString(System.nanoTime());
+    sablewire
+        .getClient()
+        .editRRsets(sablewire.getZoneId(giant), List.of(RRsetEdit.replace(name, "TXT", 60, text)))
+        .join();
+
+    long startNanos = run.startMeasurement();
+    CompletableFuture<String> start =
+        CompletableFuture.supplyAsync(
+            () -> controller.runLocal("start", edge.name()), Thread::startVirtualThread);
+    Message firstAnswer =
+        new DnsProbe(Objects.requireNonNull(edge.dnsAddress()), Duration.ofMillis(100))
+            .waitUntil(
+                name,
+                Type.TXT,
+                response -> response.getRcode() != Rcode.SERVFAIL,
+                BenchRun.SEEDING_TIMEOUT);
+    double seconds = Window.since(startNanos).getSeconds();
+    start.join();
+    run.endMeasurement();
+    if (!DnsProbe.getAnswerRdata(firstAnswer).equals(List.of('"' + text + '"'))) {
+      run.findings.add(
+          Kind.REGRESSION,
+          "node=%s answered before it had caught up: %s".formatted(edge.name(), firstAnswer));
+    }
+    double mebibytes =
+        Streams.stream(MoreFiles.fileTraverser().breadthFirst(dataDirectory))
+                .mapToLong(file -> file.toFile().length())
+                .sum()
+            / (double) (1 << 20);
+    run.report.addResult("first_answer_s", seconds);
+    run.report.addResult("data_mib", mebibytes);
+    run.report.addResult("mib_per_s", mebibytes / seconds);
+  }
+}

@@ -1,0 +1,46 @@
+package io.sablewire.benchmarks.scenario;
+
+import com.google.common.base.Ascii;
+import java.io.IOException;
+
+/** The scenarios of the command line. docs/benchmarks.md describes each. */
+public enum Scenario {
+  SEED,
+  STEADY,
+  THROUGHPUT,
+  HEADLINE,
+  SETTING_FLIP,
+  BURST,
+  ZONE_FILE,
+  FULL_BUILD,
+  MANY_REBUILDS,
+  FAULT,
+  BACKFILL,
+  EDGE_RESTORE,
+  DNS,
+  WIDTH;
+
+  public void runScenario(BenchRun run) throws IOException, InterruptedException {
+    switch (this) {
+      case SEED -> run.seedDataset();
+      case STEADY -> LoadScenarios.runSteady(run);
+      case THROUGHPUT -> LoadScenarios.runThroughput(run);
+      case HEADLINE -> HeadlineScenario.runHeadline(run);
+      case SETTING_FLIP -> GiantScenarios.runSettingFlip(run);
+      case BURST -> LoadScenarios.runBurst(run);
+      case ZONE_FILE -> GiantScenarios.runZoneFile(run);
+      case FULL_BUILD -> GiantScenarios.runFullBuild(run);
+      case MANY_REBUILDS -> GiantScenarios.runManyRebuilds(run);
+      case FAULT -> LoadScenarios.runFault(run);
+      case BACKFILL -> RecoveryScenarios.runBackfill(run);
+      case EDGE_RESTORE -> RecoveryScenarios.runEdgeRestore(run);
+      case DNS -> DnsScenario.runDns(run);
+      case WIDTH -> new WidthScenario(run).runWidth();
+    }
+  }
+
+  @Override
+  public String toString() {
+    return Ascii.toLowerCase(name()).replace('_', '-');
+  }
+}

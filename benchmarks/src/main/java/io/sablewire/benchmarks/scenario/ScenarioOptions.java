@@ -1,0 +1,158 @@
+package io.sablewire.benchmarks.scenario;
+
+import io.sablewire.benchmarks.data.Dataset;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ITypeConverter;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.TypeConversionException;
+
+/** The options that size a scenario. A null value selects the scenario's own default. */
+public final class ScenarioOptions {
+  @Option(
+      names = "--seed",
+      description = "Seed of the data and the load. Default: ${DEFAULT-VALUE}.")
+  long seed = 1;
+
+  @Option(
+      names = "--zones",
+      converter = CountConverter.class,
+      description = "Number of small zones; 1k and 1M are accepted. Default: 10k.")
+  int zoneCount = 10_000;
+
+  @Option(
+      names = "--records",
+      converter = CountConverter.class,
+      description = "Records in the large zone. Default: 1M, or 50k for many-rebuilds.")
+  @Nullable Integer recordCount;
+
+  @Option(
+      names = "--rate",
+      converter = CountConverter.class,
+      description = "Changes per second. Default: 920, or 10k for throughput and fault.")
+  @Nullable Integer rate;
+
+  @Option(
+      names = "--duration",
+      paramLabel = "SECONDS",
+      converter = CountConverter.class,
+      description =
+          "Length of a timed window. Default: 30, or 10 for each fault and dns query mix.")
+  @Nullable Integer durationSeconds;
+
+  @Option(
+      names = "--warmup",
+      paramLabel = "SECONDS",
+      description = "Untimed load first. Default: ${DEFAULT-VALUE}.")
+  int warmupSeconds = 20;
+
+  @Option(
+      names = "--burst-size",
+      converter = CountConverter.class,
+      description = "Requests in one burst of one second. Default: 10k.")
+  int burstSize = 10_000;
+
+  @Option(
+      names = "--count",
+      converter = CountConverter.class,
+      description =
+          "Simultaneous bursts (default 1), rebuilds (1000) or repetitions in width (200).")
+  @Nullable Integer count;
+
+  @Option(
+      names = "--victims",
+      split = ",",
+      paramLabel = "ROLE|NODE",
+      description =
+          "Nodes that fail in turn. Default: api,builder,edge,log,database for fault; none for headline and full-build.")
+  List<String> victims = new ArrayList<>();
+
+  @Option(names = "--pause", description = "Pauses victims with SIGSTOP instead of killing them.")
+  boolean pausesVictims;
+
+  @Option(
+      names = "--request-timeout",
+      paramLabel = "MS",
+      converter = CountConverter.class,
+      description =
+          "Time before a write is repeated on another node. Default: 10000, or 1500 with --pause.")
+  @Nullable Integer requestTimeoutMillis;
+
+  @Option(
+      names = "--visibility-timeout",
+      paramLabel = "SECONDS",
+      converter = CountConverter.class,
+      description = "Time after which latency is infinite. Default: ${DEFAULT-VALUE}.")
+  int visibilityTimeoutSeconds = 60;
+
+  @Option(
+      names = "--poll-interval",
+      paramLabel = "MICROSECONDS",
+      converter = CountConverter.class,
+      description = "Shortest time between polls of one change. Default: ${DEFAULT-VALUE}.")
+  int pollIntervalMicros = 500;
+
+  @Option(
+      names = "--subtract-network-delay",
+      description = "Subtracts half of each edge node's lowest round trip from its latency.")
+  boolean subtractsNetworkDelay;
+
+  @Option(
+      names = "--no-verify",
+      description = "Skips the final byte comparison of edge nodes and database.")
+  boolean skipsVerify;
+
+  /** Parses a positive integer with an optional suffix k or M. */
+  static final class CountConverter implements ITypeConverter<Integer> {
+    private static final Pattern COUNT = Pattern.compile("([1-9][0-9]{0,8})([kKmM]?)");
+
+    @Override
+    public Integer convert(String text) {
+      Matcher matcher = COUNT.matcher(text);
+      if (matcher.matches()) {
+        long count =
+            Long.parseLong(matcher.group(1))
+                * switch (matcher.group(2)) {
+                  case "" -> 1;
+                  case "k", "K" -> 1000;
+                  default -> 1_000_000;
+                };
+        if (count <= Integer.MAX_VALUE) {
+          return (int) count;
+        }
+      }
+      throw new TypeConversionException(
+          "'%s' is not a count from 1 to 2147M, such as 920, 10k or 60M".formatted(text));
+    }
+  }
+
+  public Dataset createDataset() {
+    return new Dataset(seed, zoneCount);
+  }
+
+  int getRate(int defaultRate) {
+    return Objects.requireNonNullElse(rate, defaultRate);
+  }
+
+  int getCount(int defaultCount) {
+    return Objects.requireNonNullElse(count, defaultCount);
+  }
+
+  int getRecordCount(int defaultCount) {
+    return Objects.requireNonNullElse(recordCount, defaultCount);
+  }
+
+  Duration getDuration(int defaultSeconds) {
+    return Duration.ofSeconds(Objects.requireNonNullElse(durationSeconds, defaultSeconds));
+  }
+
+  Duration getRequestTimeout() {
+    return Duration.ofMillis(
+        Objects.requireNonNullElse(requestTimeoutMillis, pausesVictims ? 1500 : 10_000));
+  }
+}

@@ -1,0 +1,142 @@
+package io.sablewire.cli.commands;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.io.CountingInputStream;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.io.FilterInputStream;
+import java.io.FilterOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Streams zone files to and from the API in constant memory. */
+final class ZoneFileCommands {
+  private static final String STANDARD_STREAM = "-";
+
+  private ZoneFileCommands() {}
+
+  @Command(
+      name = "import",
+      description = "Replaces all of a zone's records with those of a zone file.")
+  static final class Import implements Callable<Integer> {
+    @Mixin private SessionOptions options;
+    @Mixin private WaitOptions wait;
+
+    @Parameters(index = "0", paramLabel = "ZONE", description = Session.ZONE_DESCRIPTION)
+    private String zone;
+
+    @Parameters(
+        index = "1",
+        paramLabel = "FILE",
+        description = "An RFC 1035 zone file, or - for standard input.")
+    private Path file;
+
+    @Option(
+        names = "--apex",
+        description =
+            "Turns the file's SOA and apex NS records into settings instead of skipping them.")
+    private boolean importsApex;
+
+    @Override
+    public Integer call() {
+      return options.runSession(this::importFile);
+    }
+
+    private void importFile(Session session) throws IOException {
+      String zoneId = session.findZone(zone).getId();
+      boolean isStandardInput = file.toString().equals(STANDARD_STREAM);
+      long totalBytes = isStandardInput ? 0 : Files.size(file);
+      JsonNode reply;
+      try (CountingInputStream input =
+              new CountingInputStream(isStandardInput ? System.in : Files.newInputStream(file));
+          ProgressBar progressBar = session.progressBar()) {
+        InputStream reportingInput =
+            new FilterInputStream(input) {
+              @Override
+              public int read(byte[] buffer, int offset, int length) throws IOException {
+                progressBar.drawBytes("uploading", input.getCount(), totalBytes);
+                return input.read(buffer, offset, length);
+              }
+            };
+        reply = session.client().importZoneFile(zoneId, reportingInput, importsApex);
+      }
+      if (!session.printer().printsJson()) {
+        reply
+            .path("skipped")
+            .forEach(
+                skipped ->
+                    session
+                        .errors()
+                        .println("skipped: " + (skipped.isTextual() ? skipped.asText() : skipped)));
+        session.printer().output().printf("Imported %s records%n", reply.path("record_count"));
+      }
+      session.reportWrite(zoneId, reply, wait);
+    }
+  }
+
+  @Command(name = "export", description = "Writes a zone's records as a zone file.")
+  static final class Export implements Callable<Integer> {
+    @Mixin private SessionOptions options;
+
+    @Parameters(index = "0", paramLabel = "ZONE", description = Session.ZONE_DESCRIPTION)
+    private String zone;
+
+    @Parameters(
+        index = "1",
+        arity = "0..1",
+        paramLabel = "FILE",
+        defaultValue = STANDARD_STREAM,
+        description = "Replaced only after a complete download. Default: standard output.")
+    private Path file;
+
+    @Override
+    public Integer call() {
+      return options.runSession(this::exportFile);
+    }
+
+    private void exportFile(Session session) throws IOException {
+      String zoneId = session.findZone(zone).getId();
+      if (file.toString().equals(STANDARD_STREAM)) {
+        // Unlike System.out, this stream reports a full disk or a closed pipe.
+        session.client().exportZoneFile(zoneId, new FileOutputStream(FileDescriptor.out));
+      } else if (Files.exists(file) && !Files.isRegularFile(file)) {
+        downloadFile(session, zoneId, file);
+      } else {
+        Path destination = Files.exists(file) ? file.toRealPath() : file;
+        Path partialFile = Path.of(destination + "." + ProcessHandle.current().pid() + ".partial");
+        try {
+          downloadFile(session, zoneId, partialFile);
+          Files.move(partialFile, destination, StandardCopyOption.ATOMIC_MOVE);
+        } finally {
+          Files.deleteIfExists(partialFile);
+        }
+      }
+    }
+
+    private static void downloadFile(Session session, String zoneId, Path destination)
+        throws IOException {
+      try (OutputStream output =
+          new FilterOutputStream(Files.newOutputStream(destination)) {
+            private long byteCount;
+
+            @Override
+            public void write(byte[] buffer, int offset, int length) throws IOException {
+              out.write(buffer, offset, length);
+              byteCount += length;
+              session.progressBar().drawBytes("downloading", byteCount, 0);
+            }
+          }) {
+        session.client().exportZoneFile(zoneId, output);
+      }
+    }
+  }
+}

@@ -1,0 +1,138 @@
+package io.sablewire.cli.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpHandler;
+import com.sun.net.httpserver.HttpServer;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.SequenceInputStream;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+final class ApiClientTest {
+  private static final ApiRequest WRITE = new ApiRequest("POST", "/v1/zones/1/rebuild", null);
+
+  private final List<HttpServer> servers = new ArrayList<>();
+  private final AtomicInteger healthyRequestCount = new AtomicInteger();
+
+  @AfterEach
+  void stopServers() {
+    servers.forEach(server -> server.stop(0));
+  }
+
+  @Test
+  void sendsWriteToAnotherNodeIfTheFirstIsDown() throws IOException {
+    List<String> urls = List.of(startServer(HttpExchange::close), startHealthyServer());
+    servers.getFirst().stop(0);
+    try (ApiClient client = new ApiClient(urls, "token")) {
+      ApiResponse response = client.send(WRITE).join();
+      assertThat(response.status()).isEqualTo(200);
+      assertThat(response.mayHaveDuplicate()).isFalse();
+    }
+  }
+
+  @Test
+  void repeatsWriteWithUnknownOutcomeOnlyIfAllowed() throws IOException {
+    List<String> urls =
+        List.of(startServer(exchange -> sendReply(exchange, 503, "{}")), startHealthyServer());
+    try (ApiClient client = new ApiClient(urls, "token")) {
+      assertThat(client.send(WRITE).join().status()).isEqualTo(503);
+      assertThat(healthyRequestCount).hasValue(0);
+    }
+    try (ApiClient client =
+        new ApiClient(urls, "token", ClientOptions.DEFAULT.withRetries(true, true))) {
+      assertThat(client.send(WRITE).join().mayHaveDuplicate()).isTrue();
+      assertThat(healthyRequestCount).hasValue(1);
+    }
+  }
+
+  @Test
+  void repeatsReadAfterTimeout() throws IOException {
+    List<String> urls = List.of(startServer(_ -> {}), startHealthyServer());
+    try (ApiClient client =
+        new ApiClient(
+            urls,
+            "token",
+            ClientOptions.DEFAULT.withTimeouts(Duration.ofMillis(500), Duration.ofSeconds(30)))) {
+      assertThat(client.getZone("1").join().path("version").asLong()).isEqualTo(7);
+    }
+  }
+
+  @Test
+  void abortsUploadIfTheFileCannotBeRead() throws IOException {
+    CompletableFuture<Long> receivedByteCount = new CompletableFuture<>();
+    String url =
+        startServer(
+            exchange -> {
+              try {
+                receivedByteCount.complete(
+                    exchange.getRequestBody().transferTo(OutputStream.nullOutputStream()));
+              } catch (IOException e) {
+                receivedByteCount.completeExceptionally(e);
+              }
+            });
+    InputStream closedInput = InputStream.nullInputStream();
+    closedInput.close();
+    InputStream file =
+        new SequenceInputStream(new ByteArrayInputStream(new byte[1 << 20]), closedInput);
+    try (ApiClient client = new ApiClient(List.of(url), "token")) {
+      assertThatThrownBy(() -> client.importZoneFile("1", file, false))
+          .isInstanceOf(IOException.class);
+      assertThatThrownBy(receivedByteCount::join).hasCauseInstanceOf(IOException.class);
+    }
+  }
+
+  @Test
+  void failsOnTruncatedDownload() throws IOException {
+    String url =
+        startServer(
+            exchange -> {
+              exchange.sendResponseHeaders(200, 0);
+              exchange.getResponseBody().write(new byte[100_000]);
+              throw new IOException("The server closes the connection before the last chunk");
+            });
+    try (ApiClient client = new ApiClient(List.of(url), "token")) {
+      assertThatThrownBy(() -> client.exportZoneFile("1", OutputStream.nullOutputStream()))
+          .hasMessageContaining("closed");
+    }
+  }
+
+  private String startHealthyServer() throws IOException {
+    return startServer(
+        exchange -> {
+          healthyRequestCount.incrementAndGet();
+          sendReply(exchange, 200, "{\"version\": 7}");
+        });
+  }
+
+  private String startServer(HttpHandler handler) throws IOException {
+    HttpServer server =
+        HttpServer.create(
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", handler);
+    server.start();
+    servers.add(server);
+    return "http://127.0.0.1:" + server.getAddress().getPort();
+  }
+
+  private static void sendReply(HttpExchange exchange, int status, String body) throws IOException {
+    try (exchange) {
+      exchange.sendResponseHeaders(status, 0);
+      exchange.getResponseBody().write(body.getBytes(UTF_8));
+    }
+  }
+}
