@@ -2,6 +2,15 @@ package io.sablewire.cli;
 
 import io.sablewire.api.ApiCommand;
 import io.sablewire.builder.BuilderCommand;
+import io.sablewire.cli.commands.AcceptHistoryCommand;
+import io.sablewire.cli.commands.AccountsCommand;
+import io.sablewire.cli.commands.CompletionCommand;
+import io.sablewire.cli.commands.CredentialsCommand;
+import io.sablewire.cli.commands.ExplainCommand;
+import io.sablewire.cli.commands.RecordsCommand;
+import io.sablewire.cli.commands.SettingsCommand;
+import io.sablewire.cli.commands.ZonesCommand;
+import io.sablewire.cli.demo.DemoCommand;
 import io.sablewire.cli.local.LocalCommand;
 import io.sablewire.cli.verify.VerifyCommand;
 import io.sablewire.edge.EdgeCommand;
@@ -23,6 +32,16 @@ import picocli.CommandLine.ScopeType;
       ApiCommand.class,
       BuilderCommand.class,
       EdgeCommand.class,
+      DemoCommand.class,
+      ZonesCommand.class,
+      RecordsCommand.class,
+      SettingsCommand.class,
+      ExplainCommand.class,
+      AccountsCommand.class,
+      CredentialsCommand.Tokens.class,
+      CredentialsCommand.TsigKeys.class,
+      AcceptHistoryCommand.class,
+      CompletionCommand.class,
     })
 public final class SablewireCommand {
   private SablewireCommand() {}
