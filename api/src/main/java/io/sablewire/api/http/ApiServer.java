@@ -5,7 +5,6 @@ import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.sablewire.api.auth.Authenticator;
 import io.sablewire.runtime.Problems;
 import io.vertx.core.Deployable;
-import io.vertx.core.DeploymentOptions;
 import io.vertx.core.Future;
 import io.vertx.core.Vertx;
 import io.vertx.core.http.HttpServer;
@@ -57,17 +56,18 @@ public final class ApiServer implements AutoCloseable {
         .setAcceptBacklog(ACCEPT_BACKLOG)
         .setMaxChunkSize(MAX_CHUNK_BYTES)
         .setIdleTimeout((int) IDLE_TIMEOUT.toSeconds());
-    Deployable listener =
-        _ ->
-            vertx
-                .createHttpServer(options)
-                .requestHandler(this::routeRequest)
-                .listen()
-                .onSuccess(servers::add);
     int eventLoopCount = Math.min(MAX_EVENT_LOOPS, Runtime.getRuntime().availableProcessors());
-    vertx
-        .deployVerticle(() -> listener, new DeploymentOptions().setInstances(eventLoopCount))
-        .await();
+    for (int index = 0; index < eventLoopCount; index++) {
+      // Each deployment has its own event loop, and they share the listening socket.
+      Deployable listener =
+          _ ->
+              vertx
+                  .createHttpServer(options)
+                  .requestHandler(this::routeRequest)
+                  .listen()
+                  .onSuccess(servers::add);
+      vertx.deployVerticle(listener).await();
+    }
   }
 
   private void routeRequest(HttpServerRequest request) {
