@@ -28,6 +28,11 @@
       <artifactId>sablewire-edge</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>org.bouncycastle</groupId>
+      <artifactId>bcpkix-jdk18on</artifactId>
+      <version>1.87</version>
+    </dependency>
     <!-- The broker, which local clusters and generated deployments run. -->
     <dependency>
       <groupId>org.apache.kafka</groupId>

@@ -11,6 +11,7 @@ import io.sablewire.cli.commands.RecordsCommand;
 import io.sablewire.cli.commands.SettingsCommand;
 import io.sablewire.cli.commands.ZonesCommand;
 import io.sablewire.cli.demo.DemoCommand;
+import io.sablewire.cli.deploy.DeployCommand;
 import io.sablewire.cli.local.LocalCommand;
 import io.sablewire.cli.verify.VerifyCommand;
 import io.sablewire.edge.EdgeCommand;
@@ -28,6 +29,7 @@ import picocli.CommandLine.ScopeType;
     scope = ScopeType.INHERIT,
     subcommands = {
       LocalCommand.class,
+      DeployCommand.class,
       VerifyCommand.class,
       ApiCommand.class,
       BuilderCommand.class,

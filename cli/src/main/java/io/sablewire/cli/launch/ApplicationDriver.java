@@ -61,7 +61,10 @@ record ApplicationDriver(NodeContext context) implements RoleDriver {
       flags.put("store-listen", node.formatAddress("store"));
       flags.put(node.relay() ? "parents" : "peers", rootAddresses);
       long cacheMegabytes = Math.clamp(context.computeMemoryShareMegabytes() / 8, 16, 4096);
-      flags.put("cache-megabytes", layout.small() ? 64 : cacheMegabytes);
+      flags.put("cache-megabytes", context.isCompact() ? 32 : cacheMegabytes);
+      if (context.isCompact()) {
+        flags.put("dns-threads", 1);
+      }
     } else {
       String password = context.readSecret(Secret.DATABASE_PASSWORD);
       flags.putAll("database-url", layout.listDatabaseUrls(password, authority));

@@ -27,11 +27,18 @@ public record DatabaseDriver(NodeContext context) implements RoleDriver {
     boolean isManaged = members.size() > 1;
     Path dataDirectory = Files.createDirectories(context.getDataDirectory());
     Files.setPosixFilePermissions(dataDirectory, PosixFilePermissions.fromString("rwx------"));
+    if (context.layout().tls()) {
+      // PostgreSQL refuses a key that others can read, and copying may have changed the mode.
+      Files.setPosixFilePermissions(
+          context.resolveFile(NodeContext.IDENTITY_FILE),
+          PosixFilePermissions.fromString("rw-------"));
+    }
     if (!hasData() && isBootstrap && members.getFirst().equals(context.node())) {
       initializeData(members);
     } else if (!hasData() && !isManaged) {
       throw new UsageException(
-          "%s is empty and the shard has no standby: restore a backup into it", dataDirectory);
+          "%s is empty and has no standby: restore a backup, or use --bootstrap for a new cluster",
+          dataDirectory);
     }
     // The previous process has ended, and after a restart its pid may belong to another one.
     Files.deleteIfExists(dataDirectory.resolve("postmaster.pid"));

@@ -52,12 +52,9 @@ public record NodeContext(ClusterLayout layout, NodeSpec node, Path clusterDirec
     return layout.overrides().findSettings(node);
   }
 
-  /** Writes {@code key = value} lines, which Kafka and Sablewire nodes both read. */
   Path writeProperties(String name, Iterable<? extends Map.Entry<String, ?>> entries)
       throws IOException {
-    StringBuilder text = new StringBuilder("# Generated from layout.json at every start.\n");
-    entries.forEach(entry -> text.append(entry.getKey() + " = " + entry.getValue() + "\n"));
-    return PrivateFiles.write(resolveFile(name), text.toString());
+    return PrivateFiles.writeProperties(resolveFile(name), entries);
   }
 
   long countHostNodes() {
@@ -68,6 +65,11 @@ public record NodeContext(ClusterLayout layout, NodeSpec node, Path clusterDirec
   long computeMemoryShareMegabytes() {
     OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
     return (system.getTotalMemorySize() >> 20) / countHostNodes();
+  }
+
+  /** Returns whether the node must use as little memory and as few threads as possible. */
+  boolean isCompact() {
+    return layout.small() || (node.relay() && countHostNodes() > 32);
   }
 
   /** Returns the factor for failure timeouts: processes that share a core stall for longer. */
@@ -82,7 +84,7 @@ public record NodeContext(ClusterLayout layout, NodeSpec node, Path clusterDirec
     PrivateFiles.deleteRecursively(temporaryDirectory);
     Files.createDirectories(temporaryDirectory);
     List<String> overrides = layout.overrides().findJavaOptions(node);
-    boolean isCompact = layout.small() || (node.relay() && countHostNodes() > 32);
+    boolean isCompact = isCompact();
     boolean hasSpareCores = !isCompact && Runtime.getRuntime().availableProcessors() >= 4;
     long heapLimit = isCompact ? 512 : Math.max(512, computeMemoryShareMegabytes() / 2);
     List<String> options = new ArrayList<>();

@@ -56,7 +56,12 @@ public record NodeProcess(NodeContext context) {
   }
 
   public boolean isReady() throws InterruptedException {
-    return isRunning() && RoleDriver.create(context).isReady();
+    return isRunning() && isServing();
+  }
+
+  /** Probes the node's ports, whoever started its process. */
+  public boolean isServing() throws InterruptedException {
+    return RoleDriver.create(context).isReady();
   }
 
   /** Configures the node, and returns the shell script that runs it in the foreground. */

@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.locks.Lock;
 
@@ -25,6 +26,15 @@ public final class PrivateFiles {
     Path temporaryFile = Files.createTempFile(directory, ".write", null);
     Files.writeString(temporaryFile, content, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
     return Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  /** Writes {@code key = value} lines, which Kafka and Sablewire nodes both read. */
+  public static Path writeProperties(Path file, Iterable<? extends Map.Entry<String, ?>> entries)
+      throws IOException {
+    StringBuilder text =
+        new StringBuilder("# Generated from layout.json; edits are overwritten.\n");
+    entries.forEach(entry -> text.append(entry.getKey() + " = " + entry.getValue() + "\n"));
+    return write(file, text.toString());
   }
 
   public static void deleteRecursively(Path path) throws IOException {

@@ -1,15 +1,13 @@
 package io.sablewire.cli.launch;
 
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
 import io.sablewire.runtime.UsageException;
-import io.vertx.core.buffer.Buffer;
-import io.vertx.core.net.PemKeyCertOptions;
-import io.vertx.core.net.PemTrustOptions;
 import java.net.http.HttpClient;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import javax.net.ssl.KeyManager;
-import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /** Creates HTTP clients that trust a cluster's certificate authority. */
@@ -22,7 +20,6 @@ public final class TlsClients {
   }
 
   /** As above, and presents the PEM key and certificate in {@code identity}. */
-  @SuppressWarnings("NullAway") // Vert.x needs no instance to parse PEM buffers.
   static HttpClient.Builder createHttpClientBuilder(
       @Nullable Path authority, @Nullable Path identity) {
     HttpClient.Builder builder =
@@ -33,22 +30,15 @@ public final class TlsClients {
       return builder;
     }
     try {
-      KeyManager[] keyManagers = null;
+      SslContextBuilder context =
+          SslContextBuilder.forClient()
+              .sslProvider(SslProvider.JDK)
+              .trustManager(authority.toFile());
       if (identity != null) {
-        Buffer pem = Buffer.buffer(Files.readAllBytes(identity));
-        keyManagers =
-            new PemKeyCertOptions()
-                .setKeyValue(pem)
-                .setCertValue(pem)
-                .getKeyManagerFactory(null)
-                .getKeyManagers();
+        context.keyManager(identity.toFile(), identity.toFile());
       }
-      PemTrustOptions trust =
-          new PemTrustOptions().addCertValue(Buffer.buffer(Files.readAllBytes(authority)));
-      SSLContext context = SSLContext.getInstance("TLS");
-      context.init(keyManagers, trust.getTrustManagerFactory(null).getTrustManagers(), null);
-      return builder.sslContext(context);
-    } catch (Exception e) {
+      return builder.sslContext(((JdkSslContext) context.build()).context());
+    } catch (SSLException | IllegalArgumentException e) {
       throw new UsageException("Cannot load certificate authority %s: %s", authority, e);
     }
   }

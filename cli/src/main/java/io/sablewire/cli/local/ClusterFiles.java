@@ -7,6 +7,7 @@ import io.sablewire.cli.launch.NodeSpec;
 import io.sablewire.cli.launch.Role;
 import io.sablewire.cli.launch.Secret;
 import io.sablewire.cli.local.ClusterFile.NodeEntry;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
@@ -36,12 +37,14 @@ public final class ClusterFiles {
 
   private static NodeEntry describeNode(NodeContext context) {
     NodeSpec node = context.node();
+    // A generated deployment has its nodes' files on other machines.
+    boolean isLocal = Files.exists(context.getDirectory());
     return new NodeEntry(
         node.name(),
         node.role(),
         new NodeProcess(context).findLastPid().orElse(null),
-        context.getDataDirectory().toString(),
-        context.getLogFile().toString(),
+        isLocal ? context.getDataDirectory().toString() : null,
+        isLocal ? context.getLogFile().toString() : null,
         node.role().isApplication() ? context.layout().formatUrl(node, "admin") : null,
         findAddress(node, "client"),
         findAddress(node, "dns"),

@@ -1,13 +1,12 @@
 package io.sablewire.cli.local;
 
 import io.sablewire.cli.launch.ClusterLayout;
-import io.sablewire.cli.launch.NodeSettings;
+import io.sablewire.cli.launch.OverrideOptions;
 import io.sablewire.cli.launch.Role;
 import io.sablewire.runtime.UsageException;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The flags of {@code local up}. Unset flags keep the values of an existing cluster. */
@@ -44,17 +43,7 @@ public final class ClusterSize {
   @Option(names = "--standbys", paramLabel = "0|2", description = "Standbys per shard. Default: 2.")
   @Nullable Integer standbyCount;
 
-  @Option(
-      names = "--set",
-      paramLabel = "ROLE:KEY=VALUE",
-      description = "A node flag, Kafka property or PostgreSQL parameter, for a role or one node.")
-  List<String> settings = new ArrayList<>();
-
-  @Option(
-      names = "--java-option",
-      paramLabel = "ROLE:OPTION",
-      description = "A JVM option for a role or one node, such as builder:-Xmx2g.")
-  List<String> javaOptions = new ArrayList<>();
+  @Mixin OverrideOptions overrides = new OverrideOptions();
 
   public ClusterLayout createLayout() {
     ClusterLayout layout =
@@ -88,7 +77,7 @@ public final class ClusterSize {
     ClusterLayout layout = growRole(existing, Role.API, "--apis", apiCount);
     layout = growRole(layout, Role.BUILDER, "--builders", builderCount);
     layout = growRole(layout, Role.EDGE, "--edges", edgeCount);
-    return layout.addOverrides(new NodeSettings(settings, javaOptions));
+    return layout.addOverrides(overrides.toSettings());
   }
 
   private int selectCount(@Nullable Integer requested, int defaultCount, int smallCount) {

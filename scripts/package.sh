@@ -1,0 +1,28 @@
+#!/usr/bin/env bash
+# Usage: package.sh [--with-failover-tools] [OUTPUT_DIRECTORY]
+# Writes the release as a directory and as an archive, by default into dist/, and prints the archive.
+# --with-failover-tools adds Debian's Patroni and etcd, for hosts that reach no package registry.
+set -euo pipefail
+
+project_directory=$(dirname "$(dirname "$(readlink -f "$0")")")
+tools_directory=
+if [[ ${1:-} == --with-failover-tools ]]; then
+  tools_directory=$("$project_directory/scripts/install-failover-tools.sh")
+  shift
+fi
+output_directory=$(realpath -m "${1:-$project_directory/dist}")
+cd "$project_directory"
+release_name=$(bin/sablewire --version | tr ' ' -)
+release_directory=$output_directory/$release_name
+
+rm -rf "$release_directory"
+mkdir -p "$release_directory"
+cp -r --parents LICENSE README.md docs deploy bin/sablewire scripts/find-*.sh scripts/install-*.sh \
+  "$release_directory"
+cp -r "$(scripts/build.sh)" "$release_directory/lib"
+if [[ -n $tools_directory ]]; then
+  mkdir "$release_directory/dist"
+  cp -r "$tools_directory" "$release_directory/dist/tools"
+fi
+tar -C "$output_directory" --owner=0 --group=0 -cf - "$release_name" | gzip -1 >"$release_directory.tar.gz"
+echo "$release_directory.tar.gz"
