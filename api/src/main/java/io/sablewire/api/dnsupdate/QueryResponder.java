@@ -21,7 +21,7 @@ import org.xbill.DNS.Type;
 
 /**
  * Answers the queries that update clients send to find a zone and to read back records. It returns
- * what is stored at exactly the query name: no wildcard, referral or query-time setting applies.
+ * what is stored at exactly the query name: no wildcard or query-time setting applies.
  */
 final class QueryResponder {
   private final ZoneQueries zones;
@@ -61,6 +61,12 @@ final class QueryResponder {
     Message response = Responses.createResponse(query);
     response.getHeader().setFlag(Flags.AA);
     for (RRset rrset : rrsets) {
+      if (type == Type.NS && rrset.type() == Type.NS && !name.isApex()) {
+        // Clients read a delegation from a referral, as any authoritative server returns it.
+        response.getHeader().unsetFlag(Flags.AA);
+        addRRset(response, question.getName(), rrset, Section.AUTHORITY);
+        return response;
+      }
       if (type == Type.ANY || rrset.type() == type || rrset.type() == Type.CNAME) {
         addRRset(response, question.getName(), rrset, Section.ANSWER);
       }

@@ -12,7 +12,7 @@ import java.util.function.Consumer;
 
 /** Buffers request bodies within a limit per request and a limit for the whole node. */
 final class BodyReader {
-  static final int MAX_BODY_BYTES = 32 << 20;
+  static final int MAX_BODY_BYTES = 16 << 20;
 
   /** A body up to this size is parsed on the event loop and is exempt from the node's limit. */
   static final int SMALL_BODY_BYTES = 16 << 10;
@@ -21,7 +21,7 @@ final class BodyReader {
 
   // A parsed body needs several times its size.
   private final long maxBufferedBytes =
-      Math.max(MAX_BODY_BYTES, Runtime.getRuntime().maxMemory() / 16);
+      Math.max(4L * MAX_BODY_BYTES, Runtime.getRuntime().maxMemory() / 16);
   private final AtomicLong bufferedBytes = new AtomicLong();
 
   /** Passes the whole body to {@code consumer}, or fails the request. */

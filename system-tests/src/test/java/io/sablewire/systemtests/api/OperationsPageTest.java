@@ -1,0 +1,163 @@
+package io.sablewire.systemtests.api;
+
+import static io.sablewire.systemtests.api.RawClient.formatRRset;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.sun.security.auth.module.UnixSystem;
+import io.sablewire.cli.client.ApiClient;
+import io.sablewire.systemtests.api.RawClient.TestZone;
+import io.sablewire.systemtests.harness.CommandResult;
+import io.sablewire.systemtests.harness.TestCluster;
+import io.sablewire.zonedb.ZoneDatabase;
+import java.io.File;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.openqa.selenium.By;
+import org.openqa.selenium.Keys;
+import org.openqa.selenium.OutputType;
+import org.openqa.selenium.chrome.ChromeDriver;
+import org.openqa.selenium.chrome.ChromeDriverService;
+import org.openqa.selenium.chrome.ChromeOptions;
+import org.openqa.selenium.logging.LogType;
+
+/** Drives the operations page in headless Chromium, against a cluster with a relay. */
+class OperationsPageTest {
+  private static TestCluster cluster;
+  private static RawClient operator;
+  private static ChromeDriver browser;
+
+  @BeforeAll
+  static void startClusterAndBrowser() throws Exception {
+    cluster = TestCluster.start("--small", "--edges=2", "--root-edges=1");
+    operator = RawClient.createOperator(cluster, 0);
+    ChromeOptions options =
+        new ChromeOptions()
+            .setBinary(findProgram("chromium"))
+            .addArguments(
+                "--headless",
+                "--window-size=1400,1200",
+                "--disable-gpu",
+                "--disable-quic",
+                "--disable-background-networking",
+                "--disable-component-update",
+                "--disable-sync",
+                "--no-first-run",
+                "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1");
+    if (new UnixSystem().getUid() == 0) {
+      options.addArguments("--no-sandbox");
+    }
+    browser =
+        new ChromeDriver(
+            new ChromeDriverService.Builder()
+                .usingDriverExecutable(findProgram("chromedriver"))
+                .build(),
+            options);
+  }
+
+  @AfterAll
+  static void stopBrowserAndCluster() {
+    try (TestCluster _ = cluster) {
+      browser.quit();
+    }
+  }
+
+  @BeforeEach
+  void openPage() {
+    browser.get(operator.url() + "/operations");
+    browser.executeScript("sessionStorage.clear()");
+    browser.navigate().refresh();
+  }
+
+  @Test
+  void showsNoDataWithoutOperatorToken() {
+    submitText("token", "wrong-token");
+    waitForText("error", "unknown or revoked");
+    submitText("token", operator.createCustomer("customer").token());
+    waitForText("error", "Only an operator token");
+
+    assertThat(browser.findElement(By.id("dashboard")).isDisplayed()).isFalse();
+    assertThat(browser.getPageSource()).doesNotContain("edge-1");
+  }
+
+  @Test
+  void showsLiveFiguresAndFailures() throws Exception {
+    TestZone zone = operator.createZone("<img/src=x>.test", "shop", "active");
+    operator.waitUntilInSync(
+        zone, operator.patchRRsets(zone, formatRRset("www.~", "A", "192.0.2.1")).expectStatus(200));
+    browser.manage().logs().get(LogType.BROWSER);
+
+    submitText("token", operator.token());
+
+    waitForText("propagation", "p99\n[\\d.,]+ ms");
+    waitForText("build-mix", "names 1 ");
+    waitForText("edges", "edge-1 serving .*\n└─ edge-2 serving");
+    waitForText("partitions", "\n15 0 builder-1");
+    waitForText("flagged-zones", "None");
+    submitText("zone-query", zone.name());
+    waitForText("builds", "<img/src=x>.test. .*\n.*\nnames edit_records 1 → 2 1 1 1");
+    assertThat(browser.findElements(By.tagName("img"))).isEmpty();
+    assertThat(browser.manage().logs().get(LogType.BROWSER).getAll()).isEmpty();
+
+    cluster.killNode("edge-2");
+    forkHistory(zone);
+    JsonNode forked =
+        operator.patchRRsets(zone, formatRRset("www.~", "A", "192.0.2.2")).expectStatus(200);
+
+    waitForText("edges", "edge-2 unreachable");
+    waitForText("flagged-zones", "shop failed .*History forked");
+    Files.write(Path.of("target", "operations.png"), browser.getScreenshotAs(OutputType.BYTES));
+    String changePath = zone.getPath() + "/changes/" + forked.get("version");
+    assertThat(operator.get(changePath).body().get("status").asText()).isEqualTo("failed");
+
+    String acceptPath =
+        "/v1/domains/" + ApiClient.escapePathSegment(zone.name()) + "/accept-history";
+    JsonNode status =
+        operator.waitUntilInSync(zone, operator.send("POST", acceptPath, "").expectStatus(202));
+
+    assertThat(status.toString())
+        .contains("\"edges_in_sync\":1,\"edges_total\":2,\"edges_unreachable\":1");
+    waitForText("flagged-zones", "None");
+    waitForText("builds", "full an operator accepted");
+    operator.get("/v1/cluster").expectStatus(200);
+  }
+
+  /** Gives the domain's latest version another token, as a restore and a later write would. */
+  private static void forkHistory(TestZone zone) throws Exception {
+    try (ZoneDatabase database = ZoneDatabase.open(cluster.readFile().databaseUrls());
+        Connection connection = database.getShards().getFirst().getPrimaryConnection();
+        PreparedStatement statement =
+            connection.prepareStatement("UPDATE domains SET history_token = 1 WHERE name = ?")) {
+      statement.setString(1, zone.name() + ".");
+      assertThat(statement.executeUpdate()).isEqualTo(1);
+    }
+  }
+
+  private static void submitText(String inputId, String text) {
+    await()
+        .atMost(TestCluster.TIMEOUT)
+        .until(() -> browser.findElement(By.id(inputId)).isDisplayed());
+    browser.findElement(By.id(inputId)).sendKeys(text, Keys.ENTER);
+  }
+
+  private static void waitForText(String elementId, String pattern) {
+    await()
+        .atMost(TestCluster.TIMEOUT)
+        .untilAsserted(
+            () ->
+                assertThat(browser.findElement(By.id(elementId)).getText())
+                    .containsPattern(pattern));
+  }
+
+  private static File findProgram(String name) throws Exception {
+    return new File(CommandResult.runProgram(List.of("which", name), "").requireOutput().strip());
+  }
+}
