@@ -1,12 +1,13 @@
 package io.sablewire.cli.verify;
 
 import io.sablewire.cli.local.ClusterFile;
+import io.sablewire.cli.local.DirectoryOption;
 import io.sablewire.runtime.UsageException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
@@ -25,11 +26,7 @@ import picocli.CommandLine.Spec;
 public final class VerifyCommand implements Callable<Integer> {
   @Spec CommandSpec spec;
 
-  @Option(
-      names = "--dir",
-      paramLabel = "D",
-      description = "The directory of cluster.json. Default: ${DEFAULT-VALUE}.")
-  Path clusterDirectory = Path.of(ClusterFile.DEFAULT_DIRECTORY);
+  @Mixin DirectoryOption directoryOption;
 
   @Option(names = "--zone", paramLabel = "ID", description = "Compare only this zone.")
   @Nullable Long zoneId;
@@ -53,7 +50,7 @@ public final class VerifyCommand implements Callable<Integer> {
     }
     VerifyReport report =
         Verifier.verifyCluster(
-            ClusterFile.read(clusterDirectory),
+            ClusterFile.read(directoryOption.getDirectory()),
             new Verifier.Options(zoneId, Duration.ofSeconds(settleTimeoutSeconds), threadCount));
     spec.commandLine().getOut().println(report);
     return report.getExitCode();

@@ -1,0 +1,354 @@
+package io.sablewire.systemtests.builder;
+
+import static io.sablewire.systemtests.builder.BuilderFixture.awaitCondition;
+import static io.sablewire.systemtests.builder.BuilderFixture.formatHost;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Lists;
+import io.sablewire.cli.client.RRsetEdit;
+import io.sablewire.core.model.Bytes;
+import io.sablewire.core.model.DnsName;
+import io.sablewire.core.model.Setting;
+import io.sablewire.core.store.DomainState;
+import io.sablewire.core.store.Sweep;
+import io.sablewire.systemtests.builder.BuilderFixture.TestZone;
+import io.sablewire.systemtests.harness.CommandResult;
+import io.sablewire.zonedb.SessionProfile;
+import io.sablewire.zonedb.Shard;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+/** Builds on real processes, with a low sweep threshold and without the auditor's repairs. */
+class BuilderTest {
+  private static final String[] BUILDERS = {"builder-1", "builder-2"};
+  private static final String OLD_ADDRESS = "192.0.2.1";
+  private static final String NEW_ADDRESS = "192.0.2.2";
+  private static BuilderFixture fixture;
+
+  @BeforeAll
+  static void startCluster() {
+    fixture =
+        new BuilderFixture(
+            "--small",
+            "--apis=2",
+            "--builders=2",
+            "--standbys=2",
+            "--set=builder:targeted-reads=standby",
+            "--set=builder:sweep-threshold=200",
+            "--set=builder:sweep-range=100",
+            "--set=builder:sweep-rate=1000",
+            "--set=builder:audit-interval-seconds=86400");
+  }
+
+  @AfterEach
+  void assertIdenticalToFullRebuild() throws InterruptedException {
+    fixture.assertIdentical();
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    fixture.close();
+  }
+
+  @Test
+  void writesNoUnchangedName() throws Exception {
+    TestZone zone = fixture.createZone();
+    fixture.waitUntilInSync(zone, fixture.importHosts(zone, 500, OLD_ADDRESS));
+    long writtenKeys = fixture.readMetric("sablewire_edge_keys_written_total", "edge-1");
+
+    assertBuild(zone, fixture.setAddress(zone, formatHost(7), OLD_ADDRESS).join(), "names", 1, 0);
+    // A sweep sets the metadata flags when it opens and restores them when it closes.
+    assertBuild(zone, fixture.importHosts(zone, 500, OLD_ADDRESS), "full", 500, 2);
+    assertBuild(zone, fixture.importHosts(zone, 503, OLD_ADDRESS), "full", 503, 2 + 3);
+    assertThat(fixture.readMetric("sablewire_edge_keys_written_total", "edge-1"))
+        .isEqualTo(writtenKeys + 2 + 2 + 3);
+  }
+
+  @Test
+  void flipsEverySettingOfAnOversizedZoneWithAtMostTwoKeysAndNoRow() throws Exception {
+    TestZone zone = fixture.createZone();
+    fixture.waitUntilInSync(zone, fixture.importHosts(zone, 500, OLD_ADDRESS));
+    for (Setting setting : Setting.values()) {
+      Object value =
+          switch (setting.getFormat()) {
+            case SECONDS -> 77;
+            case BOOLEAN -> true;
+            case NAME, TEXT -> "changed.example.";
+            case NAME_LIST -> List.of("changed.example.");
+          };
+      long version =
+          fixture.api.updateSettings(zone.id(), Map.of(setting.toString(), value)).join();
+      switch (setting.toString()) {
+        case "description" -> assertBuild(zone, version, "names", 0, 0);
+        case "min_ttl", "flatten_cnames" -> assertBuild(zone, version, "names_and_metadata", 0, 1);
+        case "nameservers", "ns_ttl" -> assertBuild(zone, version, "apex_and_metadata", 0, 1);
+        default -> assertBuild(zone, version, "apex_and_metadata", 0, 2);
+      }
+    }
+    assertBuild(zone, setStatus(zone, "suspended"), "names_and_metadata", 0, 1);
+  }
+
+  @Test
+  void neverWritesFromAStandbyWhoseReplayIsPaused() throws Exception {
+    TestZone zone = fixture.createZone();
+    fixture.waitUntilInSync(zone, fixture.setAddress(zone, "www", OLD_ADDRESS).join());
+    // Patroni would undo pg_wal_replay_pause() within a second.
+    List<String> replayPids =
+        queryServers("SELECT pid FROM pg_stat_activity WHERE backend_type = 'startup'");
+    assertThat(replayPids).hasSize(2).doesNotHaveDuplicates();
+    sendSignal("STOP", replayPids);
+    try {
+      long laggingReads = fixture.readMetric("sablewire_builder_lagging_reads_total", BUILDERS);
+      for (String address : List.of(NEW_ADDRESS, OLD_ADDRESS, NEW_ADDRESS)) {
+        assertBuild(zone, fixture.setAddress(zone, "www", address).join(), "names", 1, 1);
+        assertThat(fixture.queryAddresses(zone, "www")).containsExactly(address);
+      }
+      assertThat(fixture.readMetric("sablewire_builder_lagging_reads_total", BUILDERS))
+          .isGreaterThanOrEqualTo(laggingReads + 3);
+      // A sweep scans standbys, and must notice that they lack its start version.
+      fixture.waitUntilInSync(zone, fixture.importHosts(zone, 500, OLD_ADDRESS));
+      assertThat(fixture.queryAddresses(zone, formatHost(499))).containsExactly(OLD_ADDRESS);
+      fixture.assertIdentical();
+    } finally {
+      sendSignal("CONT", replayPids);
+    }
+  }
+
+  @Test
+  void rejectsTheBatchOfABuilderThatWasPausedReplacedAndResumed() throws Exception {
+    TestZone zone = fixture.createZone();
+    fixture.waitUntilInSync(zone, fixture.setAddress(zone, "www", OLD_ADDRESS).join());
+    String owner = findOwner(zone);
+    String rejectedMetric = "sablewire_builder_batches_total{outcome=\"rejected\"}";
+    long rejectedCount = fixture.readMetric(rejectedMetric, owner);
+    long buildCount = fixture.readMetric("sablewire_builds_total", owner);
+
+    // The lock holds the build after it has read the store and fixed its snapshot.
+    try (Connection connection = fixture.database.getShard(0).getPrimaryConnection();
+        Statement statement = connection.createStatement()) {
+      connection.setAutoCommit(false);
+      statement.execute("LOCK TABLE rrsets");
+      fixture.api.updateSettings(zone.id(), Map.of("min_ttl", 1000)).join();
+      awaitCondition()
+          .until(
+              () ->
+                  !queryServers(
+                          "SELECT pid FROM pg_stat_activity WHERE wait_event_type = 'Lock' AND application_name = 'sablewire-build'")
+                      .isEmpty());
+      fixture.cluster.pauseNode(owner);
+    }
+    fixture.waitUntilInSync(
+        zone, fixture.api.updateSettings(zone.id(), Map.of("min_ttl", 2000)).join());
+    DomainState replacedState = fixture.readState(zone);
+
+    // Without the broker, the builder finishes its batch before it learns that it was replaced.
+    fixture.cluster.pauseNode("log-1");
+    fixture.cluster.resumeNode(owner);
+    awaitCondition().until(() -> fixture.readMetric("sablewire_builds_total", owner) > buildCount);
+    fixture.cluster.resumeNode("log-1");
+    awaitCondition().until(() -> fixture.readMetric(rejectedMetric, owner) > rejectedCount);
+    assertThat(fixture.readState(zone)).isEqualTo(replacedState);
+  }
+
+  @Test
+  void servesThePreviousOwnerUntilAZoneActivatedDuringItsImportIsComplete() throws Exception {
+    TestZone previous = fixture.createZone();
+    fixture.waitUntilInSync(previous, fixture.importHosts(previous, 1, OLD_ADDRESS));
+    TestZone next = fixture.createZone(previous.domain(), "second", "pending");
+    assertThat(fixture.queryAddresses(previous, formatHost(0))).containsExactly(OLD_ADDRESS);
+
+    fixture.importHosts(next, 4000, NEW_ADDRESS);
+    long activation = setStatus(next, "active");
+    Set<Long> withheldZoneIds = new HashSet<>();
+    List<String> answer;
+    do {
+      withheldZoneIds.add(fixture.readState(next).withheldZoneId());
+      answer = fixture.queryAddresses(next, formatHost(0));
+    } while (answer.equals(List.of(OLD_ADDRESS)));
+
+    // The sweep writes the first name first, so an early switch would leave the last one absent.
+    assertThat(answer).containsExactly(NEW_ADDRESS);
+    assertThat(fixture.queryAddresses(next, formatHost(3999))).containsExactly(NEW_ADDRESS);
+    assertThat(withheldZoneIds).contains(Long.parseLong(next.id()));
+    fixture.waitUntilInSync(next, activation);
+  }
+
+  @Test
+  void resumesASweepAfterItsBuilderIsKilledAndAppliesEditsOnBothSidesOfTheCursor()
+      throws Exception {
+    int hostCount = 8000;
+    TestZone zone = fixture.createZone();
+    String owner = findOwner(zone);
+    long importVersion = fixture.importHosts(zone, hostCount, OLD_ADDRESS);
+    Bytes passedKey = DnsName.parse(formatHost(200)).key().bytes();
+    awaitCondition()
+        .until(
+            () ->
+                fixture.readState(zone).sweeps().stream()
+                    .anyMatch(sweep -> sweep.cursor().compareTo(passedKey) > 0));
+
+    List<RRsetEdit> edits = new ArrayList<>();
+    for (int index : new int[] {0, hostCount - 2}) {
+      edits.add(RRsetEdit.replace(zone.qualify(formatHost(index)), "A", 300, NEW_ADDRESS));
+      edits.add(RRsetEdit.remove(zone.qualify(formatHost(index + 1)), "A"));
+    }
+    fixture.waitUntilInSync(zone, fixture.api.editRRsets(zone.id(), edits).join());
+    assertEditsAreServed(zone, hostCount);
+    assertThat(
+            fixture.api.getChangeStatus(zone.id(), importVersion, 0).join().get("status").asText())
+        .isEqualTo("delayed");
+
+    fixture.cluster.killNode(owner);
+    Sweep interrupted = fixture.readState(zone).sweeps().getFirst();
+    awaitCondition()
+        .until(
+            () -> {
+              List<Sweep> sweeps = fixture.readState(zone).sweeps();
+              sweeps.forEach(
+                  sweep -> assertThat(sweep.cursor()).isGreaterThanOrEqualTo(interrupted.cursor()));
+              return sweeps.isEmpty();
+            });
+    fixture.cluster.startNode(owner);
+    assertEditsAreServed(zone, hostCount);
+    assertThat(fixture.listBuilds(zone))
+        .filteredOn(build -> build.get("reason").asText().equals("import"))
+        .singleElement()
+        .satisfies(
+            build ->
+                assertThat(build.get("rows_read").asInt()).isBetween(hostCount - 1, hostCount));
+  }
+
+  @Test
+  void purgesAnOversizedZoneWithOneRangeDeleteAndRecreatesItsDomain() throws Exception {
+    TestZone zone = fixture.createZone();
+    fixture.waitUntilInSync(zone, fixture.importHosts(zone, 500, OLD_ADDRESS));
+    fixture.importHosts(zone, 5000, NEW_ADDRESS);
+    awaitCondition().until(() -> !fixture.readState(zone).sweeps().isEmpty());
+
+    long deletion = fixture.api.deleteZone(zone.id()).join();
+    TestZone recreated = fixture.createZone(zone.domain(), "first", "active");
+    assertBuild(zone, deletion, "purge", 0, 2);
+    fixture.waitUntilInSync(recreated, fixture.setAddress(recreated, "www", NEW_ADDRESS).join());
+    assertThat(fixture.queryAddresses(recreated, "www")).containsExactly(NEW_ADDRESS);
+    assertThat(fixture.queryAddresses(recreated, formatHost(0))).isEmpty();
+  }
+
+  @Test
+  void mergesABurstOnAnOversizedZoneIntoFewTargetedBuilds() throws Exception {
+    int editCount = 2000;
+    TestZone zone = fixture.createZone();
+    long importVersion = fixture.importHosts(zone, 500, OLD_ADDRESS);
+    fixture.waitUntilInSync(zone, importVersion);
+    long sequence = fixture.readState(zone).sequence();
+
+    // No build can finish meanwhile, so the count does not depend on the speed of the machine.
+    fixture.cluster.pauseNode("edge-1");
+    try {
+      for (List<Integer> indexes :
+          Lists.partition(IntStream.range(0, editCount).boxed().toList(), 500)) {
+        indexes.stream()
+            .map(i -> fixture.setAddress(zone, formatHost(i), NEW_ADDRESS))
+            .toList()
+            .forEach(CompletableFuture::join);
+      }
+    } finally {
+      fixture.cluster.resumeNode("edge-1");
+    }
+    fixture.waitUntilInSync(zone, importVersion + editCount);
+
+    assertThat(fixture.readState(zone).sequence() - sequence).isBetween(1L, 5L);
+    List<JsonNode> builds =
+        fixture.listBuilds(zone).stream()
+            .filter(build -> build.get("to_version").asLong() > importVersion)
+            .toList();
+    assertThat(builds).allMatch(build -> build.get("scope").asText().equals("names"));
+    for (String total : List.of("event_count", "keys_written")) {
+      assertThat(builds.stream().mapToInt(build -> build.get(total).asInt()).sum())
+          .isEqualTo(editCount);
+    }
+  }
+
+  private static void assertEditsAreServed(TestZone zone, int hostCount) {
+    for (int index : new int[] {0, hostCount - 2}) {
+      assertThat(fixture.queryAddresses(zone, formatHost(index))).containsExactly(NEW_ADDRESS);
+      assertThat(fixture.queryAddresses(zone, formatHost(index + 1))).isEmpty();
+    }
+  }
+
+  private static void assertBuild(
+      TestZone zone, long version, String scope, int rowsRead, int keysWritten) {
+    JsonNode build = fixture.waitUntilInSync(zone, version);
+    assertThat(
+            List.of(
+                build.get("scope").asText(),
+                build.get("rows_read").asInt(),
+                build.get("keys_written").asInt()))
+        .as("%s", build)
+        .isEqualTo(List.of(scope, rowsRead, keysWritten));
+  }
+
+  private static long setStatus(TestZone zone, String status) {
+    return fixture
+        .api
+        .updateZone(zone.id(), Map.of("status", status))
+        .join()
+        .get("version")
+        .asLong();
+  }
+
+  /** Returns the zone's builder, once both builders have their share of the partitions. */
+  private static String findOwner(TestZone zone) {
+    for (String builder : BUILDERS) {
+      awaitCondition()
+          .until(
+              () ->
+                  fixture.listSamples("sablewire_builder_partition_lag_events", builder).size()
+                      == 8);
+    }
+    return awaitCondition()
+        .until(
+            () -> fixture.cluster.probeStatus(Long.parseLong(zone.id())).builder(),
+            Objects::nonNull);
+  }
+
+  private static void sendSignal(String signal, List<String> pids) throws Exception {
+    CommandResult.runProgram(
+            List.of("bash", "-c", "kill -" + signal + " " + String.join(" ", pids)), "")
+        .requireOutput();
+  }
+
+  /** Runs a query on the primary and on each standby, and returns the first column of all rows. */
+  private static List<String> queryServers(String sql) throws SQLException {
+    Shard shard = fixture.database.getShard(0);
+    awaitCondition().until(() -> shard.getStandbyCount() == 2);
+    List<String> values = new ArrayList<>();
+    for (int i = 0; i < 3; i++) {
+      try (Connection connection =
+              i == 0
+                  ? shard.getPrimaryConnection()
+                  : shard.getStandbyConnection(SessionProfile.DEFAULT);
+          Statement statement = connection.createStatement();
+          ResultSet rows = statement.executeQuery(sql)) {
+        while (rows.next()) {
+          values.add(rows.getString(1));
+        }
+      }
+    }
+    return values;
+  }
+}
