@@ -40,10 +40,11 @@ CREATE INDEX zones_by_domain ON zones (domain, account) WHERE NOT deleted;
 CREATE INDEX zones_by_account ON zones (account, id) WHERE NOT deleted AND account IS NOT NULL;
 
 -- Milliseconds since 2027-01-01, a 14-bit counter and the 8-bit partition. The time keeps a
--- database that was restored from a backup from reusing an id.
+-- database that was restored from a backup from reusing an id. The mask keeps ids positive.
 CREATE SEQUENCE zone_id_counter;
 CREATE FUNCTION generate_zone_id(partition_index int) RETURNS bigint LANGUAGE sql AS $$
-  SELECT (((extract(epoch FROM clock_timestamp()) * 1000)::bigint - 1798761600000) << 22)
+  SELECT ((((extract(epoch FROM clock_timestamp()) * 1000)::bigint - 1798761600000)
+    & ((1::bigint << 41) - 1)) << 22)
     | ((nextval('zone_id_counter') & 16383) << 8) | partition_index
 $$;
 
