@@ -199,8 +199,9 @@ public final class BenchRun implements AutoCloseable {
     report.addMetric("verify_s", Window.since(startNanos).getSeconds());
     report.addMetric("verify_exit_code", result.exitCode());
     if (result.exitCode() != 0) {
-      logProgress("%s", result.output());
-      findings.add(Kind.FAILED_CHECK, "verify: " + result.output());
+      String message = result.output() + result.errors();
+      logProgress("%s", message);
+      findings.add(Kind.FAILED_CHECK, "verify: " + message);
     }
   }
 

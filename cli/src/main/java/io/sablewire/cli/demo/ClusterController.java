@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs the {@code local} and {@code verify} commands on one cluster directory. */
 public final class ClusterController implements AutoCloseable {
-  public record CommandResult(int exitCode, String output) {}
+  public record CommandResult(int exitCode, String output, String errors) {}
 
   private final Path directory;
   private final boolean deletesDirectory;
@@ -79,7 +79,7 @@ public final class ClusterController implements AutoCloseable {
         runCommand(Stream.concat(Stream.of("local"), Stream.of(arguments)).toArray(String[]::new));
     if (result.exitCode() != 0) {
       throw new UsageException(
-          "'local %s' failed: %s", String.join(" ", arguments), result.output());
+          "'local %s' failed: %s", String.join(" ", arguments), result.errors());
     }
     return result.output();
   }
@@ -87,14 +87,15 @@ public final class ClusterController implements AutoCloseable {
   /** Runs {@code sablewire ARGUMENTS --dir DIRECTORY} in this process. */
   public CommandResult runCommand(String... arguments) {
     StringWriter output = new StringWriter();
+    StringWriter errors = new StringWriter();
     int exitCode =
         SablewireCommand.createCommandLine(SablewireCommand.class)
             .setOut(new PrintWriter(output))
-            .setErr(new PrintWriter(output))
+            .setErr(new PrintWriter(errors))
             .execute(
                 Stream.concat(Stream.of(arguments), Stream.of("--dir", directory.toString()))
                     .toArray(String[]::new));
-    return new CommandResult(exitCode, output.toString().strip());
+    return new CommandResult(exitCode, output.toString().strip(), errors.toString().strip());
   }
 
   @Override

@@ -69,7 +69,7 @@ public final class DemoCommand implements Callable<Integer> {
       }
       output.printf("%n5. Compare every edge node with a full rebuild from the database%n");
       CommandResult result = controller.runCommand("verify");
-      output.println(result.output().indent(2));
+      output.println((result.output() + result.errors()).indent(2));
       output.println("Stopping the cluster");
       return result.exitCode();
     }
