@@ -17,9 +17,10 @@ release_directory=$output_directory/$release_name
 
 rm -rf "$release_directory"
 mkdir -p "$release_directory"
-cp -r --parents LICENSE README.md docs deploy bin/sablewire scripts/find-*.sh scripts/install-*.sh \
+cp -r --parents LICENSE docs deploy bin/sablewire scripts/find-*.sh scripts/install-*.sh \
   "$release_directory"
 cp -r "$(scripts/build.sh)" "$release_directory/lib"
+find . -maxdepth 1 -name "*.md" -exec cp -t "$release_directory" {} +
 if [[ -n $tools_directory ]]; then
   mkdir "$release_directory/dist"
   cp -r "$tools_directory" "$release_directory/dist/tools"
