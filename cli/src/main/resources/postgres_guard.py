@@ -11,6 +11,7 @@ check-promotion CONFIG  Patroni's pre_promote hook. Exits with 0 if promotion lo
 
 import json
 import os
+import select
 import signal
 import sys
 import threading
@@ -166,7 +167,9 @@ def maintain_marker(shard: Shard) -> None:
             with closing(shard.connect(shard.name, application_name=CAUGHT_UP_MARKER)) as session:
                 log("caught up")
                 while True:
-                    session.cursor().execute("SELECT pg_sleep(60)")
+                    # An idle session holds no snapshot, which would stop the pruning of hot rows.
+                    select.select([session], [], [])
+                    session.poll()
 
 
 def has_lost_wal(shard: Shard) -> bool:
