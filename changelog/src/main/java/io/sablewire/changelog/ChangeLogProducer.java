@@ -42,6 +42,10 @@ public final class ChangeLogProducer implements ChangePublisher, AutoCloseable {
     KafkaTopics.ensureTopics(options);
     Properties properties = options.createProducerProperties(clientId);
     properties.put(ProducerConfig.MAX_BLOCK_MS_CONFIG, "100");
+    // A broker serves one request of a connection at a time: more in flight would only queue.
+    properties.put(ProducerConfig.MAX_IN_FLIGHT_REQUESTS_PER_CONNECTION, 1);
+    // Holds the events of all admitted writes while a broker fails over.
+    properties.put(ProducerConfig.BUFFER_MEMORY_CONFIG, 64 << 20);
     // The metadata never expires, so a send blocks only when the buffer is full.
     properties.put(ProducerConfig.METADATA_MAX_IDLE_CONFIG, Duration.ofDays(36_500).toMillis());
     ChangeLogProducer log = new ChangeLogProducer(new KafkaProducer<>(properties));

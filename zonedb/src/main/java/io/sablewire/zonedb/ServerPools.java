@@ -80,6 +80,12 @@ final class ServerPools implements AutoCloseable {
           public void setLoginTimeout(int seconds) {
             // HikariCP derives this from BORROW_TIMEOUT_MS, which is too short for a login.
           }
+
+          /** HikariCP waits this many seconds for its own threads when it closes. */
+          @Override
+          public int getLoginTimeout() {
+            return 5;
+          }
         };
     server.configureDataSource(source, profile);
     return source;
