@@ -170,7 +170,13 @@ final class BatchCommitter {
     for (PendingWrite write : writes) {
       switch (write.request) {
         case DomainWrite request -> locks.domains().add(request.domain());
-        case ZoneWrite request -> locks.zoneIds().add(request.target().zoneId());
+        case ZoneWrite request -> {
+          long zoneId = request.target().zoneId();
+          locks.zoneIds().add(zoneId);
+          for (DnsName name : RequestExecutor.getNames(request)) {
+            locks.names().add(new LockRequest.ZoneName(zoneId, name));
+          }
+        }
       }
       if (write.request instanceof UpdateZone update && update.status() != null) {
         locks.statusZoneIds().add(update.target().zoneId());

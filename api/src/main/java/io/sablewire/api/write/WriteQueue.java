@@ -27,13 +27,14 @@ import java.util.concurrent.locks.ReentrantLock;
 final class WriteQueue {
   static final Cost MAX_BATCH_COST = new Cost(512, 4 << 20);
   private static final int MIN_WRITES_PER_TURN = 32;
+  static final int HOT_FLOW_WRITES = 16;
   private static final int MAX_RETRY_DELAY_MS = 32;
 
   /** Each lane has its own threads, so that slow work in one cannot delay the others. */
   enum Lane {
     /** Many flows in a transaction that skips locked domains. */
     SHARED,
-    /** One flow in a transaction that waits for the domain lock. */
+    /** One hot or contended flow in a transaction that waits for the domain lock. */
     LOCK_WAIT,
     /** One request that is isolated or exceeds {@link #MAX_BATCH_COST}. */
     LARGE
@@ -122,7 +123,8 @@ final class WriteQueue {
         source.hasWork.await();
       }
       source.idleThreadCount--;
-      long turnSize = Math.max(MIN_WRITES_PER_TURN, MAX_BATCH_COST.eventCount() / source.flowCount);
+      int sharingCount = lane == Lane.SHARED ? source.flowCount : 1;
+      long turnSize = Math.max(MIN_WRITES_PER_TURN, MAX_BATCH_COST.eventCount() / sharingCount);
       List<Slice> batch = new ArrayList<>();
       Cost cost = Cost.ZERO;
       do {
@@ -197,7 +199,10 @@ final class WriteQueue {
   }
 
   private void scheduleFlow(FlowQueue queue) {
-    getLane(canAddWrite(queue, Cost.ZERO) ? Lane.SHARED : Lane.LARGE).addFlow(queue);
+    // In a shared batch, a hot flow would slow the others and hold its lock for all of their work.
+    boolean isHot = queue.writes.size() >= HOT_FLOW_WRITES && !queue.hasFailed;
+    Lane lane = isHot ? Lane.LOCK_WAIT : Lane.SHARED;
+    getLane(canAddWrite(queue, Cost.ZERO) ? lane : Lane.LARGE).addFlow(queue);
   }
 
   private LaneQueue getLane(Lane lane) {

@@ -33,6 +33,8 @@ import java.util.Set;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.xbill.DNS.Type;
 
 /** The meaning of each kind of request, on two shards. */
@@ -90,9 +92,10 @@ class WriteRulesTest {
     }
   }
 
-  @Test
-  void validatesAgainstCurrentRowsAndChangesNothingOnRefusal() throws Exception {
-    Zone zone = fixture.createZone("rules.test");
+  @ParameterizedTest
+  @ValueSource(strings = {"rules.test", "escaped\\.rules\\200.test"})
+  void validatesAgainstCurrentRowsAndChangesNothingOnRefusal(String domain) throws Exception {
+    Zone zone = fixture.createZone(domain);
     RRsetPatch address = createAddress(zone, "www", 1);
     RRsetPatch alias = createPatch(zone, "www", Type.CNAME, ROOT_NAME);
     RRsetPatch other = createAddress(zone, "other", 1);

@@ -12,6 +12,7 @@ import java.util.Set;
  *
  * @param zoneIds zones to read, whose domains are locked
  * @param statusZoneIds those of {@code zoneIds} whose domain's other zones are read too
+ * @param names names to read in the same round trip, where that is possible
  * @param domains domains to create if missing, to lock, and whose zones are read; each element also
  *     allocates one zone id
  * @param generations importing generations to lock
@@ -20,10 +21,20 @@ import java.util.Set;
 public record LockRequest(
     Set<Long> zoneIds,
     Set<Long> statusZoneIds,
+    Set<ZoneName> names,
     List<DnsName> domains,
     Set<Long> generations,
     List<Change> uncertainChanges) {
+  /** An absolute name that a request to a zone reads. It may lie outside that zone. */
+  public record ZoneName(long zoneId, DnsName name) {}
+
   public LockRequest() {
-    this(new HashSet<>(), new HashSet<>(), new ArrayList<>(), new HashSet<>(), new ArrayList<>());
+    this(
+        new HashSet<>(),
+        new HashSet<>(),
+        new HashSet<>(),
+        new ArrayList<>(),
+        new HashSet<>(),
+        new ArrayList<>());
   }
 }

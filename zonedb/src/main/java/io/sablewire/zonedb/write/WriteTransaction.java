@@ -8,7 +8,6 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.mapping;
 import static java.util.stream.Collectors.toList;
 
-import com.google.common.collect.ImmutableSet;
 import io.sablewire.core.build.ReadLimitException;
 import io.sablewire.core.model.DnsName;
 import io.sablewire.core.model.NameKey;
@@ -19,20 +18,24 @@ import io.sablewire.zonedb.Rows;
 import io.sablewire.zonedb.SessionProfile;
 import io.sablewire.zonedb.Shard;
 import io.sablewire.zonedb.bulk.SegmentStore;
+import io.sablewire.zonedb.write.LockRequest.ZoneName;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
- * One group commit: lock domains, read names, then write and commit. Each step is one round trip,
- * whatever the number of requests.
+ * One group commit: one round trip to lock and read, and one to write and commit, whatever the
+ * number of requests. Names that cannot be prefetched take another.
  */
 public final class WriteTransaction implements AutoCloseable {
   public static final int MAX_CONNECTIONS = 16;
@@ -84,18 +87,40 @@ public final class WriteTransaction implements AutoCloseable {
       SELECT version, history_token
       FROM unnest(?::text[], ?::bigint[]) AS query(domain, version) JOIN changes USING (domain, version)
       """;
-  private static final String READ_NAMES =
+
+  /** Returns a null {@code rdata} past the byte limit. */
+  private static final String SELECT_NAMES =
       """
       SELECT query.index, type, ttl,
         CASE WHEN sum(octet_length(rdata)) OVER (ROWS UNBOUNDED PRECEDING) <= ? THEN rdata END AS rdata
-      FROM unnest(?::bigint[], ?::bytea[]) WITH ORDINALITY AS query(generation, name_key, index),
-        LATERAL (SELECT type, ttl, rdata FROM rrsets
-          WHERE generation = query.generation AND name_key = query.name_key OFFSET 0) AS found
       """;
+
+  private static final String READ_NAMES =
+      SELECT_NAMES
+          + """
+          FROM unnest(?::bigint[], ?::bytea[]) WITH ORDINALITY AS query(generation, name_key, index),
+            LATERAL (SELECT type, ttl, rdata FROM rrsets
+              WHERE generation = query.generation AND name_key = query.name_key OFFSET 0) AS found
+          """;
+
+  /** Takes absolute keys. Right only if the domain's text is as long as its key: no escapes. */
+  private static final String PREFETCH_NAMES =
+      SELECT_NAMES
+          + """
+          FROM unnest(?::bigint[], ?::bytea[]) WITH ORDINALITY AS query(zone_id, name_key, index),
+            LATERAL (SELECT generation, substr(query.name_key, length(domain) + 1) AS name_key
+              FROM zones WHERE id = query.zone_id OFFSET 0) AS address,
+            LATERAL (SELECT type, ttl, rdata FROM rrsets
+              WHERE generation = address.generation AND name_key = address.name_key OFFSET 0) AS found
+          """;
+
+  private static final int MAX_PREFETCH_NAMES = 512;
+  private static final long MAX_PREFETCH_BYTES = 4 << 20;
 
   private final Connection connection;
   private final WorkingSet rows = new WorkingSet();
   private final Map<String, DnsName> parsedDomains = new HashMap<>();
+  private final Set<DnsName> unescapedDomains = new HashSet<>();
   private boolean isCommitted;
 
   public WriteTransaction(Shard shard) throws SQLException {
@@ -148,12 +173,48 @@ public final class WriteTransaction implements AutoCloseable {
           toTexts(request.uncertainChanges(), change -> change.domain()),
           toLongs(request.uncertainChanges(), change -> change.version().number()));
     }
-    pipeline.execute(connection);
+    if (request.names().size() > MAX_PREFETCH_NAMES) {
+      // Validating thousands of names on a busy node can outlast the session's timeout.
+      pipeline.addCommand("SET LOCAL idle_in_transaction_session_timeout = '10s'");
+      pipeline.execute(connection);
+    } else {
+      executeWithPrefetch(pipeline, List.copyOf(request.names()));
+    }
     return rows;
   }
 
+  /** Saves the round trip of {@link #readNames}, which reads whatever this leaves out. */
+  private void executeWithPrefetch(Pipeline pipeline, List<ZoneName> names) throws SQLException {
+    NameResults results = new NameResults(names.size());
+    if (!names.isEmpty()) {
+      pipeline.addQuery(
+          PREFETCH_NAMES,
+          results,
+          MAX_PREFETCH_BYTES,
+          toLongs(names, ZoneName::zoneId),
+          toByteArrays(names, name -> name.name().key().bytes().array()));
+    }
+    pipeline.execute(connection);
+    for (int i = 0; i < names.size() && !results.isTruncated; i++) {
+      ZoneRow row = rows.storedZones.get(names.get(i).zoneId());
+      DnsName name = names.get(i).name();
+      if (row != null
+          && !SegmentStore.isPacked(row.zone().generation())
+          && unescapedDomains.contains(row.zone().domain())
+          && name.isWithin(row.zone().domain())) {
+        rows.storedNames.put(
+            new NameAddress(row.zone().generation(), row.zone().domain().relativize(name)),
+            results.rrsetsByQuery.get(i));
+      }
+    }
+  }
+
   private DnsName parseDomain(String text) {
-    return parsedDomains.computeIfAbsent(text, DnsName::parse);
+    DnsName domain = parsedDomains.computeIfAbsent(text, DnsName::parse);
+    if (domain.key().bytes().length() == text.length()) {
+      unescapedDomains.add(domain);
+    }
+    return domain;
   }
 
   private void storeZone(ResultSet row) throws SQLException {
@@ -175,29 +236,48 @@ public final class WriteTransaction implements AutoCloseable {
    * @throws ReadLimitException if their RDATA exceeds {@link #MAX_READ_BYTES}
    */
   public void readNames(Collection<NameAddress> addresses) throws SQLException {
-    List<NameAddress> queries = ImmutableSet.copyOf(addresses).asList();
+    List<NameAddress> queries =
+        addresses.stream().filter(name -> !rows.storedNames.containsKey(name)).distinct().toList();
     if (queries.isEmpty()) {
       return;
     }
     unpackNames(queries);
-    List<SortedMap<Integer, RRset>> results =
-        queries.stream()
-            .map(address -> rows.storedNames.computeIfAbsent(address, _ -> new TreeMap<>()))
-            .toList();
+    NameResults results = new NameResults(queries.size());
     new Pipeline()
         .addQuery(
             READ_NAMES,
-            row -> {
-              if (row.getObject("rdata") == null) {
-                throw new ReadLimitException(MAX_READ_BYTES);
-              }
-              RRset rrset = Rows.readRRset(row);
-              results.get(row.getInt("index") - 1).put(rrset.type(), rrset);
-            },
+            results,
             MAX_READ_BYTES,
             toLongs(queries, NameAddress::generation),
             toByteArrays(queries, address -> address.name().bytes().array()))
         .execute(connection);
+    if (results.isTruncated) {
+      throw new ReadLimitException(MAX_READ_BYTES);
+    }
+    for (int i = 0; i < queries.size(); i++) {
+      rows.storedNames.put(queries.get(i), results.rrsetsByQuery.get(i));
+    }
+  }
+
+  /** Collects the rows of {@link #SELECT_NAMES}. */
+  private static final class NameResults implements Pipeline.RowHandler {
+    final List<SortedMap<Integer, RRset>> rrsetsByQuery;
+    boolean isTruncated;
+
+    NameResults(int queryCount) {
+      rrsetsByQuery =
+          Stream.<SortedMap<Integer, RRset>>generate(TreeMap::new).limit(queryCount).toList();
+    }
+
+    @Override
+    public void handleRow(ResultSet row) throws SQLException {
+      if (row.getBytes("rdata") == null) {
+        isTruncated = true;
+      } else {
+        RRset rrset = Rows.readRRset(row);
+        rrsetsByQuery.get(row.getInt("index") - 1).put(rrset.type(), rrset);
+      }
+    }
   }
 
   private void unpackNames(List<NameAddress> addresses) throws SQLException {
