@@ -7,6 +7,7 @@ import io.sablewire.benchmarks.scenario.BenchRun;
 import io.sablewire.benchmarks.scenario.Scenario;
 import io.sablewire.benchmarks.scenario.ScenarioOptions;
 import io.sablewire.benchmarks.system.Target;
+import io.sablewire.benchmarks.write.WritePathCommand;
 import io.sablewire.cli.SablewireCommand;
 import io.sablewire.runtime.UsageException;
 import java.io.IOException;
@@ -29,6 +30,7 @@ import picocli.CommandLine.Spec;
         "Measures the time from a change's scheduled send time until every edge node serves it.",
     footer =
         "Exit code: 0 with a result; 1 after a lost change, a regression or a wrong answer; 2 on any other error.",
+    subcommands = WritePathCommand.class,
     mixinStandardHelpOptions = true,
     sortOptions = false)
 public final class BenchCommand implements Callable<Integer> {
