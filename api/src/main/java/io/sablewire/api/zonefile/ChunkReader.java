@@ -1,6 +1,5 @@
 package io.sablewire.api.zonefile;
 
-import com.google.common.primitives.Bytes;
 import io.sablewire.core.model.InvalidInputException;
 import io.sablewire.core.rdata.EntryTokenizer;
 import java.io.IOException;
@@ -17,6 +16,9 @@ import org.xbill.DNS.Name;
 final class ChunkReader {
   /** Holds the largest record, 65,535 bytes, with every byte escaped. */
   static final int MAX_ENTRY_BYTES = 1 << 20;
+
+  /** Most zone files are smaller, and then need no larger buffer. */
+  private static final int FIRST_CHUNK_BYTES = 64 << 10;
 
   private static final byte[] UTF8_BYTE_ORDER_MARK = {(byte) 0xef, (byte) 0xbb, (byte) 0xbf};
 
@@ -43,9 +45,11 @@ final class ChunkReader {
       return null;
     }
     byte[] prefix = remainder == null ? readFileStart() : remainder;
-    byte[] text = Bytes.concat(prefix, input.readNBytes(chunkBytes));
-    isFinished = text.length < prefix.length + chunkBytes;
-    Chunk whole = new Chunk(text, text.length, line, directives);
+    int readBytes = remainder == null ? Math.min(FIRST_CHUNK_BYTES, chunkBytes) : chunkBytes;
+    byte[] text = Arrays.copyOf(prefix, prefix.length + readBytes);
+    int length = prefix.length + input.readNBytes(text, prefix.length, readBytes);
+    isFinished = length < text.length;
+    Chunk whole = new Chunk(text, length, line, directives);
     if (isFinished) {
       return whole;
     }

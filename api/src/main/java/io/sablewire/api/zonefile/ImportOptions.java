@@ -8,15 +8,15 @@ public final class ImportOptions {
       names = "--import-threads",
       paramLabel = "COUNT",
       description =
-          "Threads that parse zone files. Default: a quarter of the cores, at most 8, and at most"
-              + " one for each 128 MiB of heap.")
+          "Threads that parse zone files. Default: a quarter of the cores, at most 4, and at most"
+              + " one for each 256 MiB of heap.")
   int threadCount =
       Math.clamp(
           Math.min(
               Runtime.getRuntime().availableProcessors() / 4,
-              Runtime.getRuntime().maxMemory() >> 27),
+              Runtime.getRuntime().maxMemory() >> 28),
           1,
-          8);
+          4);
 
   @Option(
       names = "--import-sort-space-mib",

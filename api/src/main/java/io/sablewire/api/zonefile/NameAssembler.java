@@ -3,8 +3,6 @@ package io.sablewire.api.zonefile;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.AbstractIterator;
-import com.google.common.collect.Iterators;
-import com.google.common.collect.PeekingIterator;
 import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.DnsName;
 import io.sablewire.core.model.InvalidInputException;
@@ -12,7 +10,6 @@ import io.sablewire.core.model.NameKey;
 import io.sablewire.core.model.NameRecords;
 import io.sablewire.core.model.RRset;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,14 +18,14 @@ import org.jspecify.annotations.Nullable;
 /** Groups sorted records into validated names. An error names the last line that contributes. */
 final class NameAssembler extends AbstractIterator<NameRecords> {
   private final DnsName domain;
-  private final PeekingIterator<ParsedRecord> records;
+  private final RunMerger records;
   private final ImportReport report;
   private long lastLine;
   private long recordCount;
 
-  NameAssembler(DnsName domain, Iterator<ParsedRecord> sortedRecords, ImportReport report) {
+  NameAssembler(DnsName domain, RunMerger records, ImportReport report) {
     this.domain = domain;
-    this.records = Iterators.peekingIterator(sortedRecords);
+    this.records = records;
     this.report = report;
   }
 
@@ -39,7 +36,7 @@ final class NameAssembler extends AbstractIterator<NameRecords> {
 
   @Override
   protected @Nullable NameRecords computeNext() {
-    while (records.hasNext()) {
+    while (records.peekRecord() != null) {
       try {
         NameRecords name = readName(peekRecord().getName());
         if (!name.rrsets().isEmpty()) {
@@ -70,7 +67,7 @@ final class NameAssembler extends AbstractIterator<NameRecords> {
   }
 
   private RRset readRRset(NameKey name) {
-    ParsedRecord first = requireNonNull(records.next());
+    ParsedRecord first = readRecord();
     int type = first.getType();
     int ttl = first.getTtl();
     lastLine = Math.max(lastLine, first.getLine());
@@ -82,7 +79,7 @@ final class NameAssembler extends AbstractIterator<NameRecords> {
     distinct.put(first.getRdata(), first);
     // Past the size limit, the RRset constructor fails.
     for (int rdataBytes = 0; hasNextAt(name, type) && rdataBytes <= RRset.MAX_WIRE_BYTES; ) {
-      ParsedRecord record = requireNonNull(records.next());
+      ParsedRecord record = readRecord();
       Bytes rdata = record.getRdata();
       if (distinct.putIfAbsent(rdata, record) == null) {
         rdataBytes += rdata.length();
@@ -108,11 +105,17 @@ final class NameAssembler extends AbstractIterator<NameRecords> {
   }
 
   private ParsedRecord peekRecord() {
-    return requireNonNull(records.peek());
+    return requireNonNull(records.peekRecord());
+  }
+
+  private ParsedRecord readRecord() {
+    ParsedRecord record = peekRecord();
+    records.skipRecord();
+    return record;
   }
 
   private boolean hasNextAt(NameKey name) {
-    return records.hasNext() && peekRecord().hasName(name);
+    return records.peekRecord() != null && peekRecord().hasName(name);
   }
 
   private boolean hasNextAt(NameKey name, int type) {

@@ -7,8 +7,6 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdDecompressCtx;
-import com.google.common.collect.AbstractIterator;
-import com.google.common.collect.Iterators;
 import io.sablewire.api.http.ApiException;
 import java.io.ByteArrayOutputStream;
 import java.io.DataOutputStream;
@@ -19,11 +17,11 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.Iterator;
+import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,9 +55,10 @@ final class SpillFile implements AutoCloseable {
 
   /** Sorts {@code records} and stores them as one run. */
   void addRun(List<ParsedRecord> records) {
-    records.sort(Comparator.naturalOrder());
+    ParsedRecord[] sorted = records.toArray(ParsedRecord[]::new);
+    RunSorter.sortRecords(sorted);
     try {
-      ByteBuffer run = ByteBuffer.wrap(compressRun(records));
+      ByteBuffer run = ByteBuffer.wrap(compressRun(Arrays.asList(sorted)));
       long start = reserveRun(run.remaining(), records.size());
       while (run.hasRemaining()) {
         channel.write(run, start + run.position());
@@ -78,20 +77,20 @@ final class SpillFile implements AutoCloseable {
   }
 
   /** Returns all records in order. Call it once, after the last {@link #addRun} has returned. */
-  synchronized Iterator<ParsedRecord> mergeRuns() {
-    return Iterators.mergeSorted(runs, Comparator.naturalOrder());
+  synchronized RunMerger mergeRuns() {
+    return new RunMerger(List.copyOf(runs));
   }
 
   private static byte[] compressRun(List<ParsedRecord> records) throws IOException {
     ByteArrayOutputStream run = new ByteArrayOutputStream();
     DataOutputStream output = new DataOutputStream(run);
     ByteBuffer block = ByteBuffer.allocate(BLOCK_BYTES + (128 << 10));
+    byte[] compressed = new byte[2 * block.capacity()];
     try (ZstdCompressCtx compressor = new ZstdCompressCtx().setLevel(1).setChecksum(true)) {
       for (int i = 0; i < records.size(); i++) {
         byte[] record = records.get(i).getBytes();
         block.putInt(record.length).put(record);
         if (block.position() >= BLOCK_BYTES || i == records.size() - 1) {
-          byte[] compressed = new byte[2 * block.position() + 1024];
           int length =
               compressor.compressByteArray(
                   compressed, 0, compressed.length, block.array(), 0, block.position());
@@ -129,7 +128,7 @@ final class SpillFile implements AutoCloseable {
     channel.close();
   }
 
-  private final class RunReader extends AbstractIterator<ParsedRecord> {
+  private final class RunReader implements Supplier<@Nullable ParsedRecord> {
     private final long end;
     private long position;
     private ByteBuffer block = ByteBuffer.allocate(0);
@@ -140,10 +139,10 @@ final class SpillFile implements AutoCloseable {
     }
 
     @Override
-    protected @Nullable ParsedRecord computeNext() {
+    public @Nullable ParsedRecord get() {
       if (!block.hasRemaining()) {
         if (position == end) {
-          return endOfData();
+          return null;
         }
         ByteBuffer header = readBytes(BLOCK_HEADER_BYTES);
         byte[] compressed = readBytes(header.getInt()).array();

@@ -18,12 +18,12 @@ import java.util.function.Consumer;
 
 /** Parses zone files into sorted runs, on a bounded pool that all imports of a node share. */
 final class ZoneFileSorter implements AutoCloseable {
-  static final int DEFAULT_CHUNK_BYTES = 8 << 20;
+  static final int DEFAULT_CHUNK_BYTES = 4 << 20;
 
   /** The object headers and references of one {@link ParsedRecord} in a list. */
   private static final int RECORD_OVERHEAD_BYTES = 40;
 
-  private static final int MAX_RUN_HEAP_BYTES = 24 << 20;
+  private static final int MAX_RUN_HEAP_BYTES = 16 << 20;
 
   private final ExecutorService pool;
   private final Semaphore idleThreads;
