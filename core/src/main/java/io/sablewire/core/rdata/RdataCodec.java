@@ -126,7 +126,7 @@ public final class RdataCodec {
       if (ExtraTypes.isComposed(type)) {
         return ExtraTypes.format(type, rdata);
       }
-      String text = decodeRecord(type, wire).rdataToString();
+      String text = decodeRecord(type, wire).rdataToString().strip();
       if (LOSSLESS_TYPES.contains(type) || (isPrintable(text) && parse(type, text).equals(rdata))) {
         return text;
       }
@@ -237,6 +237,7 @@ public final class RdataCodec {
     if (!Ascii.equalsIgnoreCase(new String(wire, ISO_8859_1), new String(canonical, ISO_8859_1))) {
       throw new IOException("the data is not in the uncompressed wire format of this type");
     }
+    RdataRules.checkRdata(type, canonical);
     return Bytes.wrap(canonical);
   }
 

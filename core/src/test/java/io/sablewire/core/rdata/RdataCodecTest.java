@@ -66,6 +66,8 @@ class RdataCodecTest {
           TXT     | "open                 | not closed
           TXT     | ''                    | no data
           TXT     | \\# 0                 | no data
+          DS      | \\# 5 0001080200      | requires 32
+          SSHFP   | \\# 2 0109            | missing
           TYPE999 | abc                   | unknown RR encoding
           AXFR    | \\# 0                 | meta type
           OPT     | \\# 0                 | meta type
