@@ -21,3 +21,7 @@ if [[ ! -d dist/opentofu ]]; then
     echo "micromamba is not installed, so the OpenTofu test will be skipped." >&2
   fi
 fi
+
+if [[ ! -d dist/cloudflare/node_modules/cloudflare ]]; then
+  npm install --silent --ignore-scripts --prefix dist/cloudflare cloudflare@7.3.0 @types/node@20
+fi

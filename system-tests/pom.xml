@@ -25,6 +25,13 @@
     </dependency>
     <dependency>
       <groupId>io.sablewire</groupId>
+      <artifactId>sablewire-edge</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.sablewire</groupId>
       <artifactId>sablewire-store-client</artifactId>
       <version>${project.version}</version>
       <type>test-jar</type>

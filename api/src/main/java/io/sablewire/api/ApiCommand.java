@@ -3,6 +3,7 @@ package io.sablewire.api;
 import com.google.common.net.HostAndPort;
 import io.sablewire.api.auth.AccountRegistry;
 import io.sablewire.api.auth.Authenticator;
+import io.sablewire.api.cloudflare.CloudflareRoutes;
 import io.sablewire.api.dnsupdate.DnsOperations;
 import io.sablewire.api.dnsupdate.DnsUpdateHandler;
 import io.sablewire.api.http.ApiServer;
@@ -99,13 +100,17 @@ public final class ApiCommand implements Callable<Integer> {
     Authenticator authenticator = new Authenticator(operatorToken, accounts);
     ZoneQueries zones = new ZoneQueries(database);
     StatusReader statusReader = new StatusReader(store, zones);
+    AccountRegistry registry = new AccountRegistry(accounts);
+    ZoneFileRoutes zoneFiles =
+        ZoneFileRoutes.start(node, database, writer, dataDirectory, importOptions);
     // The router tries routes in order, so the most frequent ones come first.
     List<RouteGroup> groups =
         List.of(
             new RRsetRoutes(writer, zones),
-            new ZoneRoutes(writer, zones, statusReader, new AccountRegistry(accounts)),
+            new ZoneRoutes(writer, zones, statusReader, registry),
             new BuildRoutes(writer, zones, store, statusReader),
-            ZoneFileRoutes.start(node, database, writer, dataDirectory, importOptions),
+            zoneFiles,
+            new CloudflareRoutes(writer, database, registry, zoneFiles),
             new ExplainRoutes(writer, zones),
             new AccountRoutes(accounts, authenticator),
             new OperationsRoutes(nodeOptions.getName(), writer, lagReader, store));

@@ -38,6 +38,10 @@ public final class ApiRequest {
     }
   }
 
+  public byte[] getBodyBytes() {
+    return body.getBytes();
+  }
+
   public Principal getPrincipal() {
     return principal;
   }

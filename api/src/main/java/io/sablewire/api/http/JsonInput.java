@@ -101,6 +101,16 @@ public final class JsonInput {
     return node;
   }
 
+  /** Returns {@code value} under this value's path, for an input that is derived from this one. */
+  public JsonInput withValue(JsonNode value) {
+    return new JsonInput(value, parent, selector);
+  }
+
+  public boolean getBoolean() {
+    requireType(node.isBoolean(), "true or false");
+    return node.booleanValue();
+  }
+
   public List<JsonInput> getElements() {
     requireType(node.isArray(), "an array");
     List<JsonInput> elements = new ArrayList<>(node.size());

@@ -69,7 +69,13 @@ public final class ProblemResponses {
       // Many clients read the response only after they have sent the whole body.
       request.handler(_ -> {}).resume();
     }
-    Problems.sendProblem(response, problem.getStatus(), String.valueOf(problem.getMessage()));
+    if (context.get(Dialect.CONTEXT_KEY) instanceof Dialect dialect
+        && !response.headWritten()
+        && !response.closed()) {
+      JsonOutput.sendResponse(response, JsonOutput.JSON, dialect.formatError(problem));
+    } else {
+      Problems.sendProblem(response, problem.getStatus(), String.valueOf(problem.getMessage()));
+    }
   }
 
   private static int getStatus(WriteException.Reason reason) {

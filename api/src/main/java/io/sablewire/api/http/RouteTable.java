@@ -28,6 +28,7 @@ final class RouteTable implements Routes {
 
   private record Endpoint(String method, String path, List<String> queryParameters) {}
 
+  private final List<String> dialectPrefixes = new ArrayList<>();
   private final List<Endpoint> endpoints = new ArrayList<>();
   private final Router router;
   private final Authenticator authenticator;
@@ -74,6 +75,14 @@ final class RouteTable implements Routes {
   }
 
   @Override
+  public void addDialect(String pathPrefix, Dialect dialect) {
+    dialectPrefixes.add(pathPrefix + "/");
+    router
+        .route(pathPrefix + "/*")
+        .handler(context -> context.put(Dialect.CONTEXT_KEY, dialect).next());
+  }
+
+  @Override
   public void addResource(String path, String resourceName, String contentType) {
     Buffer content;
     try {
@@ -104,7 +113,9 @@ final class RouteTable implements Routes {
       String path,
       List<String> queryNames,
       BiConsumer<RoutingContext, Principal> handler) {
-    endpoints.add(new Endpoint(method.name(), path.replaceAll(":(\\w+)", "{$1}"), queryNames));
+    if (dialectPrefixes.stream().noneMatch(path::startsWith)) {
+      endpoints.add(new Endpoint(method.name(), path.replaceAll(":(\\w+)", "{$1}"), queryNames));
+    }
     router
         .route(method, path)
         .handler(
@@ -119,6 +130,9 @@ final class RouteTable implements Routes {
 
   private void authenticateRequest(RoutingContext context, Consumer<Principal> consumer) {
     String token = Token.parseBearerHeader(context.request().getHeader(HttpHeaders.AUTHORIZATION));
+    if (token == null && context.get(Dialect.CONTEXT_KEY) instanceof Dialect dialect) {
+      token = dialect.findToken(context.request().headers());
+    }
     if (token == null) {
       throw new ApiException(401, "The header 'Authorization: Bearer TOKEN' is required");
     }

@@ -30,6 +30,12 @@ public interface Routes {
 
   void addStreaming(HttpMethod method, String path, StreamingHandler handler, String... queryNames);
 
+  /**
+   * Applies {@code dialect} to the routes below {@code pathPrefix} that are added afterward. They
+   * follow their provider's specification, so the index and the OpenAPI file omit them.
+   */
+  void addDialect(String pathPrefix, Dialect dialect);
+
   /** Serves a class path resource without authentication. It must hold no cluster data. */
   void addResource(String path, String resourceName, String contentType);
 }

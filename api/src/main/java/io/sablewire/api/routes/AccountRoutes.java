@@ -70,7 +70,7 @@ public final class AccountRoutes implements RouteGroup {
     this.authenticator = authenticator;
   }
 
-  static String parseIdentifier(String text) {
+  public static String parseIdentifier(String text) {
     if (!IDENTIFIER.matcher(text).matches()) {
       throw new IllegalArgumentException(
           "expected 1 to 128 letters, digits or ._@:+- that start with a letter, digit or _");

@@ -123,6 +123,9 @@ final class RequestExecutor {
     if (request instanceof AcceptHistory accept) {
       rows.putAcceptedToken(accept.domain(), accept.edgeVersion().historyToken());
     }
+    if (request instanceof EditNames edit) {
+      rows.updateRecordIds(edit.recordIds());
+    }
     rows.appendChange(change);
     ZoneRow row = result.row();
     if (row == null) {

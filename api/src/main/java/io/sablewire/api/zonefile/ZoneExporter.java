@@ -2,7 +2,7 @@ package io.sablewire.api.zonefile;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import io.sablewire.api.http.ApiException;
+import io.sablewire.api.routes.ZoneAccess;
 import io.sablewire.core.build.ZoneSnapshot;
 import io.sablewire.core.build.ZoneSnapshot.RangeQuery;
 import io.sablewire.core.compile.ApexSettings;
@@ -54,8 +54,7 @@ final class ZoneExporter {
     try (ZoneSnapshot snapshot = SNAPSHOTS.openOnPrimary(shard)) {
       writeZone(
           ZoneView.findZone(snapshot, zone.domain(), zone.id())
-              .orElseThrow(
-                  () -> new ApiException(404, "Zone id=%d does not exist".formatted(zone.id()))),
+              .orElseThrow(() -> ZoneAccess.createNotFoundError(zone.id())),
           output);
     }
   }

@@ -1,5 +1,6 @@
 package io.sablewire.api.zonefile;
 
+import io.sablewire.api.auth.Principal;
 import io.sablewire.api.http.ApiException;
 import io.sablewire.api.http.ApiRequest;
 import io.sablewire.api.http.ApiResponse;
@@ -9,6 +10,8 @@ import io.sablewire.api.http.Routes;
 import io.sablewire.api.routes.ZoneAccess;
 import io.sablewire.api.write.ZoneTarget;
 import io.sablewire.api.write.ZoneWriter;
+import io.sablewire.core.model.DnsName;
+import io.sablewire.core.model.NameRecords;
 import io.sablewire.runtime.Node;
 import io.sablewire.zonedb.Shard;
 import io.sablewire.zonedb.ZoneDatabase;
@@ -22,6 +25,7 @@ import io.vertx.core.http.HttpMethod;
 import io.vertx.ext.web.RoutingContext;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.Callable;
 
 /** Streams zone files in and out. */
@@ -32,6 +36,9 @@ public final class ZoneFileRoutes implements RouteGroup {
   /** A running import may buffer about 32 MiB, outside the parser threads. */
   private static final int MAX_RUNNING_IMPORT_COUNT =
       Math.clamp(Runtime.getRuntime().maxMemory() >> 27, 4, 16);
+
+  /** A parsed file. {@code notes} are its warnings and the reasons for skipped records. */
+  public record ParsedFile(List<NameRecords> names, long recordCount, List<String> notes) {}
 
   private final ZoneQueries zones;
   private final ZoneImporter importer;
@@ -66,7 +73,10 @@ public final class ZoneFileRoutes implements RouteGroup {
   @Override
   public void registerRoutes(Routes routes) {
     routes.addStreaming(HttpMethod.PUT, PATH, this::importZoneFile, "apex");
-    routes.addStreaming(HttpMethod.GET, PATH, this::exportZoneFile);
+    routes.addStreaming(
+        HttpMethod.GET,
+        PATH,
+        request -> exportZone(request, () -> ZoneAccess.readZone(zones, request), "text/dns"));
   }
 
   private void importZoneFile(ApiRequest request) {
@@ -98,14 +108,22 @@ public final class ZoneFileRoutes implements RouteGroup {
     };
   }
 
-  private void exportZoneFile(ApiRequest request) {
+  /** Parses a file into memory, without its apex SOA and NS. It changes no zone. */
+  public ParsedFile parseSmallFile(
+      Principal principal, DnsName domain, byte[] file, int maxRecordCount) throws Exception {
+    return importSlots.runTransfer(
+        principal, () -> importer.parseFile(domain, file, maxRecordCount));
+  }
+
+  /** Streams the zone that {@code zoneReader} returns as the response of a streaming handler. */
+  public void exportZone(ApiRequest request, Callable<ZoneRow> zoneReader, String contentType) {
     RoutingContext context = request.getContext();
     context.request().resume();
-    DownloadStream body = new DownloadStream(context.response(), "text/dns");
+    DownloadStream body = new DownloadStream(context.response(), contentType);
     runTask(
             context,
             () -> {
-              ZoneRow row = ZoneAccess.readZone(zones, request);
+              ZoneRow row = zoneReader.call();
               return exportSlots.runTransfer(
                   request.getPrincipal(),
                   () -> {

@@ -2,21 +2,25 @@ package io.sablewire.api.zonefile;
 
 import static java.util.Objects.requireNonNull;
 
+import io.sablewire.api.http.ApiException;
 import io.sablewire.api.write.WriteRequest;
 import io.sablewire.api.write.ZoneTarget;
 import io.sablewire.api.write.ZoneWriter;
 import io.sablewire.api.zonefile.ImportReport.SkippedRecord;
 import io.sablewire.api.zonefile.ImportReport.Warning;
 import io.sablewire.core.model.DnsName;
+import io.sablewire.core.model.NameRecords;
 import io.sablewire.runtime.UsageException;
 import io.sablewire.zonedb.ZoneDatabase;
 import io.sablewire.zonedb.bulk.GenerationLoader;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
@@ -25,6 +29,7 @@ import org.slf4j.LoggerFactory;
 /** Sorts a zone file, loads it into a new generation, and makes that generation live. */
 final class ZoneImporter implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ZoneImporter.class);
+  private static final int MAX_PARSED_RDATA_BYTES = 8 << 20;
 
   /**
    * The response to an import. {@code recordCount} counts distinct records, except skipped ones.
@@ -102,6 +107,39 @@ final class ZoneImporter implements AutoCloseable {
         loader.abandonGeneration();
         throw e;
       }
+    }
+  }
+
+  ZoneFileRoutes.ParsedFile parseFile(DnsName domain, byte[] file, int maxRecordCount)
+      throws IOException, InterruptedException {
+    ImportReport report = new ImportReport(domain, false);
+    try (SpillFile spillFile = new SpillFile(spillDirectory, availableSpillBytes, maxSpillBytes)) {
+      sorter.sortRecords(domain, new ByteArrayInputStream(file), report, spillFile);
+      NameAssembler assembler = new NameAssembler(domain, spillFile.mergeRuns(), report);
+      List<NameRecords> names = new ArrayList<>();
+      for (long rdataBytes = 0; assembler.hasNext(); ) {
+        names.add(requireNonNull(assembler.next()));
+        rdataBytes += names.getLast().getRdataBytes();
+        if (assembler.getRecordCount() > maxRecordCount || rdataBytes > MAX_PARSED_RDATA_BYTES) {
+          throw new ApiException(
+              413,
+              "The file has more than %d records or %d bytes of data; use PUT /v1/zones/{id}/zonefile"
+                  .formatted(maxRecordCount, MAX_PARSED_RDATA_BYTES));
+        }
+      }
+      List<String> notes = new ArrayList<>();
+      report
+          .getSkippedRecords()
+          .forEach(
+              record ->
+                  notes.add(
+                      "Line %d: skipped the apex %s record"
+                          .formatted(record.line(), record.type())));
+      report
+          .getWarnings()
+          .forEach(
+              warning -> notes.add("Line %d: %s".formatted(warning.line(), warning.message())));
+      return new ZoneFileRoutes.ParsedFile(names, assembler.getRecordCount(), notes);
     }
   }
 

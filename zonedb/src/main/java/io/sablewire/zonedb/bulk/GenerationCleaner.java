@@ -38,16 +38,19 @@ public final class GenerationCleaner {
       """
       WITH deleted AS (
         DELETE FROM TABLE_NAME WHERE ctid = ANY (ARRAY(
-          SELECT ctid FROM TABLE_NAME WHERE generation = ? AND KEY_COLUMN >= ?
+          SELECT ctid FROM TABLE_NAME WHERE ID_COLUMN = ? AND KEY_COLUMN >= ?
           ORDER BY KEY_COLUMN LIMIT ?))
         RETURNING KEY_COLUMN AS key)
       SELECT count(*) OVER (), key FROM deleted ORDER BY key DESC LIMIT 1
       """;
 
+  private record Retired(long generation, long zoneId, boolean isZoneDeleted) {}
+
   private final Shard shard;
   private final Duration importExpiry;
-  private final Table rrsets = new Table("rrsets", "name_key");
-  private final Table segments = new Table("name_segments", "last_key");
+  private final Table rrsets = new Table("rrsets", "generation", "name_key");
+  private final Table segments = new Table("name_segments", "generation", "last_key");
+  private final Table recordIds = new Table("record_ids", "zone_id", "name_key");
 
   public GenerationCleaner(Shard shard, Duration importExpiry) {
     this.shard = shard;
@@ -74,16 +77,20 @@ public final class GenerationCleaner {
   public boolean cleanBatch() throws SQLException, InterruptedException {
     try (Connection connection = shard.getPrimaryConnection(PROFILE)) {
       connection.setAutoCommit(false);
-      List<Long> generations = lockGenerations(connection);
+      List<Retired> generations = lockGenerations(connection);
       int rowBudget = MAX_ROWS_PER_BATCH;
       List<Long> emptied = new ArrayList<>();
-      for (long generation : generations) {
+      for (Retired retired : generations) {
+        long generation = retired.generation();
         if (SegmentStore.isPacked(generation)) {
           int limit = Math.ceilDiv(rowBudget, ROWS_PER_SEGMENT);
           rowBudget -= ROWS_PER_SEGMENT * segments.deleteRows(connection, generation, limit);
         }
         if (rowBudget > 0) {
           rowBudget -= rrsets.deleteRows(connection, generation, rowBudget);
+        }
+        if (rowBudget > 0 && retired.isZoneDeleted()) {
+          rowBudget -= recordIds.deleteRows(connection, retired.zoneId(), rowBudget);
         }
         if (rowBudget <= 0) {
           break;
@@ -106,29 +113,31 @@ public final class GenerationCleaner {
       // The batch may have been rolled back, so rows may remain before the cursors.
       rrsets.resetCursor();
       segments.resetCursor();
+      recordIds.resetCursor();
       throw e;
     }
   }
 
-  private List<Long> lockGenerations(Connection connection) throws SQLException {
+  private List<Retired> lockGenerations(Connection connection) throws SQLException {
     try (PreparedStatement statement =
         connection.prepareStatement(
             """
             WITH locked AS (
-              SELECT generation, state FROM detached_generations
+              SELECT generation, zone_id, state FROM detached_generations
               WHERE state = 'retired' OR updated_at < now() - ? * interval '1 millisecond'
               ORDER BY generation LIMIT ? FOR UPDATE SKIP LOCKED),
             expired AS (
               UPDATE detached_generations SET state = 'retired'
               WHERE generation = ANY (ARRAY(SELECT generation FROM locked WHERE state <> 'retired')))
-            SELECT generation FROM locked ORDER BY generation
+            SELECT generation, zone_id, (SELECT deleted FROM zones WHERE id = zone_id)
+            FROM locked ORDER BY generation
             """)) {
       statement.setLong(1, importExpiry.toMillis());
       statement.setInt(2, MAX_GENERATIONS_PER_BATCH);
-      List<Long> generations = new ArrayList<>();
+      List<Retired> generations = new ArrayList<>();
       try (ResultSet row = statement.executeQuery()) {
         while (row.next()) {
-          generations.add(row.getLong(1));
+          generations.add(new Retired(row.getLong(1), row.getLong(2), row.getBoolean(3)));
         }
       }
       return generations;
@@ -138,26 +147,30 @@ public final class GenerationCleaner {
   /** A table and the position of the last full batch in it. No rows remain before that position. */
   private static final class Table {
     private final String deleteSql;
-    private long cursorGeneration;
+    private long cursorId;
     private Bytes cursorKey = Bytes.EMPTY;
 
-    Table(String name, String keyColumn) {
-      deleteSql = DELETE_TEMPLATE.replace("TABLE_NAME", name).replace("KEY_COLUMN", keyColumn);
+    Table(String name, String idColumn, String keyColumn) {
+      deleteSql =
+          DELETE_TEMPLATE
+              .replace("TABLE_NAME", name)
+              .replace("ID_COLUMN", idColumn)
+              .replace("KEY_COLUMN", keyColumn);
     }
 
     void resetCursor() {
       cursorKey = Bytes.EMPTY;
     }
 
-    int deleteRows(Connection connection, long generation, int limit) throws SQLException {
+    int deleteRows(Connection connection, long id, int limit) throws SQLException {
       try (PreparedStatement statement = connection.prepareStatement(deleteSql)) {
-        statement.setLong(1, generation);
-        statement.setBytes(2, (generation == cursorGeneration ? cursorKey : Bytes.EMPTY).array());
+        statement.setLong(1, id);
+        statement.setBytes(2, (id == cursorId ? cursorKey : Bytes.EMPTY).array());
         statement.setInt(3, limit);
         try (ResultSet row = statement.executeQuery()) {
           int rowCount = row.next() ? row.getInt(1) : 0;
           if (rowCount == limit) {
-            cursorGeneration = generation;
+            cursorId = id;
             cursorKey = Bytes.wrap(row.getBytes(2));
           }
           return rowCount;

@@ -12,6 +12,7 @@ import io.sablewire.core.model.DnsName;
 import io.sablewire.core.model.DomainVersion;
 import io.sablewire.core.model.Partitions;
 import io.sablewire.core.model.RRset;
+import io.sablewire.zonedb.recordid.RecordIdUpdates;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -41,6 +42,7 @@ public final class WorkingSet {
   final Map<DnsName, Long> acceptedTokens = new HashMap<>();
   final Map<Long, ZoneRow> modifiedZones = new LinkedHashMap<>();
   final Map<NameAddress, SortedMap<Integer, RRset>> modifiedNames = new LinkedHashMap<>();
+  final RecordIdUpdates recordIds = new RecordIdUpdates();
   final List<Long> attachedGenerations = new ArrayList<>();
   final Map<Long, Long> zoneIdsByRetiredGeneration = new LinkedHashMap<>();
 
@@ -117,5 +119,9 @@ public final class WorkingSet {
         current);
     versions.put(change.domain(), change.version());
     changes.add(change);
+  }
+
+  public void updateRecordIds(RecordIdUpdates updates) {
+    recordIds.addAll(updates);
   }
 }

@@ -89,6 +89,7 @@ final class WriteStatements {
       statements.addZones();
       statements.addRRsets();
       statements.addGenerations();
+      rows.recordIds.addStatements(statements.pipeline);
     }
     return statements.pipeline;
   }

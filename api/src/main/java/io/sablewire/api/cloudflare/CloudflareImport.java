@@ -1,0 +1,116 @@
+package io.sablewire.api.cloudflare;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.DecoderException;
+import io.netty.handler.codec.http.DefaultFullHttpRequest;
+import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.multipart.DefaultHttpDataFactory;
+import io.netty.handler.codec.http.multipart.HttpData;
+import io.netty.handler.codec.http.multipart.HttpPostMultipartRequestDecoder;
+import io.netty.handler.codec.http.multipart.HttpPostRequestDecoder;
+import io.sablewire.api.http.ApiException;
+import io.sablewire.api.http.ApiRequest;
+import io.sablewire.api.http.ApiResponse;
+import io.sablewire.api.write.NameEditor;
+import io.sablewire.api.write.WriteRequest;
+import io.sablewire.api.write.ZoneTarget;
+import io.sablewire.api.write.ZoneWriter;
+import io.sablewire.api.zonefile.ZoneFileRoutes;
+import io.sablewire.core.model.DnsName;
+import io.sablewire.core.model.NameRecords;
+import io.sablewire.core.model.RRset;
+import io.sablewire.core.model.Zone;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** Adds the records of an uploaded zone file to a zone, in one write. It deletes nothing. */
+record CloudflareImport(ZoneWriter writer, ZoneFileRoutes zoneFiles) {
+  private static final int MAX_RECORD_COUNT = 10_000;
+
+  private record Result(int recsAdded, long totalRecordsParsed) {}
+
+  ApiResponse importRecords(ApiRequest request, Zone zone) throws Exception {
+    byte[] file = readFile(request);
+    ZoneFileRoutes.ParsedFile parsed =
+        zoneFiles.parseSmallFile(request.getPrincipal(), zone.domain(), file, MAX_RECORD_COUNT);
+    Map<DnsName, List<RRset>> additions = new HashMap<>();
+    int rdataBytes = 0;
+    for (NameRecords records : parsed.names()) {
+      additions.put(
+          zone.domain().resolve(records.name()),
+          records.rrsets().stream().map(CloudflareImport::resolveAutomaticTtl).toList());
+      rdataBytes += records.getRdataBytes();
+    }
+    AtomicInteger addedCount = new AtomicInteger();
+    NameEditor editor =
+        (_, _, rrsetsByName) -> {
+          addedCount.set(0);
+          rrsetsByName.forEach(
+              (name, rrsets) -> {
+                for (RRset rrset : Objects.requireNonNull(additions.get(name))) {
+                  addedCount.addAndGet(RecordEdits.addRecords(rrsets, rrset));
+                }
+              });
+        };
+    ZoneTarget target = new ZoneTarget(zone.id(), request.getPrincipal().account());
+    writer
+        .submit(new WriteRequest.EditNames(target, additions.keySet(), rdataBytes, editor))
+        .join();
+    List<Envelope.Message> messages =
+        parsed.notes().stream().map(note -> new Envelope.Message(1000, note)).toList();
+    return ApiResponse.ok(
+        new Envelope(
+            true, List.of(), messages, new Result(addedCount.get(), parsed.recordCount()), null));
+  }
+
+  private static RRset resolveAutomaticTtl(RRset rrset) {
+    return rrset.ttl() == DnsRecord.AUTOMATIC_TTL
+        ? new RRset(rrset.type(), DnsRecord.DEFAULT_TTL, rrset.encodedRdata())
+        : rrset;
+  }
+
+  private static byte[] readFile(ApiRequest request) throws IOException {
+    FullHttpRequest form =
+        new DefaultFullHttpRequest(
+            HttpVersion.HTTP_1_1,
+            HttpMethod.POST,
+            "/",
+            Unpooled.wrappedBuffer(request.getBodyBytes()));
+    String contentType = request.getContext().request().getHeader(HttpHeaderNames.CONTENT_TYPE);
+    form.headers().set(HttpHeaderNames.CONTENT_TYPE, Objects.requireNonNullElse(contentType, ""));
+    HttpPostMultipartRequestDecoder decoder;
+    try {
+      if (!HttpPostRequestDecoder.isMultipart(form)) {
+        throw new ApiException(415, "The body must be multipart/form-data with the part \"file\"");
+      }
+      decoder = new HttpPostMultipartRequestDecoder(new DefaultHttpDataFactory(false), form);
+    } catch (DecoderException e) {
+      throw new ApiException(400, "Invalid multipart body: " + e.getMessage());
+    }
+    try {
+      if (!(decoder.getBodyHttpData("file") instanceof HttpData file)) {
+        throw new ApiException(400, "The multipart body has no complete part \"file\"");
+      }
+      // Cloudflare's own exports mark proxied records with a comment.
+      if ((decoder.getBodyHttpData("proxied") instanceof HttpData proxied
+              && !proxied.getString().matches("(?i)false|"))
+          || file.getString(ISO_8859_1).contains("cf-proxied:true")) {
+        throw new ApiException(
+            400,
+            "Proxying is not supported; remove proxied=true and the file's cf-proxied:true tags");
+      }
+      return file.get();
+    } finally {
+      decoder.destroy();
+    }
+  }
+}

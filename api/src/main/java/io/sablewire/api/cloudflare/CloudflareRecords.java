@@ -1,0 +1,219 @@
+package io.sablewire.api.cloudflare;
+
+import static io.sablewire.api.cloudflare.CloudflareZones.ZONE_PATH;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.sablewire.api.http.ApiException;
+import io.sablewire.api.http.ApiRequest;
+import io.sablewire.api.http.ApiResponse;
+import io.sablewire.api.http.JsonInput;
+import io.sablewire.api.http.Routes;
+import io.sablewire.api.write.ZoneTarget;
+import io.sablewire.api.write.ZoneWriter;
+import io.sablewire.core.model.DnsName;
+import io.sablewire.core.model.NameKey;
+import io.sablewire.core.model.Zone;
+import io.sablewire.zonedb.query.ZoneQueries;
+import io.sablewire.zonedb.recordid.RecordIdStore;
+import io.vertx.core.http.HttpMethod;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** The {@code dns_records} operations, except import and export. */
+final class CloudflareRecords {
+  static final String RECORDS_PATH = ZONE_PATH + "/dns_records";
+  private static final String RECORD_PATH = RECORDS_PATH + "/:record_id";
+  private static final int MAX_BATCH_SIZE = 3_500;
+  private static final int MAX_ATTEMPT_COUNT = 5;
+
+  /** A list of a whole zone holds up to {@link ListQuery#MAX_LIST_SIZE} records in memory. */
+  private static final int MAX_CONCURRENT_ZONE_LISTS = 4;
+
+  /** The lists of a batch, in the order of their execution. */
+  private enum Action {
+    DELETES("deletes"),
+    PATCHES("patches"),
+    PUTS("puts"),
+    POSTS("posts");
+
+    private final String memberName;
+
+    Action(String memberName) {
+      this.memberName = memberName;
+    }
+  }
+
+  /** {@code recordId} is empty for a post, and {@code body} is null for a delete. */
+  private record Operation(Action action, String recordId, @Nullable JsonInput body) {}
+
+  private final ZoneWriter writer;
+  private final ZoneQueries zones;
+  private final RecordReader reader;
+  private final Semaphore zoneListPermits = new Semaphore(MAX_CONCURRENT_ZONE_LISTS, true);
+
+  CloudflareRecords(ZoneWriter writer, ZoneQueries zones, RecordIdStore ids) {
+    this.writer = writer;
+    this.zones = zones;
+    reader = new RecordReader(zones, ids);
+  }
+
+  void registerRoutes(Routes routes) {
+    String[] queryNames =
+        ListQuery.listParameterNames(RecordFilters.createParsers(DnsName.ROOT).keySet());
+    routes.addBlocking(HttpMethod.GET, RECORDS_PATH, this::listRecords, queryNames);
+    routes.addBlocking(
+        HttpMethod.POST, RECORDS_PATH, request -> writeRecord(request, Action.POSTS));
+    routes.addBlocking(HttpMethod.POST, RECORDS_PATH + "/batch", this::writeBatch);
+    routes.addBlocking(HttpMethod.GET, RECORD_PATH, this::getRecord);
+    routes.addBlocking(HttpMethod.PUT, RECORD_PATH, request -> writeRecord(request, Action.PUTS));
+    routes.addBlocking(
+        HttpMethod.PATCH, RECORD_PATH, request -> writeRecord(request, Action.PATCHES));
+    routes.addBlocking(
+        HttpMethod.DELETE, RECORD_PATH, request -> writeRecord(request, Action.DELETES));
+  }
+
+  private ApiResponse listRecords(ApiRequest request) throws SQLException, InterruptedException {
+    Zone zone = CloudflareZones.readZone(zones, request).zone();
+    ListQuery<DnsRecord> query =
+        new ListQuery<>(request, RecordFilters.createParsers(zone.domain()), RecordFilters.ORDERS);
+    String parameter = request.getContext().queryParam("name").isEmpty() ? "name.exact" : "name";
+    NameKey name =
+        query.requiresAllFilters()
+            ? request.getQueryParameter(
+                parameter, text -> RecordParser.parseName(zone.domain(), text))
+            : null;
+    int permitCount = name == null ? 1 : 0;
+    if (permitCount > 0 && !zoneListPermits.tryAcquire(permitCount, 10, TimeUnit.SECONDS)) {
+      throw new ApiException(429, "Too many lists of whole zones are in progress; retry later");
+    }
+    try {
+      ListQuery.Page<DnsRecord> page = reader.listRecords(zone, name, query);
+      return Envelope.createResponse(
+          page.items().stream().map(DnsRecord::toJson).toList(), page.info());
+    } finally {
+      zoneListPermits.release(permitCount);
+    }
+  }
+
+  private ApiResponse getRecord(ApiRequest request) throws SQLException {
+    Zone zone = CloudflareZones.readZone(zones, request).zone();
+    String id = checkRecordId(request.getPathParameter("record_id"));
+    return Envelope.createResponse(
+        requireRecord(reader.findRecords(zone, Set.of(id)), id).toJson());
+  }
+
+  private ApiResponse writeRecord(ApiRequest request, Action action) throws SQLException {
+    String id = action == Action.POSTS ? "" : checkRecordId(request.getPathParameter("record_id"));
+    JsonInput body =
+        action == Action.DELETES
+            ? null
+            : request.parseBody(RecordParser.MEMBER_NAMES.toArray(String[]::new));
+    DnsRecord result =
+        executeOperations(request, List.of(new Operation(action, id, body))).getFirst();
+    return Envelope.createResponse(body == null ? new Envelope.IdResult(id) : result.toJson());
+  }
+
+  private ApiResponse writeBatch(ApiRequest request) throws SQLException {
+    JsonInput body = request.parseBody("deletes", "patches", "puts", "posts");
+    List<Operation> operations = new ArrayList<>();
+    Map<String, List<JsonNode>> results = new LinkedHashMap<>();
+    for (Action action : Action.values()) {
+      results.put(action.memberName, new ArrayList<>());
+      JsonInput list = body.findMember(action.memberName);
+      for (JsonInput item : list == null ? List.<JsonInput>of() : list.getElements()) {
+        String id =
+            action == Action.POSTS
+                ? ""
+                : item.getMember("id").parseText(CloudflareRecords::checkRecordId);
+        operations.add(new Operation(action, id, action == Action.DELETES ? null : item));
+      }
+    }
+    if (operations.size() > MAX_BATCH_SIZE) {
+      throw new ApiException(
+          413,
+          "The batch has %d operations and the limit is %d"
+              .formatted(operations.size(), MAX_BATCH_SIZE));
+    }
+    List<DnsRecord> records = executeOperations(request, operations);
+    for (int i = 0; i < records.size(); i++) {
+      Objects.requireNonNull(results.get(operations.get(i).action().memberName))
+          .add(records.get(i).toJson());
+    }
+    return Envelope.createResponse(results);
+  }
+
+  /** Applies all operations or none. Returns the deleted or the written record of each. */
+  private List<DnsRecord> executeOperations(ApiRequest request, List<Operation> operations)
+      throws SQLException {
+    Zone zone = CloudflareZones.readZone(zones, request).zone();
+    Set<String> ids = new HashSet<>();
+    for (Operation operation : operations) {
+      if (operation.action() != Action.POSTS && !ids.add(operation.recordId())) {
+        throw new ApiException(
+            400, "Record id=%s appears twice in the batch".formatted(operation.recordId()));
+      }
+    }
+    for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
+      Map<String, DnsRecord> stored = ids.isEmpty() ? Map.of() : reader.findRecords(zone, ids);
+      RecordEdits edits = new RecordEdits(List.copyOf(stored.values()), new ArrayList<>());
+      List<DnsRecord> results = new ArrayList<>();
+      for (Operation operation : operations) {
+        results.add(computeRecord(zone, operation, stored));
+        if (operation.action() != Action.DELETES) {
+          edits.added().add(results.getLast());
+        }
+      }
+      try {
+        writer
+            .submit(
+                edits.createRequest(new ZoneTarget(zone.id(), request.getPrincipal().account())))
+            .join();
+        return results;
+      } catch (CompletionException e) {
+        if (!(e.getCause() instanceof RecordEdits.StaleRecordException)) {
+          throw e;
+        }
+      }
+    }
+    throw new ApiException(429, "Other requests keep changing the same records; retry later");
+  }
+
+  private static DnsRecord computeRecord(
+      Zone zone, Operation operation, Map<String, DnsRecord> stored) {
+    JsonInput body = operation.body();
+    if (body == null) {
+      return requireRecord(stored, operation.recordId());
+    }
+    return switch (operation.action()) {
+      case PATCHES -> RecordParser.applyPatch(requireRecord(stored, operation.recordId()), body);
+      case PUTS ->
+          RecordParser.parseRecord(zone, body, requireRecord(stored, operation.recordId()));
+      case POSTS, DELETES -> RecordParser.parseRecord(zone, body, null);
+    };
+  }
+
+  private static DnsRecord requireRecord(Map<String, DnsRecord> records, String id) {
+    DnsRecord record = records.get(id);
+    if (record == null) {
+      throw new ApiException(404, "%s (id=%s)".formatted(Envelope.MISSING_RECORD, id));
+    }
+    return record;
+  }
+
+  private static String checkRecordId(String id) {
+    if (!id.matches("[0-9a-f]{32}")) {
+      throw new ApiException(404, Envelope.MISSING_RECORD + " (An id has 32 hexadecimal digits.)");
+    }
+    return id;
+  }
+}

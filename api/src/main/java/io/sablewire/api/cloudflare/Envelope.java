@@ -1,0 +1,52 @@
+package io.sablewire.api.cloudflare;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import io.sablewire.api.http.ApiException;
+import io.sablewire.api.http.ApiResponse;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The body of every JSON response of the Cloudflare v4 API. */
+record Envelope(
+    boolean success,
+    List<Message> errors,
+    List<Message> messages,
+    @Nullable Object result,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable PageInfo resultInfo) {
+  /** Clients compare these texts, as well as the codes. */
+  static final String DUPLICATE_RECORD = "The record already exists.";
+
+  static final String MISSING_RECORD = "Record does not exist.";
+
+  record Message(int code, String message) {}
+
+  record PageInfo(int page, int perPage, int count, int totalCount, int totalPages) {}
+
+  /** The result of a deletion. */
+  record IdResult(String id) {}
+
+  static ApiResponse createResponse(Object result) {
+    return createResponse(result, null);
+  }
+
+  static ApiResponse createResponse(Object result, @Nullable PageInfo pageInfo) {
+    return ApiResponse.ok(new Envelope(true, List.of(), List.of(), result, pageInfo));
+  }
+
+  /** Converts a native error. Invalid input and conflicts are 400, because SDKs retry a 409. */
+  static ApiResponse createError(ApiException error) {
+    String message = String.valueOf(error.getMessage());
+    int code =
+        switch (error.getStatus()) {
+          case 401 -> 9109;
+          case 403 -> 10000;
+          case 404 -> message.startsWith(MISSING_RECORD) ? 81044 : 7003;
+          case 409 -> message.startsWith(DUPLICATE_RECORD) ? 81057 : 1061;
+          case 429 -> 971;
+          default -> error.getStatus() < 500 ? 1004 : 1000;
+        };
+    int status = error.getStatus() == 409 || error.getStatus() == 422 ? 400 : error.getStatus();
+    return new ApiResponse(
+        status, new Envelope(false, List.of(new Message(code, message)), List.of(), null, null));
+  }
+}

@@ -1,0 +1,218 @@
+package io.sablewire.api.cloudflare;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.base.Splitter;
+import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.ImmutableSet;
+import io.sablewire.api.http.JsonInput;
+import io.sablewire.core.model.Bytes;
+import io.sablewire.core.model.InvalidInputException;
+import io.sablewire.core.rdata.EntryTokenizer;
+import io.sablewire.core.rdata.RdataCodec;
+import io.sablewire.core.rdata.RecordTypes;
+import java.io.ByteArrayOutputStream;
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.StringJoiner;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.xbill.DNS.Type;
+
+/**
+ * Converts between RDATA and a Cloudflare record's {@code content}, {@code priority} and {@code
+ * data}.
+ */
+final class RecordContent {
+  private static final int MAX_STRING_BYTES = 255;
+  private static final Pattern ESCAPE = Pattern.compile("\\\\(?:(\\d{3})|(.))");
+
+  /** The members of {@code data} in presentation order. {@code "} marks a character string. */
+  private static final ImmutableMap<Integer, String> DATA_FIELDS =
+      ImmutableMap.<Integer, String>builder()
+          .put(Type.CAA, "flags tag value\"")
+          .put(Type.CERT, "type key_tag algorithm certificate")
+          .put(Type.DNSKEY, "flags protocol algorithm public_key")
+          .put(Type.DS, "key_tag algorithm digest_type digest")
+          .put(Type.HTTPS, "priority target value")
+          .put(
+              Type.LOC,
+              "lat_degrees lat_minutes lat_seconds lat_direction long_degrees long_minutes"
+                  + " long_seconds long_direction altitude size precision_horz precision_vert")
+          .put(Type.NAPTR, "order preference flags\" service\" regex\" replacement")
+          .put(Type.SMIMEA, "usage selector matching_type certificate")
+          .put(Type.SRV, "priority weight port target")
+          .put(Type.SSHFP, "algorithm type fingerprint")
+          .put(Type.SVCB, "priority target value")
+          .put(Type.TLSA, "usage selector matching_type certificate")
+          .put(Type.URI, "priority weight target\"")
+          .buildOrThrow();
+
+  private static final ImmutableSet<String> TEXT_FIELDS =
+      ImmutableSet.of(
+          "tag",
+          "certificate",
+          "public_key",
+          "digest",
+          "target",
+          "value",
+          "lat_direction",
+          "long_direction",
+          "replacement",
+          "fingerprint");
+
+  /** Types whose first field is the record's {@code priority} and is not in {@code content}. */
+  private static final ImmutableSet<Integer> PRIORITY_TYPES =
+      ImmutableSet.of(Type.MX, Type.SRV, Type.URI);
+
+  /** Types whose {@code content} ends with a name, which has no final dot. */
+  private static final ImmutableSet<Integer> TARGET_TYPES =
+      ImmutableSet.of(Type.CNAME, Type.NS, Type.PTR, Type.MX, Type.SRV, Type.DNAME);
+
+  private RecordContent() {}
+
+  /** Returns whether TXT {@code content} is the text itself, and not quoted strings. */
+  static boolean isBareText(int type, String content) {
+    return type == Type.TXT && !content.stripLeading().startsWith("\"");
+  }
+
+  /** Parses {@code data} if the record has it, and {@code content} otherwise. */
+  static Bytes parse(int type, JsonInput record, String zoneName) {
+    JsonInput data = record.findMember("data");
+    if (data != null && !data.getObject().isEmpty()) {
+      return parseData(type, record, data);
+    }
+    JsonInput content = record.getMember("content");
+    JsonInput priority = PRIORITY_TYPES.contains(type) ? record.findMember("priority") : null;
+    return content.parseText(
+        text -> {
+          if (isBareText(type, text)) {
+            return RdataCodec.parse(type, quoteText(text, MAX_STRING_BYTES));
+          }
+          int fullFieldCount = type == Type.MX ? 2 : type == Type.URI ? 3 : 4;
+          boolean needsPriority =
+              PRIORITY_TYPES.contains(type) && splitFields(text).size() < fullFieldCount;
+          if (needsPriority && priority == null) {
+            throw new InvalidInputException("this type requires the member \"priority\"");
+          }
+          String prefix =
+              needsPriority && priority != null ? priority.getNonNegativeInteger() + " " : "";
+          return RdataCodec.parse(type, prefix + (text.equals("@") ? zoneName : text));
+        });
+  }
+
+  private static Bytes parseData(int type, JsonInput record, JsonInput data) {
+    List<String> fields = getDataFields(type);
+    if (fields.isEmpty()) {
+      throw data.createError(
+          "a %s record takes \"content\"".formatted(RecordTypes.formatType(type)));
+    }
+    data.allowOnly(fields.stream().map(field -> field.replace("\"", "")).toArray(String[]::new));
+    StringJoiner text = new StringJoiner(" ");
+    for (String field : fields) {
+      String name = field.replace("\"", "");
+      boolean isOutside = name.equals("priority") && data.findMember(name) == null;
+      JsonNode value = (isOutside ? record : data).getObject().path(name);
+      boolean isLast = field.equals(fields.getLast());
+      if (!value.isNumber() && !value.isTextual()) {
+        if (field.equals("value")) {
+          // An SVCB record may have no parameters.
+          continue;
+        }
+        throw data.createError("member \"%s\" must be a number or a string".formatted(name));
+      }
+      String token = value.isNumber() ? value.decimalValue().toString() : value.asText();
+      if (field.endsWith("\"")) {
+        token = quoteText(token, Integer.MAX_VALUE);
+      } else if (!isLast && !token.matches("\\S+")) {
+        throw data.createError("member \"%s\" must be one word".formatted(name));
+      }
+      text.add(token);
+    }
+    return RdataCodec.parse(type, text.toString());
+  }
+
+  /** Sets the member "content", and "priority" and "data" if the type has them. */
+  static void format(int type, Bytes rdata, boolean isBareText, ObjectNode record) {
+    String text = RdataCodec.format(type, rdata);
+    record.put("content", type == Type.TXT && isBareText ? joinStrings(rdata) : text);
+    if (text.startsWith("\\#") || type == Type.TXT) {
+      return;
+    }
+    if (TARGET_TYPES.contains(type) && text.endsWith(".") && !text.matches("(.* )?\\.")) {
+      text = text.substring(0, text.length() - 1);
+    }
+    List<String> tokens = splitFields(text);
+    if (PRIORITY_TYPES.contains(type)) {
+      record.put("priority", Integer.parseInt(tokens.getFirst()));
+      text = text.substring(text.indexOf(' ') + 1);
+    }
+    record.put("content", text);
+    List<String> fields = getDataFields(type);
+    for (int i = 0; i < fields.size(); i++) {
+      int end = i == fields.size() - 1 ? tokens.size() : Math.min(i + 1, tokens.size());
+      String token = String.join(" ", tokens.subList(Math.min(i, end), end));
+      String field = fields.get(i);
+      ObjectNode data = record.withObjectProperty("data");
+      if (field.endsWith("\"")) {
+        data.put(field.replace("\"", ""), unquoteText(token));
+      } else if (TEXT_FIELDS.contains(field) || !token.matches("-?[0-9.]+m?")) {
+        data.put(field, token);
+      } else {
+        data.put(field, new BigDecimal(token.replace("m", "")));
+      }
+    }
+    if (type == Type.URI) {
+      record.withObjectProperty("data").remove("priority");
+    }
+  }
+
+  /** Returns the concatenated character strings of TXT data. */
+  static String joinStrings(Bytes rdata) {
+    ByteArrayOutputStream text = new ByteArrayOutputStream();
+    byte[] wire = rdata.array();
+    for (int offset = 0; offset < wire.length; offset += 1 + (wire[offset] & 0xff)) {
+      text.write(wire, offset + 1, wire[offset] & 0xff);
+    }
+    return text.toString(UTF_8);
+  }
+
+  private static List<String> getDataFields(int type) {
+    return Splitter.on(' ').omitEmptyStrings().splitToList(DATA_FIELDS.getOrDefault(type, ""));
+  }
+
+  private static List<String> splitFields(String text) {
+    byte[] bytes = text.getBytes(UTF_8);
+    return new EntryTokenizer(bytes, 0, bytes.length).readEntry();
+  }
+
+  /** Returns quoted strings of at most {@code maxBytes}, in which no byte is special. */
+  private static String quoteText(String text, int maxBytes) {
+    StringBuilder quoted = new StringBuilder("\"");
+    byte[] bytes = text.getBytes(UTF_8);
+    for (int i = 0; i < bytes.length; i++) {
+      int value = bytes[i] & 0xff;
+      quoted.append(i > 0 && i % maxBytes == 0 ? "\" \"" : "");
+      boolean isPlain = value >= ' ' && value <= '~' && value != '"' && value != '\\';
+      quoted.append(isPlain ? Character.toString(value) : "\\%03d".formatted(value));
+    }
+    return quoted.append('"').toString();
+  }
+
+  private static String unquoteText(String token) {
+    String text = token.startsWith("\"") ? token.substring(1, token.length() - 1) : token;
+    String bytes =
+        ESCAPE
+            .matcher(text)
+            .replaceAll(
+                match ->
+                    Matcher.quoteReplacement(
+                        match.group(1) == null
+                            ? match.group(2)
+                            : Character.toString(Integer.parseInt(match.group(1)))));
+    return new String(bytes.getBytes(ISO_8859_1), UTF_8);
+  }
+}

@@ -1,0 +1,241 @@
+package io.sablewire.systemtests.zonefile;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.sablewire.cli.client.ApiClient;
+import io.sablewire.cli.client.DnsProbe;
+import io.sablewire.cli.client.RRsetEdit;
+import io.sablewire.cli.launch.Role;
+import io.sablewire.systemtests.harness.TestCluster;
+import io.sablewire.zonedb.Pipeline;
+import io.sablewire.zonedb.ZoneDatabase;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.net.Socket;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.xbill.DNS.Type;
+
+/** Imports and exports through a cluster that packs every import of at least 100 records. */
+class ZoneFileTransferTest {
+  private static final Path TEST_DATA = Path.of("../../shared/testdata/zonefiles");
+  private static final String GENERATED = "$GENERATE 1-%d host-$ 60 TXT %s$\n";
+  private static TestCluster cluster;
+  private static ApiClient api;
+  private static ZoneFiles files;
+  private static ZoneDatabase database;
+
+  private final String zoneName = TestCluster.createDomainName();
+
+  @BeforeAll
+  static void startCluster() {
+    cluster = TestCluster.start("--small", "--set=api:packed-import-records=100");
+    api = cluster.createApiClient();
+    files = new ZoneFiles(api);
+    database = ZoneDatabase.open(cluster.readFile().databaseUrls());
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    try (TestCluster stopped = cluster) {
+      database.close();
+      api.close();
+      stopped.assertVerified();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "dnscontrol/example.org.zone, example.org, 349",
+    "dnscontrol/simple.com.zone, simple.com, 19",
+    "dnspython/example, example, 167",
+    "cli53/basic.txt, example.com, 17",
+    "cli53/big.txt, example.com, 109",
+    "cpanel/example.db, example.com, 16",
+    "cloudflare-templates/office-365.txt, example.com, 11",
+    "octodns-bind/unit.tests.tst, unit.tests, 37"
+  })
+  void exportLoadsInBindAndReimportChangesNoKey(String file, String origin, int recordCount)
+      throws Exception {
+    assumeTrue(Files.isDirectory(TEST_DATA), TEST_DATA + " is absent");
+    String zoneId = files.createZone(origin);
+    byte[] text = Files.readAllBytes(TEST_DATA.resolve(file));
+    JsonNode result = api.importZoneFile(zoneId, new ByteArrayInputStream(text), false);
+    assertThat(result.get("record_count").asInt() + result.get("skipped").size())
+        .isEqualTo(recordCount);
+    api.waitUntilInSync(zoneId, result.get("version").asLong(), TestCluster.TIMEOUT);
+
+    String exported = files.exportText(zoneId);
+    // BIND refuses these three records in dnspython's own file too.
+    ZoneFiles.checkWithBind(
+        origin, exported.replaceAll("(?m)^(naptr02|nsec30[12])\\.example\\..*", ""));
+    files.importText(zoneId, exported);
+    assertThat(files.getLastBuild(zoneId).get("keys_written").asLong()).isZero();
+    api.deleteZone(zoneId).join();
+  }
+
+  @Test
+  void editsAndReimportsAPackedZoneAndRemovesItsRows() throws Exception {
+    String zoneId = files.createZone(zoneName);
+    String text = GENERATED.formatted(20_000, "a") + "*.any 60 A 192.0.2.1\n";
+    assertThat(files.importText(zoneId, text).get("record_count").asInt()).isEqualTo(20_001);
+    long generation = queryNumber("SELECT generation FROM zones WHERE id = " + zoneId);
+    assertThat(countRows("name_segments", generation)).isBetween(100L, 500L);
+
+    long version =
+        api.editRRsets(
+                zoneId,
+                List.of(
+                    RRsetEdit.replace("host-1." + zoneName, "A", 60, "192.0.2.2"),
+                    RRsetEdit.remove("host-2." + zoneName, "TXT")))
+            .join();
+    api.waitUntilInSync(zoneId, version, TestCluster.TIMEOUT);
+    assertThat(queryEdge("host-1", Type.TXT)).hasSize(1);
+    assertThat(queryEdge("host-1", Type.A)).containsExactly("192.0.2.2");
+    assertThat(queryEdge("host-2", Type.TXT)).isEmpty();
+    assertThat(queryEdge("x.any", Type.A)).containsExactly("192.0.2.1");
+    assertThat(countRows("rrsets", generation)).isEqualTo(2);
+    assertThatThrownBy(
+            () ->
+                api.editRRsets(
+                        zoneId, List.of(RRsetEdit.replace("host-3." + zoneName, "CNAME", 60, "a.")))
+                    .join())
+        .hasMessageContaining("cannot coexist");
+    assertThat(files.exportText(zoneId).lines().filter(line -> line.startsWith("host-")))
+        .hasSize(20_000);
+
+    files.importText(zoneId, text);
+    // The two edited names, and the metadata key when the sweep opens and closes.
+    assertThat(files.getLastBuild(zoneId).get("keys_written").asLong()).isBetween(2L, 4L);
+    long nextGeneration = queryNumber("SELECT generation FROM zones WHERE id = " + zoneId);
+    api.deleteZone(zoneId).join();
+    awaitRemoval(generation);
+    awaitRemoval(nextGeneration);
+  }
+
+  @Test
+  void failedImportChangesNothingAndLeavesNoRows() throws Exception {
+    String zoneId = files.createZone(zoneName);
+    files.importText(zoneId, "www 60 A 192.0.2.1");
+    String before = files.exportText(zoneId);
+    // The first error is found during the upload, and the second after batches were committed.
+    assertThatThrownBy(
+            () -> files.importText(zoneId, "a 1 A x\n" + "b 1 TXT c\n".repeat(2_000_000)))
+        .hasMessageContaining("line 1: Invalid A data");
+    assertThatThrownBy(
+            () ->
+                files.importText(
+                    zoneId, GENERATED.formatted(50_000, "a") + "z 1 TXT a\nz 1 CNAME a"))
+        .hasMessageContaining("line 3: Invalid CNAME");
+    try (Socket socket = startUpload(zoneId, "other 60 A 192.0.2.2\n", 1)) {
+      socket.shutdownOutput();
+      assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
+          .doesNotContain("200 OK");
+    }
+    awaitRemoval(queryNumber("SELECT -last_value FROM generation_ids"));
+    assertThat(files.exportText(zoneId)).isEqualTo(before);
+  }
+
+  @Test
+  void importTakesItsVersionWhenTheUploadEnds() throws Exception {
+    String zoneId =
+        api.createZone(Map.of("name", zoneName, "account", "a")).join().get("id").asText();
+    try (Socket socket = startUpload(zoneId, "www 60 A 192.0.2.1", 1)) {
+      api.updateZone(zoneId, Map.of("status", "active")).join();
+      api.editRRsets(zoneId, List.of(RRsetEdit.replace("edit." + zoneName, "A", 60, "192.0.2.2")))
+          .join();
+      socket.getOutputStream().write('\n');
+      assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
+          .contains("\"version\":4,");
+    }
+    api.waitUntilInSync(zoneId, 4, TestCluster.TIMEOUT);
+    assertThat(queryEdge("www", Type.A)).containsExactly("192.0.2.1");
+    assertThat(queryEdge("edit", Type.A)).isEmpty();
+  }
+
+  @Test
+  void importOfAKilledNodeIsRemoved() throws Exception {
+    String zoneId = files.createZone(zoneName);
+    files.importText(zoneId, "www 60 A 192.0.2.1");
+    String before = files.exportText(zoneId);
+    String node = cluster.readFile().findNodes(Role.API).getFirst().name();
+    long generation;
+    try (Connection connection = database.getShards().getFirst().getPrimaryConnection()) {
+      // The domain lock holds the import back between its load and its switch.
+      connection.setAutoCommit(false);
+      new Pipeline()
+          .addCommand("SELECT FROM domains WHERE name = ? FOR UPDATE", zoneName + ".")
+          .execute(connection);
+      generation = queryNumber("SELECT -last_value - 1 FROM generation_ids");
+      try (Socket _ = startUpload(zoneId, GENERATED.formatted(5_000, "a"), 0)) {
+        await().atMost(TestCluster.TIMEOUT).until(() -> countRows("name_segments", generation) > 0);
+        cluster.killNode(node);
+      }
+      connection.rollback();
+    }
+    // This stands in for the minute after which an import without a heartbeat expires.
+    queryNumber(
+        "UPDATE detached_generations SET updated_at = now() - interval '1 minute' RETURNING generation");
+    cluster.startNode(node);
+    awaitRemoval(generation);
+    assertThat(files.exportText(zoneId)).isEqualTo(before);
+    assertThat(cluster.getDataDirectory(node)).isDirectoryNotContaining("glob:**/import-*");
+  }
+
+  /** Sends an import whose last {@code missingByteCount} bytes the caller sends, or does not. */
+  private static Socket startUpload(String zoneId, String text, int missingByteCount)
+      throws IOException {
+    URI url = URI.create(cluster.readFile().apiUrls().getFirst());
+    Socket socket = new Socket(url.getHost(), url.getPort());
+    socket.setSoTimeout((int) TestCluster.TIMEOUT.toMillis());
+    String head =
+        "PUT /v1/zones/%s/zonefile HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n"
+            .formatted(
+                zoneId, cluster.readFile().operatorToken(), text.length() + missingByteCount);
+    socket.getOutputStream().write((head + text).getBytes(UTF_8));
+    return socket;
+  }
+
+  private List<String> queryEdge(String label, int type) {
+    DnsProbe probe =
+        new DnsProbe(
+            cluster.readFile().findNodes(Role.EDGE).getFirst().dnsAddress(), TestCluster.TIMEOUT);
+    return DnsProbe.getAnswerRdata(probe.sendQuery(label + "." + zoneName, type).join());
+  }
+
+  private static void awaitRemoval(long generation) throws SQLException {
+    await()
+        .atMost(TestCluster.TIMEOUT)
+        .until(() -> countRows("detached_generations", generation) == 0);
+    assertThat(countRows("name_segments", generation) + countRows("rrsets", generation)).isZero();
+  }
+
+  private static long countRows(String table, long generation) throws SQLException {
+    return queryNumber(
+        "SELECT count(*) FROM %s WHERE generation = %d".formatted(table, generation));
+  }
+
+  private static long queryNumber(String sql) throws SQLException {
+    List<Long> numbers = new ArrayList<>();
+    try (Connection connection = database.getShards().getFirst().getPrimaryConnection()) {
+      new Pipeline().addQuery(sql, row -> numbers.add(row.getLong(1))).execute(connection);
+    }
+    return numbers.getFirst();
+  }
+}
