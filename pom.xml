@@ -22,6 +22,7 @@
     <module>api</module>
     <module>builder</module>
     <module>edge</module>
+    <module>checker</module>
     <module>cli</module>
     <module>benchmarks</module>
     <module>system-tests</module>

@@ -9,10 +9,15 @@
   <artifactId>sablewire-cli</artifactId>
 
   <properties>
-    <allowed.modules>*:sablewire-core,*:sablewire-runtime,*:sablewire-zonedb,*:sablewire-changelog,*:sablewire-store-client,*:sablewire-api,*:sablewire-builder,*:sablewire-edge</allowed.modules>
+    <allowed.modules>*:sablewire-core,*:sablewire-runtime,*:sablewire-zonedb,*:sablewire-changelog,*:sablewire-store-client,*:sablewire-api,*:sablewire-builder,*:sablewire-edge,*:sablewire-checker</allowed.modules>
   </properties>
 
   <dependencies>
+    <dependency>
+      <groupId>io.sablewire</groupId>
+      <artifactId>sablewire-checker</artifactId>
+      <version>${project.version}</version>
+    </dependency>
     <dependency>
       <groupId>io.sablewire</groupId>
       <artifactId>sablewire-api</artifactId>

@@ -2,6 +2,7 @@ package io.sablewire.cli;
 
 import io.sablewire.api.ApiCommand;
 import io.sablewire.builder.BuilderCommand;
+import io.sablewire.checker.CheckCommand;
 import io.sablewire.cli.commands.AcceptHistoryCommand;
 import io.sablewire.cli.commands.AccountsCommand;
 import io.sablewire.cli.commands.CompletionCommand;
@@ -34,6 +35,7 @@ import picocli.CommandLine.ScopeType;
       ApiCommand.class,
       BuilderCommand.class,
       EdgeCommand.class,
+      CheckCommand.class,
       DemoCommand.class,
       ZonesCommand.class,
       RecordsCommand.class,

@@ -1,0 +1,95 @@
+package io.sablewire.checker.analysis;
+
+import static java.util.stream.Collectors.toSet;
+
+import com.google.common.collect.Sets;
+import io.sablewire.checker.history.Event.DatabaseRead;
+import io.sablewire.checker.history.Event.KeyRead;
+import io.sablewire.checker.history.Event.OwnerRead;
+import io.sablewire.checker.history.Promise;
+import io.sablewire.checker.history.RRset;
+import io.sablewire.checker.history.ZoneState;
+import io.sablewire.checker.model.DomainModel;
+import io.sablewire.checker.model.KeyFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+
+/** Checks the content of single store reads, and the final state. */
+record KeyChecks(DomainEvents events, DomainModel model) {
+  void checkFinalState(DatabaseRead database) {
+    SortedMap<String, String> rebuiltKeys =
+        KeyFormat.compileDomain(events.domain(), database.zones());
+    compareKeys(
+        Promise.DURABLE,
+        "the database differs from the saved writes at version=" + database.version(),
+        model.computeKeys(database.version(), null),
+        rebuiltKeys);
+    for (KeyRead read : events.selectEvents(KeyRead.class).filter(KeyRead::quiescent).toList()) {
+      if (read.version() != database.version()) {
+        events.reportViolation(
+            Promise.DURABLE,
+            "%s, but databaseVersion=%d".formatted(describeRead(read), database.version()));
+      }
+      compareKeys(Promise.FINAL_BYTES, describeRead(read), rebuiltKeys, read.keys());
+    }
+  }
+
+  void checkOwner(OwnerRead read) {
+    long expectedId = model.findOwner(read.version(), "").map(ZoneState::id).orElse(0L);
+    if (read.zoneId() != expectedId) {
+      events.reportViolation(Promise.ZONE_ID, "expected zoneId=" + expectedId + " in " + read);
+    }
+  }
+
+  /** Checks a read of a domain that never has an open sweep. */
+  void checkExactKeys(KeyRead read) {
+    SortedMap<String, String> expected = model.computeKeys(read.version(), read.name());
+    if (expected.equals(read.keys())) {
+      return;
+    }
+    Set<Long> zoneIds =
+        model.listZones(read.version(), "").stream().map(ZoneState::id).collect(toSet());
+    Promise promise = Promise.EXACT;
+    if (!expected.headMap("02").equals(read.keys().headMap("02"))
+        || !read.keys().tailMap("02").keySet().stream()
+            .map(KeyFormat::decodeZoneId)
+            .allMatch(zoneIds::contains)) {
+      promise = Promise.ZONE_ID;
+    } else if (read.name() == null && zoneIds.stream().anyMatch(id -> hasPartialEdit(read, id))) {
+      promise = Promise.ATOMIC;
+    }
+    compareKeys(promise, describeRead(read), expected, read.keys());
+  }
+
+  static String describeRead(KeyRead read) {
+    return "node=%s, start=%d, version=%d, sequence=%d, name=%s"
+        .formatted(read.node(), read.start(), read.version(), read.sequence(), read.name());
+  }
+
+  private static boolean hasPartialEdit(KeyRead read, long zoneId) {
+    return RRset.ATOMIC_NAMES.stream()
+            .map(name -> Optional.ofNullable(read.keys().get(KeyFormat.encodeKey(zoneId, name))))
+            .distinct()
+            .count()
+        > 1;
+  }
+
+  private void compareKeys(
+      Promise promise, String context, Map<String, String> expected, Map<String, String> actual) {
+    List<String> keys =
+        Sets.union(expected.keySet(), actual.keySet()).stream()
+            .filter(key -> !Objects.equals(expected.get(key), actual.get(key)))
+            .toList();
+    if (!keys.isEmpty()) {
+      String key = keys.getFirst();
+      events.reportViolation(
+          promise,
+          "%s: %d keys differ; key=%s, expected=%s, actual=%s"
+              .formatted(context, keys.size(), key, expected.get(key), actual.get(key)));
+    }
+  }
+}

@@ -1,0 +1,107 @@
+package io.sablewire.checker.analysis;
+
+import static io.sablewire.checker.history.Promise.DURABLE;
+
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import io.sablewire.checker.history.Event.ChangeRow;
+import io.sablewire.checker.history.Event.DatabaseRead;
+import io.sablewire.checker.history.Event.Outcome;
+import io.sablewire.checker.history.Event.Write;
+import io.sablewire.checker.history.Promise;
+import io.sablewire.checker.model.DomainModel;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/**
+ * Assigns one write to each version of a domain. Replies name most versions. Each other version
+ * must belong to a distinct attempt with an unknown outcome. The {@code changes} row suggests which
+ * one; it need not be trusted, because every read must then agree with the resulting order.
+ */
+final class WriteOrder {
+  private WriteOrder() {}
+
+  /** Returns empty, after reporting a violation, if no order explains the replies. */
+  static Optional<DomainModel> buildModel(DomainEvents events, DatabaseRead database) {
+    NavigableMap<Long, Write> savedWrites = new TreeMap<>();
+    ListMultimap<String, Write> unknownWrites = ArrayListMultimap.create();
+    for (Write write : events.selectEvents(Write.class).toList()) {
+      if (write.outcome() == Outcome.UNKNOWN) {
+        unknownWrites.put(write.operation().computeSignature(), write);
+      } else if (write.outcome() == Outcome.SAVED) {
+        Write duplicate = savedWrites.put(write.version(), write);
+        if (duplicate != null || write.version() > database.version()) {
+          events.reportViolation(
+              DURABLE,
+              "lost a saved write: databaseVersion=%d, write=%s, writeWithSameVersion=%s"
+                  .formatted(database.version(), write, duplicate));
+          return Optional.empty();
+        }
+      }
+    }
+    Map<Long, ChangeRow> rows = new HashMap<>();
+    events.selectEvents(ChangeRow.class).forEach(row -> rows.put(row.version(), row));
+
+    DomainModel model = new DomainModel(events.domain());
+    long latestStart = 0;
+    for (long version = 1; version <= database.version(); version++) {
+      Write write = savedWrites.get(version);
+      ChangeRow row = rows.get(version);
+      if (write == null && row != null) {
+        Map.Entry<Long, Write> next = savedWrites.higherEntry(version);
+        long deadline = next == null ? Long.MAX_VALUE : next.getValue().end();
+        write = removeAttempt(unknownWrites.get(row.signature()), row, deadline).orElse(null);
+      }
+      if (write == null) {
+        events.reportViolation(
+            DURABLE,
+            "no saved or unknown write explains version=%d, row=%s".formatted(version, row));
+        return Optional.empty();
+      }
+      if (write.end() < latestStart) {
+        events.reportViolation(DURABLE, "a lower version was sent after the reply to " + write);
+      }
+      latestStart = Math.max(latestStart, write.start());
+      try {
+        model.applyWrite(write);
+      } catch (IllegalStateException e) {
+        events.reportViolation(Promise.ZONE_ID, e.getMessage() + " in " + write);
+        return Optional.empty();
+      }
+    }
+    return Optional.of(model);
+  }
+
+  /** Takes the last attempt before {@code deadline}. Recent ones of a signature are identical. */
+  private static Optional<Write> removeAttempt(List<Write> attempts, ChangeRow row, long deadline) {
+    Optional<Write> latest =
+        attempts.stream()
+            .filter(attempt -> attempt.start() < deadline)
+            .max(Comparator.comparingLong(Write::start));
+    latest.ifPresent(attempts::remove);
+    long firstStart =
+        attempts.stream()
+            .filter(
+                other ->
+                    latest.filter(last -> last.operation().equals(other.operation())).isPresent())
+            .mapToLong(Write::start)
+            .min()
+            .orElse(Long.MAX_VALUE);
+    return latest.map(
+        attempt ->
+            new Write(
+                attempt.domain(),
+                Math.min(firstStart, attempt.start()),
+                Long.MAX_VALUE,
+                attempt.operation(),
+                attempt.outcome(),
+                row.version(),
+                row.zoneId(),
+                attempt.detail()));
+  }
+}

@@ -1,0 +1,155 @@
+package io.sablewire.checker.client;
+
+import static java.util.stream.Collectors.joining;
+
+import com.fasterxml.jackson.core.type.TypeReference;
+import com.fasterxml.jackson.databind.JsonNode;
+import io.sablewire.checker.history.History;
+import io.sablewire.checker.history.Operation;
+import io.sablewire.checker.history.Operation.CreateZone;
+import io.sablewire.checker.history.Operation.DeleteZone;
+import io.sablewire.checker.history.Operation.EditRecords;
+import io.sablewire.checker.history.Operation.ImportZone;
+import io.sablewire.checker.history.Operation.RebuildZone;
+import io.sablewire.checker.history.Operation.UpdateSettings;
+import io.sablewire.checker.history.Operation.UpdateStatus;
+import io.sablewire.checker.history.RRset;
+import io.sablewire.checker.history.ZoneState;
+import java.io.IOException;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicLongArray;
+
+/** Calls the HTTP API, avoiding for a moment the node of a call that got no reply. */
+public final class ApiCaller {
+  private static final Duration TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration IMPORT_TIMEOUT = Duration.ofSeconds(40);
+  private static final long AVOIDANCE_MICROS = 1_000_000;
+
+  private final HttpCaller http;
+  private final List<String> urls;
+  private final AtomicLongArray failureTimes;
+
+  public ApiCaller(HttpCaller http, List<String> urls) {
+    this.http = http;
+    this.urls = urls;
+    failureTimes = new AtomicLongArray(urls.size());
+  }
+
+  /** Sends {@code operation} once. */
+  public HttpResponse<String> sendOperation(String domain, Operation operation)
+      throws IOException, InterruptedException {
+    return switch (operation) {
+      case CreateZone create ->
+          sendJson(
+              "POST",
+              "",
+              Map.of("name", domain, "account", create.account(), "status", create.status()));
+      case EditRecords edit -> {
+        List<RRset> rrsets = new ArrayList<>(edit.rrsets());
+        rrsets.add(RRset.createDeletion(edit.marker(), "TXT"));
+        yield sendJson(
+            "PATCH",
+            "/" + edit.zoneId() + "/rrsets",
+            Map.of("rrsets", rrsets.stream().map(rrset -> formatPatch(domain, rrset)).toList()));
+      }
+      case UpdateSettings update ->
+          sendJson("PATCH", "/" + update.zoneId(), Map.of("settings", update.settings()));
+      case UpdateStatus update ->
+          sendJson("PATCH", "/" + update.zoneId(), Map.of("status", update.status()));
+      case ImportZone upload ->
+          sendRequest(
+              "PUT", "/" + upload.zoneId() + "/zonefile", formatZoneFile(upload), IMPORT_TIMEOUT);
+      case RebuildZone rebuild ->
+          sendRequest("POST", "/" + rebuild.zoneId() + "/rebuild", "", TIMEOUT);
+      case DeleteZone delete -> sendRequest("DELETE", "/" + delete.zoneId(), "", TIMEOUT);
+    };
+  }
+
+  /** Reads {@code /v1/zones} followed by {@code path}, and throws unless the status is 200. */
+  public JsonNode fetchJson(String path) throws IOException, InterruptedException {
+    HttpResponse<String> response = sendRequest("GET", path, "", TIMEOUT.multipliedBy(3));
+    if (response.statusCode() != 200) {
+      throw new IOException(
+          "path=%s: %d %s".formatted(path, response.statusCode(), response.body()));
+    }
+    return History.JSON.readTree(response.body());
+  }
+
+  public JsonNode fetchChangeStatus(long zoneId, long version)
+      throws IOException, InterruptedException {
+    return fetchJson("/%d/changes/%d?wait_ms=1000".formatted(zoneId, version));
+  }
+
+  public List<JsonNode> listZones(String domain) throws IOException, InterruptedException {
+    return fetchJson("?name=" + domain).required("zones").valueStream().toList();
+  }
+
+  /** Reads the settings and all records of each zone of {@code domain}. */
+  public List<ZoneState> readZones(String domain) throws IOException, InterruptedException {
+    List<ZoneState> zones = new ArrayList<>();
+    for (JsonNode zone : listZones(domain)) {
+      long zoneId = zone.required("id").asLong();
+      List<RRset> rrsets = new ArrayList<>();
+      for (String cursor = ""; cursor != null; ) {
+        JsonNode page = fetchJson("/" + zoneId + "/rrsets?limit=1000" + cursor);
+        page.required("rrsets").forEach(rrset -> rrsets.add(parseRRset(domain, rrset)));
+        cursor =
+            page.hasNonNull("next_cursor") ? "&cursor=" + page.get("next_cursor").asText() : null;
+      }
+      rrsets.removeIf(rrset -> rrset.name().isEmpty() && rrset.type().matches("SOA|NS"));
+      Map<String, Object> settings =
+          History.JSON.convertValue(zone.required("settings"), new TypeReference<>() {});
+      zones.add(new ZoneState(zoneId, zone.required("status").asText(), settings, rrsets));
+    }
+    return zones;
+  }
+
+  private HttpResponse<String> sendJson(String method, String path, Object body)
+      throws IOException, InterruptedException {
+    return sendRequest(method, path, History.JSON.writeValueAsString(body), TIMEOUT);
+  }
+
+  private HttpResponse<String> sendRequest(
+      String method, String path, String body, Duration timeout)
+      throws IOException, InterruptedException {
+    int index = ThreadLocalRandom.current().nextInt(urls.size());
+    if (History.readClock() - failureTimes.get(index) < AVOIDANCE_MICROS) {
+      index = (index + 1) % urls.size();
+    }
+    try {
+      return http.sendRequest(method, urls.get(index) + "/v1/zones" + path, body, timeout);
+    } catch (IOException e) {
+      failureTimes.set(index, History.readClock());
+      throw e;
+    }
+  }
+
+  private static Map<String, Object> formatPatch(String domain, RRset rrset) {
+    String name = RRset.qualifyName(rrset.name(), domain);
+    return rrset.records().isEmpty()
+        ? Map.of("name", name, "type", rrset.type(), "delete", true)
+        : Map.of(
+            "name", name, "type", rrset.type(), "ttl", rrset.ttl(), "records", rrset.records());
+  }
+
+  private static RRset parseRRset(String domain, JsonNode rrset) {
+    String name = rrset.required("name").asText();
+    return new RRset(
+        name.substring(0, Math.max(0, name.length() - domain.length() - 1)),
+        rrset.required("type").asText(),
+        rrset.required("ttl").asInt(),
+        rrset.required("records").valueStream().map(JsonNode::asText).toList());
+  }
+
+  private static String formatZoneFile(ImportZone upload) {
+    return upload.listNames().stream()
+        .flatMap(name -> upload.findRRsets(name).stream())
+        .map(rrset -> rrset.name() + " " + rrset.ttl() + " IN TXT " + rrset.records().getFirst())
+        .collect(joining("\n", "", "\n"));
+  }
+}

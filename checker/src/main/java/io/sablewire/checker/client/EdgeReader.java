@@ -1,0 +1,135 @@
+package io.sablewire.checker.client;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.net.HostAndPort;
+import io.sablewire.checker.history.Event.DnsRead;
+import io.sablewire.checker.history.Event.KeyRead;
+import io.sablewire.checker.history.Event.OwnerRead;
+import io.sablewire.checker.history.History;
+import io.sablewire.checker.history.RRset;
+import io.sablewire.checker.model.KeyFormat;
+import java.io.IOException;
+import java.net.DatagramPacket;
+import java.net.DatagramSocket;
+import java.net.InetSocketAddress;
+import java.net.http.HttpResponse;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.xbill.DNS.DClass;
+import org.xbill.DNS.Message;
+import org.xbill.DNS.Name;
+import org.xbill.DNS.Rcode;
+import org.xbill.DNS.Record;
+import org.xbill.DNS.SOARecord;
+import org.xbill.DNS.Section;
+import org.xbill.DNS.Type;
+
+/** Reads from one edge node and records each answer. Throws if the node does not answer. */
+public record EdgeReader(Cluster.Node node, HttpCaller http, History history) {
+  private static final Duration TIMEOUT = Duration.ofMillis(1500);
+  private static final Duration QUIESCENT_TIMEOUT = Duration.ofSeconds(60);
+  private static final int SOA_NUMBER_BYTES = 20;
+
+  public OwnerRead readOwner(String domain) throws IOException, InterruptedException {
+    long start = History.readClock();
+    JsonNode body = http.fetchJson(node.adminUrl() + "/v1/domains/" + domain, TIMEOUT);
+    OwnerRead read =
+        new OwnerRead(
+            domain,
+            node.name(),
+            start,
+            History.readClock(),
+            body.required("version").asLong(),
+            body.required("zone_id").asLong(0));
+    history.appendEvent(read);
+    return read;
+  }
+
+  /** Reads the keys of {@code name}, or of the whole domain if it is null. */
+  public KeyRead readKeys(String domain, @Nullable String name, long minSequence, boolean quiescent)
+      throws IOException, InterruptedException {
+    String url =
+        "%s/v1/domains/%s/keys?min_sequence=%d%s"
+            .formatted(
+                node.adminUrl(),
+                domain,
+                minSequence,
+                name == null ? "" : "&name=" + RRset.qualifyName(name, domain));
+    long start = History.readClock();
+    HttpResponse<String> response =
+        http.fetchResponse(url, quiescent ? QUIESCENT_TIMEOUT : TIMEOUT);
+    long end = History.readClock();
+    SortedMap<String, String> keys = new TreeMap<>();
+    for (String line : response.body().lines().toList()) {
+      JsonNode entry = History.JSON.readTree(line);
+      keys.put(entry.required("key").asText(), entry.required("value").asText());
+    }
+    KeyRead read =
+        new KeyRead(
+            domain,
+            node.name(),
+            start,
+            end,
+            response.headers().firstValueAsLong("Sablewire-Version").orElseThrow(),
+            response.headers().firstValueAsLong("Sablewire-Sequence").orElseThrow(),
+            minSequence,
+            name,
+            quiescent,
+            keys);
+    history.appendEvent(read);
+    return read;
+  }
+
+  /** Queries TXT at {@code name}, or SOA if it is empty. SERVFAIL counts as no answer. */
+  public void queryDns(String domain, String name) throws IOException {
+    Name owner = Name.fromString(RRset.qualifyName(name, domain));
+    Message query =
+        Message.newQuery(Record.newRecord(owner, name.isEmpty() ? Type.SOA : Type.TXT, DClass.IN));
+    long start = History.readClock();
+    Message response = exchangeMessages(query);
+    long end = History.readClock();
+    if (response.getRcode() == Rcode.SERVFAIL
+        || response.getHeader().getID() != query.getHeader().getID()
+        || !query.getQuestion().equals(response.getQuestion())) {
+      throw new IOException("No usable answer from node=" + node.name());
+    }
+    long serial =
+        Stream.of(Section.ANSWER, Section.AUTHORITY)
+            .flatMap(section -> response.getSection(section).stream())
+            .mapToLong(record -> record instanceof SOARecord soa ? soa.getSerial() : -1)
+            .max()
+            .orElse(-1);
+    List<String> records =
+        response.getSection(Section.ANSWER).stream().map(EdgeReader::formatRecord).toList();
+    String answer = KeyFormat.formatAnswer(Rcode.string(response.getRcode()), records);
+    history.appendEvent(new DnsRead(domain, node.name(), start, end, serial, name, answer));
+  }
+
+  private Message exchangeMessages(Message query) throws IOException {
+    HostAndPort address = HostAndPort.fromString(node.dnsAddress());
+    try (DatagramSocket socket = new DatagramSocket()) {
+      socket.connect(new InetSocketAddress(address.getHost(), address.getPort()));
+      socket.setSoTimeout((int) TIMEOUT.toMillis());
+      byte[] wire = query.toWire();
+      socket.send(new DatagramPacket(wire, wire.length));
+      DatagramPacket packet = new DatagramPacket(new byte[512], 512);
+      socket.receive(packet);
+      return new Message(Arrays.copyOf(packet.getData(), packet.getLength()));
+    }
+  }
+
+  private static String formatRecord(Record record) {
+    byte[] rdata = record.rdataToWireCanonical();
+    if (record instanceof SOARecord) {
+      ByteBuffer.wrap(rdata).putInt(rdata.length - SOA_NUMBER_BYTES, 0);
+    }
+    return KeyFormat.formatRecord(record.getTTL(), HexFormat.of().formatHex(rdata));
+  }
+}

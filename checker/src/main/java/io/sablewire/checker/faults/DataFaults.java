@@ -1,0 +1,90 @@
+package io.sablewire.checker.faults;
+
+import static io.sablewire.checker.client.Retries.RECOVERY_TIMEOUT;
+
+import io.sablewire.checker.client.Clients;
+import io.sablewire.checker.client.LogClient;
+import io.sablewire.checker.client.Retries;
+import io.sablewire.checker.history.History;
+import io.sablewire.checker.history.Operation.CreateZone;
+import java.io.IOException;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.ExecutionException;
+import java.util.random.RandomGenerator;
+
+/** The faults that are injected through PostgreSQL and Kafka. */
+record DataFaults(Clients clients) {
+  /** Lets a standby receive commits without replaying them. */
+  void pauseReplay(RandomGenerator random, Duration duration)
+      throws SQLException, InterruptedException {
+    int shard = random.nextInt(clients.database().urls().size());
+    try (Connection standby = clients.database().openConnection(shard, "secondary");
+        Statement statement = standby.createStatement()) {
+      statement.execute("SELECT pg_wal_replay_pause()");
+      Thread.sleep(duration);
+      statement.execute("SELECT pg_wal_replay_resume()");
+    }
+  }
+
+  void publishUnreadableEvents(RandomGenerator random)
+      throws IOException, ExecutionException, InterruptedException {
+    List<String> events =
+        List.of("", "not JSON", "[]", "{\"format\": 1}", "[".repeat(5000), "x".repeat(300_000));
+    long expectedCount = clients.log().countRecords(LogClient.DEAD_LETTER_TOPIC) + events.size();
+    for (String event : events) {
+      clients.log().publishEvent("key" + random.nextInt(), event).get();
+    }
+    Retries.waitUntil(
+        "deadLetterCount=" + expectedCount,
+        RECOVERY_TIMEOUT,
+        () -> clients.log().countRecords(LogClient.DEAD_LETTER_TOPIC) >= expectedCount);
+  }
+
+  /** Corrupts a row of a new zone, which must be flagged until the row is repaired. */
+  void failBuilds(Duration duration) throws IOException, SQLException, InterruptedException {
+    String domain = "failing." + History.readClock() + ".checker.test.";
+    String zone = clients.api().sendOperation(domain, new CreateZone("checker-0", "active")).body();
+    long zoneId = History.JSON.readTree(zone).path("id").asLong();
+    waitForStatus(zoneId, 1, "in_sync");
+    int shard = clients.database().findShard(zoneId);
+    // Type 65536 and the RDATA's length prefix are both invalid.
+    clients
+        .database()
+        .queryPrimary(
+            shard,
+            """
+            INSERT INTO rrsets (generation, type, ttl, name_key, rdata)
+            SELECT generation, 65536, 1, '\\x6100', '\\xffff' FROM zones WHERE id = ? RETURNING type
+            """,
+            zoneId);
+    clients.database().updateSettings(zoneId, "{\"setting_of_a_later_release\": 1}");
+    waitForStatus(zoneId, 2, "failed");
+    Thread.sleep(duration);
+    clients
+        .database()
+        .queryPrimary(
+            shard,
+            "DELETE FROM rrsets USING zones WHERE id = ? AND rrsets.generation = zones.generation"
+                + " RETURNING type",
+            zoneId);
+    waitForStatus(zoneId, 2, "in_sync");
+  }
+
+  private void waitForStatus(long zoneId, long version, String expected)
+      throws IOException, InterruptedException {
+    Retries.waitUntil(
+        "status=%s for zoneId=%d, version=%d".formatted(expected, zoneId, version),
+        RECOVERY_TIMEOUT,
+        () ->
+            clients
+                .api()
+                .fetchChangeStatus(zoneId, version)
+                .path("status")
+                .asText()
+                .equals(expected));
+  }
+}

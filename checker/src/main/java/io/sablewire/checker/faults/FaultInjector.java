@@ -1,0 +1,196 @@
+package io.sablewire.checker.faults;
+
+import static io.sablewire.checker.workload.OperationGenerator.pickElement;
+
+import com.google.common.base.Ascii;
+import io.sablewire.checker.client.Clients;
+import io.sablewire.checker.client.Cluster.Node;
+import io.sablewire.checker.client.LogClient;
+import io.sablewire.checker.client.Retries;
+import io.sablewire.checker.history.Event.Fault;
+import io.sablewire.checker.history.History;
+import io.sablewire.checker.history.Promise;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.ExecutionException;
+
+/** Injects one fault at a time, and waits for recovery before the next. */
+public final class FaultInjector {
+  private static final Duration INTERVAL = Duration.ofSeconds(2);
+
+  private record Target(FaultKind kind, String role) {}
+
+  private final LocalNodes nodes;
+  private final Clients clients;
+  private final DataFaults dataFaults;
+  private final SplittableRandom random;
+  private final PrintWriter output;
+
+  public FaultInjector(LocalNodes nodes, Clients clients, long seed, PrintWriter output) {
+    this.nodes = nodes;
+    this.clients = clients;
+    this.output = output;
+    dataFaults = new DataFaults(clients);
+    random = new SplittableRandom(seed);
+  }
+
+  /** Injects each pair of kind and role once, in random order, before it repeats any. */
+  public void injectFaults(Collection<FaultKind> kinds, Collection<String> roles, Duration duration)
+      throws IOException, InterruptedException {
+    List<Target> targets = new ArrayList<>();
+    for (FaultKind kind : kinds) {
+      for (String role : kind.roles) {
+        if (roles.contains(role) && nodes.findNodes(role).size() >= getMinNodeCount(kind, role)) {
+          targets.add(new Target(kind, role));
+        }
+      }
+    }
+    if (targets.isEmpty()) {
+      throw new IllegalArgumentException(
+          "None of faults=%s applies to roles=%s in this cluster".formatted(kinds, roles));
+    }
+    Instant deadline = Instant.now().plus(duration);
+    Thread.sleep(INTERVAL);
+    for (int index = 0; Instant.now().isBefore(deadline); index++) {
+      if (index % targets.size() == 0) {
+        Collections.shuffle(targets, random);
+      }
+      Target target = targets.get(index % targets.size());
+      try {
+        injectAndRecover(target);
+      } catch (IOException | SQLException | ExecutionException e) {
+        clients.history().appendViolation(Promise.RECOVERY, target + ": " + e);
+        output.printf("%s no recovery from %s: %s%n", Instant.now(), target, e);
+        return;
+      }
+      Thread.sleep(INTERVAL);
+    }
+  }
+
+  /** A node's data can be destroyed only while other nodes have it. */
+  private static int getMinNodeCount(FaultKind kind, String role) {
+    return switch (kind) {
+      case EMPTY_DISK, OLD_DISK, LAGGING_STANDBY -> 3;
+      case RETENTION -> role.equals("edge") ? 3 : 1;
+      case KILL, PAUSE, KILL_ROLE, ROLLING_RESTART, UNREADABLE_EVENT, FAILING_BUILD -> 1;
+    };
+  }
+
+  private void injectAndRecover(Target target)
+      throws IOException, SQLException, ExecutionException, InterruptedException {
+    List<Node> candidates = nodes.findNodes(target.role());
+    List<String> primaries = target.role().equals("database") ? nodes.listPrimaries() : List.of();
+    boolean isPrimary = !primaries.isEmpty() && random.nextInt(3) > 0;
+    Node node =
+        pickElement(
+            random,
+            candidates.stream()
+                .filter(
+                    other ->
+                        candidates.size() == 1 || primaries.contains(other.name()) == isPrimary)
+                .toList());
+    Duration downtime = Duration.ofSeconds(random.nextInt(4, 10));
+    String kind = Ascii.toLowerCase(target.kind() + " " + target.role());
+    output.printf("%s %s: %s%s%n", Instant.now(), kind, node.name(), isPrimary ? " (primary)" : "");
+    long start = History.readClock();
+    try {
+      injectFault(target, node, downtime);
+      nodes.waitUntilReady();
+    } finally {
+      clients.history().appendEvent(new Fault(kind, node.name(), start, History.readClock()));
+    }
+  }
+
+  private void injectFault(Target target, Node node, Duration downtime)
+      throws IOException, SQLException, ExecutionException, InterruptedException {
+    Path dataDirectory = Path.of(node.dataDirectory());
+    switch (target.kind()) {
+      case KILL -> {
+        nodes.killNodes(List.of(node));
+        Thread.sleep(random.nextBoolean() ? downtime : Duration.ZERO);
+        nodes.startNode(node);
+      }
+      case PAUSE -> pauseNodes(List.of(node), downtime, () -> true);
+      case EMPTY_DISK -> {
+        nodes.killNodes(List.of(node));
+        LocalNodes.deleteDirectory(dataDirectory);
+        nodes.startNode(node);
+      }
+      case OLD_DISK -> restoreOldDisk(node, downtime);
+      case KILL_ROLE -> {
+        nodes.killNodes(nodes.findNodes(target.role()));
+        nodes.runLocalCommand("up");
+      }
+      case ROLLING_RESTART -> {
+        for (Node member : nodes.findNodes(target.role())) {
+          nodes.runLocalCommand("stop", member.name());
+          nodes.startNode(member);
+          nodes.waitUntilReady();
+        }
+      }
+      case LAGGING_STANDBY -> dataFaults.pauseReplay(random, downtime);
+      case RETENTION -> expireLog(node, downtime);
+      case UNREADABLE_EVENT -> dataFaults.publishUnreadableEvents(random);
+      case FAILING_BUILD -> dataFaults.failBuilds(downtime);
+    }
+  }
+
+  /** Runs {@code action} at the end of the pause. */
+  private void pauseNodes(List<Node> targets, Duration downtime, Retries.Call<Boolean> action)
+      throws IOException, SQLException, ExecutionException, InterruptedException {
+    List<ProcessHandle> processes = new ArrayList<>();
+    for (Node node : targets) {
+      processes.addAll(nodes.listProcesses(node));
+    }
+    LocalNodes.sendSignal("STOP", processes);
+    try {
+      Thread.sleep(downtime);
+      action.call();
+    } finally {
+      LocalNodes.sendSignal("CONT", processes);
+    }
+  }
+
+  private void restoreOldDisk(Node node, Duration age)
+      throws IOException, SQLException, ExecutionException, InterruptedException {
+    Path dataDirectory = Path.of(node.dataDirectory());
+    Path copy = dataDirectory.resolveSibling("data.old");
+    pauseNodes(
+        List.of(node),
+        Duration.ofMillis(100),
+        () -> {
+          LocalNodes.copyDirectory(dataDirectory, copy);
+          return true;
+        });
+    Thread.sleep(age);
+    nodes.waitUntilReady();
+    nodes.killNodes(List.of(node));
+    LocalNodes.deleteDirectory(dataDirectory);
+    Files.move(copy, dataDirectory);
+    nodes.startNode(node);
+  }
+
+  private void expireLog(Node node, Duration downtime)
+      throws IOException, SQLException, ExecutionException, InterruptedException {
+    boolean isEdge = node.role().equals("edge");
+    pauseNodes(
+        isEdge ? List.of(node) : nodes.findNodes("builder"),
+        downtime,
+        () -> {
+          clients
+              .log()
+              .deleteRecords(isEdge ? LogClient.EDGE_TOPIC : LogClient.CHANGE_TOPIC, INTERVAL);
+          return true;
+        });
+  }
+}

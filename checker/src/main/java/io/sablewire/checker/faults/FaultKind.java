@@ -1,0 +1,25 @@
+package io.sablewire.checker.faults;
+
+import java.util.List;
+
+/** The faults that the checker injects on one machine, and the roles that each applies to. */
+public enum FaultKind {
+  KILL("api", "builder", "edge", "log", "database", "coordinator"),
+  PAUSE("api", "builder", "edge", "log", "database", "coordinator"),
+  EMPTY_DISK("edge", "log", "database", "coordinator"),
+  OLD_DISK("edge", "log", "database", "coordinator"),
+  KILL_ROLE("api", "builder", "edge", "log", "database", "coordinator"),
+  ROLLING_RESTART("api", "builder", "edge", "log", "database"),
+  LAGGING_STANDBY("database"),
+  /** Deletes the log that the role consumes while it is not consuming. */
+  RETENTION("builder", "edge"),
+  UNREADABLE_EVENT("builder"),
+  FAILING_BUILD("builder");
+
+  @SuppressWarnings("ImmutableEnumChecker") // List.of is immutable.
+  final List<String> roles;
+
+  FaultKind(String... roles) {
+    this.roles = List.of(roles);
+  }
+}

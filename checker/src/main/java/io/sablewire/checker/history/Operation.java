@@ -1,0 +1,68 @@
+package io.sablewire.checker.history;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+
+/** A write that a client requests. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "operation")
+public sealed interface Operation {
+  record CreateZone(String account, String status) implements Operation {}
+
+  /** Also deletes an absent RRset at {@code marker}, which identifies its {@code changes} row. */
+  record EditRecords(long zoneId, String marker, List<RRset> rrsets) implements Operation {}
+
+  record UpdateSettings(long zoneId, Map<String, Object> settings, Route route)
+      implements Operation {}
+
+  record UpdateStatus(long zoneId, String status) implements Operation {}
+
+  /** Replaces all records with TXT names {@code n0...}, omitting a tenth that varies by import. */
+  record ImportZone(long zoneId, long importId, int nameCount) implements Operation {
+    public List<RRset> findRRsets(String name) {
+      if (!name.matches("n\\d+")) {
+        return List.of();
+      }
+      int index = Integer.parseInt(name.substring(1));
+      return index < nameCount && (index + importId) % 10 != 0
+          ? List.of(RRset.createText(name, importId + "-" + index))
+          : List.of();
+    }
+
+    public List<String> listNames() {
+      return IntStream.range(0, nameCount).mapToObj(index -> "n" + index).toList();
+    }
+  }
+
+  record RebuildZone(long zoneId) implements Operation {}
+
+  record DeleteZone(long zoneId) implements Operation {}
+
+  /** How a settings change is submitted. With {@code SQL_ONLY} the outbox must deliver it. */
+  enum Route {
+    HTTP,
+    SQL_AND_KAFKA,
+    SQL_ONLY
+  }
+
+  /** Returns what this operation's row in the {@code changes} table reveals about it. */
+  default String computeSignature() {
+    return switch (this) {
+      case CreateZone _ -> formatSignature("create_zone", 0, List.of());
+      case EditRecords edit -> formatSignature("edit_records", edit.zoneId, List.of(edit.marker));
+      case UpdateSettings update ->
+          formatSignature("update_settings", update.zoneId, update.settings.keySet());
+      case UpdateStatus update -> formatSignature("update_status", update.zoneId, List.of());
+      case ImportZone upload -> formatSignature("import", upload.zoneId, List.of());
+      case RebuildZone rebuild -> formatSignature("rebuild", rebuild.zoneId, List.of());
+      case DeleteZone delete -> formatSignature("delete_zone", delete.zoneId, List.of());
+    };
+  }
+
+  static String formatSignature(String kind, long zoneId, Collection<String> details) {
+    return kind.equals("create_zone") ? kind : kind + " " + zoneId + " " + new TreeSet<>(details);
+  }
+}

@@ -1,0 +1,111 @@
+package io.sablewire.checker.model;
+
+import static java.util.Objects.requireNonNull;
+
+import io.sablewire.checker.history.Operation.ImportZone;
+import io.sablewire.checker.history.RRset;
+import io.sablewire.checker.history.ZoneState;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** Every state of one zone, by domain version. Changes are added in version order. */
+final class ZoneTimeline {
+  private static final String DELETED = "deleted";
+
+  private final long id;
+  private final NavigableMap<Long, String> statuses = new TreeMap<>(Map.of(0L, DELETED));
+  private final NavigableMap<Long, Map<String, Object>> settings =
+      new TreeMap<>(Map.of(0L, Map.of()));
+  private final NavigableMap<Long, ImportZone> imports =
+      new TreeMap<>(Map.of(0L, new ImportZone(0, 0, 0)));
+  private final Map<String, NavigableMap<Long, List<RRset>>> editsByName = new HashMap<>();
+
+  ZoneTimeline(long id) {
+    this.id = id;
+  }
+
+  boolean existsAt(long version) {
+    return !getStatus(version).equals(DELETED);
+  }
+
+  String getStatus(long version) {
+    return getFloorValue(statuses, version);
+  }
+
+  void setStatus(long version, String status) {
+    statuses.put(version, status);
+  }
+
+  void deleteZone(long version) {
+    setStatus(version, DELETED);
+  }
+
+  void patchSettings(long version, Map<String, Object> patch) {
+    Map<String, Object> merged = new HashMap<>(getFloorValue(settings, version));
+    merged.putAll(patch);
+    settings.put(version, merged);
+  }
+
+  void importRecords(long version, ImportZone upload) {
+    imports.put(version, upload);
+  }
+
+  void replaceRRset(long version, RRset replacement) {
+    List<RRset> rrsets = new ArrayList<>(findRRsets(replacement.name(), version));
+    rrsets.removeIf(rrset -> rrset.type().equals(replacement.type()));
+    if (!replacement.records().isEmpty()) {
+      rrsets.add(replacement);
+    }
+    editsByName.computeIfAbsent(replacement.name(), _ -> new TreeMap<>()).put(version, rrsets);
+  }
+
+  /** Returns the zone at {@code version}: with the records of {@code name}, or of all if null. */
+  ZoneState getState(long version, @Nullable String name) {
+    Set<String> names = new HashSet<>();
+    if (name == null) {
+      names.addAll(editsByName.keySet());
+      names.addAll(getFloorValue(imports, version).listNames());
+    } else {
+      names.add(name);
+    }
+    return new ZoneState(
+        id,
+        getStatus(version),
+        getFloorValue(settings, version),
+        names.stream().flatMap(owner -> findRRsets(owner, version).stream()).toList());
+  }
+
+  NavigableSet<Long> listEditVersions(String name) {
+    return getEdits(name).navigableKeySet();
+  }
+
+  NavigableSet<Long> listImportVersions() {
+    return new TreeSet<>(imports.keySet());
+  }
+
+  private List<RRset> findRRsets(String name, long version) {
+    Map.Entry<Long, ImportZone> upload = requireNonNull(imports.floorEntry(version));
+    Map.Entry<Long, List<RRset>> edit = getEdits(name).floorEntry(version);
+    return edit != null && edit.getKey() > upload.getKey()
+        ? edit.getValue()
+        : upload.getValue().findRRsets(name);
+  }
+
+  private NavigableMap<Long, List<RRset>> getEdits(String name) {
+    return editsByName.getOrDefault(name, Collections.emptyNavigableMap());
+  }
+
+  private static <V> V getFloorValue(NavigableMap<Long, V> values, long version) {
+    return requireNonNull(values.floorEntry(version)).getValue();
+  }
+}

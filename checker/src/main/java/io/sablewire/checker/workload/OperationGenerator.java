@@ -1,0 +1,114 @@
+package io.sablewire.checker.workload;
+
+import io.sablewire.checker.history.Operation;
+import io.sablewire.checker.history.Operation.CreateZone;
+import io.sablewire.checker.history.Operation.DeleteZone;
+import io.sablewire.checker.history.Operation.EditRecords;
+import io.sablewire.checker.history.Operation.ImportZone;
+import io.sablewire.checker.history.Operation.RebuildZone;
+import io.sablewire.checker.history.Operation.Route;
+import io.sablewire.checker.history.Operation.UpdateSettings;
+import io.sablewire.checker.history.Operation.UpdateStatus;
+import io.sablewire.checker.history.RRset;
+import io.sablewire.checker.model.DomainModel;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.random.RandomGenerator;
+
+/** Draws random writes. Most values are unique, so that a read identifies the write. */
+public final class OperationGenerator {
+  /** The names of a small domain that hold nothing but TXT records and have no descendants. */
+  static final List<String> TEXT_NAMES =
+      List.of("first", "m.second", "third", "n1", "n2", "n3", DomainModel.WILDCARD_NAME);
+
+  private final AtomicLong lastId = new AtomicLong();
+
+  public static <T> T pickElement(RandomGenerator random, List<T> elements) {
+    return elements.get(random.nextInt(elements.size()));
+  }
+
+  /** Returns any kind of write for a small domain. */
+  Operation createOperation(RandomGenerator random, Domain domain) {
+    List<Long> zoneIds = domain.zoneIds.stream().sorted().toList();
+    int percentile = random.nextInt(100);
+    if (zoneIds.isEmpty() || percentile < 2) {
+      return new CreateZone(
+          "checker-" + random.nextInt(3),
+          pickElement(random, List.of("active", "active", "pending")));
+    }
+    long zoneId = pickElement(random, zoneIds);
+    if (percentile < 4) {
+      return new DeleteZone(zoneId);
+    } else if (percentile < 9) {
+      List<String> statuses =
+          List.of("active", "active", "active", "active", "suspended", "pending");
+      return new UpdateStatus(zoneId, pickElement(random, statuses));
+    } else if (percentile < 10) {
+      return random.nextBoolean() ? createImport(zoneId, 5) : new RebuildZone(zoneId);
+    } else if (percentile < 22) {
+      return createSettingsUpdate(random, zoneId, true);
+    } else if (percentile < 50) {
+      String text = "v" + lastId.incrementAndGet();
+      return createEdit(
+          zoneId, RRset.ATOMIC_NAMES.stream().map(name -> RRset.createText(name, text)).toList());
+    } else if (percentile < 80) {
+      return createTextEdit(
+          random, zoneId, TEXT_NAMES.subList(RRset.ATOMIC_NAMES.size(), TEXT_NAMES.size()));
+    }
+    return createEdit(zoneId, List.of(createOtherRRset(random, domain)));
+  }
+
+  /** Replaces or deletes one of {@code names}. Repeated values cover the sequence a, b, a. */
+  EditRecords createTextEdit(RandomGenerator random, long zoneId, List<String> names) {
+    String name = pickElement(random, names);
+    RRset rrset =
+        switch (random.nextInt(8)) {
+          case 0 -> RRset.createDeletion(name, "TXT");
+          case 1, 2 -> RRset.createText(name, "repeated");
+          default -> RRset.createText(name, "v" + lastId.incrementAndGet());
+        };
+    return createEdit(zoneId, List.of(rrset));
+  }
+
+  ImportZone createImport(long zoneId, int nameCount) {
+    return new ImportZone(zoneId, lastId.incrementAndGet(), nameCount);
+  }
+
+  UpdateSettings createSettingsUpdate(RandomGenerator random, long zoneId, boolean mayChangeTtls) {
+    int number = random.nextInt(1, 1000);
+    String server = "ns" + number + ".checker.test.";
+    Map<String, Object> settings =
+        switch (random.nextInt(mayChangeTtls ? 0 : 2, 8)) {
+          case 0, 1 -> Map.of("min_ttl", number);
+          case 2 -> Map.of("flatten_cnames", number % 2 == 0);
+          case 3 -> Map.of("nameservers", List.of(server, "a.checker.test."), "ns_ttl", number);
+          case 4 -> Map.of("soa_minimum", number, "soa_mname", server);
+          case 5 -> Map.of("soa_ttl", number, "soa_refresh", number + 1);
+          case 6 -> Map.of("soa_rname", server, "soa_retry", number, "soa_expire", number + 2);
+          default -> Map.of("description", "d" + number);
+        };
+    Route route = random.nextInt(6) > 0 ? Route.HTTP : pickElement(random, List.of(Route.values()));
+    return new UpdateSettings(zoneId, settings, route);
+  }
+
+  /** Returns an RRset that changes the apex or the zone metadata, or has several records. */
+  private static RRset createOtherRRset(RandomGenerator random, Domain domain) {
+    int ttl = random.nextInt(1, 900);
+    List<String> addresses = List.of("198.51.100." + ttl % 256, "192.0.2." + ttl % 7);
+    RRset rrset =
+        switch (random.nextInt(6)) {
+          case 0 -> new RRset("", "A", ttl, addresses);
+          case 1 -> new RRset("host", "A", ttl, addresses);
+          case 2 -> RRset.createText("host", "t" + ttl);
+          case 3 -> new RRset("child", "NS", ttl, List.of("ns.checker.test."));
+          case 4 -> new RRset("subtree", "DNAME", ttl, List.of("target.checker.test."));
+          default -> new RRset("www", "CNAME", ttl, List.of("host." + domain.name));
+        };
+    return random.nextInt(3) == 0 ? RRset.createDeletion(rrset.name(), rrset.type()) : rrset;
+  }
+
+  private EditRecords createEdit(long zoneId, List<RRset> rrsets) {
+    return new EditRecords(zoneId, "w" + lastId.incrementAndGet(), rrsets);
+  }
+}

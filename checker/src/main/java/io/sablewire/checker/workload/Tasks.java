@@ -1,0 +1,88 @@
+package io.sablewire.checker.workload;
+
+import com.google.common.base.Throwables;
+import io.sablewire.checker.history.History;
+import io.sablewire.checker.history.Promise;
+import java.util.SplittableRandom;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+
+/** Runs tasks on virtual threads. A task that throws is a violation; closing waits for all. */
+final class Tasks implements AutoCloseable {
+  interface Task {
+    void run() throws Exception;
+  }
+
+  /** {@code scheduledTime} is when the task should have started. */
+  interface PeriodicTask {
+    void run(SplittableRandom random, long scheduledTime) throws Exception;
+  }
+
+  private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
+  private final History history;
+  private volatile boolean isStopping;
+
+  Tasks(History history) {
+    this.history = history;
+  }
+
+  boolean isStopping() {
+    return isStopping;
+  }
+
+  void startTask(Task task) {
+    executor.execute(
+        () -> {
+          try {
+            task.run();
+          } catch (Exception e) {
+            history.appendViolation(Promise.RECOVERY, Throwables.getStackTraceAsString(e));
+          }
+        });
+  }
+
+  /** Waits until one of {@code permits} is free, and holds it while the task runs. */
+  void startTask(Semaphore permits, Task task) throws InterruptedException {
+    permits.acquire();
+    startTask(() -> runAndRelease(permits, task));
+  }
+
+  /** Starts {@code task} at a fixed rate until closed, except while {@code maxRunning} run. */
+  void startPeriodicTask(
+      SplittableRandom random, double ratePerSecond, int maxRunning, PeriodicTask task) {
+    Semaphore permits = new Semaphore(maxRunning);
+    startTask(
+        () -> {
+          long start = History.readClock();
+          try (Tasks children = new Tasks(history)) {
+            for (long index = 0; !isStopping; index++) {
+              long scheduledTime = start + (long) (index * 1e6 / ratePerSecond);
+              while (!isStopping && History.readClock() < scheduledTime) {
+                TimeUnit.MICROSECONDS.sleep(Math.min(100_000, scheduledTime - History.readClock()));
+              }
+              SplittableRandom taskRandom = random.split();
+              if (!isStopping && permits.tryAcquire()) {
+                children.startTask(
+                    () -> runAndRelease(permits, () -> task.run(taskRandom, scheduledTime)));
+              }
+            }
+          }
+        });
+  }
+
+  @Override
+  public void close() {
+    isStopping = true;
+    executor.close();
+  }
+
+  private static void runAndRelease(Semaphore permits, Task task) throws Exception {
+    try {
+      task.run();
+    } finally {
+      permits.release();
+    }
+  }
+}

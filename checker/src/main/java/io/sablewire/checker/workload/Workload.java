@@ -1,0 +1,214 @@
+package io.sablewire.checker.workload;
+
+import static io.sablewire.checker.workload.OperationGenerator.pickElement;
+
+import io.sablewire.checker.client.Clients;
+import io.sablewire.checker.client.EdgeReader;
+import io.sablewire.checker.client.LogClient;
+import io.sablewire.checker.client.Retries;
+import io.sablewire.checker.history.Event.Propagation;
+import io.sablewire.checker.history.History;
+import io.sablewire.checker.history.Operation;
+import io.sablewire.checker.history.Operation.CreateZone;
+import io.sablewire.checker.history.Operation.EditRecords;
+import io.sablewire.checker.history.Operation.RebuildZone;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.SplittableRandom;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+
+/**
+ * Concurrent clients: mixed writes to small domains, bursts to one zone, rewrites of a giant zone,
+ * timed edits on the giant's partition, and readers of every edge node.
+ */
+public final class Workload {
+  static final int SAMPLED_NAME_COUNT = 40;
+  private static final int NEIGHBOR_COUNT = 3;
+  private static final int PROBE_RATE = 20;
+  private static final int GIANT_WRITE_RATE = 10;
+  private static final double BURST_RATE = 0.1;
+  private static final double REWRITE_RATE = 0.5;
+  private static final int MAX_RUNNING_WRITES = 512;
+  private static final int MAX_RUNNING_READS = 64;
+  private static final int MAX_RUNNING_SETUP_TASKS = 8;
+
+  /** Longer than the time for which an API node retries a write whose client has gone. */
+  private static final Duration LATE_WRITE_DELAY = Duration.ofSeconds(16);
+
+  private final Clients clients;
+  private final WorkloadOptions options;
+  private final SplittableRandom seeds;
+  private final Writer writer;
+  private final Observer observer;
+  private final OperationGenerator generator = new OperationGenerator();
+  private final String suffix = "." + History.readClock() + ".checker.test.";
+  private final List<Domain> allDomains = new ArrayList<>();
+  private final List<Domain> smallDomains = new ArrayList<>();
+  private final List<Domain> neighbors = new ArrayList<>();
+  private final AtomicInteger openRewriteCount = new AtomicInteger();
+  private final Domain giant;
+  private final Domain burstDomain;
+
+  /** What happens while the load runs. The load ends when it returns. */
+  public interface Scenario {
+    void run() throws Exception;
+  }
+
+  public Workload(Clients clients, WorkloadOptions options, long seed) {
+    this.clients = clients;
+    this.options = options;
+    seeds = new SplittableRandom(seed);
+    writer = new Writer(clients);
+    observer = new Observer(clients);
+    giant = addDomain("giant", listNames(options.giantNameCount / SAMPLED_NAME_COUNT));
+    burstDomain = addDomain("burst", listNames(1));
+  }
+
+  /** Creates the domains, runs the load during {@code scenario}, and records the final state. */
+  public void runLoad(Scenario scenario) throws Exception {
+    createDomains();
+    try (Tasks tasks = new Tasks(clients.history())) {
+      int maxWrites = Math.max(MAX_RUNNING_WRITES, options.writeRate / 4);
+      tasks.startPeriodicTask(seeds.split(), options.writeRate, maxWrites, this::writeSmallDomain);
+      tasks.startPeriodicTask(seeds.split(), BURST_RATE, 1, this::sendBurst);
+      tasks.startPeriodicTask(seeds.split(), REWRITE_RATE, 2, this::rewriteGiant);
+      tasks.startPeriodicTask(seeds.split(), GIANT_WRITE_RATE, MAX_RUNNING_READS, this::editGiant);
+      tasks.startPeriodicTask(seeds.split(), PROBE_RATE, 4096, this::probeNeighbor);
+      for (EdgeReader edge : clients.edges()) {
+        tasks.startPeriodicTask(
+            seeds.split(),
+            options.readRate,
+            MAX_RUNNING_READS,
+            (random, _) -> readEdge(random, edge));
+      }
+      scenario.run();
+    }
+    Thread.sleep(LATE_WRITE_DELAY.minus(writer.getTimeSinceUnknownOutcome()));
+    long deadline = History.readClock() + Retries.RECOVERY_TIMEOUT.toMillis() * 1000;
+    Semaphore permits = new Semaphore(MAX_RUNNING_SETUP_TASKS);
+    try (Tasks tasks = new Tasks(clients.history())) {
+      for (Domain domain : allDomains) {
+        tasks.startTask(permits, () -> observer.recordFinalState(domain, deadline));
+      }
+    }
+  }
+
+  private void createDomains() throws IOException, InterruptedException {
+    for (int index = 0; index < options.domainCount; index++) {
+      smallDomains.add(addDomain("small" + index, OperationGenerator.TEXT_NAMES));
+    }
+    Semaphore permits = new Semaphore(MAX_RUNNING_SETUP_TASKS);
+    try (Tasks tasks = new Tasks(clients.history())) {
+      for (Domain domain : allDomains) {
+        tasks.startTask(permits, () -> createFirstZone(domain));
+      }
+    }
+    while (neighbors.size() < NEIGHBOR_COUNT) {
+      Domain candidate = addDomain("neighbor" + allDomains.size(), List.of("n0"));
+      createFirstZone(candidate);
+      // The low byte of a zone id is its logical partition.
+      if ((candidate.firstZoneId - giant.firstZoneId) % LogClient.CHANGE_PARTITION_COUNT == 0) {
+        neighbors.add(candidate);
+      }
+    }
+  }
+
+  private Domain addDomain(String label, List<String> ownerNames) {
+    allDomains.add(new Domain(label + suffix, ownerNames));
+    return allDomains.getLast();
+  }
+
+  private void createFirstZone(Domain domain) throws IOException, InterruptedException {
+    writer.submitWrite(domain, new CreateZone("checker-0", "active"));
+    domain.firstZoneId = domain.zoneIds.iterator().next();
+  }
+
+  private void writeSmallDomain(SplittableRandom random, long unusedTime) throws Exception {
+    Domain domain = pickSmallDomain(random);
+    Operation operation = generator.createOperation(random, domain);
+    OptionalLong version = writer.submitWrite(domain, operation);
+    if (version.isPresent()
+        && operation instanceof EditRecords edit
+        && random.nextInt(options.writeRate) < PROBE_RATE) {
+      observer.waitUntilInSync(domain, edit.zoneId(), version.getAsLong());
+    }
+  }
+
+  private void sendBurst(SplittableRandom random, long unusedTime) throws InterruptedException {
+    List<String> names = IntStream.range(0, 500).mapToObj(index -> "n" + index).toList();
+    Semaphore permits = new Semaphore(128);
+    try (Tasks tasks = new Tasks(clients.history())) {
+      for (int index = 0; index < options.burstSize; index++) {
+        Operation edit = generator.createTextEdit(random, burstDomain.firstZoneId, names);
+        tasks.startTask(permits, () -> writer.submitWrite(burstDomain, edit));
+      }
+    }
+  }
+
+  private void rewriteGiant(SplittableRandom random, long unusedTime) throws Exception {
+    OptionalLong version =
+        writer.submitWrite(
+            giant,
+            random.nextInt(4) == 0
+                ? new RebuildZone(giant.firstZoneId)
+                : generator.createImport(giant.firstZoneId, options.giantNameCount));
+    if (version.isPresent()) {
+      openRewriteCount.incrementAndGet();
+      try {
+        observer.waitUntilInSync(giant, giant.firstZoneId, version.getAsLong());
+      } finally {
+        openRewriteCount.decrementAndGet();
+      }
+    }
+  }
+
+  private void editGiant(SplittableRandom random, long unusedTime) throws Exception {
+    OptionalLong version =
+        writer.submitWrite(
+            giant,
+            random.nextInt(4) == 0
+                ? generator.createSettingsUpdate(random, giant.firstZoneId, false)
+                : generator.createTextEdit(random, giant.firstZoneId, giant.ownerNames));
+    if (version.isPresent()) {
+      observer.waitUntilInSync(giant, giant.firstZoneId, version.getAsLong());
+      observer.readZoneState(giant);
+    }
+  }
+
+  private void probeNeighbor(SplittableRandom random, long scheduledTime) throws Exception {
+    Domain domain = pickElement(random, neighbors);
+    boolean isDuringRewrite = openRewriteCount.get() > 0;
+    Operation edit = generator.createTextEdit(random, domain.firstZoneId, domain.ownerNames);
+    long version = writer.submitWrite(domain, edit).orElseThrow();
+    long savedTime = History.readClock();
+    long visibleTime = observer.waitUntilVisible(domain, version);
+    clients
+        .history()
+        .appendEvent(new Propagation(scheduledTime, savedTime, visibleTime, isDuringRewrite));
+  }
+
+  private void readEdge(RandomGenerator random, EdgeReader edge) throws InterruptedException {
+    switch (random.nextInt(10)) {
+      case 0, 1, 2 -> observer.readRandomly(random, edge, giant, false);
+      case 3 -> observer.readRandomly(random, edge, burstDomain, false);
+      default -> observer.readRandomly(random, edge, pickSmallDomain(random), true);
+    }
+  }
+
+  /** Prefers low indexes, so that some domains have concurrent writes and others are idle. */
+  private Domain pickSmallDomain(RandomGenerator random) {
+    return smallDomains.get((int) (Math.pow(random.nextDouble(), 3) * smallDomains.size()));
+  }
+
+  private static List<String> listNames(int stride) {
+    return IntStream.range(0, SAMPLED_NAME_COUNT)
+        .mapToObj(index -> "n" + (index * stride + index % 10 % stride))
+        .toList();
+  }
+}

@@ -1,0 +1,157 @@
+package io.sablewire.checker.workload;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.sablewire.checker.client.Clients;
+import io.sablewire.checker.client.Retries;
+import io.sablewire.checker.history.Event.Outcome;
+import io.sablewire.checker.history.Event.Write;
+import io.sablewire.checker.history.History;
+import io.sablewire.checker.history.Operation;
+import io.sablewire.checker.history.Operation.CreateZone;
+import io.sablewire.checker.history.Operation.DeleteZone;
+import io.sablewire.checker.history.Operation.Route;
+import io.sablewire.checker.history.Operation.UpdateSettings;
+import java.io.IOException;
+import java.net.ConnectException;
+import java.net.http.HttpConnectTimeoutException;
+import java.net.http.HttpResponse;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.OptionalLong;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/** A client that repeats each write until its outcome is known, and records every attempt. */
+final class Writer {
+  private static final int MAX_SQL_CONNECTIONS = 4;
+  private static final String SQL_STATE_NO_ZONE = "P0002";
+
+  /** {@code isFinal} is false if the write should be repeated. */
+  private record Reply(Outcome outcome, boolean isFinal, long version, long zoneId, String detail) {
+    static Reply createFailure(Outcome outcome, boolean isFinal, Object detail) {
+      return new Reply(outcome, isFinal, 0, 0, detail.toString());
+    }
+  }
+
+  private final Clients clients;
+  private final Semaphore sqlConnections = new Semaphore(MAX_SQL_CONNECTIONS);
+  private volatile long lastUnknownTime;
+
+  Writer(Clients clients) {
+    this.clients = clients;
+  }
+
+  /**
+   * Returns the saved version, or empty if the write was refused or skipped.
+   *
+   * @throws IOException if the cluster did not recover in time
+   */
+  OptionalLong submitWrite(Domain domain, Operation operation)
+      throws IOException, InterruptedException {
+    if (!domain.tryReserve(operation, History.readClock())) {
+      return OptionalLong.empty();
+    }
+    AtomicBoolean hadUnknownOutcome = new AtomicBoolean();
+    Reply reply =
+        Retries.callUntilSuccess(
+            () -> {
+              Reply attempt = recordAttempt(domain, operation);
+              hadUnknownOutcome.compareAndSet(false, attempt.outcome() == Outcome.UNKNOWN);
+              if (!attempt.isFinal()) {
+                throw new IOException(operation + ": " + attempt.detail());
+              }
+              return attempt;
+            });
+    domain.releaseReservation(operation, History.readClock(), hadUnknownOutcome.get());
+    if (operation instanceof DeleteZone delete) {
+      domain.zoneIds.remove(delete.zoneId());
+    } else if (operation instanceof CreateZone && reply.outcome() == Outcome.SAVED) {
+      domain.zoneIds.add(reply.zoneId());
+    } else if (operation instanceof CreateZone) {
+      Retries.callUntilSuccess(() -> clients.api().listZones(domain.name))
+          .forEach(zone -> domain.zoneIds.add(zone.required("id").asLong()));
+    }
+    return reply.outcome() == Outcome.SAVED
+        ? OptionalLong.of(reply.version())
+        : OptionalLong.empty();
+  }
+
+  Duration getTimeSinceUnknownOutcome() {
+    return Duration.ofMillis((History.readClock() - lastUnknownTime) / 1000);
+  }
+
+  private Reply recordAttempt(Domain domain, Operation operation) throws InterruptedException {
+    long start = History.readClock();
+    Reply reply;
+    if (operation instanceof UpdateSettings update
+        && update.route() != Route.HTTP
+        && sqlConnections.tryAcquire()) {
+      try {
+        reply = sendSql(domain, update);
+      } finally {
+        sqlConnections.release();
+      }
+    } else {
+      reply = sendHttp(domain, operation);
+    }
+    if (reply.outcome() == Outcome.SAVED) {
+      domain.savedVersions.add(reply.version());
+    } else if (reply.outcome() == Outcome.UNKNOWN) {
+      lastUnknownTime = History.readClock();
+    }
+    clients
+        .history()
+        .appendEvent(
+            new Write(
+                domain.name,
+                start,
+                History.readClock(),
+                operation,
+                reply.outcome(),
+                reply.version(),
+                reply.zoneId(),
+                reply.detail()));
+    return reply;
+  }
+
+  private Reply sendHttp(Domain domain, Operation operation) throws InterruptedException {
+    try {
+      HttpResponse<String> response = clients.api().sendOperation(domain.name, operation);
+      int status = response.statusCode();
+      if (status < 300) {
+        JsonNode body = History.JSON.readTree(response.body());
+        return new Reply(
+            Outcome.SAVED, true, body.required("version").asLong(), body.path("id").asLong(), "");
+      }
+      if (status < 500 && status != 404 && status != 409 && status != 429 && status != 408) {
+        throw new IllegalStateException(operation + " is valid, but got " + response.body());
+      }
+      return Reply.createFailure(
+          status < 500 ? Outcome.REFUSED : Outcome.UNKNOWN,
+          status == 404 || status == 409,
+          response.body());
+    } catch (ConnectException | HttpConnectTimeoutException e) {
+      return Reply.createFailure(Outcome.REFUSED, false, e);
+    } catch (IOException e) {
+      return Reply.createFailure(Outcome.UNKNOWN, false, e);
+    }
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // The outbox must deliver an event that is lost.
+  private Reply sendSql(Domain domain, UpdateSettings update) {
+    try {
+      String patch = History.JSON.writeValueAsString(update.settings());
+      String event = clients.database().updateSettings(update.zoneId(), patch);
+      if (update.route() == Route.SQL_AND_KAFKA) {
+        clients.log().publishEvent(domain.name, event);
+      }
+      return new Reply(
+          Outcome.SAVED, true, History.JSON.readTree(event).required("version").asLong(), 0, "sql");
+    } catch (SQLException e) {
+      boolean isMissing = SQL_STATE_NO_ZONE.equals(e.getSQLState());
+      return Reply.createFailure(isMissing ? Outcome.REFUSED : Outcome.UNKNOWN, isMissing, e);
+    } catch (IOException e) {
+      return Reply.createFailure(Outcome.UNKNOWN, false, e);
+    }
+  }
+}

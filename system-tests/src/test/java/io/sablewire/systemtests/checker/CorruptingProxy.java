@@ -1,0 +1,212 @@
+package io.sablewire.systemtests.checker;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.net.HostAndPort;
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import io.sablewire.checker.client.Cluster;
+import io.sablewire.checker.client.HttpCaller;
+import io.sablewire.checker.history.History;
+import java.io.IOException;
+import java.net.DatagramPacket;
+import java.net.DatagramSocket;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+import org.xbill.DNS.Message;
+import org.xbill.DNS.Rcode;
+import org.xbill.DNS.Record;
+import org.xbill.DNS.Section;
+import org.xbill.DNS.SimpleResolver;
+
+/** Forwards to the API node and the edge node of a small cluster, with one bug or none. */
+final class CorruptingProxy implements AutoCloseable {
+  private static final String THIRD_NAME_KEY = "746869726400\"";
+
+  private record Reply(int status, Map<String, String> headers, String body, long time) {
+    Reply withBody(int newStatus, String newBody) {
+      return new Reply(newStatus, headers, newBody, time);
+    }
+  }
+
+  private final @Nullable PlantedBug bug;
+  private final Cluster cluster;
+  private final Cluster.Node edge;
+  private final HttpCaller http;
+  private final HttpServer httpServer;
+  private final DatagramSocket dnsSocket;
+  private final Map<String, Reply> oldReplies = new ConcurrentHashMap<>();
+  private final Map<Record, Message> oldAnswers = new HashMap<>();
+
+  /** Writes a cluster.json that points to this proxy into {@code proxyDirectory}. */
+  CorruptingProxy(@Nullable PlantedBug bug, Path clusterDirectory, Path proxyDirectory)
+      throws Exception {
+    this.bug = bug;
+    cluster = Cluster.readFile(clusterDirectory);
+    edge = cluster.findNodes("edge").getFirst();
+    http = new HttpCaller(cluster);
+    InetSocketAddress anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+    httpServer = HttpServer.create(anyPort, 1024);
+    httpServer.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
+    httpServer.createContext("/", this::handleRequest);
+    httpServer.start();
+    dnsSocket = new DatagramSocket(anyPort);
+    Thread.startVirtualThread(this::serveDns);
+
+    String url = "http://127.0.0.1:" + httpServer.getAddress().getPort();
+    ObjectNode file =
+        (ObjectNode) History.JSON.readTree(clusterDirectory.resolve(Cluster.FILE_NAME).toFile());
+    file.putArray("api_urls").add(url);
+    file.putArray("nodes")
+        .addObject()
+        .put("name", edge.name())
+        .put("role", "edge")
+        .put("admin_url", url)
+        .put("dns_address", "127.0.0.1:" + dnsSocket.getLocalPort());
+    History.JSON.writeValue(proxyDirectory.resolve(Cluster.FILE_NAME).toFile(), file);
+  }
+
+  @Override
+  public void close() {
+    httpServer.stop(0);
+    dnsSocket.close();
+    http.close();
+  }
+
+  private void handleRequest(HttpExchange exchange) throws IOException {
+    try (exchange) {
+      String target = exchange.getRequestURI().toString();
+      String body = new String(exchange.getRequestBody().readAllBytes(), UTF_8);
+      Reply reply =
+          target.startsWith("/v1/zones")
+              ? callApi(exchange.getRequestMethod(), target, body)
+              : callEdge(target);
+      byte[] bytes = reply.body().getBytes(UTF_8);
+      reply.headers().forEach(exchange.getResponseHeaders()::add);
+      exchange.sendResponseHeaders(reply.status(), bytes.length == 0 ? -1 : bytes.length);
+      exchange.getResponseBody().write(bytes);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private Reply callApi(String method, String target, String body)
+      throws IOException, InterruptedException {
+    boolean isAffectedEdit = target.endsWith("/rrsets") && isAffected();
+    if (bug == PlantedBug.ACKNOWLEDGE_WITHOUT_SAVING && isAffectedEdit) {
+      ObjectNode edit = (ObjectNode) History.JSON.readTree(body);
+      body =
+          edit.set("rrsets", edit.withArray("rrsets").removeIf(rrset -> rrset.has("ttl")))
+              .toString();
+    }
+    Reply reply = forwardRequest(method, cluster.apiUrls().getFirst() + target, body);
+    return switch (bug) {
+      case SAVE_BUT_REFUSE -> isAffectedEdit ? reply.withBody(429, "{}") : reply;
+      case REJECT_VALID_EDITS -> isAffectedEdit ? reply.withBody(422, "{}") : reply;
+      case REPORT_SWEEP_AS_IN_SYNC ->
+          target.contains("/changes/")
+              ? reply.withBody(reply.status(), reply.body().replace("delayed", "in_sync"))
+              : reply;
+      case null, default -> reply;
+    };
+  }
+
+  private Reply callEdge(String target) throws IOException, InterruptedException {
+    Reply reply = forwardRequest("GET", edge.adminUrl() + target, "");
+    if (reply.status() != 200) {
+      return reply;
+    }
+    String resource = target.replaceAll("min_sequence=\\d+", "");
+    Reply old = oldReplies.computeIfAbsent(resource, _ -> reply);
+    boolean isKeyRead = target.contains("/keys");
+    boolean hasMinSequence = isKeyRead && !target.contains("min_sequence=0");
+    long ageMillis = (reply.time() - old.time()) / 1000;
+    return switch (bug) {
+      case KEEP_ORPHAN_KEY ->
+          isKeyRead
+              ? reply.withBody(200, reply.body() + "{\"key\":\"03\",\"value\":\"00\"}\n")
+              : reply;
+      case REPORT_NEW_VERSION_WITH_OLD_KEYS -> isKeyRead ? reply.withBody(200, old.body()) : reply;
+      case APPLY_PART_OF_AN_EDIT ->
+          reply.withBody(
+              200,
+              reply
+                  .body()
+                  .lines()
+                  .filter(line -> !line.contains(THIRD_NAME_KEY))
+                  .collect(joining("\n")));
+      case REPLAY_OLD_KEYS -> isKeyRead && !hasMinSequence && isAffected() ? old : reply;
+      case IGNORE_MIN_SEQUENCE -> hasMinSequence ? old : reply;
+      case REPORT_OTHER_ZONE_ID ->
+          reply.withBody(200, reply.body().replaceAll("\"zone_id\":\"\\d+", "\"zone_id\":\"42"));
+      case LAG_BEHIND_STATUS -> {
+        if (ageMillis > 1000) {
+          oldReplies.put(resource, reply);
+        }
+        yield isKeyRead || ageMillis > 1000 ? reply : old;
+      }
+      case BLOCK_NEIGHBORS ->
+          !isKeyRead && target.contains("/neighbor") && reply.time() < getUnblockTime()
+              ? old
+              : reply;
+      case null, default -> reply;
+    };
+  }
+
+  private long getUnblockTime() {
+    return oldReplies.values().stream().mapToLong(Reply::time).min().orElseThrow() + 16_000_000;
+  }
+
+  private Reply forwardRequest(String method, String url, String body)
+      throws IOException, InterruptedException {
+    HttpResponse<String> response = http.sendRequest(method, url, body, Duration.ofMinutes(1));
+    Map<String, String> headers = new HashMap<>();
+    for (String name : List.of("Sablewire-Version", "Sablewire-Sequence")) {
+      response.headers().firstValue(name).ifPresent(value -> headers.put(name, value));
+    }
+    return new Reply(response.statusCode(), headers, response.body(), History.readClock());
+  }
+
+  private void serveDns() {
+    HostAndPort address = HostAndPort.fromString(edge.dnsAddress());
+    SimpleResolver upstream =
+        new SimpleResolver(new InetSocketAddress(address.getHost(), address.getPort()));
+    while (!dnsSocket.isClosed()) {
+      try {
+        DatagramPacket packet = new DatagramPacket(new byte[512], 512);
+        dnsSocket.receive(packet);
+        Message query = new Message(packet.getData());
+        Message answer = upstream.send(query);
+        oldAnswers.putIfAbsent(query.getQuestion(), answer);
+        if (bug == PlantedBug.REPLAY_OLD_DNS_ANSWERS && isAffected()) {
+          answer = oldAnswers.get(query.getQuestion());
+          answer.getHeader().setID(query.getHeader().getID());
+        } else if (bug == PlantedBug.REFUSE_HOSTED_DOMAINS && isAffected()) {
+          answer.removeAllRecords(Section.ANSWER);
+          answer.removeAllRecords(Section.AUTHORITY);
+          answer.getHeader().setRcode(Rcode.REFUSED);
+        }
+        packet.setData(answer.toWire());
+        dnsSocket.send(packet);
+      } catch (IOException e) {
+        // The client times out, as after any lost datagram.
+      }
+    }
+  }
+
+  private static boolean isAffected() {
+    return ThreadLocalRandom.current().nextInt(3) == 0;
+  }
+}

@@ -1,0 +1,31 @@
+package io.sablewire.systemtests.checker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sablewire.systemtests.harness.CommandResult;
+import io.sablewire.systemtests.harness.TestCluster;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A short run of the history checker. docs/guarantees.md has the commands for long ones. */
+class PromisesTest {
+  @Test
+  void keepsPromisesUnderFaults(@TempDir Path history) throws Exception {
+    try (TestCluster cluster = TestCluster.start()) {
+      CommandResult result =
+          cluster.runSablewire(
+              "check",
+              "--seed=1",
+              "--seconds=50",
+              "--faults=kill,pause,old_disk",
+              "--roles=builder,edge,log,database",
+              "--rate=100",
+              "--read-rate=100",
+              "--burst=300",
+              "--giant-names=30000",
+              "--history=" + history);
+      assertThat(result.exitCode()).as("%s", result).isZero();
+    }
+  }
+}
