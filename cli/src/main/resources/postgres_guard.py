@@ -29,6 +29,7 @@ CAUGHT_UP_MARKER = "guard-caught-up"
 POLL_SECONDS = 0.05
 PROMOTION_TIMEOUT_SECONDS = 5
 FREEZE_TIMEOUT_SECONDS = 1
+MIN_FAILOVER_SECONDS = 2.5
 LOST_WAL_CHECK_SECONDS = 3
 
 STATE_QUERY = """
@@ -63,7 +64,6 @@ class Shard:
         self.members: dict[str, dict[str, Any]] = self.config["guard"]["members"]
         self.peers = [name for name in self.members if name != self.name]
         self.timeout_factor: int = self.config["guard"]["timeout_factor"]
-        self.lock_ttl_seconds: int = self.config["guard"]["ttl"]
         self.data_directory = Path(self.config["postgresql"]["data_dir"])
 
     def format_address(self, name: str) -> str:
@@ -94,7 +94,8 @@ class Shard:
             upstreams.add("{host}:{port}".format(**psycopg2.extensions.parse_dsn(conninfo)))
         high, low = lsn.split("/")
         position = (int(timeline), int(high, 16) << 32 | int(low, 16))
-        return ServerState(is_standby, is_caught_up, has_replayed_all, frozenset(upstreams), position)
+        return ServerState(
+            is_standby, is_caught_up, has_replayed_all, frozenset(upstreams), position)
 
 
 def log(message: str) -> None:
@@ -106,12 +107,13 @@ def is_promotion_safe(address: str, own: ServerState, peers: list[ServerState | 
     # A witness can no longer acknowledge the old primary's commits, and has none that own lacks.
     witnesses = [
         peer for peer in peers
-        if peer and peer.is_standby and peer.upstreams <= {address} and peer.position <= own.position
+        if peer and peer.is_standby and peer.upstreams <= {address}
+        and peer.position <= own.position
     ]
     if own.is_caught_up and any(witness.is_caught_up for witness in witnesses):
         return True
     # A node that has not caught up since it started may have an old disk, so all must be compared.
-    return len(witnesses) == len(peers) and all(witness.has_replayed_all for witness in witnesses)
+    return len(witnesses) == len(peers) and all(peer.has_replayed_all for peer in witnesses)
 
 
 def check_promotion(shard: Shard) -> bool:
@@ -190,11 +192,13 @@ def has_lost_wal(shard: Shard) -> bool:
 
 def reinitialize_after_lost_wal(shard: Shard) -> None:
     """Has Patroni copy the primary again, which it never decides by itself."""
+    # Imported here to keep it off the promotion path.
     from patroni.request import PatroniRequest
 
     rest = shard.config["restapi"]
     url = f"{'https' if 'certfile' in rest else 'http'}://{rest['connect_address']}/reinitialize"
-    config = {**shard.config, "restapi": {"auth": "{username}:{password}".format(**rest["authentication"])}}
+    credentials = "{username}:{password}".format(**rest["authentication"])
+    config = {**shard.config, "restapi": {"auth": credentials}}
     while True:
         time.sleep(LOST_WAL_CHECK_SECONDS)
         if has_lost_wal(shard):
@@ -220,13 +224,14 @@ def watch_patroni(shard: Shard, patroni_pid: int) -> None:
     while os.getppid() == patroni_pid:
         # After the whole machine was frozen, the leader lock may belong to another node.
         is_primary = not (shard.data_directory / "standby.signal").exists()
-        if is_primary and time.monotonic() - last_running_time > shard.lock_ttl_seconds:
+        frozen_seconds = (time.monotonic() - last_running_time) / shard.timeout_factor
+        if is_primary and frozen_seconds > MIN_FAILOVER_SECONDS:
             stop_postgres(shard)
         with suppress(OSError):
             if Path(f"/proc/{patroni_pid}/stat").read_text().rpartition(") ")[2][0] != "T":
                 last_running_time = time.monotonic()
-        if time.monotonic() - last_running_time > FREEZE_TIMEOUT_SECONDS:
-            stop_postgres(shard)
+            elif frozen_seconds > FREEZE_TIMEOUT_SECONDS:
+                stop_postgres(shard)
         time.sleep(POLL_SECONDS)
     stop_postgres(shard)
     # Also ends a pg_basebackup or pg_rewind that Patroni left behind.

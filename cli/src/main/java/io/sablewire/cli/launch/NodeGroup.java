@@ -65,6 +65,16 @@ public record NodeGroup(List<NodeProcess> processes) {
         .applyInParallel(process -> process.stop(Duration.ofSeconds(2)));
   }
 
+  /** Kills the nodes, and returns when their ports are free. */
+  public void killAll() throws Exception {
+    applyInParallel(
+        process -> {
+          process.sendSignal("KILL");
+          process.stop();
+          process.waitForFreePorts();
+        });
+  }
+
   /** Applies {@code action} to all nodes at once. The first failure interrupts the others. */
   public void applyInParallel(Action action) throws Exception {
     try (ExecutorService executor = Executors.newCachedThreadPool()) {

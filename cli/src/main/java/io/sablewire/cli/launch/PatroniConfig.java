@@ -59,37 +59,26 @@ record PatroniConfig(NodeContext context) {
       members.put(member.name(), Map.of("host", member.host(), "port", member.findPort("client")));
     }
     config.put(
-        "guard",
-        Map.of(
-            "members",
-            members,
-            "ttl",
-            computeLockTtlSeconds(),
-            "timeout_factor",
-            context.computeTimeoutFactor()));
+        "guard", Map.of("members", members, "timeout_factor", context.computeTimeoutFactor()));
     return config;
   }
 
   private Map<String, Object> createSharedSettings() {
-    int factor = context.computeTimeoutFactor();
-    return Map.of(
-        "ttl",
-        computeLockTtlSeconds(),
-        "loop_wait",
-        1,
-        "retry_timeout",
-        3 * factor,
-        "primary_start_timeout",
-        0,
-        "failsafe_mode",
-        true,
-        "check_timeline",
-        true,
-        // The guard decides which node is advanced enough.
-        "maximum_lag_on_failover",
-        Long.MAX_VALUE,
-        "postgresql",
-        Map.of("parameters", Map.of("max_connections", 500)));
+    Map<String, Object> settings = new LinkedHashMap<>();
+    // Far below Patroni's recommendation, which is safe because the guard fences the old primary.
+    settings.put("ttl", 2 * context.computeTimeoutFactor());
+    settings.put("loop_wait", 1);
+    // Patroni allows each etcd member one second of this.
+    settings.put("retry_timeout", 3 * context.computeTimeoutFactor());
+    settings.put("primary_start_timeout", 0);
+    settings.put("check_timeline", true);
+    // The guard decides which node is advanced enough.
+    settings.put("maximum_lag_on_failover", Long.MAX_VALUE);
+    // Patroni reads these parameters only from etcd.
+    Map<String, Object> parameters = PostgresParameters.createParameters(context);
+    parameters.keySet().retainAll(List.of("max_connections", "wal_keep_size"));
+    settings.put("postgresql", Map.of("use_slots", false, "parameters", parameters));
+    return settings;
   }
 
   private Map<String, Object> createEtcdSection() {
@@ -144,10 +133,6 @@ record PatroniConfig(NodeContext context) {
     credentials.put("username", DatabaseDriver.USER);
     credentials.put("password", context.readSecret(Secret.DATABASE_PASSWORD));
     return credentials;
-  }
-
-  private int computeLockTtlSeconds() {
-    return 3 * context.computeTimeoutFactor();
   }
 
   private String formatPath(String fileName) {

@@ -42,8 +42,7 @@ final class PostgresParameters {
     parameters.put("tcp_keepalives_interval", 1);
     parameters.put("tcp_keepalives_count", 3);
     parameters.put("hot_standby_feedback", "on");
-    parameters.put("wal_keep_size", "128MB");
-    parameters.put("max_slot_wal_keep_size", "4GB");
+    parameters.put("wal_keep_size", isSmall ? "64MB" : "2GB");
     parameters.put("wal_retrieve_retry_interval", "100ms");
     parameters.put("wal_receiver_status_interval", "1s");
     parameters.put("wal_receiver_timeout", 5 * factor + "s");

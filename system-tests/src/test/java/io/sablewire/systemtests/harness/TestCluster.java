@@ -8,6 +8,8 @@ import static org.awaitility.Awaitility.await;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.ObjectArrays;
 import io.sablewire.cli.client.ApiClient;
+import io.sablewire.cli.client.ClientOptions;
+import io.sablewire.cli.launch.NodeContext;
 import io.sablewire.cli.launch.NodeProcess;
 import io.sablewire.cli.launch.PrivateFiles;
 import io.sablewire.cli.local.ClusterFile;
@@ -17,6 +19,7 @@ import io.sablewire.cli.local.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.List;
@@ -101,7 +104,7 @@ public final class TestCluster implements AutoCloseable {
   }
 
   public void killAll() throws Exception {
-    cluster.openNodes().applyInParallel(process -> killNode(process.getName()));
+    cluster.openNodes().killAll();
   }
 
   public int getBasePort() {
@@ -118,7 +121,7 @@ public final class TestCluster implements AutoCloseable {
   }
 
   public ApiClient createApiClient() {
-    return new ApiClient(readFile().apiUrls(), readFile().operatorToken());
+    return ApiClient.forCluster(readFile(), readFile().apiUrls(), ClientOptions.DEFAULT);
   }
 
   public ClusterStatus probeStatus(long zoneId) throws Exception {
@@ -178,8 +181,12 @@ public final class TestCluster implements AutoCloseable {
     cluster.openNode(name).sendSignal("CONT");
   }
 
+  public NodeContext getContext(String name) {
+    return cluster.openNode(name).context();
+  }
+
   public Path getDataDirectory(String name) {
-    return cluster.openNode(name).context().getDataDirectory();
+    return getContext(name).getDataDirectory();
   }
 
   /** Deletes the data of a node that is not running. */
@@ -189,8 +196,25 @@ public final class TestCluster implements AutoCloseable {
     Files.createDirectory(getDataDirectory(name));
   }
 
+  /** Moves {@code source} into the place of the data of a node that is not running. */
+  public void replaceDataDirectory(String name, Path source)
+      throws IOException, InterruptedException {
+    emptyDataDirectory(name);
+    Files.move(source, getDataDirectory(name), StandardCopyOption.REPLACE_EXISTING);
+  }
+
+  /** Copies a running database node with pg_basebackup, and returns the copy's directory. */
+  public Path backUpDatabase(String name) throws IOException, InterruptedException {
+    Path backup = Files.createTempDirectory(getDirectory(), "backup-");
+    String url = TestDatabases.formatUrl(readFile(), name);
+    TestDatabases.runProgram(
+            "pg_basebackup", url, "--checkpoint=fast", "--no-sync", "--pgdata=" + backup)
+        .requireOutput();
+    return backup;
+  }
+
   public String readLog(String name) throws IOException {
-    return Files.readString(cluster.openNode(name).context().getLogFile());
+    return Files.readString(getContext(name).getLogFile());
   }
 
   /** Kills all nodes and deletes their data. */
@@ -201,8 +225,7 @@ public final class TestCluster implements AutoCloseable {
     }
     try (ports) {
       if (Files.exists(getDirectory().resolve("logs"))) {
-        cluster.openNodes().applyInParallel(process -> process.stop(Duration.ZERO));
-        cluster.openNodes().applyInParallel(NodeProcess::waitForFreePorts);
+        killAll();
         Path logArchive = Files.createDirectories(Path.of("target", "cluster-logs"));
         CommandResult.runProgram(
                 List.of(

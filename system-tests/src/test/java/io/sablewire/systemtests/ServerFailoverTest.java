@@ -1,0 +1,168 @@
+package io.sablewire.systemtests;
+
+import static io.sablewire.systemtests.harness.TestCluster.TIMEOUT;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.sablewire.cli.launch.DatabaseDriver;
+import io.sablewire.systemtests.harness.EditLoad;
+import io.sablewire.systemtests.harness.TestCluster;
+import io.sablewire.systemtests.harness.TestDatabases;
+import java.nio.file.Path;
+import java.util.List;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.common.Uuid;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Fails replicated servers under load. After each test, every saved edit must be served. */
+class ServerFailoverTest {
+  private static final List<String> DATABASES = List.of("database-1", "database-2", "database-3");
+
+  @AutoClose private static TestCluster cluster;
+  @AutoClose private EditLoad load;
+
+  @BeforeAll
+  static void startCluster() {
+    cluster = TestCluster.start("--small", "--standbys=2", "--brokers=3");
+  }
+
+  @BeforeEach
+  void startLoad() {
+    load = new EditLoad(cluster.readFile());
+  }
+
+  @AfterEach
+  void checkSavedEdits() throws Exception {
+    cluster.startAll();
+    load.waitForMoreSavedEdits();
+    load.assertSavedEditsVisible();
+  }
+
+  @AfterAll
+  static void verifyEdgeKeys() {
+    cluster.assertVerified();
+  }
+
+  @Test
+  void promotesStandbyAndCopiesEmptiedPrimaryBack() throws Exception {
+    String oldPrimary = waitForPrimary();
+
+    cluster.killNode(oldPrimary);
+    load.waitForMoreSavedEdits();
+    cluster.emptyDataDirectory(oldPrimary);
+    cluster.startNode(oldPrimary);
+
+    assertThat(waitForPrimary()).isNotEqualTo(oldPrimary);
+  }
+
+  @Test
+  void replacesFrozenPrimaryWhichThenRejoins() throws Exception {
+    String oldPrimary = waitForPrimary();
+
+    cluster.pauseNode(oldPrimary);
+    await().atMost(TIMEOUT).until(() -> !waitForPrimary().equals(oldPrimary));
+    load.waitForMoreSavedEdits();
+    cluster.resumeNode(oldPrimary);
+    cluster.startNode(oldPrimary);
+
+    assertThat(waitForPrimary()).isNotEqualTo(oldPrimary);
+  }
+
+  @Test
+  void refusesPromotionWhileOnlyNodesWithoutSavedEditsRun() throws Exception {
+    String primary = waitForPrimary();
+    List<String> standbys = DATABASES.stream().filter(name -> !name.equals(primary)).toList();
+    String lagging = standbys.getFirst();
+    String rolledBack = standbys.getLast();
+    cluster.stopNode(lagging);
+    Path oldDisk = cluster.backUpDatabase(rolledBack);
+    load.waitForMoreSavedEdits();
+
+    // Those edits are now on the primary alone.
+    cluster.killNode(primary);
+    cluster.killNode(rolledBack);
+    cluster.replaceDataDirectory(rolledBack, oldDisk);
+    long refusalCount = countRefusals();
+    cluster.startNodeWithoutWaiting(lagging);
+    cluster.startNodeWithoutWaiting(rolledBack);
+
+    await().atMost(TIMEOUT).until(() -> countRefusals() > refusalCount);
+    assertThat(listPrimaries()).isEmpty();
+  }
+
+  @Test
+  void copiesPrimaryAgainWhenOldDiskNeedsRemovedWal() throws Exception {
+    String primary = waitForPrimary();
+    String standby = DATABASES.stream().filter(name -> !name.equals(primary)).findFirst().get();
+    Path oldDisk = cluster.backUpDatabase(standby);
+    String url = TestDatabases.formatUrl(cluster.readFile(), primary);
+    String oldestWalQuery =
+        "SELECT min(substr(name, 9)) FROM pg_ls_waldir() WHERE length(name) = 24";
+    String neededWal =
+        TestDatabases.runSql(url, "SELECT substr(pg_walfile_name(pg_switch_wal()), 9)");
+    while (TestDatabases.runSql(url, oldestWalQuery).compareTo(neededWal) <= 0) {
+      TestDatabases.runSql(url, "SELECT pg_switch_wal(); CHECKPOINT");
+    }
+
+    cluster.killNode(standby);
+    cluster.replaceDataDirectory(standby, oldDisk);
+    cluster.startNode(standby);
+
+    assertThat(cluster.readLog(standby)).contains("reinitializing");
+  }
+
+  @Test
+  void admitsEmptiedControllerAndCoordinatorAsNewVoters() throws Exception {
+    Uuid oldDirectoryId = findVoterDirectoryId(1);
+    for (String node : List.of("log-1", "coordinator-1")) {
+      cluster.killNode(node);
+      cluster.emptyDataDirectory(node);
+      cluster.startNode(node);
+    }
+    assertThat(findVoterDirectoryId(1)).isNotEqualTo(oldDirectoryId);
+
+    // Both quorums now depend on the nodes that were emptied.
+    cluster.killNode("log-2");
+    cluster.killNode("coordinator-2");
+    load.waitForMoreSavedEdits();
+    await().atMost(TIMEOUT).until(() -> cluster.isNodeReady("coordinator-1"));
+  }
+
+  private static Uuid findVoterDirectoryId(int nodeId) throws Exception {
+    try (Admin admin =
+        Admin.create(cluster.readFile().createKafkaOptions().createAdminProperties("test"))) {
+      return admin.describeMetadataQuorum().quorumInfo().get().voters().stream()
+          .filter(voter -> voter.replicaId() == nodeId)
+          .findFirst()
+          .orElseThrow()
+          .replicaDirectoryId();
+    }
+  }
+
+  private static long countRefusals() throws Exception {
+    long count = 0;
+    for (String node : DATABASES) {
+      count +=
+          cluster.readLog(node).lines().filter(line -> line.contains("promotion refused")).count();
+    }
+    return count;
+  }
+
+  private static List<String> listPrimaries() {
+    return DATABASES.stream()
+        .filter(name -> new DatabaseDriver(cluster.getContext(name)).isPrimary())
+        .toList();
+  }
+
+  private static String waitForPrimary() {
+    return await()
+        .atMost(TIMEOUT)
+        .until(ServerFailoverTest::listPrimaries, primaries -> primaries.size() == 1)
+        .getFirst();
+  }
+}
