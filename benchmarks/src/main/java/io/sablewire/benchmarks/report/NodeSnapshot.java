@@ -1,7 +1,7 @@
 package io.sablewire.benchmarks.report;
 
 import com.google.common.collect.ImmutableMap;
-import io.sablewire.cli.demo.ClusterController;
+import io.sablewire.benchmarks.system.NodeProcesses;
 import io.sablewire.cli.local.ClusterFile;
 import io.sablewire.cli.local.ClusterFile.NodeEntry;
 import java.io.IOException;
@@ -13,18 +13,17 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 
 /**
  * One node's counters at one time. What cannot be read, as on a stopped or remote node, is zero.
  *
  * @param samples the Prometheus samples, keyed by name and labels
- * @param cpuSeconds the CPU time of the process and its live descendants
+ * @param cpuSeconds the CPU time of the node's live processes
  */
 public record NodeSnapshot(
     NodeEntry node, Map<String, Double> samples, double cpuSeconds, long peakRssBytes) {
@@ -43,18 +42,13 @@ public record NodeSnapshot(
   }
 
   private static NodeSnapshot captureNode(HttpClient client, NodeEntry node) {
-    Optional<ProcessHandle> process = ClusterController.findProcess(node);
-    double cpuSeconds =
-        process.stream()
-            .flatMap(root -> Stream.concat(Stream.of(root), root.descendants()))
-            .mapToDouble(
-                member -> member.info().totalCpuDuration().orElse(Duration.ZERO).toMillis() / 1e3)
-            .sum();
+    List<ProcessHandle> processes = NodeProcesses.listProcesses(node);
+    double cpuSeconds = processes.stream().mapToDouble(NodeProcesses::getCpuSeconds).sum();
     return new NodeSnapshot(
         node,
         fetchSamples(client, node),
         cpuSeconds,
-        process.map(NodeSnapshot::readPeakRss).orElse(0L));
+        processes.stream().mapToLong(NodeSnapshot::readPeakRss).max().orElse(0));
   }
 
   private static Map<String, Double> fetchSamples(HttpClient client, NodeEntry node) {

@@ -16,6 +16,7 @@ import io.sablewire.benchmarks.load.Workload;
 import io.sablewire.benchmarks.report.ClusterUsage;
 import io.sablewire.benchmarks.report.NodeSnapshot;
 import io.sablewire.benchmarks.report.Report;
+import io.sablewire.benchmarks.system.NodeProcesses;
 import io.sablewire.benchmarks.system.SablewireTarget;
 import io.sablewire.benchmarks.system.Target;
 import io.sablewire.cli.demo.ClusterController.CommandResult;
@@ -46,6 +47,7 @@ public final class BenchRun implements AutoCloseable {
   private final List<LoadDriver> drivers = new ArrayList<>();
   private final long createdNanos = System.nanoTime();
   private long measurementStartNanos;
+  private double startCpuSeconds;
   private Map<String, NodeSnapshot> startSnapshots = Map.of();
 
   public BenchRun(
@@ -123,6 +125,7 @@ public final class BenchRun implements AutoCloseable {
   long startMeasurement() {
     startSnapshots = captureSnapshots();
     logProgress("measuring");
+    startCpuSeconds = NodeProcesses.getCpuSeconds(ProcessHandle.current());
     measurementStartNanos = System.nanoTime();
     return measurementStartNanos;
   }
@@ -137,6 +140,10 @@ public final class BenchRun implements AutoCloseable {
   /** Stops the load, waits for its changes and returns the window since time zero. */
   Window endMeasurement() {
     Window window = Window.since(measurementStartNanos);
+    report.addMetric(
+        "generator_cores",
+        (NodeProcesses.getCpuSeconds(ProcessHandle.current()) - startCpuSeconds)
+            / window.getSeconds());
     drivers.forEach(driver -> driver.getStreams().forEach(ChangeStream::stop));
     ClusterUsage usage = new ClusterUsage(startSnapshots, captureSnapshots());
     drivers.forEach(LoadDriver::drainStreams);

@@ -4,8 +4,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.sablewire.benchmarks.data.SeededZone;
 import io.sablewire.benchmarks.load.LatencySeries.Window;
+import io.sablewire.benchmarks.system.NodeProcesses;
 import io.sablewire.benchmarks.system.SablewireTarget;
-import io.sablewire.cli.demo.ClusterController;
 import io.sablewire.cli.launch.Role;
 import io.sablewire.cli.local.ClusterFile;
 import io.sablewire.cli.local.ClusterFile.NodeEntry;
@@ -14,7 +14,6 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /** Kills or pauses one node of a local cluster and brings it back. */
 final class FaultInjector {
@@ -32,13 +31,10 @@ final class FaultInjector {
   /** Returns the window in which the node was down, once it is ready again. */
   Window injectFault(String victim, Duration duration) throws IOException, InterruptedException {
     NodeEntry node = selectNode(victim);
-    ProcessHandle root =
-        ClusterController.findProcess(node)
-            .orElseThrow(
-                () ->
-                    new UsageException(
-                        "Victim node=%s is not running on this machine", node.name()));
-    List<ProcessHandle> processes = Stream.concat(Stream.of(root), root.descendants()).toList();
+    List<ProcessHandle> processes = NodeProcesses.listProcesses(node);
+    if (processes.isEmpty()) {
+      throw new UsageException("Victim node=%s is not running on this machine", node.name());
+    }
     boolean isPause = run.options.pausesVictims;
     long startNanos = run.markEvent(node.name() + (isPause ? " paused" : " killed"));
     sendSignal(isPause ? "STOP" : "KILL", processes);

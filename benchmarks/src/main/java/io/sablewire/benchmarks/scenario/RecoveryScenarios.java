@@ -6,6 +6,7 @@ import com.google.common.io.RecursiveDeleteOption;
 import io.sablewire.benchmarks.data.SeededZone;
 import io.sablewire.benchmarks.load.Findings.Kind;
 import io.sablewire.benchmarks.load.LatencySeries.Window;
+import io.sablewire.benchmarks.system.NodeProcesses;
 import io.sablewire.benchmarks.system.SablewireTarget;
 import io.sablewire.cli.client.DnsProbe;
 import io.sablewire.cli.client.RRsetEdit;
@@ -50,20 +51,23 @@ final class RecoveryScenarios {
     SablewireTarget sablewire = run.getSablewire();
     ClusterController controller = sablewire.getController();
     NodeEntry edge = controller.readClusterFile().findNodes(Role.EDGE).getLast();
-    if (ClusterController.findProcess(edge).isEmpty()) {
+    if (NodeProcesses.listProcesses(edge).isEmpty()) {
       throw new UsageException("Edge node=%s is not running on this machine", edge.name());
     }
     run.seedDataset();
     SeededZone giant = LargeZone.load(run, LargeZone.defineGiant(run)).zone();
+    String name = "restored." + giant.name();
+    String target = System.nanoTime() + ".example.";
+    sablewire.waitUntilInSync(
+        giant,
+        sablewire
+            .getClient()
+            .editRRsets(
+                sablewire.getZoneId(giant), List.of(RRsetEdit.replace(name, "PTR", 60, target)))
+            .join());
     controller.runLocal("stop", edge.name());
     Path dataDirectory = Path.of(edge.dataDirectory());
     MoreFiles.deleteDirectoryContents(dataDirectory, RecursiveDeleteOption.ALLOW_INSECURE);
-    String name = "restored." + giant.name();
-    String text = Long.toString(System.nanoTime());
-    sablewire
-        .getClient()
-        .editRRsets(sablewire.getZoneId(giant), List.of(RRsetEdit.replace(name, "TXT", 60, text)))
-        .join();
 
     long startNanos = run.startMeasurement();
     CompletableFuture<String> start =
@@ -73,13 +77,13 @@ final class RecoveryScenarios {
         new DnsProbe(Objects.requireNonNull(edge.dnsAddress()), Duration.ofMillis(100))
             .waitUntil(
                 name,
-                Type.TXT,
+                Type.PTR,
                 response -> response.getRcode() != Rcode.SERVFAIL,
                 BenchRun.SEEDING_TIMEOUT);
     double seconds = Window.since(startNanos).getSeconds();
     start.join();
     run.endMeasurement();
-    if (!DnsProbe.getAnswerRdata(firstAnswer).equals(List.of('"' + text + '"'))) {
+    if (!DnsProbe.getAnswerRdata(firstAnswer).equals(List.of(target))) {
       run.findings.add(
           Kind.REGRESSION,
           "node=%s answered before it had caught up: %s".formatted(edge.name(), firstAnswer));

@@ -21,6 +21,13 @@ import org.jspecify.annotations.Nullable;
 public final class ClusterController implements AutoCloseable {
   public record CommandResult(int exitCode, String output, String errors) {}
 
+  static {
+    // Commands that run in this process log through the node logger, which would bury the output.
+    for (String variable : List.of("SABLEWIRE_LOG_LEVEL", "SABLEWIRE_LIBRARY_LOG_LEVEL")) {
+      System.getProperties().putIfAbsent(variable, System.getenv().getOrDefault(variable, "ERROR"));
+    }
+  }
+
   private final Path directory;
   private final boolean deletesDirectory;
   private boolean needsShutdown;
