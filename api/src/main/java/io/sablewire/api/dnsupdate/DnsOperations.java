@@ -31,6 +31,7 @@ public final class DnsOperations {
   // Unauthenticated clients must not occupy the database connections.
   private static final int MAX_UNSIGNED_QUERIES = 32;
   private static final int MAX_TRANSFERS = 8;
+  private static final Duration TRANSFER_GRACE_PERIOD = Duration.ofSeconds(30);
 
   private final ZoneWriter writer;
   private final ZoneDatabase database;
@@ -60,13 +61,14 @@ public final class DnsOperations {
     }
     if (request.exchange().isTcp() && (type == Type.AXFR || type == Type.IXFR)) {
       String account = request.requireSigner().account();
-      return transfers.submit(() -> transferZone(request, account));
+      return transfers.submit(account, () -> transferZone(request, account));
     }
     if (type == Type.AXFR) {
       throw new RcodeException(Rcode.FORMERR, "AXFR requires TCP");
     }
-    return (request.signer() == null ? unsignedQueries : signedQueries)
-        .submit(() -> responder.answerQuery(request))
+    DnsRequest.Signer signer = request.signer();
+    return (signer == null ? unsignedQueries : signedQueries)
+        .submit(signer == null ? null : signer.account(), () -> responder.answerQuery(request))
         .thenAccept(request::sendResponse);
   }
 
@@ -117,7 +119,7 @@ public final class DnsOperations {
         locator.findZone(account, List.of(domain)).orElseThrow(() -> createNotAuthError(domain));
     // The primary, because clients compare a transfer with the updates that they have just sent.
     try (ZoneSnapshot snapshot = transferSnapshots.openOnPrimary(database.getShard(domain))) {
-      new ZoneTransfer(request)
+      new ZoneTransfer(request, TRANSFER_GRACE_PERIOD)
           .sendZone(
               ZoneView.findZone(snapshot, domain, zone.id())
                   .orElseThrow(() -> createNotAuthError(domain)));

@@ -1,9 +1,12 @@
 package io.sablewire.api.dnsupdate;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.sablewire.core.model.DnsName;
 import io.sablewire.core.model.RRset;
 import io.sablewire.zonedb.query.ZoneView;
-import java.util.concurrent.CompletionException;
+import java.time.Duration;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeoutException;
 import org.xbill.DNS.Flags;
 import org.xbill.DNS.Message;
 import org.xbill.DNS.Name;
@@ -18,13 +21,19 @@ final class ZoneTransfer {
   // Name compression only reaches the first 16 KiB of a message.
   private static final int TARGET_MESSAGE_BYTES = 16 << 10;
   private static final int RECORD_HEADER_BYTES = 10;
+  // An open snapshot stops PostgreSQL from pruning, which slows all writes, so a client must keep
+  // up.
+  private static final long MAX_WAIT_NANOS_PER_BYTE = 1000;
 
   private final DnsRequest request;
   private final TSIG.StreamGenerator signatures;
   private Message message;
   private int messageBytes;
+  private long remainingWaitNanos;
 
-  ZoneTransfer(DnsRequest request) {
+  /** The client may fall behind the minimum rate by {@code gracePeriod} in total. */
+  ZoneTransfer(DnsRequest request, Duration gracePeriod) {
+    remainingWaitNanos = gracePeriod.toNanos();
     this.request = request;
     signatures =
         new TSIG.StreamGenerator(request.requireSigner().key(), request.message().getTSIG());
@@ -61,11 +70,18 @@ final class ZoneTransfer {
   private void sendMessage() {
     message.getHeader().setFlag(Flags.AA);
     signatures.generate(message);
+    byte[] wire = message.toWire();
+    long startNanos = System.nanoTime();
+    remainingWaitNanos += wire.length * MAX_WAIT_NANOS_PER_BYTE;
     try {
-      request.exchange().streamMessage(message.toWire()).join();
-    } catch (CompletionException e) {
+      Uninterruptibles.getUninterruptibly(
+          request.exchange().streamMessage(wire), Duration.ofNanos(remainingWaitNanos));
+    } catch (ExecutionException e) {
       throw new RcodeException(Rcode.SERVFAIL, "The client closed the connection");
+    } catch (TimeoutException e) {
+      throw new RcodeException(Rcode.SERVFAIL, "The client reads the transfer at less than 1 MB/s");
     }
+    remainingWaitNanos -= System.nanoTime() - startNanos;
     message = Responses.createResponse(request.message().getHeader());
     messageBytes = 0;
   }

@@ -2,42 +2,50 @@ package io.sablewire.api.http;
 
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadFactory;
+import org.jspecify.annotations.Nullable;
 
 /** Runs a bounded number of blocking tasks on virtual threads. Further tasks fail with 429. */
 public final class BlockingExecutor {
   private final String name;
-  private final int maxTaskCount;
-  private final Semaphore permits;
+  private final SharedQuota quota;
   private final ThreadFactory threadFactory;
 
   public BlockingExecutor(String name, int maxTaskCount) {
     this.name = name;
-    this.maxTaskCount = maxTaskCount;
-    this.permits = new Semaphore(maxTaskCount);
+    this.quota = new SharedQuota(maxTaskCount);
     this.threadFactory = Thread.ofVirtual().name(name).factory();
   }
 
   public <T> CompletableFuture<T> submit(Callable<T> task) {
-    if (!permits.tryAcquire()) {
+    return submit(null, task);
+  }
+
+  /** Like {@link #submit(Callable)}, but one {@code account} gets at most half of the tasks. */
+  public <T> CompletableFuture<T> submit(@Nullable String account, Callable<T> task) {
+    if (!quota.tryAcquire(account, 1)) {
       return CompletableFuture.failedFuture(
-          new ApiException(
-              429, "%d %s tasks are in progress; retry later".formatted(maxTaskCount, name)));
+          new ApiException(429, "Too many %s tasks are in progress; retry later".formatted(name)));
     }
     CompletableFuture<T> result = new CompletableFuture<>();
     threadFactory
         .newThread(
             () -> {
               try {
-                result.complete(task.call());
+                result.complete(callAndRelease(account, task));
               } catch (Throwable e) {
                 result.completeExceptionally(e);
-              } finally {
-                permits.release();
               }
             })
         .start();
     return result;
+  }
+
+  private <T> T callAndRelease(@Nullable String account, Callable<T> task) throws Exception {
+    try {
+      return task.call();
+    } finally {
+      quota.release(account, 1);
+    }
   }
 }

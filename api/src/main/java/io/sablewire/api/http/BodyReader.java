@@ -1,13 +1,13 @@
 package io.sablewire.api.http;
 
 import com.google.common.primitives.Longs;
+import io.sablewire.api.auth.Principal;
 import io.vertx.core.Vertx;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.ext.web.RoutingContext;
 import java.time.Duration;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
 /** Buffers request bodies within a limit per request and a limit for the whole node. */
@@ -20,12 +20,11 @@ final class BodyReader {
   private static final Duration LARGE_BODY_TIMEOUT = Duration.ofMinutes(2);
 
   // A parsed body needs several times its size.
-  private final long maxBufferedBytes =
-      Math.max(4L * MAX_BODY_BYTES, Runtime.getRuntime().maxMemory() / 16);
-  private final AtomicLong bufferedBytes = new AtomicLong();
+  private final SharedQuota bufferedBytes =
+      new SharedQuota(Math.max(4L * MAX_BODY_BYTES, Runtime.getRuntime().maxMemory() / 16));
 
   /** Passes the whole body to {@code consumer}, or fails the request. */
-  void readBody(RoutingContext context, Consumer<Buffer> consumer) {
+  void readBody(RoutingContext context, Principal principal, Consumer<Buffer> consumer) {
     HttpServerRequest request = context.request();
     if (request.isEnded()) {
       consumer.accept(Buffer.buffer(0));
@@ -36,7 +35,7 @@ final class BodyReader {
     if (declaredBytes != null && declaredBytes > MAX_BODY_BYTES) {
       throw createSizeError();
     }
-    Upload upload = new Upload(context);
+    Upload upload = new Upload(context, principal);
     request.handler(upload::appendChunk);
     request.endHandler(_ -> upload.completeBody(consumer));
     sendContinue(context);
@@ -64,11 +63,13 @@ final class BodyReader {
   /** One body. Confined to its connection's event loop. */
   private final class Upload {
     private final RoutingContext context;
+    private final Principal principal;
     private final Buffer body = Buffer.buffer();
     private long reservedBytes;
     private boolean isFinished;
 
-    Upload(RoutingContext context) {
+    Upload(RoutingContext context, Principal principal) {
+      this.principal = principal;
       this.context = context;
     }
 
@@ -79,7 +80,7 @@ final class BodyReader {
       int length = body.length() + chunk.length();
       if (length > MAX_BODY_BYTES) {
         failUpload(createSizeError());
-      } else if (length > SMALL_BODY_BYTES && reserveBytes(length) > maxBufferedBytes) {
+      } else if (length > SMALL_BODY_BYTES && !tryReserveBytes(length)) {
         failUpload(new ApiException(429, "Too many large requests are in progress; retry later"));
       } else {
         body.appendBuffer(chunk);
@@ -93,8 +94,11 @@ final class BodyReader {
       }
     }
 
-    /** Raises this body's reservation to {@code length} and returns the node's total. */
-    private long reserveBytes(int length) {
+    /** Raises this body's reservation to {@code length}, if the quota allows it. */
+    private boolean tryReserveBytes(int length) {
+      if (!bufferedBytes.tryAcquire(principal.account(), length - reservedBytes)) {
+        return false;
+      }
       if (reservedBytes == 0) {
         Vertx vertx = context.vertx();
         ApiException timeoutError =
@@ -104,12 +108,11 @@ final class BodyReader {
             _ -> {
               isFinished = true;
               vertx.cancelTimer(timerId);
-              bufferedBytes.addAndGet(-reservedBytes);
+              bufferedBytes.release(principal.account(), reservedBytes);
             });
       }
-      long addedBytes = length - reservedBytes;
       reservedBytes = length;
-      return bufferedBytes.addAndGet(addedBytes);
+      return true;
     }
 
     private void failUpload(ApiException error) {

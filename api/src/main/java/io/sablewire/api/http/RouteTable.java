@@ -50,14 +50,19 @@ final class RouteTable implements Routes {
         path,
         List.of(queryNames),
         (context, principal) ->
-            bodyReader.readBody(context, body -> callHandler(handler, context, principal, body)));
+            bodyReader.readBody(
+                context, principal, body -> callHandler(handler, context, principal, body)));
   }
 
   @Override
   public void addBlocking(
       HttpMethod method, String path, BlockingHandler handler, String... queryNames) {
     addAsync(
-        method, path, request -> executor.submit(() -> handler.handleRequest(request)), queryNames);
+        method,
+        path,
+        request ->
+            executor.submit(request.getPrincipal().account(), () -> handler.handleRequest(request)),
+        queryNames);
   }
 
   @Override
@@ -169,7 +174,9 @@ final class RouteTable implements Routes {
           context,
           body.length() <= BodyReader.SMALL_BODY_BYTES
               ? handler.handleRequest(request)
-              : executor.submit(() -> handler.handleRequest(request)).thenCompose(stage -> stage),
+              : executor
+                  .submit(request.getPrincipal().account(), () -> handler.handleRequest(request))
+                  .thenCompose(stage -> stage),
           response -> JsonOutput.sendResponse(context.response(), JsonOutput.JSON, response));
     } catch (RuntimeException e) {
       context.fail(e);

@@ -71,7 +71,8 @@ public final class BuildRoutes implements RouteGroup {
     routes.addAsync(
         HttpMethod.GET,
         "/v1/zones/:id/changes/:version",
-        request -> waitExecutor.submit(() -> getChangeStatus(request)),
+        request ->
+            waitExecutor.submit(request.getPrincipal().account(), () -> getChangeStatus(request)),
         "wait_ms");
     routes.addBlocking(HttpMethod.GET, "/v1/zones/:id/builds", this::listBuilds, "limit");
     routes.addBlocking(HttpMethod.POST, "/v1/domains/:name/accept-history", this::acceptHistory);

@@ -34,7 +34,7 @@ public final class StatusReader {
   private static final Duration MIN_REPORT_TIMEOUT = Duration.ofMillis(100);
 
   private static final Duration MAX_STEP_TIMEOUT = Duration.ofSeconds(1);
-  private static final Duration SWEEP_POLL_INTERVAL = Duration.ofMillis(50);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
   private static final int MAX_CACHED_POSITIONS = 50_000;
   private static final BuildStatus STORE_UNAVAILABLE =
       new BuildStatus(BuildState.PENDING, "No root edge node is available", 0);
@@ -113,7 +113,8 @@ public final class StatusReader {
     Stopwatch stopwatch = Stopwatch.createStarted();
     Optional<Change> change = zones.findChange(row.zone().domain(), version);
     while (true) {
-      Duration remaining = Comparators.max(Duration.ZERO, timeout.minus(stopwatch.elapsed()));
+      Duration stepStart = stopwatch.elapsed();
+      Duration remaining = Comparators.max(Duration.ZERO, timeout.minus(stepStart));
       ChangeStatus status =
           readChangeStatus(row, version, change, Comparators.min(remaining, MAX_STEP_TIMEOUT));
       if (status.status() == BuildState.IN_SYNC
@@ -121,9 +122,9 @@ public final class StatusReader {
           || isCancelled.getAsBoolean()) {
         return status;
       }
-      if (status.status() != BuildState.PENDING) {
-        Thread.sleep(Comparators.min(remaining, SWEEP_POLL_INTERVAL));
-      }
+      // Only a wait for a version or position blocks. Other states, such as a sweep, are polled.
+      Thread.sleep(
+          Comparators.min(remaining, POLL_INTERVAL).minus(stopwatch.elapsed().minus(stepStart)));
     }
   }
 

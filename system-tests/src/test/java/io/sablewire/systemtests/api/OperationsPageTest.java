@@ -37,7 +37,14 @@ class OperationsPageTest {
 
   @BeforeAll
   static void startClusterAndBrowser() throws Exception {
-    cluster = TestCluster.start("--small", "--edges=2", "--root-edges=1");
+    cluster =
+        TestCluster.start(
+            "--small",
+            "--edges=2",
+            "--root-edges=1",
+            "--set=builder:sweep-threshold=10",
+            "--set=builder:sweep-range=10",
+            "--set=builder:sweep-rate=1");
     operator = RawClient.createOperator(cluster, 0);
     ChromeOptions options =
         new ChromeOptions()
@@ -107,6 +114,11 @@ class OperationsPageTest {
     assertThat(browser.findElements(By.tagName("img"))).isEmpty();
     assertThat(browser.manage().logs().get(LogType.BROWSER).getAll()).isEmpty();
 
+    TestZone oversized = startSweep();
+    waitForText(
+        "flagged-zones", oversized.name() + ". .* delayed [\\d.]+% .*does not fit one batch");
+    operator.send("DELETE", oversized.getPath(), "").expectStatus(200);
+
     cluster.killNode("edge-2");
     forkHistory(zone);
     JsonNode forked =
@@ -128,6 +140,20 @@ class OperationsPageTest {
     waitForText("flagged-zones", "None");
     waitForText("builds", "full an operator accepted");
     operator.get("/v1/cluster").expectStatus(200);
+  }
+
+  /** Imports a zone whose sweep, at one key a second, stays open for the rest of the test. */
+  private static TestZone startSweep() {
+    TestZone zone = operator.createZone();
+    operator
+        .send("PUT", zone.getPath() + "/zonefile", "$GENERATE 1-5000 host$ 300 A 192.0.2.1\n")
+        .expectStatus(200);
+    await()
+        .atMost(TestCluster.TIMEOUT)
+        .until(
+            () -> operator.get(zone.getPath() + "/changes/2").body().get("status").asText(),
+            "delayed"::equals);
+    return zone;
   }
 
   /** Gives the domain's latest version another token, as a restore and a later write would. */

@@ -1,0 +1,39 @@
+package io.sablewire.api.http;
+
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** A capacity of which one account can hold at most half, so that others still get a share. */
+final class SharedQuota {
+  private final long capacity;
+  // Has no entry for an account that holds nothing.
+  private final Map<String, Long> usageByAccount = new HashMap<>();
+  private long totalUsage;
+
+  SharedQuota(long capacity) {
+    this.capacity = capacity;
+  }
+
+  /** Takes {@code amount} if it is available. A null {@code account} may use the whole capacity. */
+  synchronized boolean tryAcquire(@Nullable String account, long amount) {
+    if (totalUsage + amount > capacity
+        || (account != null && usageByAccount.getOrDefault(account, 0L) + amount > capacity / 2)) {
+      return false;
+    }
+    addUsage(account, amount);
+    return true;
+  }
+
+  synchronized void release(@Nullable String account, long amount) {
+    addUsage(account, -amount);
+  }
+
+  private void addUsage(@Nullable String account, long amount) {
+    totalUsage += amount;
+    if (account != null) {
+      usageByAccount.merge(account, amount, Long::sum);
+      usageByAccount.remove(account, 0L);
+    }
+  }
+}
