@@ -36,10 +36,7 @@ record Observer(Clients clients) {
                 edge.readKeys(domain.name, keyName, domain.readSequence.get(), false).sequence(),
                 Math::max);
         case 4 -> edge.queryDns(domain.name, "");
-        default ->
-            edge.queryDns(
-                domain.name,
-                name.equals(DomainModel.WILDCARD_NAME) ? DomainModel.WILDCARD_QUERY_NAME : name);
+        default -> queryName(edge, domain, name);
       }
     } catch (IOException e) {
       // A node may refuse to answer at any time.
@@ -67,6 +64,14 @@ record Observer(Clients clients) {
         });
     try (Tasks tasks = new Tasks(clients.history())) {
       clients.edges().forEach(edge -> tasks.startTask(() -> readVersion(edge, domain)));
+    }
+  }
+
+  void readEveryName(Domain domain) {
+    try (Tasks tasks = new Tasks(clients.history())) {
+      for (EdgeReader edge : clients.edges()) {
+        domain.ownerNames.forEach(name -> tasks.startTask(() -> queryName(edge, domain, name)));
+      }
     }
   }
 
@@ -159,6 +164,16 @@ record Observer(Clients clients) {
           }
           return servedVersion < 0 || servedVersion >= version;
         });
+  }
+
+  private static void queryName(EdgeReader edge, Domain domain, String name) {
+    try {
+      edge.queryDns(
+          domain.name,
+          name.equals(DomainModel.WILDCARD_NAME) ? DomainModel.WILDCARD_QUERY_NAME : name);
+    } catch (IOException e) {
+      // A node may refuse to answer at any time.
+    }
   }
 
   /** Returns -1 if the node does not answer. */

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -52,6 +53,7 @@ public final class Workload {
   private final List<Domain> smallDomains = new ArrayList<>();
   private final List<Domain> neighbors = new ArrayList<>();
   private final AtomicInteger openRewriteCount = new AtomicInteger();
+  private final AtomicBoolean hasRewrittenGiant = new AtomicBoolean();
   private final Domain giant;
   private final Domain burstDomain;
 
@@ -73,7 +75,9 @@ public final class Workload {
   /** Creates the domains, runs the load during {@code scenario}, and records the final state. */
   public void runLoad(Scenario scenario) throws Exception {
     createDomains();
-    try (Tasks tasks = new Tasks(clients.history())) {
+    // Readers are closed last, so that they also see the writes that finish after the scenario.
+    try (Tasks readers = new Tasks(clients.history());
+        Tasks tasks = new Tasks(clients.history())) {
       int maxWrites = Math.max(MAX_RUNNING_WRITES, options.writeRate / 4);
       tasks.startPeriodicTask(seeds.split(), options.writeRate, maxWrites, this::writeSmallDomain);
       tasks.startPeriodicTask(seeds.split(), BURST_RATE, 1, this::sendBurst);
@@ -81,7 +85,7 @@ public final class Workload {
       tasks.startPeriodicTask(seeds.split(), GIANT_WRITE_RATE, MAX_RUNNING_READS, this::editGiant);
       tasks.startPeriodicTask(seeds.split(), PROBE_RATE, 4096, this::probeNeighbor);
       for (EdgeReader edge : clients.edges()) {
-        tasks.startPeriodicTask(
+        readers.startPeriodicTask(
             seeds.split(),
             options.readRate,
             MAX_RUNNING_READS,
@@ -155,7 +159,7 @@ public final class Workload {
     OptionalLong version =
         writer.submitWrite(
             giant,
-            random.nextInt(4) == 0
+            hasRewrittenGiant.getAndSet(true) && random.nextInt(4) == 0
                 ? new RebuildZone(giant.firstZoneId)
                 : generator.createImport(giant.firstZoneId, options.giantNameCount));
     if (version.isPresent()) {
@@ -165,6 +169,7 @@ public final class Workload {
       } finally {
         openRewriteCount.decrementAndGet();
       }
+      observer.readEveryName(giant);
     }
   }
 
