@@ -1,5 +1,6 @@
 package io.sablewire.store;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.base.Ticker;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.net.HostAndPort;
@@ -29,6 +30,9 @@ public final class ClusterMonitor implements AutoCloseable {
   /** Reads leave a root that is silent for this long, or this far behind another root. */
   private static final Duration FAILOVER_TIMEOUT = Duration.ofMillis(300);
 
+  /** How long status waits for the descendants of a lost node, which still answer, to reattach. */
+  private static final Duration REATTACH_TIMEOUT = Duration.ofSeconds(1);
+
   private static final long MAINTENANCE_PERIOD_MILLIS = 100;
   private static final Comparator<Site> SITE_PRECEDENCE =
       Comparator.comparing(Site::getIsReachable).thenComparingLong(Site::getPosition);
@@ -42,11 +46,16 @@ public final class ClusterMonitor implements AutoCloseable {
           Thread.ofPlatform().name("store-monitor").daemon().factory());
   // The fields below are guarded by lock.
   private int preferredIndex;
+  private int knownCount;
+  private int expectedServingCount;
+  // Runs while more than one of the expected nodes is missing.
+  private final Stopwatch reattachTime = Stopwatch.createUnstarted();
   private boolean isClosed;
 
   public ClusterMonitor(List<HostAndPort> addresses, StoreTransport transport) {
     for (HostAndPort address : ImmutableSet.copyOf(addresses)) {
-      roots.add(new RootConnection(address, transport, lock, this::handleChange));
+      roots.add(
+          new RootConnection(address, transport, lock, this::updateMembership, this::handleChange));
     }
     Collections.shuffle(roots);
     var _ =
@@ -94,17 +103,10 @@ public final class ClusterMonitor implements AutoCloseable {
   }
 
   private SyncStatus getSyncStatus(long position) {
-    int servingCount = 0;
     long inSyncCount = 0;
-    Set<String> names = new HashSet<>();
     for (RootConnection root : roots) {
-      root.sites.forEach(site -> names.add(site.getName()));
-      if (root.sites.isEmpty() && !isKnownAddress(root.address.toString())) {
-        names.add(root.address.toString());
-      }
       Report report = root.report;
       if (report != null) {
-        servingCount += report.getServingCount();
         inSyncCount +=
             report.getSubtreePosition() >= position
                 ? report.getServingCount()
@@ -114,9 +116,37 @@ public final class ClusterMonitor implements AutoCloseable {
                     .count();
       }
     }
-    int totalCount = Math.max(names.size(), servingCount);
+    // A node that has changed parents is counted twice until its previous parent drops it.
     return new SyncStatus(
-        getClusterPosition() >= position, (int) inSyncCount, totalCount, totalCount - servingCount);
+        getClusterPosition() >= position,
+        (int) Math.min(inSyncCount, knownCount),
+        knownCount,
+        Math.max(0, knownCount - countServingNodes()));
+  }
+
+  private int countServingNodes() {
+    return roots.stream()
+        .mapToInt(root -> root.report == null ? 0 : root.report.getServingCount())
+        .sum();
+  }
+
+  private void updateMembership() {
+    Set<String> names = new HashSet<>();
+    for (RootConnection root : roots) {
+      root.sites.forEach(site -> names.add(site.getName()));
+      if (root.sites.isEmpty() && !isKnownAddress(root.address.toString())) {
+        names.add(root.address.toString());
+      }
+    }
+    knownCount = names.size();
+    int servingCount = Math.min(countServingNodes(), knownCount);
+    if (servingCount >= expectedServingCount - 1
+        || reattachTime.elapsed().compareTo(REATTACH_TIMEOUT) > 0) {
+      expectedServingCount = servingCount;
+      reattachTime.reset();
+    } else if (!reattachTime.isRunning()) {
+      reattachTime.start();
+    }
   }
 
   private boolean isKnownAddress(String address) {
@@ -134,7 +164,7 @@ public final class ClusterMonitor implements AutoCloseable {
   private long getClusterPosition() {
     long position = Long.MAX_VALUE;
     for (RootConnection root : roots) {
-      if (root.isStarting) {
+      if (root.isStarting || reattachTime.isRunning()) {
         return -1;
       }
       if (root.report != null) {
@@ -191,6 +221,7 @@ public final class ClusterMonitor implements AutoCloseable {
     synchronized (lock) {
       if (!isClosed) {
         roots.forEach(RootConnection::maintainStream);
+        updateMembership();
       }
     }
     handleChange();

@@ -2,6 +2,7 @@ package io.sablewire.store;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
@@ -24,6 +25,7 @@ import java.util.Properties;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.Producer;
@@ -44,15 +46,30 @@ public final class EdgeLogWriter implements AutoCloseable {
   private static final int MAX_SMALL_BATCH_BYTES = 16 << 10;
   private static final int MAX_QUEUED_BYTES = 16 << 20;
   private static final int ENTRY_OVERHEAD_BYTES = 64;
-  private static final int MAX_REQUEST_BULK_BYTES = 256 << 10;
+  private static final int MAX_REQUEST_BULK_BYTES = 5 << 18;
+
+  /**
+   * Beside small batches, bulk payload is limited to less than an edge node can apply in the time
+   * of one request, so that the next small frame does not wait for it.
+   */
+  private static final int SHARED_BULK_BYTES_PER_MICROSECOND = 48;
+
   private static final int PRODUCER_BATCH_BYTES = 2 << 20;
 
   /** A small payload, or a finished frame. {@code domain} is set on the last entry of a batch. */
   @SuppressWarnings("ArrayRecordComponent")
   private record Entry(
-      byte[] bytes, boolean isFrame, @Nullable DnsName domain, CompletableFuture<Long> position) {
-    Entry(byte[] bytes, boolean isFrame, @Nullable DnsName domain) {
-      this(bytes, isFrame, domain, new CompletableFuture<>());
+      byte[] bytes,
+      boolean isFrame,
+      int payloadBytes,
+      @Nullable DnsName domain,
+      CompletableFuture<Long> position) {
+    static Entry ofPayload(byte[] payload, @Nullable DnsName domain) {
+      return new Entry(payload, false, payload.length, domain, new CompletableFuture<>());
+    }
+
+    static Entry ofFrame(byte[] frame, int payloadBytes, @Nullable DnsName domain) {
+      return new Entry(frame, true, payloadBytes, domain, new CompletableFuture<>());
     }
   }
 
@@ -70,12 +87,15 @@ public final class EdgeLogWriter implements AutoCloseable {
       }
     }
 
-    /** Removes at least one entry, and more up to {@code maxBytes}, stopping at a blocked one. */
+    /**
+     * Removes at least one entry, and more up to {@code maxBytes} of payload, stopping at a blocked
+     * one.
+     */
     List<Entry> removeEntries(int maxBytes, Predicate<Entry> isBlocked) {
       List<Entry> removed = new ArrayList<>();
-      int removedBytes = 0;
+      long removedBytes = 0;
       while (!entries.isEmpty() && !isBlocked.test(entries.element())) {
-        removedBytes += entries.element().bytes().length;
+        removedBytes += entries.element().payloadBytes();
         if (removedBytes > maxBytes && !removed.isEmpty()) {
           break;
         }
@@ -146,7 +166,7 @@ public final class EdgeLogWriter implements AutoCloseable {
 
   /** Appends a small record that holds no batches. */
   public CompletableFuture<Long> appendControlRecord(LogRecord record) {
-    Entry entry = new Entry(record.toByteArray(), false, null);
+    Entry entry = Entry.ofPayload(record.toByteArray(), null);
     enqueueEntries(List.of(entry));
     return entry.position();
   }
@@ -160,13 +180,16 @@ public final class EdgeLogWriter implements AutoCloseable {
         payload.length,
         Frames.MAX_BATCH_BYTES);
     if (payload.length <= MAX_SMALL_BATCH_BYTES) {
-      return List.of(new Entry(payload, false, batch.domain()));
+      return List.of(Entry.ofPayload(payload, batch.domain()));
     }
     List<byte[]> frames = Frames.encodeFrames(payload, ThreadLocalRandom.current().nextLong());
     List<Entry> entries = new ArrayList<>();
     for (byte[] frame : frames) {
       entries.add(
-          new Entry(frame, true, entries.size() == frames.size() - 1 ? batch.domain() : null));
+          Entry.ofFrame(
+              frame,
+              payload.length / frames.size(),
+              entries.size() == frames.size() - 1 ? batch.domain() : null));
     }
     return entries;
   }
@@ -190,6 +213,7 @@ public final class EdgeLogWriter implements AutoCloseable {
   }
 
   private void sendRequests() {
+    long requestMicros = 0;
     try {
       while (true) {
         List<Entry> smallEntries;
@@ -199,16 +223,23 @@ public final class EdgeLogWriter implements AutoCloseable {
             wait();
           }
           smallEntries = smallLane.removeEntries(Frames.MAX_PAYLOAD_BYTES, _ -> false);
+          int maxBulkBytes =
+              smallEntries.isEmpty()
+                  ? MAX_REQUEST_BULK_BYTES
+                  : Math.clamp(
+                      requestMicros * SHARED_BULK_BYTES_PER_MICROSECOND, 0, MAX_REQUEST_BULK_BYTES);
           bulkEntries =
               bulkLane.removeEntries(
-                  MAX_REQUEST_BULK_BYTES, entry -> smallLane.domains.contains(entry.domain()));
+                  maxBulkBytes, entry -> smallLane.domains.contains(entry.domain()));
           notifyAll();
         }
+        Stopwatch request = Stopwatch.createStarted();
         if (!smallEntries.isEmpty()) {
           sendFrame(smallEntries);
         }
         bulkEntries.forEach(entry -> sendFrame(List.of(entry)));
         producer.flush();
+        requestMicros = request.elapsed(TimeUnit.MICROSECONDS);
       }
     } catch (InterruptedException | InterruptException e) {
       // Only close() interrupts this thread.

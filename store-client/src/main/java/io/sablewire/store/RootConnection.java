@@ -35,13 +35,23 @@ final class RootConnection {
   boolean isStarting = true;
 
   private final Object lock;
+  private final Runnable onMembershipChange;
   private final Runnable onChange;
   private @Nullable WatchStream stream;
   private long lastActivityNanos;
   private long requestedPosition;
 
-  /** {@code onChange} runs without the lock after each report or disconnection. */
-  RootConnection(HostAndPort address, StoreTransport transport, Object lock, Runnable onChange) {
+  /**
+   * {@code onMembershipChange} runs with the lock when the sites or their count may have changed.
+   * {@code onChange} runs without it after each report or disconnection.
+   */
+  RootConnection(
+      HostAndPort address,
+      StoreTransport transport,
+      Object lock,
+      Runnable onMembershipChange,
+      Runnable onChange) {
+    this.onMembershipChange = onMembershipChange;
     this.address = address;
     this.lock = lock;
     this.onChange = onChange;
@@ -94,6 +104,7 @@ final class RootConnection {
     stream = null;
     report = null;
     isStarting = false;
+    onMembershipChange.run();
   }
 
   void close() {
@@ -123,6 +134,7 @@ final class RootConnection {
             lastActivityNanos = System.nanoTime();
             if (newReport.getSitesCount() > 0) {
               sites = newReport.getSitesList();
+              onMembershipChange.run();
             }
           });
     }

@@ -52,6 +52,15 @@ public final class StoreTransport {
           new DefaultThreadFactory("store-rpc", true),
           NioIoHandler.newFactory());
 
+  // gRPC logs a stack trace for each stream that a lost peer leaves; callers log the failed call.
+  // The field keeps the logger, and so its level, from being collected.
+  private static final java.util.logging.Logger GRPC_LOG =
+      java.util.logging.Logger.getLogger("io.grpc.netty");
+
+  static {
+    GRPC_LOG.setLevel(java.util.logging.Level.SEVERE);
+  }
+
   private final Token token;
   private final @Nullable SslContext clientTls;
 

@@ -20,6 +20,7 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -47,6 +48,7 @@ final class StoreClientTest {
     final AtomicInteger answerCount = new AtomicInteger();
     volatile long position = 10;
     volatile long childPosition = 10;
+    volatile int servingCount = 2;
     volatile boolean isFrozen;
 
     FakeRoot(String name) {
@@ -97,7 +99,7 @@ final class StoreClientTest {
             Report.newBuilder()
                 .setPosition(position)
                 .setSubtreePosition(Math.min(position, childPosition))
-                .setServingCount(2)
+                .setServingCount(servingCount)
                 .addSites(site.toBuilder().setName(name).setPosition(position))
                 .addSites(site.toBuilder().setName(name + "-child").setPosition(childPosition))
                 .build());
@@ -148,6 +150,19 @@ final class StoreClientTest {
     roots.get(0).server.shutdownNow();
     assertThat(client.awaitPosition(12, Duration.ofSeconds(1)).join())
         .isEqualTo(new SyncStatus(false, 0, 4, 4));
+  }
+
+  @Test
+  void waitsForTheChildOfALostRootToReattach() {
+    roots.get(0).position = 11;
+    roots.get(0).childPosition = 11;
+    CompletableFuture<SyncStatus> status = client.awaitPosition(11, LONG_TIMEOUT);
+    roots.get(1).server.shutdownNow();
+    while (client.listSites().stream().allMatch(Site::getIsReachable)) {
+      Thread.onSpinWait();
+    }
+    roots.get(0).servingCount = 3;
+    assertThat(status.join()).isEqualTo(new SyncStatus(true, 3, 4, 1));
   }
 
   @Test

@@ -157,7 +157,7 @@ final class EdgeTreeTest {
 
   @Test
   void answersNothingWithoutABarrier() throws Exception {
-    cluster.killNode(RELAY);
+    cluster.stopNode(RELAY);
     appendZone(10);
     cluster.pauseNode("log-1");
     try {

@@ -64,7 +64,7 @@ public final class FrameCache implements AutoCloseable {
       for (int i = 0; i < frames.size(); i++) {
         writes.put(Longs.toByteArray(position + i + 1), frames.get(i));
       }
-      requireNonNull(database).write(settings.write, writes);
+      requireNonNull(database).write(settings.frameWrite, writes);
     } catch (RocksDBException e) {
       throw handleFailure(e);
     }

@@ -7,6 +7,7 @@ import io.sablewire.runtime.UsageException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
@@ -15,6 +16,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.FlushOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.WriteBatch;
@@ -29,6 +31,9 @@ public final class Replica implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
   private static final int HEADER_BYTES = 16;
 
+  /** Bounds how much of the log a crashed node applies again. */
+  private static final Duration FLUSH_PERIOD = Duration.ofSeconds(30);
+
   final RocksDB database;
   final ColumnFamilyHandle builds;
 
@@ -40,6 +45,7 @@ public final class Replica implements AutoCloseable {
   // One party for each snapshot that is not released, and one for close().
   private final Phaser openSnapshots = new Phaser(1);
   private final AtomicBoolean isCompacting = new AtomicBoolean();
+  private long lastFlushNanos = System.nanoTime();
   private volatile ReplicaSnapshot current;
   private volatile boolean isClosing;
   private volatile @Nullable ReplicaException corruption;
@@ -118,10 +124,24 @@ public final class Replica implements AutoCloseable {
     batch.put(
         ReplicaKeys.HEADER,
         header.putLong(cursor.position()).putInt(cursor.frameChecksum()).array());
-    database.write(settings.write, batch);
+    database.write(settings.replicaWrite, batch);
     ReplicaSnapshot previous = current;
     current = createSnapshot(cursor);
     previous.close();
+    if (System.nanoTime() - lastFlushNanos > FLUSH_PERIOD.toNanos()) {
+      lastFlushNanos = System.nanoTime();
+      startFlush();
+    }
+  }
+
+  private void startFlush() {
+    // Without allowWriteStall, the call would block until compaction has caught up.
+    try (FlushOptions options =
+        new FlushOptions().setWaitForFlush(false).setAllowWriteStall(true)) {
+      database.flush(options, handles);
+    } catch (RocksDBException e) {
+      LOG.warn("{}", recordFailure("flush the replica", e).getMessage());
+    }
   }
 
   private ReplicaSnapshot createSnapshot(LogCursor cursor) {

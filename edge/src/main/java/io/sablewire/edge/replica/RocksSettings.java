@@ -28,8 +28,11 @@ public final class RocksSettings {
   final ColumnFamilyOptions builds;
   final Options frames;
 
-  // Without sync: the log restores a lost tail, and the start-up barrier hides it until then.
-  final WriteOptions write = new WriteOptions().setMemtableInsertHintPerBatch(true);
+  // The edge log is the replica's write-ahead log: after a crash the node resumes from its last
+  // atomic flush, and the start-up barrier hides that state (journal/edge-apply.md).
+  final WriteOptions replicaWrite =
+      new WriteOptions().setDisableWAL(true).setMemtableInsertHintPerBatch(true);
+  final WriteOptions frameWrite = new WriteOptions();
 
   /** Half of {@code memoryBytes} is block cache, and the rest bounds the write buffers. */
   public RocksSettings(long memoryBytes, long frameRetentionBytes) {
@@ -43,7 +46,7 @@ public final class RocksSettings {
             .setAllowFAllocate(false)
             .setMaxBackgroundJobs(Math.clamp(memoryBytes / (64 * MIB), 2, 6))
             .setMaxFileOpeningThreads(2)
-            .setMaxTotalWalSize(MAX_WRITE_BUFFER_COUNT * writeBufferBytes)
+            .setAtomicFlush(true)
             .setAvoidUnnecessaryBlockingIO(true)
             .setBytesPerSync(MIB)
             .setMaxLogFileSize(4 * MIB)
@@ -89,7 +92,8 @@ public final class RocksSettings {
         .setWriteBufferSize(writeBufferBytes)
         .setMaxWriteBufferNumber(MAX_WRITE_BUFFER_COUNT)
         .setCompactionStyle(CompactionStyle.FIFO)
-        .setCompactionOptionsFIFO(new CompactionOptionsFIFO().setMaxTableFilesSize(maxBytes))
+        .setCompactionOptionsFIFO(
+            new CompactionOptionsFIFO().setMaxTableFilesSize(maxBytes).setAllowCompaction(true))
         .setTableFormatConfig(createTableConfig(cache));
   }
 }

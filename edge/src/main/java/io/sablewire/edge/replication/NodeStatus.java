@@ -32,6 +32,7 @@ public final class NodeStatus {
   private final boolean isRoot;
   private final AtomicLongMap<String> buildsByScope = AtomicLongMap.create();
   private volatile @Nullable Heartbeat parentHeartbeat;
+  private volatile Duration queueDelay = Duration.ZERO;
   private volatile long detachNanos = System.nanoTime();
 
   public NodeStatus(
@@ -58,7 +59,9 @@ public final class NodeStatus {
     return store.getCursor().position();
   }
 
-  void recordParentHeartbeat(Heartbeat heartbeat) {
+  /** {@code newQueueDelay} is how long the heartbeat waited behind earlier frames. */
+  void recordParentHeartbeat(Heartbeat heartbeat, Duration newQueueDelay) {
+    queueDelay = newQueueDelay;
     parentHeartbeat = heartbeat;
     lagTracker.recordHead(heartbeat.getHeadPosition());
   }
@@ -98,7 +101,7 @@ public final class NodeStatus {
   private Duration getLag() {
     Duration lag = lagTracker.getLag(getPosition());
     return hasUpstream()
-        ? lag
+        ? lag.plus(queueDelay)
         : Comparators.max(lag, Duration.ofNanos(System.nanoTime() - detachNanos));
   }
 
@@ -112,6 +115,7 @@ public final class NodeStatus {
         .setHeadPosition(Math.max(lagTracker.getHeadPosition(), getPosition()))
         .addAllPath(getAncestors())
         .addPath(name)
+        .setSendNanos(System.nanoTime())
         .setIsDegraded(isDegraded())
         .build();
   }

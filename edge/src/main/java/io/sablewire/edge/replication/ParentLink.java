@@ -36,6 +36,7 @@ final class ParentLink implements ClientResponseObserver<ChildMessage, ParentMes
   private final NodeStatus status;
   private final Subscription subscription;
   private final Subtree.Watcher watcher;
+  private final QueueDelayMeter queueDelay = new QueueDelayMeter();
   // Flow control bounds the messages; an empty element marks the end of the stream.
   private final BlockingQueue<Optional<ParentMessage>> messages =
       new ArrayBlockingQueue<>(MAX_QUEUED_MESSAGES + 1);
@@ -112,7 +113,9 @@ final class ParentLink implements ClientResponseObserver<ChildMessage, ParentMes
     if (message.getFirstPosition() != cursor.position() + 1) {
       throw new IOException("unexpected firstPosition=" + message.getFirstPosition());
     }
-    status.recordParentHeartbeat(message.getHeartbeat());
+    status.recordParentHeartbeat(
+        message.getHeartbeat(),
+        queueDelay.measureDelay(message.getHeartbeat().getSendNanos(), System.nanoTime()));
     for (ByteString bytes : message.getFramesList()) {
       byte[] frame = bytes.toByteArray();
       if (!Frames.isIntact(frame)) {
