@@ -158,7 +158,9 @@ final class DnsScenario {
     run.report.addResult(
         "sweep_p99_ms",
         run.report.addLatency("query during the sweep", latencies, new Window(0, 1)).p99Ms());
-    run.report.addMetric("rewrite_s", rewrite.join().getSeconds());
+    double rewriteSeconds = rewrite.join().getSeconds();
+    run.report.addMetric("rewrite_s", rewriteSeconds);
+    run.report.addResult("sweep_overlap", Math.min(1, rewriteSeconds / duration.toSeconds()));
     revision.checkRevisionServed(run);
   }
 

@@ -36,7 +36,7 @@ final class WidthScenario {
 
   void runWidth() throws IOException, InterruptedException {
     run.seedDataset();
-    SeededZone tiny = LargeZone.load(run, run.dataset.defineZone("tiny", 5)).zone();
+    SeededZone tiny = LargeZone.load(run, run.dataset.defineZone("width", 5)).zone();
     SeededZone giant = LargeZone.load(run, LargeZone.defineGiant(run)).zone();
     run.startMeasurement();
     timeZoneEndpoints("tiny", tiny);

@@ -1,0 +1,73 @@
+package io.sablewire.systemtests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.sablewire.benchmarks.BenchCommand;
+import io.sablewire.cli.SablewireCommand;
+import io.sablewire.systemtests.harness.PortRange;
+import io.sablewire.systemtests.harness.TestCluster;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Runs short benchmarks and checks their counts, never their times. */
+final class BenchmarkTest {
+  @TempDir Path directory;
+
+  @Test
+  void headlineTimesEveryStream() throws IOException, InterruptedException {
+    // Other tests change the shared cluster on purpose, so the run reads back but skips verify.
+    JsonNode report =
+        runBenchmark(
+            "headline",
+            "--records=5000",
+            "--burst-size=200",
+            "--no-verify",
+            "--cluster=" + TestCluster.getSharedSmall().getDirectory());
+    for (String stream :
+        List.of("edits", "settings", "neighbor_edits", "giant_edits", "giant_settings")) {
+      assertThat(report.at("/latencies/" + stream + "/count").asInt()).as(stream).isPositive();
+    }
+    assertThat(report.at("/latencies/burst/count").asInt()).isEqualTo(200);
+    assertThat(report.at("/timelines/edits")).isNotEmpty();
+    assertThat(report.at("/nodes/builder-1/peak_rss_bytes").asLong()).isPositive();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"bind", "knot"})
+  void measuresPeer(String peer) throws IOException, InterruptedException {
+    try (PortRange ports = PortRange.reserve()) {
+      JsonNode report =
+          runBenchmark(
+              "steady", "--target=" + peer, "--duration=1", "--base-port=" + ports.getBasePort());
+      assertThat(report.at("/latencies/all/count").asInt()).isPositive();
+    }
+  }
+
+  private JsonNode runBenchmark(String... arguments) throws IOException {
+    Path jsonFile = directory.resolve("report.json");
+    Stream<String> command =
+        Stream.of("--zones=100", "--rate=200", "--warmup=0", "--json=" + jsonFile);
+    StringWriter output = new StringWriter();
+    int exitCode =
+        SablewireCommand.createCommandLine(new BenchCommand())
+            .setOut(new PrintWriter(output))
+            .setErr(new PrintWriter(output))
+            .execute(Stream.concat(Stream.of(arguments), command).toArray(String[]::new));
+    assertThat(exitCode).as("%s", output).isZero();
+    assertThat(output.toString().lines().toList().getLast()).startsWith("RESULT scenario=");
+    JsonNode report = new ObjectMapper().readTree(jsonFile.toFile());
+    assertThat(report.at("/latencies/all/infinite_count").asInt(-1)).isZero();
+    assertThat(report.at("/metrics/registers_read_back").asInt()).isPositive();
+    return report;
+  }
+}

@@ -1,0 +1,169 @@
+package io.sablewire.systemtests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.common.collect.ObjectArrays;
+import io.sablewire.cli.client.DnsProbe;
+import io.sablewire.cli.demo.ClusterController;
+import io.sablewire.cli.launch.Role;
+import io.sablewire.systemtests.harness.CommandResult;
+import io.sablewire.systemtests.harness.TestCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.xbill.DNS.Type;
+
+/** Runs the client commands against a cluster. They run in this process to save start-up time. */
+final class ClientCommandsTest {
+  private final TestCluster cluster = TestCluster.getSharedSmall();
+  private final String domain = TestCluster.createDomainName();
+  private final String account = "account-" + domain;
+  @TempDir Path directory;
+
+  @BeforeEach
+  void createZone() {
+    runCommand("zones", "create", domain, "--account", account, "--status", "active")
+        .requireOutput();
+  }
+
+  @Test
+  void editsAreServedWhenWaitReturns() throws IOException {
+    assertThat(
+            runCommand("records", "set", domain, "www", "A", "192.0.2.1", "--ttl", "77", "--wait")
+                .requireOutput())
+        .contains("version 2 is saved and live on 1 of 1 edge nodes");
+    assertThat(queryAddresses("www")).containsExactly("192.0.2.1");
+
+    runCommand("records", "add", domain, "WWW." + domain, "A", "192.0.2.2", "--wait")
+        .requireOutput();
+    assertThat(queryAddresses("www")).containsExactlyInAnyOrder("192.0.2.1", "192.0.2.2");
+    assertThat(runJson("records", "list", domain, "--name", "www").path("ttl").asInt())
+        .isEqualTo(77);
+
+    runCommand("records", "delete", domain, "www", "A", "--wait").requireOutput();
+    assertThat(queryAddresses("www")).isEmpty();
+  }
+
+  @Test
+  void settingValuesAreTyped() throws IOException {
+    runCommand(
+            "settings",
+            "set",
+            domain,
+            "min_ttl=60",
+            "flatten_cnames=TRUE",
+            "nameservers=a.example, b.example",
+            "description=42")
+        .requireOutput();
+    assertThat(runJson("settings", "show", domain).toString())
+        .contains(
+            "\"min_ttl\":60",
+            "\"flatten_cnames\":true",
+            "[\"a.example.\",\"b.example.\"]",
+            "\"description\":\"42\"");
+    assertFailure(runCommand("settings", "set", domain, "min_ttl=soon"), 1, "min_ttl");
+    assertFailure(runCommand("settings", "set", domain, "minttl=1"), 2, "Unknown setting minttl");
+  }
+
+  @Test
+  void explainSavesNothing() throws IOException {
+    JsonNode edit = runJson("explain", "set", domain, "www", "A", "192.0.2.1");
+    assertThat(edit.path("scope").asText()).isEqualTo("names");
+    assertThat(edit.path("keys_written").asInt()).isEqualTo(1);
+    assertThat(runCommand("explain", "settings", domain, "ns_ttl=5").requireOutput())
+        .contains("apex_and_metadata");
+    assertThat(runJson("zones", "show", domain).path("version").asInt()).isEqualTo(1);
+  }
+
+  @Test
+  void exportedFileImportsWithoutWritingKeys() throws IOException {
+    Path file =
+        Files.write(
+            directory.resolve("in.zone"),
+            IntStream.range(0, 2500).mapToObj(i -> "host" + i + " 60 A 192.0.2.1").toList());
+    CommandResult imported =
+        runCommand("zones", "import", domain, file.toString(), "--wait", "--progress");
+    assertThat(imported.requireOutput()).contains("Imported 2500 records");
+    assertThat(imported.errors()).contains("uploading");
+    assertThat(runCommand("records", "list", domain, "--type", "A", "--json").requireOutput())
+        .hasLineCount(2500);
+
+    String exported = directory.resolve("out.zone").toString();
+    runCommand("zones", "export", domain, exported).requireOutput();
+    runCommand("zones", "import", domain, exported, "--wait").requireOutput();
+    assertThat(runJson("zones", "builds", domain).path("keys_written").asInt(-1)).isZero();
+
+    Files.writeString(file, "a 60 A 192.0.2.1\nb 60 A nonsense\n");
+    assertFailure(runCommand("zones", "import", domain, file.toString()), 1, "line 2");
+    assertThat(queryAddresses("host7")).containsExactly("192.0.2.1");
+  }
+
+  @Test
+  void deletionNeedsConfirmationAndOneMatchingZone() throws IOException {
+    assertFailure(runCommand("zones", "delete", domain), 2, "--yes");
+    String otherId =
+        runJson("zones", "create", domain, "--account", "other-" + account).path("id").asText();
+    assertFailure(runCommand("zones", "delete", domain, "--yes"), 2, otherId);
+    runCommand("zones", "delete", otherId, "--yes", "--wait").requireOutput();
+    assertThat(runJson("zones", "show", domain).path("account").asText()).isEqualTo(account);
+    assertFailure(runCommand("accept-history", domain, "--yes"), 1, "has not forked");
+  }
+
+  @Test
+  void tokenWorksUntilRevoked() throws IOException {
+    JsonNode token = runJson("tokens", "create", account, "--description", "deploy job");
+    String tokenFile =
+        Files.writeString(directory.resolve("token"), token.path("token").asText() + "\r\n")
+            .toString();
+    String url = cluster.readFile().apiUrls().getFirst();
+    assertThat(runCommand("zones", "list", "--url", url, "--token-file", tokenFile).requireOutput())
+        .hasLineCount(2)
+        .contains(account);
+    assertThat(runCommand("tokens", "list", account).requireOutput()).contains("deploy job");
+
+    runCommand("tokens", "revoke", account, token.path("id").asText()).requireOutput();
+    assertFailure(runCommand("zones", "list", "--token-file", tokenFile), 1, "status=401");
+    assertFailure(runCommand("zones", "list", "--url", url), 2, "--url needs --token-file");
+  }
+
+  @Test
+  void bashLoadsTheCompletionScript() throws IOException, InterruptedException {
+    String script = CommandResult.runSablewire("completion").requireOutput();
+    String completion =
+        "\nCOMP_WORDS=(sablewire zones imp); COMP_CWORD=2; COMP_LINE='sablewire zones imp'; _complete_sablewire; echo ${COMPREPLY[*]}\n";
+    assertThat(
+            CommandResult.runProgram(List.of("bash"), script + completion).requireOutput().strip())
+        .isEqualTo("import");
+  }
+
+  private static void assertFailure(CommandResult result, int exitCode, String message) {
+    assertThat(result.errors()).hasLineCount(1).containsIgnoringCase(message);
+    assertThat(result.exitCode()).isEqualTo(exitCode);
+  }
+
+  private List<String> queryAddresses(String label) {
+    DnsProbe probe =
+        new DnsProbe(
+            cluster.readFile().findNodes(Role.EDGE).getFirst().dnsAddress(), TestCluster.TIMEOUT);
+    return DnsProbe.getAnswerRdata(probe.sendQuery(label + "." + domain, Type.A).join());
+  }
+
+  /** Returns the first JSON value that the command prints. */
+  private JsonNode runJson(String... arguments) throws IOException {
+    return new ObjectMapper()
+        .readTree(runCommand(ObjectArrays.concat(arguments, "--json")).requireOutput());
+  }
+
+  private CommandResult runCommand(String... arguments) {
+    ClusterController.CommandResult result =
+        ClusterController.attachCluster(cluster.getDirectory()).runCommand(arguments);
+    return new CommandResult(result.exitCode(), result.output(), result.errors());
+  }
+}
