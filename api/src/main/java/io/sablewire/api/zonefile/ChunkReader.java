@@ -1,5 +1,7 @@
 package io.sablewire.api.zonefile;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import io.sablewire.core.model.InvalidInputException;
 import io.sablewire.core.rdata.EntryTokenizer;
 import java.io.IOException;
@@ -51,6 +53,11 @@ final class ChunkReader {
     isFinished = length < text.length;
     Chunk whole = new Chunk(text, length, line, directives);
     if (isFinished) {
+      if (remainder == null && new String(text, 0, length, ISO_8859_1).isBlank()) {
+        // A failed export or download leaves such a file.
+        throw new ZoneFileException(
+            1, "the file is empty; to delete every record, import a file that has only a comment");
+      }
       return whole;
     }
     try {

@@ -1,5 +1,6 @@
 package io.sablewire.api.zonefile;
 
+import io.sablewire.runtime.UsageException;
 import picocli.CommandLine.Option;
 
 /** The flags that bound zone file imports. */
@@ -19,10 +20,10 @@ public final class ImportOptions {
           4);
 
   @Option(
-      names = "--import-sort-space-mib",
+      names = "--spill-space-mib",
       paramLabel = "MIB",
-      description = "Disk space for sorting all running imports. Default: ${DEFAULT-VALUE}.")
-  long sortSpaceMib = 16 << 10;
+      description = "Disk space for all running imports and exports. Default: ${DEFAULT-VALUE}.")
+  int spillSpaceMib = 16 << 10;
 
   @Option(
       names = "--packed-import-records",
@@ -31,4 +32,12 @@ public final class ImportOptions {
           "Store an import of at least this many records in packed segments."
               + " Default: ${DEFAULT-VALUE}.")
   long packedRecordCount = 100_000;
+
+  void validate() {
+    if (threadCount < 1 || spillSpaceMib < 1) {
+      throw new UsageException(
+          "--import-threads=%d and --spill-space-mib=%d must be positive",
+          threadCount, spillSpaceMib);
+    }
+  }
 }

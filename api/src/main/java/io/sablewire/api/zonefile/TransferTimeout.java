@@ -6,21 +6,17 @@ import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** Ends the transfer of a client that stalls or trickles while it holds a slot or a snapshot. */
+/** Ends the transfer of a client that stalls or trickles while it holds a slot. */
 final class TransferTimeout {
   private static final Duration MAX_STALL = Duration.ofSeconds(90);
+  private static final int MIN_BYTES_PER_SECOND = 10_000;
 
   /** A blocking call that returns null after a timeout. */
   interface TimedWait<T> {
     @Nullable T await(long timeout, TimeUnit unit) throws InterruptedException;
   }
 
-  private final int minBytesPerSecond;
   private long remainingNanos = MAX_STALL.toNanos();
-
-  TransferTimeout(int minBytesPerSecond) {
-    this.minBytesPerSecond = minBytesPerSecond;
-  }
 
   <T> T awaitClient(TimedWait<T> wait) throws InterruptedIOException {
     long startNanos = System.nanoTime();
@@ -36,13 +32,13 @@ final class TransferTimeout {
       throw new ApiException(
           408,
           "The transfer stalled for %d seconds or stayed below %d bytes per second"
-              .formatted(MAX_STALL.toSeconds(), minBytesPerSecond));
+              .formatted(MAX_STALL.toSeconds(), MIN_BYTES_PER_SECOND));
     }
     return result;
   }
 
   void addTransferredBytes(int byteCount) {
-    long earnedNanos = TimeUnit.SECONDS.toNanos(byteCount) / minBytesPerSecond;
+    long earnedNanos = TimeUnit.SECONDS.toNanos(byteCount) / MIN_BYTES_PER_SECOND;
     remainingNanos = Math.min(MAX_STALL.toNanos(), remainingNanos + earnedNanos);
   }
 }

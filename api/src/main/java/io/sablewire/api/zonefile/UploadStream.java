@@ -14,14 +14,13 @@ import java.util.concurrent.LinkedBlockingQueue;
  * A request body as a blocking stream with back-pressure. A cut-off body is an error, not an end.
  */
 final class UploadStream extends InputStream {
-  private static final int MIN_BYTES_PER_SECOND = 10_000;
   private static final int PREFETCH_COUNT = 32;
   private static final Buffer END = Buffer.buffer(0);
   private static final Buffer FAILURE = Buffer.buffer(0);
 
   private final HttpServerRequest request;
   private final Context eventLoop;
-  private final TransferTimeout timeout = new TransferTimeout(MIN_BYTES_PER_SECOND);
+  private final TransferTimeout timeout = new TransferTimeout();
   // Bounded by the demand that is passed to fetch.
   private final BlockingQueue<Buffer> buffers = new LinkedBlockingQueue<>();
   private Buffer buffer = Buffer.buffer(0);

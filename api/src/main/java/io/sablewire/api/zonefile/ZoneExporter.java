@@ -21,7 +21,6 @@ import io.sablewire.zonedb.query.ZoneRow;
 import io.sablewire.zonedb.query.ZoneView;
 import io.sablewire.zonedb.snapshot.SnapshotSource;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.time.Duration;
 import java.util.List;
 import org.xbill.DNS.Type;
@@ -41,7 +40,7 @@ final class ZoneExporter {
   }
 
   /** Exports a version that is not older than {@code row}, from a standby if one has it. */
-  void exportZone(ZoneRow row, OutputStream output) throws IOException {
+  void exportZone(ZoneRow row, DownloadStream output) throws IOException {
     Zone zone = row.zone();
     Shard shard = database.getShard(zone.domain());
     try (ZoneSnapshot snapshot = SNAPSHOTS.openPreferringStandby(shard)) {
@@ -59,7 +58,7 @@ final class ZoneExporter {
     }
   }
 
-  private static void writeZone(ZoneView view, OutputStream output) throws IOException {
+  private static void writeZone(ZoneView view, DownloadStream output) throws IOException {
     DnsName domain = view.zone().domain();
     ApexSettings apex = ApexSettings.from(view.zone().settings());
     Bytes soa = ApexSettings.withSerial(apex.soa().rdata().getFirst(), view.version());
@@ -76,7 +75,7 @@ final class ZoneExporter {
         String owner = domain.resolve(records.name()).toString();
         records.rrsets().forEach(rrset -> appendRRset(text, owner, rrset));
       }
-      output.write(text.toString().getBytes(US_ASCII));
+      output.writeBytes(text.toString().getBytes(US_ASCII));
       text.setLength(0);
       from = page.next();
     }

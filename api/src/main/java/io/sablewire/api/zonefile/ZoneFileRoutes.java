@@ -1,5 +1,6 @@
 package io.sablewire.api.zonefile;
 
+import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.sablewire.api.auth.Principal;
 import io.sablewire.api.http.ApiException;
 import io.sablewire.api.http.ApiRequest;
@@ -24,6 +25,7 @@ import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpMethod;
 import io.vertx.ext.web.RoutingContext;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -41,6 +43,7 @@ public final class ZoneFileRoutes implements RouteGroup {
   public record ParsedFile(List<NameRecords> names, long recordCount, List<String> notes) {}
 
   private final ZoneQueries zones;
+  private final SpillSpace space;
   private final ZoneImporter importer;
   private final ZoneExporter exporter;
   private final BlockingExecutor executor = new BlockingExecutor("zone file", MAX_WAITING_COUNT);
@@ -48,7 +51,8 @@ public final class ZoneFileRoutes implements RouteGroup {
   private final TransferSlots exportSlots =
       new TransferSlots("export", ZoneExporter.MAX_RUNNING_COUNT);
 
-  private ZoneFileRoutes(ZoneDatabase database, ZoneImporter importer) {
+  private ZoneFileRoutes(ZoneDatabase database, ZoneImporter importer, SpillSpace space) {
+    this.space = space;
     this.importer = importer;
     zones = new ZoneQueries(database);
     exporter = new ZoneExporter(database);
@@ -62,12 +66,20 @@ public final class ZoneFileRoutes implements RouteGroup {
       Path dataDirectory,
       ImportOptions options)
       throws IOException {
+    options.validate();
+    SpillSpace space =
+        new SpillSpace(Files.createDirectories(dataDirectory), (long) options.spillSpaceMib << 20);
+    GaugeWithCallback.builder()
+        .name("sablewire_api_spill_bytes")
+        .help("Disk space that running zone file imports and exports use")
+        .callback(callback -> callback.call((double) space.getUsedBytes()))
+        .register(node.getMetrics());
     for (Shard shard : database.getShards()) {
       GenerationCleaner cleaner = new GenerationCleaner(shard, GenerationCleaner.IMPORT_EXPIRY);
       node.startThread("generation-cleaner-" + shard.getIndex(), cleaner::runCleanup);
     }
     return new ZoneFileRoutes(
-        database, node.closeOnShutdown(new ZoneImporter(database, writer, dataDirectory, options)));
+        database, node.closeOnShutdown(new ZoneImporter(database, writer, space, options)), space);
   }
 
   @Override
@@ -90,7 +102,7 @@ public final class ZoneFileRoutes implements RouteGroup {
     ZoneTarget target = request.getZoneTarget();
     UploadStream body = new UploadStream(context);
     runTask(
-            context,
+            request,
             () -> {
               ZoneRow row = ZoneAccess.readZone(zones, request);
               return importSlots.runTransfer(
@@ -119,15 +131,18 @@ public final class ZoneFileRoutes implements RouteGroup {
   public void exportZone(ApiRequest request, Callable<ZoneRow> zoneReader, String contentType) {
     RoutingContext context = request.getContext();
     context.request().resume();
-    DownloadStream body = new DownloadStream(context.response(), contentType);
     runTask(
-            context,
+            request,
             () -> {
               ZoneRow row = zoneReader.call();
               return exportSlots.runTransfer(
                   request.getPrincipal(),
                   () -> {
-                    exporter.exportZone(row, body);
+                    try (DownloadStream body =
+                        new DownloadStream(context.response(), contentType, space)) {
+                      exporter.exportZone(row, body);
+                      body.sendBacklog();
+                    }
                     return row;
                   });
             })
@@ -135,8 +150,11 @@ public final class ZoneFileRoutes implements RouteGroup {
   }
 
   /** Runs {@code task} off the event loop. A failure fails the request or resets its response. */
-  private <T> Future<T> runTask(RoutingContext context, Callable<T> task) {
+  private <T> Future<T> runTask(ApiRequest request, Callable<T> task) {
+    RoutingContext context = request.getContext();
     Context eventLoop = context.vertx().getOrCreateContext();
-    return Future.fromCompletionStage(executor.submit(task), eventLoop).onFailure(context::fail);
+    return Future.fromCompletionStage(
+            executor.submit(request.getPrincipal().account(), task), eventLoop)
+        .onFailure(context::fail);
   }
 }

@@ -10,19 +10,15 @@ import io.sablewire.api.zonefile.ImportReport.SkippedRecord;
 import io.sablewire.api.zonefile.ImportReport.Warning;
 import io.sablewire.core.model.DnsName;
 import io.sablewire.core.model.NameRecords;
-import io.sablewire.runtime.UsageException;
 import io.sablewire.zonedb.ZoneDatabase;
 import io.sablewire.zonedb.bulk.GenerationLoader;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -43,26 +39,16 @@ final class ZoneImporter implements AutoCloseable {
 
   private final ZoneDatabase database;
   private final ZoneWriter writer;
-  private final Path spillDirectory;
+  private final SpillSpace space;
   private final ZoneFileSorter sorter;
   private final long packedRecordCount;
-  private final long maxSpillBytes;
-  private final AtomicLong availableSpillBytes;
 
-  ZoneImporter(ZoneDatabase database, ZoneWriter writer, Path spillDirectory, ImportOptions options)
-      throws IOException {
-    if (options.threadCount < 1 || options.sortSpaceMib < 1) {
-      throw new UsageException(
-          "--import-threads=%d and --import-sort-space-mib=%d must be positive",
-          options.threadCount, options.sortSpaceMib);
-    }
+  ZoneImporter(ZoneDatabase database, ZoneWriter writer, SpillSpace space, ImportOptions options) {
     this.database = database;
     this.writer = writer;
-    this.spillDirectory = Files.createDirectories(spillDirectory);
+    this.space = space;
     sorter = new ZoneFileSorter(options.threadCount, ZoneFileSorter.DEFAULT_CHUNK_BYTES);
     packedRecordCount = options.packedRecordCount;
-    maxSpillBytes = Math.multiplyExact(options.sortSpaceMib, 1 << 20);
-    availableSpillBytes = new AtomicLong(maxSpillBytes);
   }
 
   /** Replaces all records of the zone or, if it throws anything but an unknown outcome, none. */
@@ -70,7 +56,7 @@ final class ZoneImporter implements AutoCloseable {
       throws IOException, SQLException, InterruptedException {
     long startNanos = System.nanoTime();
     ImportReport report = new ImportReport(domain, importsApex);
-    try (SpillFile spillFile = new SpillFile(spillDirectory, availableSpillBytes, maxSpillBytes)) {
+    try (SpillFile spillFile = new SpillFile(space)) {
       sorter.sortRecords(domain, input, report, spillFile);
       long sortedNanos = System.nanoTime();
       GenerationLoader loader =
@@ -113,7 +99,7 @@ final class ZoneImporter implements AutoCloseable {
   ZoneFileRoutes.ParsedFile parseFile(DnsName domain, byte[] file, int maxRecordCount)
       throws IOException, InterruptedException {
     ImportReport report = new ImportReport(domain, false);
-    try (SpillFile spillFile = new SpillFile(spillDirectory, availableSpillBytes, maxSpillBytes)) {
+    try (SpillFile spillFile = new SpillFile(space)) {
       sorter.sortRecords(domain, new ByteArrayInputStream(file), report, spillFile);
       NameAssembler assembler = new NameAssembler(domain, spillFile.mergeRuns(), report);
       List<NameRecords> names = new ArrayList<>();

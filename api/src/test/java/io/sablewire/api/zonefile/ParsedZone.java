@@ -12,7 +12,6 @@ import java.io.ByteArrayInputStream;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
 
 /** The result of the import pipeline up to the database. */
 record ParsedZone(DnsName domain, List<NameRecords> names, long recordCount, ImportReport report) {
@@ -30,7 +29,7 @@ record ParsedZone(DnsName domain, List<NameRecords> names, long recordCount, Imp
     ImportReport report = new ImportReport(domain, importsApex);
     Path directory = Path.of(System.getProperty("java.io.tmpdir"));
     try (ZoneFileSorter sorter = new ZoneFileSorter(3, chunkBytes);
-        SpillFile spillFile = new SpillFile(directory, new AtomicLong(1 << 30), 1 << 30)) {
+        SpillFile spillFile = new SpillFile(new SpillSpace(directory, 1 << 30))) {
       sorter.sortRecords(domain, new ByteArrayInputStream(text), report, spillFile);
       NameAssembler assembler = new NameAssembler(domain, spillFile.mergeRuns(), report);
       List<NameRecords> names = ImmutableList.copyOf(assembler);

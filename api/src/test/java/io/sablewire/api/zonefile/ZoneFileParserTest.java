@@ -9,9 +9,9 @@ import io.sablewire.api.http.ApiException;
 import io.sablewire.core.model.DnsName;
 import java.io.ByteArrayInputStream;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
-import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -156,6 +156,14 @@ class ZoneFileParserTest {
   }
 
   @Test
+  void clearsAZoneOnlyOnPurpose() throws Exception {
+    assertThatThrownBy(() -> ParsedZone.parse("")).hasMessageContaining("the file is empty");
+    assertThatThrownBy(() -> ParsedZone.parse("\uFEFF\r\n"))
+        .hasMessageContaining("the file is empty");
+    assertThat(ParsedZone.parse("; no records").names()).isEmpty();
+  }
+
+  @Test
   void refusesUtf16AndEndlessEntries() {
     assertThatThrownBy(() -> ParsedZone.parse("example.com", SAMPLE.getBytes(UTF_16), 99))
         .hasMessageContaining("line 1: the file is UTF-16");
@@ -168,19 +176,29 @@ class ZoneFileParserTest {
   void boundsAndReleasesSortSpace(@TempDir Path directory) throws Exception {
     DnsName domain = DnsName.parse("example.com");
     byte[] text = "$GENERATE 1-5000 a$ 1 TXT $".getBytes(UTF_8);
-    AtomicLong availableBytes = new AtomicLong(1_000);
-    for (int status : new int[] {413, 429}) {
-      try (ZoneFileSorter sorter = new ZoneFileSorter(1, 99);
-          SpillFile file =
-              new SpillFile(directory, availableBytes, status == 413 ? 999 : 1 << 20)) {
-        ImportReport report = new ImportReport(domain, false);
+    ImportReport report = new ImportReport(domain, false);
+    SpillSpace space = new SpillSpace(directory, 100_000);
+    List<SpillFile> files = new ArrayList<>();
+    try (ZoneFileSorter sorter = new ZoneFileSorter(1, 99)) {
+      for (int status : new int[] {413, 429}) {
         assertThatThrownBy(
-                () -> sorter.sortRecords(domain, new ByteArrayInputStream(text), report, file))
+                () -> {
+                  for (int i = 0; i < 100; i++) {
+                    if (i == 0 || status == 429) {
+                      files.add(new SpillFile(space));
+                    }
+                    sorter.sortRecords(
+                        domain, new ByteArrayInputStream(text), report, files.getLast());
+                  }
+                })
             .isInstanceOfSatisfying(
                 ApiException.class, error -> assertThat(error.getStatus()).isEqualTo(status));
         assertThat(directory).isEmptyDirectory();
+        while (!files.isEmpty()) {
+          files.removeLast().close();
+        }
+        assertThat(space.getUsedBytes()).isZero();
       }
-      assertThat(availableBytes).hasValue(1_000);
     }
   }
 

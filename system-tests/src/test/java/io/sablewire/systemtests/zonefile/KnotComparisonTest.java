@@ -141,9 +141,11 @@ class KnotComparisonTest {
   private static List<String> describeResponse(Message response) {
     List<String> lines = new ArrayList<>();
     lines.add(Rcode.string(response.getRcode()) + " " + response.getHeader().printFlags());
+    // Knot repeats the last record of a CNAME loop through a wildcard.
     for (int section : List.of(Section.ANSWER, Section.AUTHORITY)) {
       response.getSection(section).stream()
           .map(record -> Section.string(section) + " " + record)
+          .distinct()
           .sorted()
           .forEach(lines::add);
     }

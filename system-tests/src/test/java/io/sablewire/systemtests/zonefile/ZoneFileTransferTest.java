@@ -16,8 +16,12 @@ import io.sablewire.zonedb.Pipeline;
 import io.sablewire.zonedb.ZoneDatabase;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.Socket;
 import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -76,7 +80,9 @@ class ZoneFileTransferTest {
     assumeTrue(Files.isDirectory(TEST_DATA), TEST_DATA + " is absent");
     String zoneId = files.createZone(origin);
     byte[] text = Files.readAllBytes(TEST_DATA.resolve(file));
-    JsonNode result = api.importZoneFile(zoneId, new ByteArrayInputStream(text), false);
+    // BIND requires addresses for in-zone nameservers, and the default ones are below "example".
+    boolean importsApex = origin.equals("example");
+    JsonNode result = api.importZoneFile(zoneId, new ByteArrayInputStream(text), importsApex);
     assertThat(result.get("record_count").asInt() + result.get("skipped").size())
         .isEqualTo(recordCount);
     api.waitUntilInSync(zoneId, result.get("version").asLong(), TestCluster.TIMEOUT);
@@ -127,6 +133,34 @@ class ZoneFileTransferTest {
     api.deleteZone(zoneId).join();
     awaitRemoval(generation);
     awaitRemoval(nextGeneration);
+  }
+
+  @Test
+  void stalledExportHoldsNoSnapshotAndShowsOneVersion() throws Exception {
+    String zoneId = files.createZone(zoneName);
+    // About 40 MB, which is more than the socket buffers hold.
+    files.importText(
+        zoneId,
+        GENERATED.formatted(10_000, "\\000".repeat(240) + (" " + "\\000".repeat(240)).repeat(3)));
+    String before = files.exportText(zoneId);
+    HttpRequest request =
+        HttpRequest.newBuilder(
+                URI.create(
+                    cluster.readFile().apiUrls().getFirst()
+                        + ApiClient.getZonePath(zoneId)
+                        + "/zonefile"))
+            .header("Authorization", "Bearer " + cluster.readFile().operatorToken())
+            .build();
+    try (HttpClient http = HttpClient.newHttpClient();
+        InputStream body = http.send(request, HttpResponse.BodyHandlers.ofInputStream()).body()) {
+      String sql =
+          "SELECT count(xact_start) FROM pg_stat_activity WHERE application_name = 'sablewire-export'";
+      await().atMost(TestCluster.TIMEOUT).until(() -> queryNumber(sql) == 0);
+      api.deleteZone(zoneId).join();
+      assertThat(new String(body.readAllBytes(), UTF_8).equals(before))
+          .as("the export is unchanged")
+          .isTrue();
+    }
   }
 
   @Test
@@ -195,7 +229,7 @@ class ZoneFileTransferTest {
     cluster.startNode(node);
     awaitRemoval(generation);
     assertThat(files.exportText(zoneId)).isEqualTo(before);
-    assertThat(cluster.getDataDirectory(node)).isDirectoryNotContaining("glob:**/import-*");
+    assertThat(cluster.getDataDirectory(node)).isDirectoryNotContaining("glob:**/spill-*");
   }
 
   /** Sends an import whose last {@code missingByteCount} bytes the caller sends, or does not. */

@@ -1,0 +1,136 @@
+package io.sablewire.api.zonefile;
+
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import com.github.luben.zstd.ZstdCompressCtx;
+import com.github.luben.zstd.ZstdDecompressCtx;
+import io.sablewire.api.http.ApiException;
+import java.io.ByteArrayOutputStream;
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** The bounded disk space that all transfers of a node share. Thread-safe. */
+final class SpillSpace {
+  private static final int BLOCK_HEADER_BYTES = 2 * Integer.BYTES;
+
+  private final Path directory;
+  private final long maxBytes;
+  private final AtomicLong usedBytes = new AtomicLong();
+
+  SpillSpace(Path directory, long maxBytes) {
+    this.directory = directory;
+    this.maxBytes = maxBytes;
+  }
+
+  long getUsedBytes() {
+    return usedBytes.get();
+  }
+
+  /** Creates a file that is unlinked at once, so that a crash leaves nothing behind. */
+  BlockFile createFile() throws IOException {
+    Path path = directory.resolve("spill-" + UUID.randomUUID());
+    return new BlockFile(FileChannel.open(path, CREATE_NEW, READ, WRITE, DELETE_ON_CLOSE));
+  }
+
+  /** Compressed blocks that will be adjacent in a file. Not thread-safe. */
+  static final class BlockBuffer implements AutoCloseable {
+    private final ZstdCompressCtx compressor = new ZstdCompressCtx().setLevel(1).setChecksum(true);
+    private final ByteArrayOutputStream output = new ByteArrayOutputStream();
+    private ByteBuffer block = ByteBuffer.allocate(0);
+
+    void addBlock(byte[] bytes, int offset, int length) {
+      // Above zstd's bound for incompressible input.
+      int capacity = length + length / 8 + 1024;
+      if (block.capacity() < BLOCK_HEADER_BYTES + capacity) {
+        block = ByteBuffer.allocate(2 * capacity);
+      }
+      int compressedLength =
+          compressor.compressByteArray(
+              block.array(), BLOCK_HEADER_BYTES, capacity, bytes, offset, length);
+      block.putInt(0, compressedLength).putInt(Integer.BYTES, length);
+      output.write(block.array(), 0, BLOCK_HEADER_BYTES + compressedLength);
+    }
+
+    @Override
+    public void close() {
+      compressor.close();
+    }
+  }
+
+  /** A temporary file of blocks. Several threads may append, and one may read. */
+  final class BlockFile implements AutoCloseable {
+    private final FileChannel channel;
+    private final AtomicLong byteCount = new AtomicLong();
+    private final ZstdDecompressCtx decompressor = new ZstdDecompressCtx();
+
+    private BlockFile(FileChannel channel) {
+      this.channel = channel;
+    }
+
+    long getByteCount() {
+      return byteCount.get();
+    }
+
+    /** Writes {@code blocks} and returns a reader of them. */
+    BlockReader appendBlocks(BlockBuffer blocks) throws IOException {
+      ByteBuffer bytes = ByteBuffer.wrap(blocks.output.toByteArray());
+      long start = byteCount.getAndAdd(bytes.limit());
+      if (usedBytes.addAndGet(bytes.limit()) > maxBytes) {
+        throw start + bytes.limit() > maxBytes
+            ? new ApiException(
+                413, "The zone file needs more than %d bytes of disk".formatted(maxBytes))
+            : new ApiException(429, "Other transfers use this node's disk space; retry later");
+      }
+      while (bytes.hasRemaining()) {
+        channel.write(bytes, start + bytes.position());
+      }
+      return new BlockReader(start, start + bytes.limit());
+    }
+
+    @Override
+    public void close() throws IOException {
+      usedBytes.addAndGet(-byteCount.getAndSet(0));
+      decompressor.close();
+      channel.close();
+    }
+
+    /** A position in the blocks of one {@link #appendBlocks} call. */
+    final class BlockReader {
+      private final long end;
+      private long position;
+
+      private BlockReader(long start, long end) {
+        this.position = start;
+        this.end = end;
+      }
+
+      boolean hasNextBlock() {
+        return position < end;
+      }
+
+      byte[] readBlock() throws IOException {
+        ByteBuffer header = readBytes(BLOCK_HEADER_BYTES);
+        return decompressor.decompress(readBytes(header.getInt()).array(), header.getInt());
+      }
+
+      private ByteBuffer readBytes(int length) throws IOException {
+        ByteBuffer buffer = ByteBuffer.allocate(length);
+        while (buffer.hasRemaining()) {
+          if (channel.read(buffer, position + buffer.position()) < 0) {
+            throw new EOFException("The spill file ends before position=" + end);
+          }
+        }
+        position += length;
+        return buffer.flip();
+      }
+    }
+  }
+}
