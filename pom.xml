@@ -246,7 +246,7 @@
                 <id>default-testCompile</id>
                 <configuration>
                   <compilerArgs combine.children="append">
-                    <arg>-Xplugin:ErrorProne -XepExcludedPaths:.*/generated-sources/.* -XepDisableWarningsInGeneratedCode -Xep:NullAway:OFF -XepOpt:NullAway:AnnotatedPackages=io.sablewire</arg>
+                    <arg>-Xplugin:ErrorProne -XepExcludedPaths:.*/generated-sources/.* -XepDisableWarningsInGeneratedCode -Xep:NullAway:OFF -Xep:InlineFormatString:OFF -XepOpt:NullAway:AnnotatedPackages=io.sablewire</arg>
                   </compilerArgs>
                 </configuration>
               </execution>

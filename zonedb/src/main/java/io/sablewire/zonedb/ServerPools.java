@@ -81,7 +81,7 @@ final class ServerPools implements AutoCloseable {
             // HikariCP derives this from BORROW_TIMEOUT_MS, which is too short for a login.
           }
 
-          /** HikariCP waits this many seconds for its own threads when it closes. */
+          // HikariCP waits this many seconds for its own threads when it closes.
           @Override
           public int getLoginTimeout() {
             return 5;

@@ -1,0 +1,21 @@
+# Baseline
+
+The tag `baseline` is commit `8c13c8a4ceea`, the first on which `bench` ran on the default cluster. Later versions are
+measured against it with the same command.
+
+Hardware: one otherwise idle virtual machine, 32 AMD EPYC cores, 128 GiB, one disk, shared by all nodes and the load
+generator. `verify` was clean after every run.
+
+| Command | Runs | p50, ms | p99, ms | p99.9, ms |
+| --- | --- | --- | --- | --- |
+| `bench steady --duration 20` (920 changes/s) | 3 | 24.0, 22.8, 21.6 | 42.2, 45.1, 50.3 | 166.9, 59.6, 60.7 |
+| `bench steady --rate 100 --duration 10` | 1 | 21.1 | 38.4 | 47.9 |
+| `bench throughput --duration 15` (10,000 changes/s) | 1 | 121 | 345 | 502 |
+| `bench headline --records 6M --zones 100k` | 1 | 32.4 (edits to the giant) | 99.2 | 174 |
+
+The first attempt ran beside other work, at a load average of 57, and gave p50 60 ms and p99 305 ms. Figures from a
+busy machine are not used for decisions.
+
+Stage medians at 920 changes/s, as histogram upper bounds: lock and read 1.1 ms, commit 2.8, change log 2.8 to 4, build
+2.8 (of which the store read is 1.0 to 1.4), edge log 11.3, apply 0.3. Latency at 100 changes/s is the same as at 920,
+so the time is fixed cost and not queueing.
