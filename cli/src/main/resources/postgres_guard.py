@@ -29,7 +29,8 @@ CAUGHT_UP_MARKER = "guard-caught-up"
 POLL_SECONDS = 0.05
 PROMOTION_TIMEOUT_SECONDS = 5
 FREEZE_TIMEOUT_SECONDS = 1
-MIN_FAILOVER_SECONDS = 2.5
+PRIMARY_FREEZE_TIMEOUT_SECONDS = 2.5
+ELECTION_REQUEST_SECONDS = 0.5
 LOST_WAL_CHECK_SECONDS = 3
 
 STATE_QUERY = """
@@ -225,7 +226,7 @@ def watch_patroni(shard: Shard, patroni_pid: int) -> None:
         # After the whole machine was frozen, the leader lock may belong to another node.
         is_primary = not (shard.data_directory / "standby.signal").exists()
         frozen_seconds = (time.monotonic() - last_running_time) / shard.timeout_factor
-        if is_primary and frozen_seconds > MIN_FAILOVER_SECONDS:
+        if is_primary and frozen_seconds > PRIMARY_FREEZE_TIMEOUT_SECONDS:
             stop_postgres(shard)
         with suppress(OSError):
             if Path(f"/proc/{patroni_pid}/stat").read_text().rpartition(") ")[2][0] != "T":
@@ -246,6 +247,25 @@ def wait_for_primary(shard: Shard) -> None:
         time.sleep(POLL_SECONDS * 4)
 
 
+def run_patroni(shard: Shard) -> None:
+    """Runs Patroni with a shorter timeout for the REST requests that precede an election.
+
+    Patroni has no setting for it, and its 2 s are added to every failover from a silent primary.
+    """
+    import patroni.__main__
+    from patroni.request import PatroniRequest
+
+    send_request = PatroniRequest.request
+
+    def send_request_with_timeout(*arguments: Any, **options: Any) -> Any:
+        options["timeout"] = ELECTION_REQUEST_SECONDS * shard.timeout_factor
+        return send_request(*arguments, **options)
+
+    PatroniRequest.request = send_request_with_timeout
+    sys.argv = ["patroni", str(shard.config_file)]
+    patroni.__main__.main()
+
+
 def main() -> None:
     mode, config_file = sys.argv[1:]
     shard = Shard(Path(config_file))
@@ -257,7 +277,7 @@ def main() -> None:
     if os.fork() == 0:
         watch_patroni(shard, patroni_pid)
         os._exit(0)
-    os.execv(sys.executable, [sys.executable, "-m", "patroni", config_file])
+    run_patroni(shard)
 
 
 if __name__ == "__main__":

@@ -47,8 +47,10 @@ class StandardClientsTest {
 
   @Test
   void appliesEventFromPsqlAndKcat() throws Exception {
-    String sql = "SELECT update_zone_settings(zone_id => %s, patch => '{\"min_ttl\": 600}'::jsonb)";
-    String event = TestDatabases.runSql(file.databaseUrls().getFirst(), sql.formatted(zoneId));
+    String sql =
+        "SELECT update_zone_settings(zone_id => %s, patch => '{\"min_ttl\": 600}'::jsonb)"
+            .formatted(zoneId);
+    String event = TestDatabases.runSql(file.databaseUrls().getFirst(), sql);
     JsonNode fields = new ObjectMapper().readTree(event);
 
     runKcat("-P", "-K|", fields.get("domain").asText() + "|" + event + "\n");
