@@ -23,7 +23,7 @@ import java.util.regex.Pattern;
  * One node's counters at one time. What cannot be read, as on a stopped or remote node, is zero.
  *
  * @param samples the Prometheus samples, keyed by name and labels
- * @param cpuSeconds the CPU time of the node's live processes
+ * @param cpuSeconds the CPU time of the node's processes
  */
 public record NodeSnapshot(
     NodeEntry node, Map<String, Double> samples, double cpuSeconds, long peakRssBytes) {

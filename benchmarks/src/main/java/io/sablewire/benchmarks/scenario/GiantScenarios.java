@@ -2,6 +2,7 @@ package io.sablewire.benchmarks.scenario;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.ImmutableMap;
+import com.google.common.util.concurrent.Futures;
 import io.sablewire.benchmarks.data.SeededZone;
 import io.sablewire.benchmarks.load.ChangeStream;
 import io.sablewire.benchmarks.load.LatencySeries.Window;
@@ -11,16 +12,19 @@ import io.sablewire.benchmarks.system.SablewireTarget;
 import io.sablewire.benchmarks.system.Target.AcceptedImport;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Scenarios about large zones. */
 final class GiantScenarios {
   private static final int FLIP_RATE = 20;
+  private static final int PARALLEL_IMPORT_COUNT = 8;
   private static final Duration FAULT_DURATION = Duration.ofSeconds(5);
 
   private GiantScenarios() {}
@@ -28,19 +32,25 @@ final class GiantScenarios {
   static void runZoneFile(BenchRun run) throws IOException, InterruptedException {
     LargeZone giant = LargeZone.open(run, LargeZone.defineGiant(run)).getNextRevision();
     run.startMeasurement();
-    timeImport(run, giant);
+    timeImport(run, giant, run.options.victims);
+    if (run.target instanceof SablewireTarget sablewire) {
+      run.report.addMetric(
+          "keys_written",
+          findMaximum(fetchBuilds(sablewire, giant.zone()).limit(1), "keys_written"));
+    }
     run.endMeasurement();
     giant.checkRevisionServed(run);
   }
 
-  private static void timeImport(BenchRun run, LargeZone giant)
+  private static void timeImport(BenchRun run, LargeZone giant, List<String> victims)
       throws IOException, InterruptedException {
     long startNanos = System.nanoTime();
     AcceptedImport accepted = giant.importFile(run);
     run.report.addMetric("upload_s", Window.since(startNanos).getSeconds());
     run.markEvent("upload accepted");
-    accepted.waitUntilVisible();
-    double seconds = Window.since(startNanos).getSeconds();
+    CompletableFuture<Window> window = timeRewrite(accepted, startNanos);
+    injectFaults(run, giant.zone(), victims);
+    double seconds = window.join().getSeconds();
     run.report.addResult("visible_s", seconds);
     run.report.addResult("records_per_s", Math.round(giant.zone().recordCount() / seconds));
   }
@@ -51,7 +61,7 @@ final class GiantScenarios {
     LargeZone giant = LargeZone.open(run, LargeZone.defineGiant(run)).getNextRevision();
     SeededZone zone = giant.zone();
     run.startMeasurement();
-    timeImport(run, giant);
+    timeImport(run, giant, List.of());
 
     long startNanos = run.markEvent("unchanged build started");
     sablewire.waitUntilInSync(
@@ -65,7 +75,7 @@ final class GiantScenarios {
     AcceptedImport rewrite = giant.getNextRevision().importFile(run);
     CompletableFuture<Window> rewriteWindow =
         timeRewrite(rewrite, run.markEvent("rewrite started"));
-    injectFaults(run, zone);
+    injectFaults(run, zone, run.options.victims);
     run.report.addResult("rewrite_s", rewriteWindow.join().getSeconds());
     run.report.addMetric(
         "rewrite_keys_written", findMaximum(fetchBuilds(sablewire, zone).limit(1), "keys_written"));
@@ -82,9 +92,10 @@ final class GiantScenarios {
         Thread::startVirtualThread);
   }
 
-  /** Fails each of {@code --victims} in turn, choosing the nodes that work on {@code zone}. */
-  static void injectFaults(BenchRun run, SeededZone zone) throws IOException, InterruptedException {
-    for (String victim : run.options.victims) {
+  /** Fails each of {@code victims} in turn, choosing the nodes that work on {@code zone}. */
+  static void injectFaults(BenchRun run, SeededZone zone, List<String> victims)
+      throws IOException, InterruptedException {
+    for (String victim : victims) {
       Thread.sleep(FAULT_DURATION);
       new FaultInjector(run, zone).injectFault(victim, FAULT_DURATION);
     }
@@ -135,11 +146,11 @@ final class GiantScenarios {
             .mapToObj(i -> run.dataset.defineZone("medium" + i, run.options.getRecordCount(50_000)))
             .toList();
     run.logProgress("loading %d zones", zones.size());
-    List<AcceptedImport> imports = new ArrayList<>();
-    for (SeededZone zone : zones) {
-      imports.add(LargeZone.open(run, zone).getNextRevision().importFile(run));
+    List<Callable<LargeZone>> loads =
+        zones.stream().<Callable<LargeZone>>map(zone -> () -> LargeZone.load(run, zone)).toList();
+    try (ExecutorService executor = Executors.newFixedThreadPool(PARALLEL_IMPORT_COUNT)) {
+      executor.invokeAll(loads).forEach(Futures::getUnchecked);
     }
-    imports.forEach(AcceptedImport::waitUntilVisible);
     List<ChangeStream> streams = LoadScenarios.startSteadyStreams(run);
     run.waitForWarmup();
     run.startMeasurement();

@@ -86,7 +86,7 @@ final class HeadlineScenario {
     burst.waitUntilSent();
     burstDriver.drainStreams();
     Window burstWindow = Window.since(burstStartNanos);
-    GiantScenarios.injectFaults(run, giant);
+    GiantScenarios.injectFaults(run, giant, run.options.victims);
     run.report.addMetric("upload_s", uploadWindow.getSeconds());
     run.report.addMetric("rewrite_s", rewriteWindow.join().getSeconds());
     Window window = new Window(rewriteStartNanos, run.markEvent("rewrite and burst visible"));

@@ -17,6 +17,7 @@ import org.xbill.DNS.Type;
 /** A zone that is loaded from zone files, and the revision that it holds. */
 record LargeZone(SeededZone zone, int revision) {
   private static final int DEFAULT_RECORD_COUNT = 1_000_000;
+  private static final int MIN_LOGGED_RECORD_COUNT = 100_000;
   private static final int SAMPLE_COUNT = 300;
   private static final int NO_REVISION = -1;
 
@@ -46,15 +47,17 @@ record LargeZone(SeededZone zone, int revision) {
     if (existing.revision != NO_REVISION) {
       return existing;
     }
-    run.logProgress("loading %s", zone.name());
+
     LargeZone loaded = existing.getNextRevision();
     long startNanos = System.nanoTime();
     AcceptedImport accepted = loaded.importFile(run);
     double uploadSeconds = Window.since(startNanos).getSeconds();
     accepted.waitUntilVisible();
-    run.logProgress(
-        "uploaded in %.1f s, visible after %.1f s",
-        uploadSeconds, Window.since(startNanos).getSeconds());
+    if (zone.recordCount() >= MIN_LOGGED_RECORD_COUNT) {
+      run.logProgress(
+          "%s uploaded in %.1f s, visible after %.1f s",
+          zone.name(), uploadSeconds, Window.since(startNanos).getSeconds());
+    }
     return loaded;
   }
 

@@ -69,7 +69,7 @@ public final class ScenarioOptions {
       split = ",",
       paramLabel = "ROLE|NODE",
       description =
-          "Nodes that fail in turn. Default: api,builder,edge,log,database for fault; none for headline and full-build.")
+          "Nodes that fail in turn. Default: api,builder,edge,log,database for fault; none for headline, zone-file and full-build.")
   List<String> victims = new ArrayList<>();
 
   @Option(names = "--pause", description = "Pauses victims with SIGSTOP instead of killing them.")

@@ -1,18 +1,20 @@
 package io.sablewire.benchmarks.system;
 
+import com.google.common.base.Splitter;
 import io.sablewire.cli.demo.ClusterController;
 import io.sablewire.cli.launch.Role;
 import io.sablewire.cli.local.ClusterFile.NodeEntry;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 
 /** Finds the operating-system processes of a node. */
 public final class NodeProcesses {
+  private static final double CLOCK_TICKS_PER_SECOND = 100;
+
   private NodeProcesses() {}
 
   /** Returns all processes of {@code node}, or none if it does not run on this machine. */
@@ -28,8 +30,21 @@ public final class NodeProcesses {
         .toList();
   }
 
+  /** Returns the CPU time of {@code process} and its reaped children, or 0 if it has ended. */
   public static double getCpuSeconds(ProcessHandle process) {
-    return process.info().totalCpuDuration().orElse(Duration.ZERO).toMillis() / 1e3;
+    try {
+      String stat = Files.readString(Path.of("/proc/" + process.pid() + "/stat"));
+      // utime, stime, cutime and cstime are fields 14 to 17; field 3 follows the command name.
+      return Splitter.on(' ')
+              .splitToStream(stat.substring(stat.lastIndexOf(')') + 2))
+              .skip(11)
+              .limit(4)
+              .mapToLong(Long::parseLong)
+              .sum()
+          / CLOCK_TICKS_PER_SECOND;
+    } catch (IOException _) {
+      return 0;
+    }
   }
 
   private static Optional<ProcessHandle> findPostmaster(NodeEntry node) {

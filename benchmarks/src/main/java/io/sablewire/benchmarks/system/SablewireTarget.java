@@ -21,7 +21,6 @@ import java.io.InputStream;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -45,7 +44,7 @@ public final class SablewireTarget implements Target {
   private final ApiClient client;
   private final boolean isFreshData;
   private final boolean usesDnsUpdate;
-  private final Set<String> accounts = new HashSet<>();
+  private final Set<String> accounts = ConcurrentHashMap.newKeySet();
   private final Map<String, JsonNode> tsigKeys = new ConcurrentHashMap<>();
 
   /** Takes ownership of {@code controller}. */
