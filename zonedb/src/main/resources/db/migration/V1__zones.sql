@@ -65,7 +65,7 @@ CREATE INDEX rrsets_delegations ON rrsets (generation, length(name_key)) WHERE t
 CREATE INDEX rrsets_dnames ON rrsets (generation, length(name_key)) WHERE type = 39;
 
 -- A large import is a packed generation, whose id is negative. Its names start in this table, about
--- 80 in a row (Segment), and the first write to a name moves that name to rrsets (SegmentStore).
+-- 70 in a row (Segment), and the first write to a name moves that name to rrsets (SegmentStore).
 -- Truncation by vacuum would take an exclusive lock, which stalls edits and standbys.
 CREATE TABLE name_segments (
   generation bigint NOT NULL CHECK (generation < 0),

@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The {@code name_segments} of packed generations, in the caller's transaction. A large import
- * stores about 80 names in each row (journal/giant-zone-storage.md).
+ * stores about 70 names in each row (journal/giant-zone-storage.md).
  *
  * <p>Invariant: a name of a packed generation is in one segment or in {@code rrsets}, never in
  * both. A segment is never empty, and its names are above the previous {@code last_key} and not
