@@ -34,7 +34,7 @@ public final class SablewireTarget implements Target {
   private static final Duration BUILD_TIMEOUT = Duration.ofHours(2);
   private static final Duration BACKFILL_POLL_INTERVAL = Duration.ofMillis(250);
   private static final int EVENT_LOOP_COUNT =
-      Math.clamp(Runtime.getRuntime().availableProcessors() / 8, 1, 4);
+      Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 8);
   private static final int CONNECTIONS_PER_NODE = 1024;
 
   private final ClusterController controller;

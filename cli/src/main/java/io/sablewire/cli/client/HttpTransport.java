@@ -48,7 +48,6 @@ final class HttpTransport implements AutoCloseable {
   private final List<URI> nodeUrls;
   private final String authorization;
   private final ClientOptions options;
-  private final Vertx vertx;
   private final List<EventLoop> eventLoops = new ArrayList<>();
   private final AtomicInteger requestCount = new AtomicInteger();
   // A node is skipped until this System.nanoTime() value, unless all nodes are.
@@ -69,12 +68,12 @@ final class HttpTransport implements AutoCloseable {
     for (int i = 0; i < nodeUrls.size(); i++) {
       backoffEndNanos.set(i, System.nanoTime());
     }
-    vertx =
-        Vertx.vertx(
-            new VertxOptions()
-                .setEventLoopPoolSize(options.eventLoopCount())
-                .setUseDaemonThread(true)
-                .setFileSystemOptions(new FileSystemOptions().setClassPathResolvingEnabled(false)));
+    VertxOptions vertxOptions =
+        new VertxOptions()
+            .setEventLoopPoolSize(1)
+            .setPreferNativeTransport(true)
+            .setUseDaemonThread(true)
+            .setFileSystemOptions(new FileSystemOptions().setClassPathResolvingEnabled(false));
     HttpClientOptions httpOptions = new HttpClientOptions().setMaxChunkSize(UPLOAD_CHUNK_BYTES);
     if (options.caFile() != null) {
       httpOptions.setTrustOptions(new PemTrustOptions().addCertPath(options.caFile().toString()));
@@ -84,14 +83,11 @@ final class HttpTransport implements AutoCloseable {
             .setHttp1MaxSize(Math.ceilDiv(options.connectionsPerNode(), options.eventLoopCount()))
             .setMaxWaitQueueSize(MAX_QUEUED_REQUESTS);
     for (int i = 0; i < options.eventLoopCount(); i++) {
-      vertx
-          .deployVerticle(
-              context -> {
-                eventLoops.add(
-                    new EventLoop(context, vertx.createHttpClient(httpOptions, poolOptions)));
-                return Future.succeededFuture();
-              })
-          .await();
+      // One instance for each loop: a shared instance assigns several contexts to the same thread.
+      Vertx vertx = Vertx.vertx(vertxOptions);
+      eventLoops.add(
+          new EventLoop(
+              vertx.getOrCreateContext(), vertx.createHttpClient(httpOptions, poolOptions)));
     }
   }
 
@@ -203,7 +199,7 @@ final class HttpTransport implements AutoCloseable {
 
   @Override
   public void close() {
-    vertx.close().await();
+    eventLoops.forEach(eventLoop -> eventLoop.context().owner().close().await());
   }
 
   /** All attempts of one request. Confined to its event loop after construction. */
@@ -291,7 +287,7 @@ final class HttpTransport implements AutoCloseable {
       if (System.nanoTime() + delayMillis * 1_000_000 - retryDeadlineNanos > 0) {
         return false;
       }
-      vertx.setTimer(delayMillis, _ -> startAttempt());
+      eventLoop.context().owner().setTimer(delayMillis, _ -> startAttempt());
       return true;
     }
   }
