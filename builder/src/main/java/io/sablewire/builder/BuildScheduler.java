@@ -110,6 +110,21 @@ public final class BuildScheduler {
                                     event.change(), event.partition(), event.offset()))));
   }
 
+  void addHints(List<Change> changes) {
+    changes.stream()
+        .collect(Collectors.groupingBy(change -> getQueue(change.domain())))
+        .forEach(
+            (shard, added) ->
+                shard.run(
+                    queue ->
+                        added.stream()
+                            .filter(change -> isOwned(change.domain()))
+                            .forEach(
+                                change ->
+                                    queue.addHint(
+                                        change, ChangeLogProducer.getPartition(change.domain())))));
+  }
+
   private ShardQueue getQueue(DnsName domain) {
     return queues.get(Partitions.getIndex(domain, queues.size()));
   }

@@ -100,6 +100,12 @@ public final class BuilderCommand implements Callable<Integer> {
         }
       }
     }
+    database
+        .getShards()
+        .forEach(
+            shard ->
+                node.startThread(
+                    "hint-" + shard.getIndex(), new HintListener(shard, scheduler, metrics)));
     sweeps.startThreads(node);
     Auditor.startThreads(node, database, client, scheduler, metrics, auditOptions);
     node.startThread(

@@ -14,6 +14,7 @@ import java.util.function.Consumer;
 /** The builder's Prometheus metrics. */
 public final class BuilderMetrics {
   final Counter events;
+  final Counter hints;
   final Counter batches;
   final Counter laggingReads;
   final Counter unmatchedEvents;
@@ -37,6 +38,7 @@ public final class BuilderMetrics {
     events =
         createCounter("sablewire_builder_events_total", "Consumed change-log records.", "outcome");
     List.of("queued", "forwarded", "unreadable").forEach(events::initLabelValues);
+    hints = createCounter("sablewire_builder_hints_total", "Hints received for owned domains.");
     batches = createCounter("sablewire_builder_batches_total", "Appended batches.", "outcome");
     List.of("accepted", "rejected", "unknown").forEach(batches::initLabelValues);
     laggingReads =

@@ -30,7 +30,9 @@ public final class WritePath {
     return node.closeOnShutdown(
         new GroupCommitWriter(
             database,
-            log,
+            options.hintsPerSecond > 0
+                ? new HintSender(node, database, options.hintsPerSecond).addHints(log)
+                : log,
             node.getMetrics(),
             GroupCommitWriter.Limits.createDefault(database.getShards().size())));
   }

@@ -2,6 +2,7 @@ package io.sablewire.core.queue;
 
 import io.sablewire.core.build.SweepRange;
 import io.sablewire.core.model.Change;
+import io.sablewire.core.model.DomainVersion;
 import io.sablewire.core.plan.BuildScope;
 import io.sablewire.core.plan.ScopeKind;
 import io.sablewire.core.store.DomainState;
@@ -19,12 +20,15 @@ final class Work {
   private static final int MAX_EXPECTED_NAMES = 64;
 
   private static final int MAX_EXPECTED_ZONES = 4;
+  private static final int MAX_HINTED_VERSIONS = 16;
   private static final int MAX_SMALL_EDIT_NAMES = 2048;
 
   final Map<Long, BuildScope> expectedScopes = new HashMap<>(2);
   final Map<Long, BuildScope> repairScopes = new HashMap<>(0);
   final List<CompletableFuture<DomainState>> repairResults = new ArrayList<>(0);
   final List<QueuedRange> ranges = new ArrayList<>(0);
+  // Changes that a hint queued, and whose events have not arrived.
+  final List<DomainVersion> hintedVersions = new ArrayList<>(0);
   long createdNanos;
   long firstOffset = Long.MAX_VALUE;
   long eventVersion;
@@ -59,6 +63,9 @@ final class Work {
         (zoneId, scope) -> repairScopes.merge(zoneId, scope, BuildScope::join));
     repairResults.addAll(later.repairResults);
     ranges.addAll(later.ranges);
+    later.hintedVersions.stream()
+        .limit(MAX_HINTED_VERSIONS - hintedVersions.size())
+        .forEach(hintedVersions::add);
     // A sweep's ranges wait for their turn. The wait of an event starts when it arrives.
     createdNanos = eventCount == 0 ? later.createdNanos : createdNanos;
     firstOffset = Math.min(firstOffset, later.firstOffset);

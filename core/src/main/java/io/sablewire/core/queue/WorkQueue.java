@@ -64,6 +64,12 @@ public final class WorkQueue {
   /** The first planning pass: classifies an event and merges it into its domain's entry. */
   public void addEvent(Change change, int partition, long offset) {
     QueueEntry entry = getEntry(change.domain(), partition);
+    for (Work work : entry.listWork()) {
+      if (work.hintedVersions.remove(change.version())) {
+        work.firstOffset = Math.min(work.firstOffset, offset);
+        return;
+      }
+    }
     // The event may be the fix for a failing domain, so it shortens a long backoff.
     if (entry.isDelayed
         && entry.retryAtNanos - nanoClock.getAsLong() > Duration.ofSeconds(1).toNanos()) {
@@ -71,6 +77,20 @@ public final class WorkQueue {
     }
     addWork(
         entry, Work.ofEvent(change, planner.classifyChange(change), offset, nanoClock.getAsLong()));
+  }
+
+  /**
+   * Queues a committed change ahead of its event, which then joins this work if it is unfinished.
+   */
+  public void addHint(Change change, int partition) {
+    QueueEntry entry = getEntry(change.domain(), partition);
+    if (entry.listWork().stream().allMatch(work -> work.eventVersion < change.version().number())) {
+      Work work =
+          Work.ofEvent(
+              change, planner.classifyChange(change), Long.MAX_VALUE, nanoClock.getAsLong());
+      work.hintedVersions.add(change.version());
+      addWork(entry, work);
+    }
   }
 
   /**
@@ -323,7 +343,7 @@ public final class WorkQueue {
     Map<Integer, Long> offsets = new HashMap<>();
     for (QueueEntry entry : entries.values()) {
       for (Work work : entry.listWork()) {
-        if (work.eventCount > 0) {
+        if (work.firstOffset != Long.MAX_VALUE) {
           offsets.merge(entry.partition, work.firstOffset, Math::min);
         }
       }

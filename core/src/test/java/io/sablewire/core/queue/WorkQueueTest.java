@@ -126,20 +126,33 @@ class WorkQueueTest {
     assertThat(queue.getDomainCount()).isZero();
   }
 
+  @Test
+  void buildsHintedChangeOnceAndHoldsTheOffsetOfItsEvent() {
+    queue.addHint(createEdit(5), PARTITION);
+    BuildTask task = startBuild(Lane.EDITS);
+    assertThat(queue.findOldestOffsets()).isEmpty();
+    addEdit(5);
+    assertThat(queue.findOldestOffsets()).containsEntry(PARTITION, 5L);
+    EdgeBatch batch = completeBuild(task, 5);
+    queue.confirmBatch(batch, batch.state());
+    assertThat(queue.getDomainCount()).isZero();
+  }
+
   private void addEdit(long version) {
+    queue.addEvent(createEdit(version), PARTITION, version);
+  }
+
+  private static Change createEdit(long version) {
     NameKey name = DOMAIN.relativize(DnsName.parse("n" + version + ".shop.test"));
-    queue.addEvent(
-        new Change(
-            DOMAIN,
-            new DomainVersion(version, version),
-            version - 1,
-            ZONE_ID,
-            Change.Kind.EDIT_RECORDS,
-            List.of(name),
-            List.of(Type.A),
-            List.of()),
-        PARTITION,
-        version);
+    return new Change(
+        DOMAIN,
+        new DomainVersion(version, version),
+        version - 1,
+        ZONE_ID,
+        Change.Kind.EDIT_RECORDS,
+        List.of(name),
+        List.of(Type.A),
+        List.of());
   }
 
   private BuildTask startBuild(Lane lane) {

@@ -108,6 +108,10 @@ final class SimulatedBuilder {
   }
 
   private void consumeEvents() {
+    int hintedOffset = nextOffset + random.nextInt(8);
+    if (hintedOffset < simulation.events.size()) {
+      queue.addHint(simulation.events.get(hintedOffset), PARTITION);
+    }
     for (int count = random.nextInt(6);
         count > 0 && nextOffset < simulation.events.size();
         count--) {

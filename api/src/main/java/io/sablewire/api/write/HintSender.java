@@ -1,0 +1,80 @@
+package io.sablewire.api.write;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Multiset;
+import com.google.common.util.concurrent.RateLimiter;
+import io.sablewire.changelog.ChangePublisher;
+import io.sablewire.changelog.EventCodec;
+import io.sablewire.core.model.Change;
+import io.sablewire.core.model.DnsName;
+import io.sablewire.core.model.Partitions;
+import io.sablewire.runtime.Node;
+import io.sablewire.zonedb.HintChannel;
+import io.sablewire.zonedb.Shard;
+import io.sablewire.zonedb.ZoneDatabase;
+import java.nio.charset.StandardCharsets;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Tells builders about committed changes sooner than the change log does. The log stays the durable
+ * path, so hints are dropped freely. See journal/commit-hints.md.
+ */
+final class HintSender {
+  private static final Logger LOG = LoggerFactory.getLogger(HintSender.class);
+  private static final int MAX_QUEUED_HINTS = 128;
+  private static final int MAX_HINTED_NAMES = 16;
+
+  private final List<BlockingQueue<Change>> queues = new ArrayList<>();
+  private final RateLimiter rateLimiter;
+
+  HintSender(Node node, ZoneDatabase database, int hintsPerSecond) {
+    rateLimiter = RateLimiter.create(hintsPerSecond);
+    for (Shard shard : database.getShards()) {
+      BlockingQueue<Change> queue = new ArrayBlockingQueue<>(MAX_QUEUED_HINTS);
+      queues.add(queue);
+      node.startThread("hint-" + shard.getIndex(), () -> sendHints(shard, queue));
+    }
+  }
+
+  /** Returns a publisher that sends hints, then publishes to {@code log}. */
+  ChangePublisher addHints(ChangePublisher log) {
+    return changes -> {
+      Multiset<DnsName> domains = HashMultiset.create(Lists.transform(changes, Change::domain));
+      for (Change change : changes) {
+        // A burst gains more from merging, and would use up the rate of other domains.
+        if (domains.count(change.domain()) == 1
+            && change.names().size() <= MAX_HINTED_NAMES
+            && rateLimiter.tryAcquire()) {
+          boolean _ = queues.get(Partitions.getIndex(change.domain(), queues.size())).offer(change);
+        }
+      }
+      return log.publishChanges(changes);
+    };
+  }
+
+  private static void sendHints(Shard shard, BlockingQueue<Change> queue)
+      throws InterruptedException {
+    while (true) {
+      List<Change> changes = new ArrayList<>(List.of(queue.take()));
+      queue.drainTo(changes);
+      try {
+        HintChannel.sendHints(
+            shard,
+            changes.stream()
+                .map(EventCodec::encode)
+                .filter(event -> event.length <= HintChannel.MAX_HINT_BYTES)
+                .map(event -> new String(event, StandardCharsets.UTF_8))
+                .toList());
+      } catch (SQLException e) {
+        LOG.debug("Dropped {} hints for shard={}", changes.size(), shard.getIndex(), e);
+      }
+    }
+  }
+}

@@ -1,0 +1,49 @@
+package io.sablewire.builder;
+
+import io.sablewire.changelog.EventCodec;
+import io.sablewire.core.model.Change;
+import io.sablewire.core.model.InvalidInputException;
+import io.sablewire.runtime.Node;
+import io.sablewire.zonedb.HintChannel;
+import io.sablewire.zonedb.Shard;
+import java.nio.charset.StandardCharsets;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Starts builds from the hints of one shard, ahead of their events in the change log. */
+record HintListener(Shard shard, BuildScheduler scheduler, BuilderMetrics metrics)
+    implements Node.Task {
+  private static final Logger LOG = LoggerFactory.getLogger(HintListener.class);
+  private static final Duration RECONNECT_DELAY = Duration.ofMillis(250);
+
+  /** A builder with more queued domains is behind, and gains nothing from hints. */
+  private static final int MAX_QUEUED_DOMAINS = 1000;
+
+  @Override
+  public void run() throws InterruptedException {
+    while (true) {
+      try {
+        HintChannel.receiveHints(shard, this::queueHints);
+      } catch (SQLException | InvalidInputException e) {
+        LOG.debug("Cannot receive hints from shard={}; reconnecting", shard.getIndex(), e);
+        Thread.sleep(RECONNECT_DELAY);
+      }
+    }
+  }
+
+  private void queueHints(List<String> hints) {
+    if (scheduler.getDomainCount() > MAX_QUEUED_DOMAINS) {
+      return;
+    }
+    List<Change> changes =
+        hints.stream()
+            .map(hint -> EventCodec.decode(hint.getBytes(StandardCharsets.UTF_8)))
+            .filter(change -> scheduler.isOwned(change.domain()))
+            .toList();
+    metrics.hints.inc(changes.size());
+    scheduler.addHints(changes);
+  }
+}
