@@ -248,20 +248,27 @@ def wait_for_primary(shard: Shard) -> None:
 
 
 def run_patroni(shard: Shard) -> None:
-    """Runs Patroni with a shorter timeout for the REST requests that precede an election.
-
-    Patroni has no setting for it, and its 2 s are added to every failover from a silent primary.
-    """
+    """Runs Patroni with two changes to its election, for which it has no settings."""
     import patroni.__main__
+    from patroni.ha import Ha
     from patroni.request import PatroniRequest
 
     send_request = PatroniRequest.request
+    fetch_statuses = Ha.fetch_nodes_statuses
 
     def send_request_with_timeout(*arguments: Any, **options: Any) -> Any:
+        """The original 2 s would be added to every failover from a silent primary."""
         options["timeout"] = ELECTION_REQUEST_SECONDS * shard.timeout_factor
         return send_request(*arguments, **options)
 
+    def fetch_current_statuses(election: Any, members: Any) -> list[Any]:
+        """Patroni compares LSNs alone, so a diverged former primary could block all others."""
+        own_timeline = election.state_handler.get_replica_timeline() or 0
+        return [status for status in fetch_statuses(election, members)
+                if not status.in_recovery or status.timeline >= own_timeline]
+
     PatroniRequest.request = send_request_with_timeout
+    Ha.fetch_nodes_statuses = fetch_current_statuses
     sys.argv = ["patroni", str(shard.config_file)]
     patroni.__main__.main()
 

@@ -9,6 +9,7 @@ import io.sablewire.cli.client.ClientOptions;
 import io.sablewire.cli.client.DnsProbe;
 import io.sablewire.cli.client.RRsetEdit;
 import io.sablewire.systemtests.harness.TestCluster;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
@@ -17,7 +18,9 @@ import org.xbill.DNS.Type;
 
 /** A restore from backup forks the history of domains that changed after the backup. */
 class RestoreFromBackupTest {
-  @AutoClose private final TestCluster cluster = TestCluster.start("--small");
+  private static final List<String> DATABASES = List.of("database-1", "database-2", "database-3");
+
+  @AutoClose private final TestCluster cluster = TestCluster.start("--small", "--standbys=2");
 
   @AutoClose
   private final ApiClient api =
@@ -38,9 +41,14 @@ class RestoreFromBackupTest {
     long lostVersion = setAddress(forkedZone, "www.forked.test", "192.0.2.3");
     api.waitUntilInSync(forkedZone, lostVersion, TIMEOUT);
 
-    cluster.stopNode("database-1");
+    for (String node : DATABASES) {
+      cluster.killNode(node);
+    }
     cluster.replaceDataDirectory("database-1", backup);
-    cluster.startNode("database-1");
+    cluster.emptyDataDirectory("database-2");
+    cluster.emptyDataDirectory("database-3");
+    Files.createFile(cluster.getContext("database-1").resolveFile("force-promotion"));
+    cluster.startAll();
     long reusedVersion = setAddress(forkedZone, "new.forked.test", "192.0.2.4");
 
     assertThat(reusedVersion).isLessThanOrEqualTo(lostVersion);

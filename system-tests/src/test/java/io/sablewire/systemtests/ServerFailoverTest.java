@@ -8,6 +8,7 @@ import io.sablewire.cli.launch.DatabaseDriver;
 import io.sablewire.systemtests.harness.EditLoad;
 import io.sablewire.systemtests.harness.TestCluster;
 import io.sablewire.systemtests.harness.TestDatabases;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.apache.kafka.clients.admin.Admin;
@@ -76,7 +77,7 @@ class ServerFailoverTest {
   @Test
   void refusesPromotionWhileOnlyNodesWithoutSavedEditsRun() throws Exception {
     String primary = waitForPrimary();
-    List<String> standbys = DATABASES.stream().filter(name -> !name.equals(primary)).toList();
+    List<String> standbys = listOtherDatabases(primary);
     String lagging = standbys.getFirst();
     String rolledBack = standbys.getLast();
     cluster.stopNode(lagging);
@@ -87,18 +88,41 @@ class ServerFailoverTest {
     cluster.killNode(primary);
     cluster.killNode(rolledBack);
     cluster.replaceDataDirectory(rolledBack, oldDisk);
-    long refusalCount = countRefusals();
-    cluster.startNodeWithoutWaiting(lagging);
-    cluster.startNodeWithoutWaiting(rolledBack);
+    startUntilPromotionIsRefused(standbys);
 
-    await().atMost(TIMEOUT).until(() -> countRefusals() > refusalCount);
     assertThat(listPrimaries()).isEmpty();
+  }
+
+  @Test
+  void electsNewerTimelineOverFormerPrimaryWithHigherLsn() throws Exception {
+    String diverged = waitForPrimary();
+    List<String> standbys = listOtherDatabases(diverged);
+    for (String standby : standbys) {
+      cluster.killNode(standby);
+    }
+    TestDatabases.runSql(
+        TestDatabases.formatUrl(cluster.readFile(), diverged),
+        "SELECT pg_logical_emit_message(false, '', ''), pg_switch_wal() FROM generate_series(1, 3)");
+    cluster.killNode(diverged);
+    startUntilPromotionIsRefused(standbys);
+    for (String standby : standbys) {
+      Files.createFile(cluster.getContext(standby).resolveFile("force-promotion"));
+    }
+    load.waitForMoreSavedEdits();
+    for (String standby : standbys) {
+      cluster.killNode(standby);
+      Files.deleteIfExists(cluster.getContext(standby).resolveFile("force-promotion"));
+    }
+
+    cluster.startAll();
+
+    assertThat(waitForPrimary()).isIn(standbys);
   }
 
   @Test
   void copiesPrimaryAgainWhenOldDiskNeedsRemovedWal() throws Exception {
     String primary = waitForPrimary();
-    String standby = DATABASES.stream().filter(name -> !name.equals(primary)).findFirst().get();
+    String standby = listOtherDatabases(primary).getFirst();
     Path oldDisk = cluster.backUpDatabase(standby);
     String url = TestDatabases.formatUrl(cluster.readFile(), primary);
     String oldestWalQuery =
@@ -142,6 +166,18 @@ class ServerFailoverTest {
           .orElseThrow()
           .replicaDirectoryId();
     }
+  }
+
+  private static void startUntilPromotionIsRefused(List<String> nodes) throws Exception {
+    long refusalCount = countRefusals();
+    for (String node : nodes) {
+      cluster.startNodeWithoutWaiting(node);
+    }
+    await().atMost(TIMEOUT).until(() -> countRefusals() > refusalCount);
+  }
+
+  private static List<String> listOtherDatabases(String node) {
+    return DATABASES.stream().filter(name -> !name.equals(node)).toList();
   }
 
   private static long countRefusals() throws Exception {

@@ -71,7 +71,6 @@ record PatroniConfig(NodeContext context) {
     // Patroni allows each etcd member one second of this.
     settings.put("retry_timeout", 3 * context.computeTimeoutFactor());
     settings.put("primary_start_timeout", 0);
-    settings.put("check_timeline", true);
     // The guard decides which node is advanced enough.
     settings.put("maximum_lag_on_failover", Long.MAX_VALUE);
     // Patroni reads these parameters only from etcd.

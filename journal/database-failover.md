@@ -1,0 +1,56 @@
+# Database failover
+
+## Problem
+
+A saved change is on the primary and one of two standbys. When the primary fails, a node that has
+every saved change must take over, within the 5 s that a failure window may last. A node that
+returns with an empty or old disk must not lead or vouch for another.
+
+## Options
+
+Both managers were run with three PostgreSQL 15 nodes on one 32-core machine that other work kept
+busy. A probe inserted a row every 10 ms. The figure is the time from signalling all processes of
+the primary until the first commit on another node; three runs each.
+
+| Manager | SIGKILL, s | SIGSTOP, s | Load average |
+| --- | --- | --- | --- |
+| pg_auto_failover 2.0: checks every 200 ms, unhealthy after 2 s, demote timeout 1 s | 6.0, 4.5, 5.7 | 4.6, 5.7, 4.9 | 115-133 |
+| Patroni 3.0.2 with etcd: `ttl` 2, `loop_wait` 1, and the guard | 2.5, 3.3, 2.9 | 5.2, 5.3, 5.2 | 83-123 |
+| **The same, with a 0.5 s timeout for election requests** | 3.3, 2.5, 2.7 | 3.2, 3.7, 3.4 | 43-59 |
+
+Patroni was chosen before these runs, for two other reasons: pg_auto_failover's monitor is one
+PostgreSQL server without failover of its own, and its extension must be installed into PostgreSQL's
+directories, which needs root or a copy of them. Its advantage is that it has quorum commit built in.
+
+Patroni 3.0's `synchronous_mode` names one standby, so that standby's failure stalls commits until
+Patroni names the other, and it trusts that standby's disk. It was read, not run. Instead
+`synchronous_standby_names = 'ANY 1 (...)'` is fixed in `postgresql.auto.conf`, where Patroni does not
+reset it, and a `pre_promote` script checks the quorum (docs/deployment.md). The script also fences:
+the witness has left the old primary, which therefore cannot commit. That is what allows a `ttl` of
+2 s, although Patroni asks for at least `loop_wait + 2 * retry_timeout`.
+
+## What failed
+
+- `retry_timeout: 1` never elected a leader. Patroni's etcd v3 client gives up when less than a
+  second of it remains. It is now 3.
+- Reading that client showed that it renews the leader key with an unconditional put after a lost
+  lease, so a resumed primary could take the key from its successor. The v2 client compares the
+  owner, and is used instead. This was not reproduced.
+- `failsafe_mode` deadlocked the old-disk test. A candidate that the guard refused had held the lock
+  for a few seconds and removed the absent primary from the failsafe list. When the primary
+  returned, it was the most advanced node and was barred from the election. The mode is off; the
+  cost is that writes stop when etcd loses its quorum.
+- Patroni's election compares LSNs without timelines, so a diverged former primary with a higher LSN
+  would block the nodes of the newer timeline. Found by reading; the guard hides such a node from
+  the election, and a test builds the case.
+- Replication slots are created by Patroni's loop, so a standby logged "slot does not exist" until
+  the next pass. They were replaced by `wal_keep_size`, and the guard has Patroni copy the primary
+  again when a standby needs older WAL.
+- The guard first held its "caught up" session open with `pg_sleep(60)`. That kept a snapshot, which
+  stopped the pruning of hot rows and slowed all lookups on hot zones. The session is now idle.
+
+## Kafka controllers and etcd
+
+Neither can tell that its disk is an old copy. At every start the launcher therefore discards the
+member's metadata if the other two have a quorum. Kafka's dynamic quorum then adds the new directory
+id as a voter once it has caught up; for etcd, the launcher removes the member and adds a new one.
