@@ -1,0 +1,49 @@
+# Measuring visibility without disturbing it
+
+The target is a p99 of tens of milliseconds from the scheduled send time to the slowest edge node, at
+920 to 50,000 changes a second, with the same driver for BIND and Knot. The observer must resolve a
+millisecond and must not become the load.
+
+## What ends a change
+
+| Option | Verdict |
+| --- | --- |
+| The change-status endpoint | Not used. It reports what the system believes, and peers have none |
+| The SOA serial, which is the domain version | Not used. One query covers many changes, but an RFC 2136 reply has no version, and a right serial does not prove a right answer |
+| Query the written value | Chosen. Values are unique, so each answer also shows regressions and foreign values |
+
+Two concurrent writes to one name have no known order, so the driver keeps one in flight for each name
+and takes the next name when it is busy. Queueing on the name was rejected by arithmetic: the hottest
+name gets a few percent of all edits, which at 10,000 a second is more than one round trip can carry.
+
+## Polling cost
+
+Polling every node for every pending change every 0.5 ms would be 55,000 queries a second at 920
+changes a second and 10 ms latency, and would grow with the latency that it measures. Instead:
+
+- One node is polled, in rotation, until it has the change; only then are the others asked.
+- The interval grows with a change's age and with the number of pending changes.
+- A burst has its own tracker thread, socket and connections. With one shared budget, 10,000 pending
+  burst changes would have coarsened the resolution of exactly the samples that the headline is about.
+
+A run at 920 changes a second and a p50 of 143 ms (an overloaded machine) sent 574,024 queries in 30 s.
+
+## Mistakes
+
+- **The generator capped bursts near 8,000 requests a second.** Five simultaneous bursts took 6.0 and
+  6.4 s to be saved while the API nodes reported 32 ms for a request and had seen only 2,297 when the last was
+  submitted. A flight recording showed that four Vert.x contexts ran on two threads. With one Vert.x
+  instance for each of eight loops and the native transport, changed together, the same run took 3.3 s
+  and the API had seen 20,811. Single runs on a machine with a load average of 30 to 85. The summary
+  now prints the generator's delay and CPU use.
+- **PostgreSQL appeared to use 0.06 cores.** Patroni detaches the server, so it was not among the
+  node's descendants. A database fault would have hit only Patroni. The server is now found through
+  `postmaster.pid`.
+- **`edge-restore` reported a regression that was not one.** The node had answered with the record;
+  the check compared its TXT data with a quoted string. It now uses a PTR record.
+
+## Peers
+
+Knot 3.2 shows a p50 of about 1.03 s even at 100 changes a second, with replies after 6 ms, which
+suggests a fixed one-second delay before NOTIFY. We found no setting for it. BIND's three secondaries took 164 s
+to transfer 10,000 zones on an overloaded machine and 1.2 to 6.7 s for 1,000; the cause was not examined.
