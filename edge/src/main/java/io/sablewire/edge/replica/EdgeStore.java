@@ -10,9 +10,11 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,8 +46,18 @@ public final class EdgeStore implements DnsStore, AutoCloseable {
     }
   }
 
-  public AppliedFrame applyFrame(byte[] frame) {
-    AppliedFrame applied = FrameApplier.applyFrame(requireNonNull(replica), frame);
+  /** Applies intact frames, and calls {@code listener} as soon as each one is visible. */
+  public void applyFrames(List<byte[]> frames, Consumer<AppliedFrame> listener) {
+    FrameApplier.applyFrames(
+        requireNonNull(replica),
+        frames,
+        applied -> {
+          releaseWaiters(applied);
+          listener.accept(applied);
+        });
+  }
+
+  private void releaseWaiters(AppliedFrame applied) {
     positionWaiters.releaseWaiters(getCursor().position());
     for (DomainState state : applied.states()) {
       ThresholdWaiters waiters = versionWaiters.get(state.domain());
@@ -53,7 +65,6 @@ public final class EdgeStore implements DnsStore, AutoCloseable {
         waiters.releaseWaiters(state.version().number());
       }
     }
-    return applied;
   }
 
   public void startServing() {

@@ -1,150 +1,68 @@
 package io.sablewire.edge.replica;
 
-import com.google.common.collect.EnumMultiset;
-import com.google.common.collect.Multiset;
-import io.sablewire.core.keys.KeyRange;
-import io.sablewire.core.model.DnsName;
-import io.sablewire.core.plan.ScopeKind;
-import io.sablewire.core.store.BatchGuard;
-import io.sablewire.core.store.BuildRecord;
-import io.sablewire.core.store.DomainState;
-import io.sablewire.core.store.EdgeBatch;
-import io.sablewire.core.store.Mutation;
-import io.sablewire.store.format.FormatException;
-import io.sablewire.store.format.Frames;
-import io.sablewire.store.format.StoreCodec;
-import io.sablewire.store.proto.LogFormat.Batch;
-import io.sablewire.store.proto.LogFormat.LogRecord;
-import java.util.HashMap;
-import java.util.Map;
-import org.rocksdb.RocksDBException;
-import org.rocksdb.WriteBatch;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Throwables;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Applies one frame as one atomic write. The result depends only on the replica and the frame, so
- * malformed content is skipped identically on every node.
+ * Applies frames in order. While one is written, a second thread prepares the next, if that is
+ * large enough to repay the handoff.
  */
 final class FrameApplier {
-  private static final Logger LOG = LoggerFactory.getLogger(FrameApplier.class);
+  private static final int MIN_LOOKAHEAD_FRAME_BYTES = 1024;
+  private static final Executor PREPARER =
+      Executors.newCachedThreadPool(Thread.ofPlatform().name("frame-preparer").daemon().factory());
 
-  private final Replica replica;
-  private final WriteBatch writes;
-  private final LogCursor cursor;
-  private final Map<DnsName, DomainState> acceptedStates = new HashMap<>();
-  private final Multiset<ScopeKind> newBuilds = EnumMultiset.create(ScopeKind.class);
-  private LogRecord record = LogRecord.getDefaultInstance();
-  private int acceptedCount;
-  private int rejectedCount;
-  private int malformedCount;
-  private long keyCount;
+  private FrameApplier() {}
 
-  private FrameApplier(Replica replica, WriteBatch writes, LogCursor cursor) {
-    this.replica = replica;
-    this.writes = writes;
-    this.cursor = cursor;
-  }
-
-  /** Applies the intact {@code frame} at the replica's next position. */
-  static AppliedFrame applyFrame(Replica replica, byte[] frame) {
-    LogCursor cursor = replica.getCursor().advance(frame);
-    if (Frames.getFormatVersion(frame) != Frames.FORMAT_VERSION) {
-      // Skipping it would diverge from the nodes that can read it.
-      throw new ReplicaException(
-          ReplicaException.Kind.UNSUPPORTED_FORMAT,
-          "Frame at position=%d has formatVersion=%d, but this program supports %d: upgrade it"
-              .formatted(cursor.position(), Frames.getFormatVersion(frame), Frames.FORMAT_VERSION));
-    }
-    try (WriteBatch writes = new WriteBatch()) {
-      FrameApplier applier = new FrameApplier(replica, writes, cursor);
-      applier.addFrame(frame);
-      replica.commitBatch(writes, cursor);
-      return new AppliedFrame(
-          applier.record,
-          applier.acceptedStates.values(),
-          applier.newBuilds,
-          applier.acceptedCount,
-          applier.rejectedCount,
-          applier.malformedCount,
-          applier.keyCount);
-    } catch (RocksDBException e) {
-      throw replica.recordFailure("apply position=" + cursor.position(), e);
-    }
-  }
-
-  private void addFrame(byte[] frame) throws RocksDBException {
+  /** Calls {@code listener} after each frame, before the next one is committed. */
+  static void applyFrames(Replica replica, List<byte[]> frames, Consumer<AppliedFrame> listener) {
+    CompletableFuture<PreparedFrame> next = null;
     try {
-      record = Frames.decodeFrame(frame);
-      addBatches(record);
-      if (record.hasFragment()) {
-        addBatches(
-            Frames.parseRecord(
-                FragmentAssembler.addFragment(
-                    record.getFragment(), replica.getWriterSnapshot(), writes)));
+      for (int i = 0; i < frames.size(); i++) {
+        try (PreparedFrame current =
+            next != null
+                ? getPreparedFrame(next)
+                : new PreparedFrame(replica, replica.getWriterSnapshot(), null, frames.get(i))) {
+          next = i + 1 < frames.size() ? startLookahead(replica, current, frames.get(i + 1)) : null;
+          listener.accept(current.commitFrame());
+        }
       }
-    } catch (FormatException e) {
-      skipMalformed(e);
-    }
-  }
-
-  private void addBatches(LogRecord batches) throws RocksDBException {
-    for (Batch message : batches.getBatchesList()) {
-      try {
-        addBatch(StoreCodec.decodeBatch(message));
-      } catch (FormatException e) {
-        skipMalformed(e);
+    } finally {
+      if (next != null) {
+        var _ = next.thenAccept(PreparedFrame::close);
       }
     }
   }
 
-  private void skipMalformed(FormatException error) {
-    if (malformedCount++ == 0) {
-      LOG.warn("Skipping content at position={}: {}", cursor.position(), error.getMessage());
+  private static @Nullable CompletableFuture<PreparedFrame> startLookahead(
+      Replica replica, PreparedFrame current, byte[] frame) {
+    if (frame.length < MIN_LOOKAHEAD_FRAME_BYTES || !current.allowsLookahead()) {
+      return null;
     }
+    ReplicaSnapshot snapshot = requireNonNull(replica.tryOpenSnapshot());
+    return CompletableFuture.supplyAsync(
+        () -> {
+          try (snapshot) {
+            return new PreparedFrame(replica, snapshot, current, frame);
+          }
+        },
+        PREPARER);
   }
 
-  private void addBatch(EdgeBatch batch) throws RocksDBException {
-    DnsName domain = batch.domain();
-    DomainState current = acceptedStates.get(domain);
-    if (current == null) {
-      current = StoreCodec.decodeState(replica.getWriterSnapshot().readState(domain));
+  private static PreparedFrame getPreparedFrame(CompletableFuture<PreparedFrame> lookahead) {
+    try {
+      return lookahead.join();
+    } catch (CompletionException e) {
+      Throwables.throwIfUnchecked(requireNonNull(e.getCause()));
+      throw e;
     }
-    if (!BatchGuard.accepts(current, batch)) {
-      rejectedCount++;
-      return;
-    }
-    for (Mutation mutation : batch.mutations()) {
-      switch (mutation) {
-        case Mutation.Put put -> writes.put(put.key().array(), put.value().array());
-        case Mutation.Delete delete -> writes.delete(delete.key().array());
-        case Mutation.DeleteRange(KeyRange range) ->
-            writes.deleteRange(range.from().array(), range.to().array());
-      }
-    }
-    DomainState state = batch.state();
-    writes.put(
-        ReplicaKeys.getStateKey(domain).array(),
-        StoreCodec.encodeState(state).toBuilder()
-            .setPosition(cursor.position())
-            .build()
-            .toByteArray());
-    if (state.hasOpenWork() && !current.hasOpenWork()) {
-      writes.put(ReplicaKeys.getOpenWorkKey(domain).array(), new byte[0]);
-    } else if (current.hasOpenWork() && !state.hasOpenWork()) {
-      writes.delete(ReplicaKeys.getOpenWorkKey(domain).array());
-    }
-    for (BuildRecord build : batch.builds()) {
-      if (build.sequence() == state.sequence()) {
-        newBuilds.add(build.scope());
-      }
-      writes.put(
-          replica.builds,
-          ReplicaKeys.getBuildKey(build.zoneId(), build.sequence()),
-          StoreCodec.encodeBuild(build).toByteArray());
-    }
-    acceptedStates.put(domain, state);
-    acceptedCount++;
-    keyCount += batch.mutations().size();
   }
 }

@@ -27,6 +27,7 @@ public final class Replicator {
   private final DigestChecker digestChecker;
   private final EdgeMetrics metrics;
   private final Backoff backoff = new Backoff(Duration.ofMillis(50), Duration.ofSeconds(2));
+  private long applyStartNanos;
   // Null while the replica serves.
   private @Nullable StartupBarrier barrier;
 
@@ -73,7 +74,8 @@ public final class Replicator {
     if (!poll.frames().isEmpty()) {
       // Frames are committed, so children get them before this node has applied them.
       frameCache.appendFrames(cursor.position(), poll.frames());
-      poll.frames().forEach(this::applyFrame);
+      applyStartNanos = System.nanoTime();
+      store.applyFrames(poll.frames(), this::handleAppliedFrame);
       backoff.reset();
     }
     if (barrier != null && barrier.checkPassed(store.getCursor().position())) {
@@ -89,11 +91,10 @@ public final class Replicator {
     barrier = new StartupBarrier(upstream::appendBarrier, System::nanoTime);
   }
 
-  private void applyFrame(byte[] frame) {
-    long startNanos = System.nanoTime();
-    AppliedFrame applied = store.applyFrame(frame);
+  private void handleAppliedFrame(AppliedFrame applied) {
     subtree.publishChange();
-    metrics.recordFrame(applied, startNanos);
+    metrics.recordFrame(applied, applyStartNanos);
+    applyStartNanos = System.nanoTime();
     status.recordBuilds(applied.newBuilds());
     digestChecker.handleRecord(applied.record());
   }

@@ -77,6 +77,20 @@ final class EdgeStoreTest {
   }
 
   @Test
+  void guardsAFrameAgainstItsUncommittedPredecessor() {
+    List<byte[]> frames = new ArrayList<>();
+    for (long batchId : List.of(1, 2, 2, 3, 1, 4)) {
+      frames.add(
+          Frames.encodeFrame(
+              StoreCodec.encodeRecord(createBatch("a.test", batchId, createPuts(1, 10, 500)))));
+    }
+    frames.addAll(encodeSpanningBatch("b.test", 1));
+    List<Integer> acceptedCounts = new ArrayList<>();
+    store.applyFrames(frames, applied -> acceptedCounts.add(applied.acceptedCount()));
+    assertThat(acceptedCounts).containsExactly(1, 1, 0, 1, 0, 1, 0, 0, 1);
+  }
+
+  @Test
   void keepsAnOpenSnapshotUnchanged() {
     applyBatches(createBatch("a.test", 1, createPuts(1, 1, 8)));
     try (ReplicaSnapshot old = store.openSnapshot()) {
@@ -94,7 +108,7 @@ final class EdgeStoreTest {
     for (byte[] frame : frames) {
       assertThat(listKeys()).isEmpty();
       applyBatches(createBatch("b.test", 1, List.of()));
-      store.applyFrame(frame);
+      applyFrame(store, frame);
       reopenStore();
     }
     assertThat(listKeys()).hasSize(1200);
@@ -106,10 +120,10 @@ final class EdgeStoreTest {
   @Test
   void dropsATransferWithAMissingFragment() {
     List<byte[]> frames = encodeSpanningBatch("a.test", 1);
-    store.applyFrame(frames.get(0));
-    store.applyFrame(frames.get(2));
-    store.applyFrame(frames.get(1));
-    store.applyFrame(frames.get(2));
+    applyFrame(store, frames.get(0));
+    applyFrame(store, frames.get(2));
+    applyFrame(store, frames.get(1));
+    applyFrame(store, frames.get(2));
     assertThat(listKeys()).isEmpty();
   }
 
@@ -118,11 +132,11 @@ final class EdgeStoreTest {
     List<List<byte[]>> transfers = new ArrayList<>();
     for (int id = 0; id <= FragmentAssembler.MAX_OPEN_TRANSFERS; id++) {
       transfers.add(encodeSpanningBatch("d" + id + ".test", id));
-      store.applyFrame(transfers.getLast().get(0));
+      applyFrame(store, transfers.getLast().get(0));
     }
     for (int id = 0; id < 2; id++) {
-      store.applyFrame(transfers.get(id).get(1));
-      assertThat(store.applyFrame(transfers.get(id).get(2)).acceptedCount()).isEqualTo(id);
+      applyFrame(store, transfers.get(id).get(1));
+      assertThat(applyFrame(store, transfers.get(id).get(2)).acceptedCount()).isEqualTo(id);
     }
   }
 
@@ -241,6 +255,12 @@ final class EdgeStoreTest {
         .hasMessageContaining("formatVersion=2");
   }
 
+  static AppliedFrame applyFrame(EdgeStore target, byte[] frame) {
+    List<AppliedFrame> applied = new ArrayList<>();
+    target.applyFrames(List.of(frame), applied::add);
+    return Iterables.getOnlyElement(applied);
+  }
+
   private Path createCheckpoint() {
     try (ReplicaSnapshot snapshot = store.openSnapshot()) {
       snapshot.createCheckpoint(directory.resolve("checkpoint"));
@@ -266,7 +286,7 @@ final class EdgeStoreTest {
   private AppliedFrame applyBatches(EdgeBatch... batches) {
     ByteArrayOutputStream payload = new ByteArrayOutputStream();
     Arrays.stream(batches).map(StoreCodec::encodeRecord).forEach(payload::writeBytes);
-    return store.applyFrame(Frames.encodeFrame(payload.toByteArray()));
+    return applyFrame(store, Frames.encodeFrame(payload.toByteArray()));
   }
 
   private List<Bytes> listKeys() {

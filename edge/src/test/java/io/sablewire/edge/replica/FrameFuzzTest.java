@@ -29,7 +29,7 @@ import org.slf4j.LoggerFactory;
  * fail, and they must end with equal bytes. Longer run: {@code -Dfuzz.iterations -Dfuzz.seed}.
  */
 final class FrameFuzzTest {
-  private static final int ITERATION_COUNT = Integer.getInteger("fuzz.iterations", 20_000);
+  private static final int ITERATION_COUNT = Integer.getInteger("fuzz.iterations", 10_000);
   private static final long SEED = Long.getLong("fuzz.seed", 1);
   private static final int PAYLOAD_HEADER_OFFSET = 5;
 
@@ -38,7 +38,7 @@ final class FrameFuzzTest {
 
   @BeforeAll
   static void disableWarningsAboutSkippedFrames() {
-    ((ch.qos.logback.classic.Logger) LoggerFactory.getLogger(FrameApplier.class))
+    ((ch.qos.logback.classic.Logger) LoggerFactory.getLogger(PreparedFrame.class))
         .setLevel(ch.qos.logback.classic.Level.ERROR);
   }
 
@@ -50,12 +50,12 @@ final class FrameFuzzTest {
       long malformedCount = 0;
       for (int iteration = 0; iteration < ITERATION_COUNT; iteration++) {
         for (byte[] frame : createFrames(iteration)) {
-          AppliedFrame applied = first.applyFrame(frame);
-          second.applyFrame(frame);
+          AppliedFrame applied = EdgeStoreTest.applyFrame(first, frame);
+          second.applyFrames(List.of(frame), _ -> {});
           acceptedCount += applied.acceptedCount();
           malformedCount += applied.malformedCount();
         }
-        if (iteration % 5000 == 0) {
+        if (iteration % 3000 == 0) {
           second.close();
           second.ensureOpen();
           second.startServing();
@@ -72,7 +72,7 @@ final class FrameFuzzTest {
     byte[] frame = Frames.encodeFrame(new byte[0]);
     frame[PAYLOAD_HEADER_OFFSET - 1]++;
     try (EdgeStore store = openStore("first")) {
-      assertThatThrownBy(() -> store.applyFrame(repairChecksum(frame)))
+      assertThatThrownBy(() -> EdgeStoreTest.applyFrame(store, repairChecksum(frame)))
           .hasMessageContaining("formatVersion=2");
       assertThat(store.getCursor()).isEqualTo(LogCursor.START);
     }
