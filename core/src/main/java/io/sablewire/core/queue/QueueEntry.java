@@ -7,9 +7,7 @@ import io.sablewire.core.model.DnsName;
 import io.sablewire.core.plan.ScopeKind;
 import io.sablewire.core.store.EdgeBatch;
 import io.sablewire.core.store.Failure;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -21,14 +19,10 @@ final class QueueEntry {
   /** A batch that merged more events than this marks a burst, in which waiting merges more. */
   private static final int MAX_EVENTS_BEFORE_PIPELINING = 2;
 
-  // Experiment: one build for each event, in order. See journal/targeting-and-merging.md.
-  static final boolean IS_MERGING = !Boolean.getBoolean("sablewire.noMerging");
-
   final DnsName domain;
   final int partition;
   // Invariant: each batch's parent is the one before it.
   final List<Unconfirmed> unconfirmed = new ArrayList<>(2);
-  final Deque<Work> unmerged = new ArrayDeque<>();
   @Nullable Work queued;
   @Nullable Work running;
   // The ready set that contains this entry, if any.
@@ -57,8 +51,6 @@ final class QueueEntry {
   void append(Work work) {
     if (queued == null) {
       queued = work;
-    } else if (!IS_MERGING && work.eventCount > 0) {
-      unmerged.add(work);
     } else {
       queued.merge(work);
     }
@@ -106,9 +98,6 @@ final class QueueEntry {
     boolean takesRanges = canAddSweepBatch() && (work.eventCount == 0 || hasSkippedRanges);
     queued = work.splitRanges(takesRanges ? stepKeys : 0);
     hasSkippedRanges = !takesRanges && queued != null && canAddSweepBatch();
-    if (queued == null) {
-      queued = unmerged.poll();
-    }
     running = work;
     return work;
   }
@@ -125,9 +114,6 @@ final class QueueEntry {
     }
     if (queued != null) {
       all.add(queued);
-    }
-    if (!unmerged.isEmpty()) {
-      all.add(unmerged.getFirst());
     }
     return all;
   }

@@ -53,9 +53,6 @@ final class Work {
     work.hasEdits = !scope.names().isEmpty() || scope.kind() == ScopeKind.PURGE;
     work.widestKind = scope.kind();
     work.addExpectedScope(change.zoneId(), scope);
-    if (!QueueEntry.IS_MERGING) {
-      work.repairScopes.put(change.zoneId(), scope);
-    }
     return work;
   }
 
