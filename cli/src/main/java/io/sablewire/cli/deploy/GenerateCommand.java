@@ -65,6 +65,8 @@ final class GenerateCommand implements Callable<Integer> {
       JsonFiles.write(resolveHostDirectory(host).resolve(ClusterLayout.FILE_NAME), layout);
     }
     for (NodeSpec node : layout.nodes()) {
+      // The directory assigns the node to its host, and some ways of copying drop empty ones.
+      JsonFiles.write(resolveNodeDirectory(layout, node).resolve("node.json"), node);
       Secret.copyForNode(node, secrets, resolveNodeDirectory(layout, node));
     }
     if (layout.tls()) {

@@ -1,0 +1,60 @@
+package io.sablewire.cli.deploy;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sablewire.cli.SablewireCommand;
+import io.sablewire.cli.launch.ClusterLayout;
+import io.sablewire.cli.launch.NodeProcess;
+import io.sablewire.cli.local.ClusterFile;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine;
+
+class GenerateCommandTest {
+  private static final String HOSTS =
+      "database a\nlog a\napi a\nbuilder a\nedge a\ncoordinator b\n";
+
+  @TempDir Path output;
+
+  @Test
+  void assignsNodeWithoutCredentialsToItsHost() throws IOException {
+    assertThat(runGenerate(HOSTS, "--allow-insecure")).isZero();
+
+    HostNodes nodes = CommandLine.populateCommand(new HostNodes(), "--dir=" + output + "/hosts/b");
+    assertThat(nodes.openNodes().processes())
+        .map(NodeProcess::getName)
+        .containsExactly("coordinator-1");
+  }
+
+  @Test
+  void keepsIdentityAndCredentialsWhenNodesAreAdded() throws IOException {
+    runGenerate(HOSTS, "--small");
+    String clusterId = ClusterLayout.read(output).clusterId();
+    String token = ClusterFile.read(output).clusterToken();
+    Path authority = output.resolve("hosts/a/nodes/edge-1/ca.pem");
+    String certificate = Files.readString(authority);
+
+    assertThat(runGenerate(HOSTS + "relay c\n", "--small")).isZero();
+
+    assertThat(ClusterLayout.read(output).clusterId()).isEqualTo(clusterId);
+    assertThat(output.resolve("hosts/c/nodes/edge-2/cluster-token")).hasContent(token);
+    assertThat(output.resolve("hosts/c/nodes/edge-2/ca.pem")).hasContent(certificate);
+  }
+
+  @Test
+  void refusesToMoveStatefulServers() throws IOException {
+    runGenerate(HOSTS, "--small");
+
+    assertThat(runGenerate(HOSTS.replace("log a", "log c"), "--small")).isEqualTo(2);
+    assertThat(ClusterLayout.read(output).findNode("log-1").host()).isEqualTo("a");
+  }
+
+  private int runGenerate(String hosts, String flag) throws IOException {
+    Path hostsFile = Files.writeString(output.resolve("hosts.txt"), hosts);
+    return SablewireCommand.createCommandLine(new GenerateCommand())
+        .execute("--hosts=" + hostsFile, "--output=" + output, flag);
+  }
+}
