@@ -32,6 +32,7 @@ public final class HttpCaller implements AutoCloseable {
     HttpClient.Builder builder =
         HttpClient.newBuilder()
             .version(HttpClient.Version.HTTP_1_1)
+            .executor(Thread::startVirtualThread)
             .connectTimeout(Duration.ofSeconds(1));
     if (cluster.tlsCa() != null) {
       builder.sslContext(createSslContext(Path.of(cluster.tlsCa())));

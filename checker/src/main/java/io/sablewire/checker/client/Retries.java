@@ -11,7 +11,7 @@ public final class Retries {
   /** How long a cluster may take to complete a request or to recover from a fault. */
   public static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(3);
 
-  private static final long MAX_DELAY_MILLIS = 200;
+  private static final long MAX_DELAY_MILLIS = 2000;
 
   /** A call that may be repeated. */
   public interface Call<T> {
@@ -36,7 +36,7 @@ public final class Retries {
           throw new IOException("Still failing after timeout=" + timeout + ": " + e, e);
         }
       }
-      Thread.sleep(Math.clamp(stopwatch.elapsed().toMillis() / 8, 5, MAX_DELAY_MILLIS));
+      Thread.sleep(Math.clamp(stopwatch.elapsed().toMillis() / 6, 10, MAX_DELAY_MILLIS));
     }
   }
 

@@ -1,6 +1,5 @@
 package io.sablewire.checker.workload;
 
-import com.google.common.base.Throwables;
 import io.sablewire.checker.history.History;
 import io.sablewire.checker.history.Promise;
 import java.util.SplittableRandom;
@@ -38,7 +37,7 @@ final class Tasks implements AutoCloseable {
           try {
             task.run();
           } catch (Exception e) {
-            history.appendViolation(Promise.RECOVERY, Throwables.getStackTraceAsString(e));
+            history.appendViolation(Promise.RECOVERY, e.toString());
           }
         });
   }
