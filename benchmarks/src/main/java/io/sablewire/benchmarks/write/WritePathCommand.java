@@ -55,8 +55,11 @@ public final class WritePathCommand implements Callable<Integer> {
   @Option(names = "--rates", split = ",", description = "Edits per second, one run each.")
   private List<Integer> rates = List.of(920, 10_000, 50_000);
 
-  @Option(names = "--seconds", description = "The length of each run and of the warm-up.")
-  private int seconds = 10;
+  @Option(names = "--seconds", description = "The length of each run.")
+  private int runSeconds = 10;
+
+  @Option(names = "--warm-up-seconds", description = "The length of a first run at 20,000/s.")
+  private int warmUpSeconds = 10;
 
   @Option(names = "--zones", description = "Zones to create, chosen with Zipf frequencies.")
   private int zoneCount = 50_000;
@@ -89,9 +92,9 @@ public final class WritePathCommand implements Callable<Integer> {
         writers.add(writer);
       }
       createZones();
-      System.out.println("warm-up " + runLoad(WARM_UP_RATE));
+      System.out.println("warm-up " + runLoad(WARM_UP_RATE, warmUpSeconds));
       for (int rate : rates) {
-        System.out.println(runLoad(rate));
+        System.out.println(runLoad(rate, runSeconds));
       }
     }
     return 0;
@@ -118,7 +121,7 @@ public final class WritePathCommand implements Callable<Integer> {
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // The callback counts each outcome.
-  private String runLoad(int rate) throws InterruptedException {
+  private String runLoad(int rate, int seconds) throws InterruptedException {
     Map<String, Double> before = readMetrics();
     int count = rate * seconds;
     double[] latenciesMs = new double[count];
