@@ -34,8 +34,11 @@ final class LoadScenarios {
   }
 
   static List<ChangeStream> startSteadyStreams(BenchRun run) throws IOException {
+    return startSteadyStreams(run, run.createDriver());
+  }
+
+  static List<ChangeStream> startSteadyStreams(BenchRun run, LoadDriver driver) {
     int rate = run.options.getRate(STEADY_RATE);
-    LoadDriver driver = run.createDriver();
     return List.of(
         driver.startStream(
             "edits", rate * (1 - SETTINGS_FRACTION), Workload.editRecords(run.dataset::sampleZone)),

@@ -4,8 +4,11 @@ import com.google.common.collect.Streams;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.sablewire.benchmarks.data.SeededZone;
+import io.sablewire.benchmarks.load.ChangeStream;
 import io.sablewire.benchmarks.load.Findings.Kind;
 import io.sablewire.benchmarks.load.LatencySeries.Window;
+import io.sablewire.benchmarks.load.LoadDriver;
+import io.sablewire.benchmarks.load.Workload;
 import io.sablewire.benchmarks.system.NodeProcesses;
 import io.sablewire.benchmarks.system.SablewireTarget;
 import io.sablewire.cli.client.DnsProbe;
@@ -17,6 +20,7 @@ import io.sablewire.runtime.UsageException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -26,6 +30,8 @@ import org.xbill.DNS.Type;
 
 /** Scenarios that fill an empty store or an empty edge node. */
 final class RecoveryScenarios {
+  private static final int COLD_EDIT_RATE = 50;
+
   private RecoveryScenarios() {}
 
   /** Copies the data set into the database, times the backfill, and then runs the steady load. */
@@ -43,7 +49,19 @@ final class RecoveryScenarios {
     sablewire.backfillStore();
     run.report.addResult("backfill_s", Window.since(startNanos).getSeconds());
     run.waitUntilDatasetServed();
-    LoadScenarios.measureConstantLoad(run, LoadScenarios.startSteadyStreams(run));
+    if (run.options.recordCount != null) {
+      LargeZone.load(run, LargeZone.defineGiant(run));
+    }
+    // Zipf's law keeps most edits on cached zones; a uniform sample reaches those on disk.
+    LoadDriver driver = run.createDriver();
+    List<ChangeStream> streams = new ArrayList<>(LoadScenarios.startSteadyStreams(run, driver));
+    streams.add(
+        driver.startStream(
+            "cold_edits",
+            COLD_EDIT_RATE,
+            Workload.editRecords(
+                random -> run.dataset.getZone(random.nextInt(run.dataset.zoneCount())))));
+    LoadScenarios.measureConstantLoad(run, streams);
   }
 
   /** Empties the last edge node's disk and times its first answer, which must be the newest. */

@@ -37,7 +37,7 @@ import org.xbill.DNS.Type;
  */
 final class DatabaseSeeder {
   private static final int ZONES_PER_TRANSACTION = 5000;
-  private static final int THREAD_COUNT = 8;
+  private static final int THREAD_COUNT = 16;
   private static final long IDS_PER_MILLISECOND = 1L << 22;
   private static final SessionProfile PROFILE =
       new SessionProfile("seeding", THREAD_COUNT, Duration.ZERO, Map.of());

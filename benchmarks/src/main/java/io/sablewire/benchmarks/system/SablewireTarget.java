@@ -108,31 +108,39 @@ public final class SablewireTarget implements Target {
     }
   }
 
-  /** Blocks until the builders have built every domain that the store lacks. */
+  /** Requests a backfill pass from each builder that runs none, and blocks until all have ended. */
   public void backfillStore() throws InterruptedException {
     List<NodeEntry> builders = cluster.findNodes(Role.BUILDER);
     for (NodeEntry builder : builders) {
       try (ApiClient adminClient = createAdminClient(builder)) {
-        ApiRequest request = new ApiRequest("POST", "/v1/backfill", null);
-        adminClient.send(request).join().requireSuccess(request);
+        if (!isBackfillRunning(adminClient)) {
+          ApiRequest request = new ApiRequest("POST", "/v1/backfill", null);
+          adminClient.send(request).join().requireSuccess(request);
+        }
       }
     }
     for (NodeEntry builder : builders) {
       try (ApiClient adminClient = createAdminClient(builder)) {
-        while (adminClient
-            .send(ApiRequest.get("/metrics"))
-            .join()
-            .body()
-            .contains("\nsablewire_backfill_running 1")) {
+        while (isBackfillRunning(adminClient)) {
           Thread.sleep(BACKFILL_POLL_INTERVAL);
         }
       }
     }
   }
 
+  private static boolean isBackfillRunning(ApiClient adminClient) {
+    return adminClient
+        .send(ApiRequest.get("/metrics"))
+        .join()
+        .body()
+        .contains("\nsablewire_backfill_running 1");
+  }
+
   private ApiClient createAdminClient(NodeEntry node) {
     return ApiClient.forCluster(
-        cluster, List.of(Objects.requireNonNull(node.adminUrl())), ClientOptions.DEFAULT);
+        cluster,
+        List.of(Objects.requireNonNull(node.adminUrl())),
+        ClientOptions.DEFAULT.withTimeouts(Duration.ofMinutes(1), Duration.ofMinutes(5)));
   }
 
   @Override
