@@ -36,8 +36,6 @@ import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
-import java.util.concurrent.Executor;
-import java.util.concurrent.ForkJoinPool;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
@@ -83,14 +81,13 @@ public final class EdgeCommand implements Callable<Integer> {
     CheckpointSource checkpoints =
         new CheckpointSource(
             directory.resolve("checkpoints"), store, options.checkpointMegabytesPerSecond << 20);
-    Executor executor = createReadExecutor();
+
     Server server =
         transport.startServer(
             options.storeAddress,
             nodeOptions.getTlsFiles(),
-            executor,
             List.of(
-                new StoreService(store, subtree, executor),
+                new StoreService(store, subtree),
                 new ReplicationService(status, subtree, frames, upstream, checkpoints)));
     CheckpointInstaller installer =
         new CheckpointInstaller(directory.resolve("download"), store, transport);
@@ -141,14 +138,5 @@ public final class EdgeCommand implements Callable<Integer> {
         "digest-coordinator",
         () -> coordinator.runRounds(Duration.ofSeconds(options.digestIntervalSeconds)));
     return new KafkaUpstream(kafka, writer, peers, options.peers, status, metrics);
-  }
-
-  /** The server's limit on calls per connection bounds the executor's queue. */
-  private static Executor createReadExecutor() {
-    return new ForkJoinPool(
-        Math.clamp(2L * Runtime.getRuntime().availableProcessors(), 4, 32),
-        ForkJoinPool.defaultForkJoinWorkerThreadFactory,
-        null,
-        true);
   }
 }

@@ -30,6 +30,7 @@ import io.sablewire.store.proto.StoreRpc.WatchRequest;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ForkJoinPool;
 import java.util.function.Function;
 
 /** Serves reads of the replica, and status reports, to store clients. */
@@ -39,19 +40,34 @@ final class StoreService extends StoreImplBase {
 
   private static final int MAX_PAGES_BYTES = 8 << 20;
 
+  /** A thread handoff costs more than this many lookups, so smaller reads run where they are. */
+  private static final int MAX_INLINE_LOOKUPS = 32;
+
   private final EdgeStore store;
   private final Subtree subtree;
-  private final Executor executor;
+  // The server's limit on calls per connection bounds its queue.
+  private final Executor scanExecutor =
+      new ForkJoinPool(
+          Math.clamp(2L * Runtime.getRuntime().availableProcessors(), 4, 32),
+          ForkJoinPool.defaultForkJoinWorkerThreadFactory,
+          null,
+          true);
 
-  StoreService(EdgeStore store, Subtree subtree, Executor executor) {
+  StoreService(EdgeStore store, Subtree subtree) {
     this.store = store;
     this.subtree = subtree;
-    this.executor = executor;
   }
 
   @Override
   public void read(ReadRequest request, StreamObserver<ReadReply> responses) {
-    sendRead(responses, request.getMinPosition(), snapshot -> readAll(snapshot, request));
+    boolean isSmall =
+        request.getRangesCount() == 0
+            && request.getDomainsCount() + request.getKeysCount() <= MAX_INLINE_LOOKUPS;
+    sendRead(
+        responses,
+        request.getMinPosition(),
+        isSmall ? MoreExecutors.directExecutor() : scanExecutor,
+        snapshot -> readAll(snapshot, request));
   }
 
   @Override
@@ -59,6 +75,7 @@ final class StoreService extends StoreImplBase {
     sendRead(
         responses,
         request.getMinPosition(),
+        scanExecutor,
         snapshot -> {
           DnsName after =
               request.hasAfterDomain() ? StoreCodec.decodeDomain(request.getAfterDomain()) : null;
@@ -77,6 +94,7 @@ final class StoreService extends StoreImplBase {
     sendRead(
         responses,
         request.getMinPosition(),
+        scanExecutor,
         snapshot ->
             ListBuildsReply.newBuilder()
                 .addAllBuilds(
@@ -94,6 +112,7 @@ final class StoreService extends StoreImplBase {
                 store.awaitVersion(
                     domain, request.getVersion(), Duration.ofMillis(request.getTimeoutMillis())),
                 0,
+                MoreExecutors.directExecutor(),
                 snapshot -> {
                   State state = snapshot.readState(domain);
                   return ReadReply.newBuilder()
@@ -127,7 +146,10 @@ final class StoreService extends StoreImplBase {
   }
 
   private <T> void sendRead(
-      StreamObserver<T> responses, long minPosition, Function<ReplicaSnapshot, T> read) {
+      StreamObserver<T> responses,
+      long minPosition,
+      Executor executor,
+      Function<ReplicaSnapshot, T> read) {
     Calls.sendReply(
         responses,
         () ->
@@ -136,11 +158,15 @@ final class StoreService extends StoreImplBase {
                     ? CompletableFuture.completedFuture(true)
                     : store.awaitPosition(minPosition, POSITION_TIMEOUT),
                 minPosition,
+                executor,
                 read));
   }
 
   private <T> CompletableFuture<T> readAfter(
-      CompletableFuture<Boolean> wait, long minPosition, Function<ReplicaSnapshot, T> read) {
+      CompletableFuture<Boolean> wait,
+      long minPosition,
+      Executor executor,
+      Function<ReplicaSnapshot, T> read) {
     return wait.thenApplyAsync(
         _ -> {
           try (ReplicaSnapshot snapshot = store.openSnapshot()) {
@@ -153,7 +179,8 @@ final class StoreService extends StoreImplBase {
             return read.apply(snapshot);
           }
         },
-        wait.isDone() ? MoreExecutors.directExecutor() : executor);
+        // A waiting read must not run on the replication thread that releases it.
+        wait.isDone() ? executor : scanExecutor);
   }
 
   private static ReadReply.Builder createReply(ReplicaSnapshot snapshot) {

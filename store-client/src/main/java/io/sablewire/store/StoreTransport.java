@@ -31,7 +31,6 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
@@ -112,12 +111,12 @@ public final class StoreTransport {
     return clientTls == null ? builder.usePlaintext() : builder.sslContext(clientTls);
   }
 
-  /** Starts a server that refuses calls without the cluster token. */
+  /**
+   * Starts a server that refuses calls without the cluster token. Service methods run on an event
+   * loop and must not wait.
+   */
   public Server startServer(
-      HostAndPort address,
-      Optional<TlsFiles> tls,
-      Executor executor,
-      List<BindableService> services)
+      HostAndPort address, Optional<TlsFiles> tls, List<BindableService> services)
       throws IOException {
     NettyServerBuilder builder =
         NettyServerBuilder.forAddress(new InetSocketAddress(address.getHost(), address.getPort()))
@@ -129,7 +128,7 @@ public final class StoreTransport {
             .permitKeepAliveTime(1, TimeUnit.SECONDS)
             .maxConcurrentCallsPerConnection(MAX_CALLS_PER_CONNECTION)
             .maxInboundMessageSize(MAX_MESSAGE_BYTES)
-            .executor(executor)
+            .directExecutor()
             .intercept(new TokenCheck());
     if (tls.isPresent()) {
       builder.sslContext(

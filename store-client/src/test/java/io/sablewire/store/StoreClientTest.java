@@ -56,7 +56,7 @@ final class StoreClientTest {
       try {
         server =
             transport.startServer(
-                HostAndPort.fromParts("127.0.0.1", 0), Optional.empty(), executor, List.of(this));
+                HostAndPort.fromParts("127.0.0.1", 0), Optional.empty(), List.of(this));
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }
