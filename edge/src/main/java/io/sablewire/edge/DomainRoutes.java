@@ -51,11 +51,14 @@ final class DomainRoutes {
   void registerRoutes(Node node) {
     Router router = node.getAdminRouter();
     router.route("/v1/*").handler(node.createOperatorTokenCheck());
+    // Path normalization would remove the root's name, ".".
     router
         .get("/v1/domains/:domain")
+        .useNormalizedPath(false)
         .handler(context -> dispatchRequest(context, this::sendDomain));
     router
         .get("/v1/domains/:domain/keys")
+        .useNormalizedPath(false)
         .handler(context -> dispatchRequest(context, this::sendKeys));
   }
 

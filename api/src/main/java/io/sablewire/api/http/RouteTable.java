@@ -123,6 +123,8 @@ final class RouteTable implements Routes {
     }
     router
         .route(method, path)
+        // Normalization would remove the root's name, ".".
+        .useNormalizedPath(!path.contains("/:name"))
         .handler(
             context ->
                 authenticateRequest(

@@ -51,6 +51,20 @@ class ZoneApiTest {
   }
 
   @Test
+  void addressesTheRootDomainInPaths() throws Exception {
+    TestZone root = OPERATOR.createZone(".", "root-owner", "pending");
+    String edgeUrl = CLUSTER.readFile().findNodes(Role.EDGE).getFirst().adminUrl();
+    RawClient edge = new RawClient(OPERATOR.http(), edgeUrl, OPERATOR.token());
+
+    for (String path : List.of("/v1/domains/./keys", "/v1/domains/%2E/keys")) {
+      var keys = edge.http().send(edge.createRequest(path).build(), BodyHandlers.ofLines());
+      assertThat(keys.body()).as("the metadata and the apex").hasSize(2);
+    }
+    OPERATOR.send("POST", "/v1/domains/./accept-history", "").expectProblem(409, "domain=. ");
+    OPERATOR.send("DELETE", root.getPath(), "").expectStatus(200);
+  }
+
+  @Test
   void reportsBuildsAndChangeStatusAfterDeletion() {
     TestZone zone = OPERATOR.createZone();
     String path = zone.getPath();
