@@ -21,11 +21,19 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.NetworkInterface;
+import java.net.SocketException;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Serves DNS messages on one address over UDP and TCP (RFC 1035 section 4.2, RFC 7766). */
 public final class DnsServer implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(DnsServer.class);
+
   /** Longer datagrams are cut to this size, which makes them malformed. */
   private static final int MAX_DATAGRAM_BYTES = 4096;
 
@@ -53,6 +61,38 @@ public final class DnsServer implements AutoCloseable {
     int socketCount = usesEpoll ? limits.threadCount() : 1;
     for (int index = 0; index < socketCount; index++) {
       awaitBind(bindUdp(localAddress, handler), "UDP", localAddress);
+    }
+    if (usesEpoll && address.getAddress().isAnyLocalAddress()) {
+      bindInterfaceAddresses(socketCount, handler);
+    }
+  }
+
+  /**
+   * The route to the client decides the source address of a wildcard socket's reply, and clients
+   * drop a reply from another address than they queried. The kernel prefers these sockets.
+   */
+  private void bindInterfaceAddresses(int socketCount, DnsHandler handler) {
+    for (InetAddress host : listInterfaceAddresses()) {
+      InetSocketAddress address = new InetSocketAddress(host, localAddress.getPort());
+      for (int index = 0; index < socketCount; index++) {
+        ChannelFuture bind = bindUdp(address, handler).awaitUninterruptibly();
+        if (!bind.isSuccess()) {
+          LOG.warn("Cannot bind address={}; the wildcard socket serves it", address, bind.cause());
+          break;
+        }
+      }
+    }
+  }
+
+  static List<InetAddress> listInterfaceAddresses() {
+    try {
+      return NetworkInterface.networkInterfaces()
+          .flatMap(NetworkInterface::inetAddresses)
+          .filter(host -> !host.isLinkLocalAddress())
+          .distinct()
+          .toList();
+    } catch (SocketException e) {
+      throw new UncheckedIOException("Cannot list the network interfaces", e);
     }
   }
 

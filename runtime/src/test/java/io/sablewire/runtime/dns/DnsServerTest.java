@@ -2,17 +2,21 @@ package io.sablewire.runtime.dns;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.netty.channel.epoll.Epoll;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.DatagramPacket;
 import java.net.DatagramSocket;
+import java.net.Inet4Address;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -179,6 +183,24 @@ class DnsServerTest {
         assertRoundTrip(added);
         assertThat(idle.getInputStream().read()).isEqualTo(-1);
         assertRoundTrip(active);
+      }
+    }
+  }
+
+  @Test
+  void repliesFromTheQueriedAddressWhenBoundToTheWildcard() throws IOException {
+    server = new DnsServer(new InetSocketAddress(0), new DnsServerLimits(2, 1, LONG_TIMEOUT), ECHO);
+    List<InetAddress> hosts =
+        DnsServer.listInterfaceAddresses().stream().filter(Inet4Address.class::isInstance).toList();
+    assumeTrue(Epoll.isAvailable() && hosts.size() > 1, "needs epoll and two local IPv4 addresses");
+    try (DatagramSocket socket = new DatagramSocket(0, InetAddress.getLoopbackAddress())) {
+      socket.setSoTimeout(30_000);
+      for (InetAddress host : hosts) {
+        DatagramPacket packet =
+            new DatagramPacket(new byte[12], 12, host, server.getLocalAddress().getPort());
+        socket.send(packet);
+        socket.receive(packet);
+        assertThat(packet.getAddress()).isEqualTo(host);
       }
     }
   }
