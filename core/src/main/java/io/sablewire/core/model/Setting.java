@@ -1,5 +1,7 @@
 package io.sablewire.core.model;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.google.common.base.Ascii;
@@ -37,7 +39,10 @@ public enum Setting {
     BOOLEAN("true or false"),
     NAME("a DNS name"),
     NAME_LIST("an array of 1 to " + MAX_NAMESERVERS + " DNS names"),
-    TEXT("a string of at most " + MAX_TEXT_LENGTH + " characters without U+0000");
+    TEXT(
+        "a string of at most "
+            + MAX_TEXT_LENGTH
+            + " characters without U+0000 or unpaired surrogates");
 
     private final String description;
 
@@ -88,7 +93,8 @@ public enum Setting {
           case TEXT ->
               value.isTextual()
                   && value.textValue().codePoints().count() <= MAX_TEXT_LENGTH
-                  && value.textValue().indexOf(0) < 0;
+                  && value.textValue().indexOf(0) < 0
+                  && UTF_8.newEncoder().canEncode(value.textValue());
         };
     if (!isValid) {
       throw new InvalidInputException(

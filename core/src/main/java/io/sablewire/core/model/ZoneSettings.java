@@ -7,14 +7,18 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.node.TextNode;
 import com.google.common.collect.Maps;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** The settings stored for a zone, which may include names that this program does not know. */
 public final class ZoneSettings {
   private static final ObjectMapper MAPPER = new ObjectMapper();
+  private static final Pattern EMAIL_ADDRESS = Pattern.compile("([^@\\\\]+)@([^@]+)");
   private static final Map<Setting, JsonNode> DEFAULT_VALUES =
       Maps.toMap(List.of(Setting.values()), setting -> readJson(setting.getDefaultJson()));
   public static final ZoneSettings DEFAULTS = new ZoneSettings(MAPPER.createObjectNode());
@@ -41,10 +45,19 @@ public final class ZoneSettings {
                       new InvalidInputException(
                           "Unknown setting '%s': expected one of %s"
                               .formatted(entry.getKey(), List.of(Setting.values()))));
-      JsonNode value = entry.getValue();
+      JsonNode value =
+          setting == Setting.SOA_RNAME ? convertEmailAddress(entry.getValue()) : entry.getValue();
       normalized.set(entry.getKey(), value.isNull() ? value : setting.normalize(value));
     }
     return normalized;
+  }
+
+  /** Converts an email address to the mailbox name of RFC 1035 section 8; keeps other values. */
+  private static JsonNode convertEmailAddress(JsonNode value) {
+    Matcher address = EMAIL_ADDRESS.matcher(value.asText());
+    return address.matches()
+        ? TextNode.valueOf(address.group(1).replace(".", "\\.") + "." + address.group(2))
+        : value;
   }
 
   private static ObjectNode requireObject(JsonNode json) {
