@@ -17,7 +17,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Targeted builds leave the bytes of a full rebuild, and no planner rule can be narrower. */
 class RandomHistoryTest {
@@ -27,7 +26,7 @@ class RandomHistoryTest {
 
   @Test
   void leavesTheBytesOfAFullRebuildAfterEveryBuild() {
-    Multiset<String> counts = runHistories(OPTIONS);
+    Multiset<String> counts = checkPlanner(BuildPlanner.TARGETED);
     assertThat(counts.count("accepted batch")).isGreaterThan(10 * HISTORY_COUNT);
     assertThat(counts).doesNotContain("sweep", "backlog", "rejected batch");
   }
@@ -40,37 +39,35 @@ class RandomHistoryTest {
         .contains("sweep", "extended sweep", "backlog", "withheld owner");
   }
 
-  /**
-   * The rules that the bytes depend on. The others are redundant by design: see {@link
-   * ScopeMinimalityTest}.
-   */
-  static Stream<String> listNecessaryRules() {
+  /** Every rule but the two that already have the narrowest scope. */
+  static Stream<String> listNarrowableRules() {
     return ScopeMinimalityTest.listRules().stream()
-        .filter(rule -> !ScopeMinimalityTest.RULES_WITHOUT_KEYS.contains(rule))
-        .filter(rule -> !Set.of("edit_records", "create_zone", "delete_zone").contains(rule));
+        .filter(rule -> !Set.of("edit_records", "description").contains(rule));
   }
 
   @ParameterizedTest
-  @MethodSource("listNecessaryRules")
+  @MethodSource("listNarrowableRules")
   void failsWhenARuleIsOneScopeNarrower(String rule) {
-    assertBytesDiffer(narrowRule(rule));
+    // Every build recomputes the domain key and compares the built zone ids with the database's,
+    // so four rules change no byte.
+    String expectedFailure =
+        switch (rule) {
+          case "create_zone", "update_status", HistoryGenerator.UNKNOWN_SETTING -> "ReportedScope";
+          case "delete_zone" -> "PlannedScope";
+          default -> "ExactBytes";
+        };
+    assertPlannerFails(narrowRule(rule), expectedFailure);
   }
 
   @Test
   void failsWhenAnEditLosesOneName() {
-    assertBytesDiffer(
+    assertPlannerFails(
         change -> {
           BuildScope scope = BuildPlanner.TARGETED.classifyChange(change);
           return new BuildScope(
               scope.kind(), ImmutableSet.copyOf(Iterables.skip(scope.names(), 1)));
-        });
-  }
-
-  /** The second planning pass compares the built zone ids with the database's. */
-  @ParameterizedTest
-  @ValueSource(strings = {"create_zone", "delete_zone"})
-  void buildsNewZonesAndPurgesDeletedOnesWhateverTheRule(String rule) {
-    assertThat(runHistories(OPTIONS.withPlanner(narrowRule(rule)))).contains("accepted batch");
+        },
+        "ExactBytes");
   }
 
   private static BuildPlanner narrowRule(String rule) {
@@ -83,9 +80,16 @@ class RandomHistoryTest {
     };
   }
 
-  private static void assertBytesDiffer(BuildPlanner planner) {
-    assertThatThrownBy(() -> runHistories(OPTIONS.withPlanner(planner)))
-        .hasMessageContaining("ExactBytes");
+  private static void assertPlannerFails(BuildPlanner planner, String invariant) {
+    assertThatThrownBy(() -> checkPlanner(planner)).hasMessageContaining(invariant);
+  }
+
+  /** Checks the bytes after every build of all histories, and then the scopes. */
+  private static Multiset<String> checkPlanner(BuildPlanner planner) {
+    Multiset<String> counts = runHistories(OPTIONS.withPlanner(planner));
+    assertThat(counts.count("incomplete planned scope")).as("PlannedScope").isZero();
+    assertThat(counts.count("undocumented reported scope")).as("ReportedScope").isZero();
+    return counts;
   }
 
   private static Multiset<String> runHistories(Simulation.Options options) {

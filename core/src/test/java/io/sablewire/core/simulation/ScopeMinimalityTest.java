@@ -3,11 +3,7 @@ package io.sablewire.core.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Maps;
-import com.google.common.collect.Sets;
-import io.sablewire.core.keys.EdgeKeys;
-import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.Change;
-import io.sablewire.core.model.NameKey;
 import io.sablewire.core.model.Setting;
 import io.sablewire.core.plan.BuildPlanner;
 import io.sablewire.core.plan.BuildScope;
@@ -16,9 +12,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Random;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -26,10 +20,6 @@ import org.xbill.DNS.Type;
 
 /** Compares each planner rule with the smallest scope that the oracle's differences require. */
 class ScopeMinimalityTest {
-  /** These changes write no key of a zone today. Every build recomputes the domain key. */
-  static final Set<String> RULES_WITHOUT_KEYS =
-      Set.of("description", "update_status", HistoryGenerator.UNKNOWN_SETTING);
-
   private static final String SEVERAL_RULES = "several rules";
 
   static List<String> listRules() {
@@ -69,7 +59,7 @@ class ScopeMinimalityTest {
       for (int i = 0; i < 60; i++) {
         DomainImage image = generator.commitRandomWrite();
         BuildScope planned = BuildPlanner.TARGETED.classifyChange(image.change);
-        ScopeKind required = computeRequiredKind(image, planned.names());
+        ScopeKind required = ScopeOracle.computeRequiredKind(image, planned.names());
         assertThat(planned.kind())
             .as("seed=%d %s", seed, image.change)
             .isGreaterThanOrEqualTo(required);
@@ -91,27 +81,5 @@ class ScopeMinimalityTest {
             HistoryGenerator.UNKNOWN_SETTING,
             // A new zone has only its metadata and apex, so a full build reads no more than those.
             "create_zone");
-  }
-
-  private static ScopeKind computeRequiredKind(DomainImage image, Set<NameKey> plannedNames) {
-    Map<Bytes, Bytes> before = image.parent.getExpectedKeys();
-    Map<Bytes, Bytes> after = image.getExpectedKeys();
-    ScopeKind required = ScopeKind.NAMES;
-    for (Bytes key : Sets.union(before.keySet(), after.keySet())) {
-      if (EdgeKeys.ALL_DOMAIN_KEYS.contains(key)
-          || Objects.equals(before.get(key), after.get(key))) {
-        continue;
-      }
-      assertThat(EdgeKeys.decodeZoneId(key)).isEqualTo(image.change.zoneId());
-      if (!EdgeKeys.isNameKey(key)) {
-        required =
-            required.join(after.containsKey(key) ? ScopeKind.NAMES_AND_METADATA : ScopeKind.PURGE);
-      } else if (!plannedNames.contains(EdgeKeys.decodeName(key))) {
-        required =
-            required.join(
-                EdgeKeys.decodeName(key).isApex() ? ScopeKind.APEX_AND_METADATA : ScopeKind.FULL);
-      }
-    }
-    return required;
   }
 }

@@ -138,7 +138,11 @@ final class Simulation {
     if (choice < writePercent) {
       if (remainingWrites > 0) {
         remainingWrites--;
-        publishChange(generator.commitRandomWrite().change);
+        DomainImage image = generator.commitRandomWrite();
+        if (!ScopeOracle.coversChangedKeys(options.planner().classifyChange(image.change), image)) {
+          count("incomplete planned scope");
+        }
+        publishChange(image.change);
       }
     } else if (choice < 30) {
       applyAppend();
@@ -255,6 +259,11 @@ final class Simulation {
     if (isAccepted) {
       countSituations(batch.state());
       invariants.checkBatch(before, batch, store.getHead());
+      DomainImage image = database.findImage(batch.state());
+      if (!batch.builds().stream()
+          .allMatch(build -> ScopeOracle.isReportedAsDocumented(build, image))) {
+        count("undocumented reported scope");
+      }
     }
     append.onResult().accept(store.getPosition());
   }
