@@ -69,8 +69,9 @@ groups:
           summary: "Domains are flagged as failed and serve old data"
       - alert: SablewireSweepSlow
         expr: >-
-          sum(sablewire_builder_delayed_domains) > 0
-          and sum(changes(sablewire_builder_sweep_progress_ratio[10m])) == 0
+          sablewire_builder_sweep_progress_ratio < 1
+          and changes(sablewire_builder_swept_items[10m]) == 0
+          and sablewire_builder_delayed_domains > 0
         for: 5m
         labels: {severity: warning}
         annotations:

@@ -188,6 +188,7 @@ tests:
     input_series:
       - {series: 'sablewire_builder_delayed_domains', values: 1x30}
       - {series: 'sablewire_builder_sweep_progress_ratio', values: 0.5x30}
+      - {series: 'sablewire_builder_swept_items', values: 500x30}
     promql_expr_test:
       - expr: count(ALERTS{alertname="SablewireSweepSlow", alertstate="firing"})
         eval_time: 25m
@@ -196,7 +197,18 @@ tests:
     interval: 1m
     input_series:
       - {series: 'sablewire_builder_delayed_domains', values: 1x30}
-      - {series: 'sablewire_builder_sweep_progress_ratio', values: 0+0.01x30}
+      - {series: 'sablewire_builder_sweep_progress_ratio', values: 0.99x30}
+      - {series: 'sablewire_builder_swept_items', values: 0+500x30}
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="SablewireSweepSlow", alertstate="firing"})
+        eval_time: 25m
+        exp_samples: []
+  - name: SweepSlow is inactive during a backlog
+    interval: 1m
+    input_series:
+      - {series: 'sablewire_builder_delayed_domains', values: 1x30}
+      - {series: 'sablewire_builder_sweep_progress_ratio', values: 1x30}
+      - {series: 'sablewire_builder_swept_items', values: 0x30}
     promql_expr_test:
       - expr: count(ALERTS{alertname="SablewireSweepSlow", alertstate="firing"})
         eval_time: 25m

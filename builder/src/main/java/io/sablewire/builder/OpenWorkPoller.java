@@ -32,16 +32,22 @@ final class OpenWorkPoller implements Node.Task {
   private final Consumer<DomainState> sweepStarter;
   private Set<Integer> partitionsAtBarrier = Set.of();
   private long position;
-  private volatile Totals totals = new Totals(0, 0, 0);
+  private volatile Totals totals = new Totals(0, 0, 0, 0);
 
-  private record Totals(int delayedDomains, int failedDomains, double leastProgress) {
+  private record Totals(
+      int delayedDomains, int failedDomains, double leastProgress, long sweptItems) {
     Totals add(DomainState state) {
       boolean isDelayed = !state.sweeps().isEmpty() || state.backlog() != null;
       double progress = state.sweeps().stream().mapToDouble(Sweep::getProgress).min().orElse(1);
       return new Totals(
           delayedDomains + (isDelayed ? 1 : 0),
           failedDomains + (state.failure() == null ? 0 : 1),
-          Math.min(leastProgress, progress));
+          Math.min(leastProgress, progress),
+          sweptItems
+              + state.sweeps().stream()
+                  .map(Sweep::build)
+                  .mapToLong(build -> build.rowsRead() + build.keysWritten())
+                  .sum());
     }
   }
 
@@ -67,6 +73,10 @@ final class OpenWorkPoller implements Node.Task {
         "sablewire_builder_sweep_progress_ratio",
         "Progress of the least advanced sweep; 1 if none is open.",
         gauge -> gauge.call(totals.leastProgress()));
+    metrics.registerGauge(
+        "sablewire_builder_swept_items",
+        "Rows read and keys written so far by the open sweeps.",
+        gauge -> gauge.call((double) totals.sweptItems()));
   }
 
   @Override
@@ -88,7 +98,7 @@ final class OpenWorkPoller implements Node.Task {
     }
     partitionsAtBarrier = owned;
     List<Integer> partitions = scheduler.listOwnedLogicalPartitions();
-    Totals counted = new Totals(0, 0, 1);
+    Totals counted = new Totals(0, 0, 1, 0);
     for (DnsName after = null; !partitions.isEmpty(); ) {
       List<DomainState> states =
           store.listOpenWork(position, partitions, after, PAGE_DOMAINS).get().states();
