@@ -19,7 +19,7 @@ if [[ ! -x $maven_home/bin/mvn ]]; then
   download_directory=$(mktemp -d -p "$cache_directory")
   (
     cd "$download_directory"
-    mvn -B -q org.apache.maven.plugins:maven-dependency-plugin:3.11.0:copy \
+    mvn -B -q "-Duser.home=$HOME" org.apache.maven.plugins:maven-dependency-plugin:3.11.0:copy \
       -Dartifact="org.apache.maven:apache-maven:$version:zip:bin" -DoutputDirectory=.
     "$JAVA_HOME/bin/jar" xf "apache-maven-$version-bin.zip"
     chmod +x "apache-maven-$version/bin/mvn"
@@ -27,4 +27,5 @@ if [[ ! -x $maven_home/bin/mvn ]]; then
   ) >&2
   rm -rf "$download_directory"
 fi
-exec "$maven_home/bin/mvn" "$@"
+# Java takes user.home from the password database, where a service account may have none.
+exec "$maven_home/bin/mvn" "-Duser.home=$HOME" "$@"
