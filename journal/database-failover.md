@@ -46,6 +46,13 @@ the witness has left the old primary, which therefore cannot commit. That is wha
 - Replication slots are created by Patroni's loop, so a standby logged "slot does not exist" until
   the next pass. They were replaced by `wal_keep_size`, and the guard has Patroni copy the primary
   again when a standby needs older WAL.
+- Killing Patroni together with its children also killed the guard's watcher, and left PostgreSQL
+  running as a second primary that could not commit and blocked the node's restart. The watcher now
+  has its own session, and the launcher kills such a server.
+- In a fault run on separate machines, the primary's clock was stepped forward by an hour and back.
+  Patroni schedules by wall clock and went to sleep, its deposed PostgreSQL stayed a primary, and a
+  second failure then stopped writes for 5 minutes. Patroni now runs on a monotonic clock, the
+  watcher kills a node whose loop hangs, and a primary stops when it sees a later timeline's.
 - The guard first held its "caught up" session open with `pg_sleep(60)`. That kept a snapshot, which
   stopped the pruning of hot rows and slowed all lookups on hot zones. The session is now idle.
 
@@ -54,3 +61,15 @@ the witness has left the old primary, which therefore cannot commit. That is wha
 Neither can tell that its disk is an old copy. At every start the launcher therefore discards the
 member's metadata if the other two have a quorum. Kafka's dynamic quorum then adds the new directory
 id as a voter once it has caught up; for etcd, the launcher removes the member and adds a new one.
+
+## End to end
+
+`bench fault --rate=1000 --zones=1k` on the default local cluster, one run each, at a load average of
+45-65 from other work. p99 from submit to visible in the 10 s after the fault, with no lost change:
+
+| Victim | SIGKILL, s | SIGSTOP, s |
+| --- | --- | --- |
+| Database primary | 4.0 | 3.5 |
+| Broker | 2.8 | 2.1 |
+| Builder | 2.1 | 2.2 |
+| API node | 0.4 | not run |

@@ -4,8 +4,8 @@ A commit is on the primary and on at least one standby, so any two nodes hold ev
 unless one of them restarted with an old disk. Patroni elects a candidate; this script decides
 whether that candidate provably holds every commit.
 
-run CONFIG              Becomes Patroni. A child process stops PostgreSQL if Patroni dies or
-                        freezes, and marks the server once it has caught up with a primary.
+run CONFIG              Becomes Patroni. A watcher process stops PostgreSQL if Patroni dies
+                        or freezes, and marks the server once it has caught up with a primary.
 check-promotion CONFIG  Patroni's pre_promote hook. Exits with 0 if promotion loses no commit.
 """
 
@@ -31,7 +31,8 @@ PROMOTION_TIMEOUT_SECONDS = 5
 FREEZE_TIMEOUT_SECONDS = 1
 PRIMARY_FREEZE_TIMEOUT_SECONDS = 2.5
 ELECTION_REQUEST_SECONDS = 0.5
-LOST_WAL_CHECK_SECONDS = 3
+PEER_CHECK_SECONDS = 3
+CYCLE_TIMEOUT_SECONDS = 60
 
 STATE_QUERY = """
 SELECT pg_is_in_recovery(),
@@ -69,6 +70,9 @@ class Shard:
 
     def format_address(self, name: str) -> str:
         return "{host}:{port}".format(**self.members[name])
+
+    def is_primary(self) -> bool:
+        return not (self.data_directory / "standby.signal").exists()
 
     def connect(self, name: str, **options: Any) -> Any:
         credentials = dict(self.config["postgresql"]["authentication"]["superuser"])
@@ -186,8 +190,9 @@ def has_lost_wal(shard: Shard) -> bool:
                 cursor = connection.cursor()
                 cursor.execute(
                     "SELECT min(substr(name, 9)) > substr(pg_walfile_name('0/1'::pg_lsn + %s), 9)"
-                    " FROM pg_ls_waldir() WHERE name ~ '^[0-9A-F]{24}$'", (own.position[1],))
-                return bool(cursor.fetchone()[0])
+                    " FROM pg_ls_waldir() WHERE name ~ '^[0-9A-F]{24}$'"
+                    " HAVING NOT pg_is_in_recovery()", (own.position[1],))
+                return bool(cursor.fetchall() == [(True,)])
     return False
 
 
@@ -201,7 +206,7 @@ def reinitialize_after_lost_wal(shard: Shard) -> None:
     credentials = "{username}:{password}".format(**rest["authentication"])
     config = {**shard.config, "restapi": {"auth": credentials}}
     while True:
-        time.sleep(LOST_WAL_CHECK_SECONDS)
+        time.sleep(PEER_CHECK_SECONDS)
         if has_lost_wal(shard):
             log("the primary has removed WAL that this standby needs; reinitializing")
             with suppress(urllib3.exceptions.HTTPError):
@@ -217,27 +222,72 @@ def stop_postgres(shard: Shard) -> None:
             os.kill(pid, signal.SIGCONT)
 
 
-def watch_patroni(shard: Shard, patroni_pid: int) -> None:
+def stop_deposed_primary(shard: Shard) -> None:
+    """Stops this primary once another runs on a later timeline, whatever Patroni is doing."""
+    while True:
+        time.sleep(PEER_CHECK_SECONDS)
+        own = shard.read_state(shard.name) if shard.is_primary() else None
+        if own and not own.is_standby:
+            for peer in map(shard.read_state, shard.peers):
+                if peer and not peer.is_standby and peer.position[0] > own.position[0]:
+                    log(f"deposed by a primary on timeline={peer.position[0]}; stopping")
+                    stop_postgres(shard)
+
+
+def is_suspended(pid: int) -> bool:
+    with suppress(OSError):
+        return Path(f"/proc/{pid}/stat").read_text().rpartition(") ")[2][0] == "T"
+    return False
+
+
+def watch_patroni(shard: Shard, patroni_pid: int, heartbeat_pipe: int) -> None:
     """Without Patroni, a deposed primary would keep accepting connections that can never commit."""
-    for target in (maintain_marker, reinitialize_after_lost_wal):
+    for target in (maintain_marker, reinitialize_after_lost_wal, stop_deposed_primary):
         threading.Thread(target=target, args=(shard,), daemon=True).start()
     last_running_time = time.monotonic()
-    while os.getppid() == patroni_pid:
-        # After the whole machine was frozen, the leader lock may belong to another node.
-        is_primary = not (shard.data_directory / "standby.signal").exists()
+    # Counts only the time in which both processes ran, from Patroni's first cycle on.
+    silent_seconds: float | None = None
+    while True:
+        if select.select([heartbeat_pipe], [], [], POLL_SECONDS)[0]:
+            if not os.read(heartbeat_pipe, 4096):
+                break
+            silent_seconds = 0
         frozen_seconds = (time.monotonic() - last_running_time) / shard.timeout_factor
-        if is_primary and frozen_seconds > PRIMARY_FREEZE_TIMEOUT_SECONDS:
+        # After the whole machine was frozen, the leader lock may belong to another node.
+        if shard.is_primary() and frozen_seconds > PRIMARY_FREEZE_TIMEOUT_SECONDS:
             stop_postgres(shard)
-        with suppress(OSError):
-            if Path(f"/proc/{patroni_pid}/stat").read_text().rpartition(") ")[2][0] != "T":
-                last_running_time = time.monotonic()
-            elif frozen_seconds > FREEZE_TIMEOUT_SECONDS:
-                stop_postgres(shard)
-        time.sleep(POLL_SECONDS)
+        if not is_suspended(patroni_pid):
+            last_running_time = time.monotonic()
+            silent_seconds = None if silent_seconds is None else silent_seconds + POLL_SECONDS
+        elif frozen_seconds > FREEZE_TIMEOUT_SECONDS:
+            stop_postgres(shard)
+        if silent_seconds and silent_seconds > CYCLE_TIMEOUT_SECONDS * shard.timeout_factor:
+            log(f"Patroni completed no cycle for {silent_seconds:.0f} s; killing the node")
+            os.kill(patroni_pid, signal.SIGKILL)
+            break
     stop_postgres(shard)
     # Also ends a pg_basebackup or pg_rewind that Patroni left behind.
-    if os.getpgrp() == patroni_pid:
+    with suppress(OSError):
         os.killpg(patroni_pid, signal.SIGKILL)
+
+
+def start_watcher(shard: Shard) -> int:
+    """Returns a pipe for heartbeats, whose closing tells the watcher that this process ended.
+
+    The watcher is detached, so that it outlives a signal to this process's group or children.
+    """
+    patroni_pid = os.getpid()
+    read_end, write_end = os.pipe()
+    if os.fork() == 0:
+        os.close(write_end)
+        os.setsid()
+        if os.fork() == 0:
+            watch_patroni(shard, patroni_pid, read_end)
+        os._exit(0)
+    os.wait()
+    os.close(read_end)
+    os.set_blocking(write_end, False)
+    return write_end
 
 
 def wait_for_primary(shard: Shard) -> None:
@@ -247,14 +297,24 @@ def wait_for_primary(shard: Shard) -> None:
         time.sleep(POLL_SECONDS * 4)
 
 
-def run_patroni(shard: Shard) -> None:
-    """Runs Patroni with two changes to its election, for which it has no settings."""
+def run_patroni(shard: Shard, heartbeat_pipe: int) -> None:
+    """Runs Patroni with the changes for which it has no settings."""
+    # Patroni schedules by wall clock, so a backward step would suspend it for the step's length.
+    clock_offset = time.time() - time.monotonic()
+    time.time = lambda: clock_offset + time.monotonic()
+
     import patroni.__main__
     from patroni.ha import Ha
     from patroni.request import PatroniRequest
 
     send_request = PatroniRequest.request
     fetch_statuses = Ha.fetch_nodes_statuses
+    run_cycle = Ha.run_cycle
+
+    def run_cycle_with_heartbeat(election: Any) -> Any:
+        with suppress(OSError):
+            os.write(heartbeat_pipe, b".")
+        return run_cycle(election)
 
     def send_request_with_timeout(*arguments: Any, **options: Any) -> Any:
         """The original 2 s would be added to every failover from a silent primary."""
@@ -269,6 +329,7 @@ def run_patroni(shard: Shard) -> None:
 
     PatroniRequest.request = send_request_with_timeout
     Ha.fetch_nodes_statuses = fetch_current_statuses
+    Ha.run_cycle = run_cycle_with_heartbeat
     sys.argv = ["patroni", str(shard.config_file)]
     patroni.__main__.main()
 
@@ -280,11 +341,7 @@ def main() -> None:
         os._exit(0 if check_promotion(shard) else 1)
     if not (shard.data_directory / "PG_VERSION").exists():
         wait_for_primary(shard)
-    patroni_pid = os.getpid()
-    if os.fork() == 0:
-        watch_patroni(shard, patroni_pid)
-        os._exit(0)
-    run_patroni(shard)
+    run_patroni(shard, start_watcher(shard))
 
 
 if __name__ == "__main__":

@@ -62,6 +62,23 @@ class ServerFailoverTest {
   }
 
   @Test
+  void restartsNodeWhosePostgresOutlivedPatroniAndGuard() throws Exception {
+    String oldPrimary = waitForPrimary();
+    String guardScript = cluster.getContext(oldPrimary).resolveFile("postgres_guard.py").toString();
+    long patroniPid = cluster.readFile().findNode(oldPrimary).pid();
+    ProcessHandle.allProcesses()
+        .filter(process -> process.pid() != patroniPid)
+        .filter(process -> process.info().commandLine().orElse("").contains(guardScript))
+        .forEach(ProcessHandle::destroyForcibly);
+    cluster.killNode(oldPrimary);
+    await().atMost(TIMEOUT).until(() -> listPrimaries().size() == 2);
+
+    cluster.startNode(oldPrimary);
+
+    assertThat(waitForPrimary()).isNotEqualTo(oldPrimary);
+  }
+
+  @Test
   void replacesFrozenPrimaryWhichThenRejoins() throws Exception {
     String oldPrimary = waitForPrimary();
 

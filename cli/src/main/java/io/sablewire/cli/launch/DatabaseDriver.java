@@ -16,6 +16,7 @@ import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Properties;
+import java.util.stream.Stream;
 
 /** Runs a PostgreSQL server: directly if it is alone in its shard, otherwise under Patroni. */
 public record DatabaseDriver(NodeContext context) implements RoleDriver {
@@ -55,6 +56,21 @@ public record DatabaseDriver(NodeContext context) implements RoleDriver {
         ? isPrimary()
         : queryBoolean(
             "SELECT EXISTS (SELECT FROM pg_stat_activity WHERE application_name = 'guard-caught-up')");
+  }
+
+  /** PostgreSQL survives if Patroni and the guard are both killed. */
+  @Override
+  public void killOrphans() {
+    if (context.layout().findShardNodes(context.node().shard()).size() == 1
+        || NodeContext.isListening(context.node(), "manager")) {
+      return;
+    }
+    String commandLine = "/postgres -D " + context.getDataDirectory() + " ";
+    ProcessHandle.allProcesses()
+        .filter(process -> process.info().commandLine().orElse("").contains(commandLine))
+        .flatMap(postmaster -> Stream.concat(Stream.of(postmaster), postmaster.children()))
+        .toList()
+        .forEach(ProcessHandle::destroyForcibly);
   }
 
   public boolean isPrimary() {

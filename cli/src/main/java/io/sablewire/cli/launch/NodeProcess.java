@@ -98,6 +98,7 @@ public record NodeProcess(NodeContext context) {
           if (!waitUntilStopped(STOP_TIMEOUT)) {
             throw new UsageException("node=%s is still running after SIGKILL", getName());
           }
+          RoleDriver.create(context).killOrphans();
           return true;
         });
   }
@@ -179,6 +180,7 @@ public record NodeProcess(NodeContext context) {
           if (Instant.now().isAfter(deadline)) {
             throw new UsageException("node=%s cannot listen on %s: %s", getName(), address, e);
           }
+          RoleDriver.create(context).killOrphans();
           Thread.sleep(POLL_INTERVAL);
         }
       }

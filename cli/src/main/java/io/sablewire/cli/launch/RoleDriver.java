@@ -14,6 +14,9 @@ interface RoleDriver {
 
   boolean isReady() throws InterruptedException;
 
+  /** Kills the processes that outlived the node's main process, if the role can leave any. */
+  default void killOrphans() {}
+
   static RoleDriver create(NodeContext context) {
     return switch (context.node().role()) {
       case API, BUILDER, EDGE -> new ApplicationDriver(context);
