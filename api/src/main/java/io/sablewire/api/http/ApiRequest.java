@@ -70,13 +70,13 @@ public final class ApiRequest {
   public ZoneTarget getZoneTarget() {
     String header = context.request().getHeader(HttpHeaders.IF_MATCH);
     if (header == null || header.equals("*")) {
-      return new ZoneTarget(getZoneId(), principal.account());
+      return new ZoneTarget(getZoneId(), principal.account(), null, context.response()::closed);
     }
     Long version = Longs.tryParse(CharMatcher.is('"').trimFrom(header));
     if (version == null || version < 0) {
       throw new ApiException(400, "Invalid If-Match=%s: expected one version".formatted(header));
     }
-    return new ZoneTarget(getZoneId(), principal.account(), version);
+    return new ZoneTarget(getZoneId(), principal.account(), version, context.response()::closed);
   }
 
   /**

@@ -1,5 +1,6 @@
 package io.sablewire.api.write;
 
+import com.google.common.base.Ticker;
 import io.sablewire.api.write.PendingWrite.Cost;
 import io.sablewire.api.write.PendingWrite.Flow;
 import java.util.HashMap;
@@ -8,17 +9,22 @@ import java.util.Map;
 /**
  * Bounds the writes in progress with dynamic thresholds: an account may hold as much as is still
  * free, and one of its zones as much as the account may still add. So the heaviest user is refused
- * first, and some capacity always remains for the others. Thread-safe.
+ * first, and some capacity always remains for the others. The same thresholds apply to the lower
+ * limit of the {@link OverloadDetector}. Thread-safe.
  */
 final class AdmissionControl {
   private final Cost capacity;
+  private final Ticker ticker;
+  private final OverloadDetector overload;
 
   // No entry is zero.
   private final Map<String, Cost> usageByAccount = new HashMap<>();
   private final Map<Flow, Cost> usageByFlow = new HashMap<>();
   private Cost totalUsage = Cost.ZERO;
 
-  AdmissionControl(Cost capacity) {
+  AdmissionControl(Cost capacity, Ticker ticker) {
+    this.ticker = ticker;
+    overload = new OverloadDetector(ticker.read());
     this.capacity = capacity;
   }
 
@@ -29,16 +35,25 @@ final class AdmissionControl {
     if (!cost.add(flowUsage).add(accountUsage).add(totalUsage).fitsWithin(capacity)) {
       return false;
     }
+    long limit = overload.getEventLimit(ticker.read());
+    // A tenth stays free even when the limit has just fallen below the total.
+    long freeEvents = Math.max(limit / 10, limit - totalUsage.eventCount());
+    if (flowUsage.eventCount() + accountUsage.eventCount() >= freeEvents) {
+      overload.recordRefusal();
+      return false;
+    }
     usageByAccount.put(flow.account(), accountUsage.add(cost));
     usageByFlow.put(flow, flowUsage.add(cost));
     totalUsage = totalUsage.add(cost);
     return true;
   }
 
-  synchronized void release(Flow flow, Cost cost) {
+  synchronized void release(Flow flow, Cost cost, long submitNanos, boolean isSaved) {
     subtractUsage(usageByAccount, flow.account(), cost);
     subtractUsage(usageByFlow, flow, cost);
     totalUsage = totalUsage.subtract(cost);
+    overload.recordWrite(
+        cost.eventCount(), isSaved, submitNanos, ticker.read(), totalUsage.eventCount());
   }
 
   private static <K> void subtractUsage(Map<K, Cost> usages, K key, Cost cost) {

@@ -35,6 +35,9 @@ import org.slf4j.LoggerFactory;
 final class BatchCommitter {
   private static final Logger LOG = LoggerFactory.getLogger(BatchCommitter.class);
 
+  /** Asking takes the connection's lock, which a write without delay has no reason to pay for. */
+  private static final long MIN_ABANDONED_AGE_NANOS = Duration.ofMillis(100).toNanos();
+
   private final Shard shard;
   private final WriteQueue queue;
   private final ChangePublisher publisher;
@@ -73,7 +76,9 @@ final class BatchCommitter {
   private void expireWrites(List<Slice> slices) {
     long now = System.nanoTime();
     for (PendingWrite write : listWrites(slices)) {
-      if (now - write.submitNanos > requestTimeout.toNanos()) {
+      if (isAbandoned(write, now)) {
+        write.fail(Reason.UNAVAILABLE, "The client disconnected while the write was queued", null);
+      } else if (now - write.submitNanos > requestTimeout.toNanos()) {
         write.fail(
             Reason.UNAVAILABLE,
             "The database or the domain's lock was unavailable for %d s"
@@ -82,6 +87,14 @@ final class BatchCommitter {
       }
     }
     removeFinishedWrites(slices);
+  }
+
+  /** A write that may be committed is kept, so that its event is published promptly. */
+  private static boolean isAbandoned(PendingWrite write, long nowNanos) {
+    return nowNanos - write.submitNanos > MIN_ABANDONED_AGE_NANOS
+        && write.uncertainResult == null
+        && write.request instanceof ZoneWrite request
+        && request.target().isAbandoned().getAsBoolean();
   }
 
   private static void removeFinishedWrites(List<Slice> slices) {

@@ -1,5 +1,6 @@
 package io.sablewire.api.write;
 
+import com.google.common.base.Ticker;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.sablewire.api.write.PendingWrite.Cost;
@@ -58,7 +59,7 @@ public final class GroupCommitWriter implements ZoneWriter, AutoCloseable {
     capacity = new Cost(limits.maxEvents(), limits.maxBytes());
     for (Shard shard : database.getShards()) {
       WriteQueue queue = new WriteQueue();
-      shardQueues.add(new ShardQueue(new AdmissionControl(capacity), queue));
+      shardQueues.add(new ShardQueue(new AdmissionControl(capacity, Ticker.systemTicker()), queue));
       BatchCommitter committer =
           new BatchCommitter(shard, queue, publisher, metrics, limits.requestTimeout());
       startThreads(queue, committer, Lane.SHARED, limits.threadCount());
@@ -116,7 +117,7 @@ public final class GroupCommitWriter implements ZoneWriter, AutoCloseable {
     CompletableFuture<WriteResult> reply = new CompletableFuture<>();
     write.future.whenComplete(
         (result, error) -> {
-          target.admission().release(write.flow, write.cost);
+          target.admission().release(write.flow, write.cost, write.submitNanos, error == null);
           metrics.total.recordSince(write.submitNanos);
           metrics.recordOutcome(error);
           if (error == null) {

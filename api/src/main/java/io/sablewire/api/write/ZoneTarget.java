@@ -1,6 +1,7 @@
 package io.sablewire.api.write;
 
 import io.sablewire.zonedb.write.ZoneRow;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -8,8 +9,18 @@ import org.jspecify.annotations.Nullable;
  *
  * @param account the account that must own the zone; null for an operator
  * @param ifMatchVersion refuses the write if the zone changed after this version; null for none
+ * @param isAbandoned whether the client has disconnected; a write that is still queued is then
+ *     dropped
  */
-public record ZoneTarget(long zoneId, @Nullable String account, @Nullable Long ifMatchVersion) {
+public record ZoneTarget(
+    long zoneId,
+    @Nullable String account,
+    @Nullable Long ifMatchVersion,
+    BooleanSupplier isAbandoned) {
+  public ZoneTarget(long zoneId, @Nullable String account, @Nullable Long ifMatchVersion) {
+    this(zoneId, account, ifMatchVersion, () -> false);
+  }
+
   public ZoneTarget(long zoneId, @Nullable String account) {
     this(zoneId, account, null);
   }

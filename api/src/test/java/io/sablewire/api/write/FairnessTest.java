@@ -2,6 +2,7 @@ package io.sablewire.api.write;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Ticker;
 import io.sablewire.api.write.PendingWrite.Cost;
 import io.sablewire.api.write.PendingWrite.Flow;
 import io.sablewire.api.write.WriteQueue.Lane;
@@ -37,7 +38,8 @@ class FairnessTest {
 
   @Test
   void limitsBytesAndLeavesCapacityForOtherAccounts() {
-    AdmissionControl admission = new AdmissionControl(new Cost(1_000_000, 1000));
+    AdmissionControl admission =
+        new AdmissionControl(new Cost(1_000_000, 1000), Ticker.systemTicker());
     Cost cost = new Cost(1, 10);
     int admittedCount = 0;
     while (admission.tryAcquire(new Flow("product", admittedCount), cost)) {
@@ -46,8 +48,8 @@ class FairnessTest {
     assertThat(admittedCount).isEqualTo(50);
     assertThat(admission.tryAcquire(new Flow("customer", 0), cost)).isTrue();
 
-    admission.release(new Flow("customer", 0), cost);
-    admission.release(new Flow("product", 0), cost);
+    admission.release(new Flow("customer", 0), cost, System.nanoTime(), true);
+    admission.release(new Flow("product", 0), cost, System.nanoTime(), true);
     assertThat(admission.tryAcquire(new Flow("product", 0), cost)).isTrue();
   }
 

@@ -175,6 +175,19 @@ class GroupCommitTest {
   }
 
   @Test
+  void dropsAQueuedWriteWhoseClientDisconnected() throws Exception {
+    Zone zone = fixture.createZone("abandoned.test");
+    try (Connection holder = openTransaction()) {
+      lockZone(holder, zone);
+      fixture.assertRefused(
+          new Rebuild(new ZoneTarget(zone.id(), null, null, () -> true)),
+          Reason.UNAVAILABLE,
+          "disconnected");
+    }
+    fixture.assertHistory(zone, 1);
+  }
+
+  @Test
   void reportsWhetherATimedOutWriteMayHaveCommitted() throws Exception {
     Zone zone = fixture.createZone("timeout.test");
     WriteFixture shortTimeout =

@@ -1,0 +1,95 @@
+package io.sablewire.api.write;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.base.Ticker;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import io.sablewire.api.write.PendingWrite.Cost;
+import io.sablewire.api.write.PendingWrite.Flow;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import org.junit.jupiter.api.Test;
+
+/** Admission in front of a simulated first-in, first-out server, in steps of one millisecond. */
+class OverloadTest {
+  private static final Cost COST = new Cost(1, 1);
+
+  private record Write(Flow flow, long submitNanos) {}
+
+  private final Deque<Write> queue = new ArrayDeque<>();
+  private final Multiset<String> refusals = HashMultiset.create();
+  private long nowNanos;
+  private long maxLatencyNanos;
+  private int savedCount;
+  private final AdmissionControl admission =
+      new AdmissionControl(
+          new Cost(150_000, 1 << 30),
+          new Ticker() {
+            @Override
+            public long read() {
+              return nowNanos;
+            }
+          });
+
+  @Test
+  void boundsTheDelayOfSustainedOverloadAndRefusesOnlyItsCause() {
+    simulateLoad(15_000, 10, 4);
+    maxLatencyNanos = 0;
+    savedCount = 0;
+    simulateLoad(10_000, 10, 4);
+    assertThat(maxLatencyNanos).isLessThan(MILLISECONDS.toNanos(1000));
+    assertThat(savedCount).isEqualTo(40_000);
+    assertThat(refusals.elementSet()).containsExactly("product");
+
+    simulateLoad(6000, 1, 4);
+    refusals.clear();
+    simulateLoad(1000, 10, 4);
+    assertThat(refusals).isEmpty();
+  }
+
+  @Test
+  void admitsAOneSecondBurstThatTakesFiveSecondsToCommit() {
+    simulateLoad(1000, 10, 2);
+    simulateLoad(6000, 0, 2);
+    assertThat(refusals).isEmpty();
+    assertThat(savedCount).isGreaterThan(10_000);
+  }
+
+  @Test
+  void admitsTheBacklogOfAFailover() {
+    simulateLoad(2000, 5, 10);
+    simulateLoad(4000, 5, 0);
+    simulateLoad(6000, 5, 10);
+    assertThat(refusals).isEmpty();
+    assertThat(queue).isEmpty();
+  }
+
+  /** Rates are per millisecond. A customer adds one write every 50 ms. */
+  private void simulateLoad(int durationMs, int productRate, int serviceRate) {
+    for (int step = 0; step < durationMs; step++) {
+      nowNanos += MILLISECONDS.toNanos(1);
+      for (int i = 0; i < productRate; i++) {
+        submitWrite(new Flow("product", step * productRate + i));
+      }
+      if (step % 50 == 0) {
+        submitWrite(new Flow("customer", 0));
+      }
+      for (int i = 0; i < serviceRate && !queue.isEmpty(); i++) {
+        Write write = queue.removeFirst();
+        admission.release(write.flow(), COST, write.submitNanos(), true);
+        maxLatencyNanos = Math.max(maxLatencyNanos, nowNanos - write.submitNanos());
+        savedCount++;
+      }
+    }
+  }
+
+  private void submitWrite(Flow flow) {
+    if (admission.tryAcquire(flow, COST)) {
+      queue.addLast(new Write(flow, nowNanos));
+    } else {
+      refusals.add(flow.account());
+    }
+  }
+}
