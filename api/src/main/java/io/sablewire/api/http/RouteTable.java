@@ -1,10 +1,13 @@
 package io.sablewire.api.http;
 
+import com.google.common.base.Strings;
+import com.google.common.base.Ticker;
 import com.google.common.io.Resources;
 import io.sablewire.api.auth.Authenticator;
 import io.sablewire.api.auth.Principal;
 import io.sablewire.runtime.Token;
 import io.vertx.core.Context;
+import io.vertx.core.Vertx;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpMethod;
@@ -27,6 +30,10 @@ final class RouteTable implements Routes {
       "default-src 'self'; img-src 'self' data:; frame-ancestors 'none'; form-action 'none'";
 
   private record Endpoint(String method, String path, List<String> queryParameters) {}
+
+  @SuppressWarnings("ThreadLocalUsage") // Each server has its own state on each of its event loops.
+  private final ThreadLocal<LoadShedder> loadShedders =
+      ThreadLocal.withInitial(RouteTable::createLoadShedder);
 
   private final List<String> dialectPrefixes = new ArrayList<>();
   private final List<Endpoint> endpoints = new ArrayList<>();
@@ -168,8 +175,19 @@ final class RouteTable implements Routes {
     }
   }
 
+  private static LoadShedder createLoadShedder() {
+    Context eventLoop = Vertx.currentContext();
+    return new LoadShedder(task -> eventLoop.runOnContext(_ -> task.run()), Ticker.systemTicker());
+  }
+
   private void callHandler(
       AsyncHandler handler, RoutingContext context, Principal principal, Buffer body) {
+    if (loadShedders.get().shouldRefuse(Strings.nullToEmpty(principal.account()))) {
+      context.fail(
+          new ApiException(
+              429, "This account sends more requests than the node can parse; retry later"));
+      return;
+    }
     ApiRequest request = new ApiRequest(context, principal, body);
     try {
       continueOnEventLoop(
