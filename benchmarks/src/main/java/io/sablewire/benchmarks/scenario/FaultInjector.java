@@ -6,6 +6,7 @@ import io.sablewire.benchmarks.data.SeededZone;
 import io.sablewire.benchmarks.load.LatencySeries.Window;
 import io.sablewire.benchmarks.system.NodeProcesses;
 import io.sablewire.benchmarks.system.SablewireTarget;
+import io.sablewire.cli.launch.Commands;
 import io.sablewire.cli.launch.Role;
 import io.sablewire.cli.local.ClusterFile;
 import io.sablewire.cli.local.ClusterFile.NodeEntry;
@@ -13,7 +14,6 @@ import io.sablewire.runtime.UsageException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
-import java.util.stream.Collectors;
 
 /** Kills or pauses one node of a local cluster and brings it back. */
 final class FaultInjector {
@@ -31,19 +31,19 @@ final class FaultInjector {
   /** Returns the window in which the node was down, once it is ready again. */
   Window injectFault(String victim, Duration duration) throws IOException, InterruptedException {
     NodeEntry node = selectNode(victim);
-    List<ProcessHandle> processes = NodeProcesses.listProcesses(node);
-    if (processes.isEmpty()) {
+    List<Long> pids = NodeProcesses.listProcesses(node).stream().map(ProcessHandle::pid).toList();
+    if (pids.isEmpty()) {
       throw new UsageException("Victim node=%s is not running on this machine", node.name());
     }
     boolean isPause = run.options.pausesVictims;
     long startNanos = run.markEvent(node.name() + (isPause ? " paused" : " killed"));
-    sendSignal(isPause ? "STOP" : "KILL", processes);
+    Commands.sendSignal(isPause ? "STOP" : "KILL", pids);
     try {
       Thread.sleep(duration);
       return Window.since(startNanos);
     } finally {
       if (isPause) {
-        sendSignal("CONT", processes);
+        Commands.sendSignal("CONT", pids);
       } else {
         sablewire.getController().runLocal("start", node.name());
       }
@@ -70,15 +70,5 @@ final class FaultInjector {
             sablewire
                 .getController()
                 .runLocal("status", "--json", "--zone", sablewire.getZoneId(zone)));
-  }
-
-  private static void sendSignal(String signal, List<ProcessHandle> processes)
-      throws IOException, InterruptedException {
-    String pids =
-        processes.stream()
-            .map(process -> Long.toString(process.pid()))
-            .collect(Collectors.joining(" "));
-    // The exit code is ignored because a child process may have ended since it was listed.
-    new ProcessBuilder("sh", "-c", "kill -" + signal + " " + pids).start().waitFor();
   }
 }

@@ -2,6 +2,7 @@ package io.sablewire.cli.launch;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.Lists;
 import io.sablewire.runtime.UsageException;
 import java.io.File;
 import java.io.IOException;
@@ -36,6 +37,16 @@ public final class Commands {
       throw new UsageException("%s exited with %d: %s", command, process.exitValue(), output);
     }
     return output;
+  }
+
+  /** Sends the signal {@code name}, such as KILL or STOP, to those processes that still exist. */
+  public static void sendSignal(String name, List<Long> pids)
+      throws IOException, InterruptedException {
+    run(
+        concatenate(
+            List.of("sh", "-c", "kill -s \"$0\" \"$@\" || true", name),
+            Lists.transform(pids, String::valueOf)),
+        "");
   }
 
   static String quoteForShell(List<String> command) {

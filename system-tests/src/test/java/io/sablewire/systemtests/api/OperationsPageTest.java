@@ -6,9 +6,9 @@ import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.sun.security.auth.module.UnixSystem;
+import io.sablewire.benchmarks.system.Programs;
 import io.sablewire.cli.client.ApiClient;
 import io.sablewire.systemtests.api.RawClient.TestZone;
-import io.sablewire.systemtests.harness.CommandResult;
 import io.sablewire.systemtests.harness.TestCluster;
 import io.sablewire.zonedb.ZoneDatabase;
 import java.io.File;
@@ -16,7 +16,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
-import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -48,7 +47,7 @@ class OperationsPageTest {
     operator = RawClient.createOperator(cluster, 0);
     ChromeOptions options =
         new ChromeOptions()
-            .setBinary(findProgram("chromium"))
+            .setBinary(Programs.findProgram("chromium", "chromium"))
             .addArguments(
                 "--headless",
                 "--window-size=1400,1200",
@@ -65,7 +64,8 @@ class OperationsPageTest {
     browser =
         new ChromeDriver(
             new ChromeDriverService.Builder()
-                .usingDriverExecutable(findProgram("chromedriver"))
+                .usingDriverExecutable(
+                    new File(Programs.findProgram("chromedriver", "chromium-driver")))
                 .build(),
             options);
   }
@@ -181,9 +181,5 @@ class OperationsPageTest {
             () ->
                 assertThat(browser.findElement(By.id(elementId)).getText())
                     .containsPattern(pattern));
-  }
-
-  private static File findProgram(String name) throws Exception {
-    return new File(CommandResult.runProgram(List.of("which", name), "").requireOutput().strip());
   }
 }

@@ -7,13 +7,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Lists;
 import io.sablewire.cli.client.RRsetEdit;
+import io.sablewire.cli.launch.Commands;
 import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.DnsName;
 import io.sablewire.core.model.Setting;
 import io.sablewire.core.store.DomainState;
 import io.sablewire.core.store.Sweep;
 import io.sablewire.systemtests.builder.BuilderFixture.TestZone;
-import io.sablewire.systemtests.harness.CommandResult;
 import io.sablewire.zonedb.SessionProfile;
 import io.sablewire.zonedb.Shard;
 import java.sql.Connection;
@@ -108,10 +108,12 @@ class BuilderTest {
     TestZone zone = fixture.createZone();
     fixture.waitUntilInSync(zone, fixture.setAddress(zone, "www", OLD_ADDRESS).join());
     // Patroni would undo pg_wal_replay_pause() within a second.
-    List<String> replayPids =
-        queryServers("SELECT pid FROM pg_stat_activity WHERE backend_type = 'startup'");
+    List<Long> replayPids =
+        queryServers("SELECT pid FROM pg_stat_activity WHERE backend_type = 'startup'").stream()
+            .map(Long::valueOf)
+            .toList();
     assertThat(replayPids).hasSize(2).doesNotHaveDuplicates();
-    sendSignal("STOP", replayPids);
+    Commands.sendSignal("STOP", replayPids);
     try {
       long laggingReads = fixture.readMetric("sablewire_builder_lagging_reads_total", BUILDERS);
       for (String address : List.of(NEW_ADDRESS, OLD_ADDRESS, NEW_ADDRESS)) {
@@ -125,7 +127,7 @@ class BuilderTest {
       assertThat(fixture.queryAddresses(zone, formatHost(499))).containsExactly(OLD_ADDRESS);
       fixture.assertIdentical();
     } finally {
-      sendSignal("CONT", replayPids);
+      Commands.sendSignal("CONT", replayPids);
     }
   }
 
@@ -324,12 +326,6 @@ class BuilderTest {
         .until(
             () -> fixture.cluster.probeStatus(Long.parseLong(zone.id())).builder(),
             Objects::nonNull);
-  }
-
-  private static void sendSignal(String signal, List<String> pids) throws Exception {
-    CommandResult.runProgram(
-            List.of("bash", "-c", "kill -" + signal + " " + String.join(" ", pids)), "")
-        .requireOutput();
   }
 
   /** Runs a query on the primary and on each standby, and returns the first column of all rows. */
