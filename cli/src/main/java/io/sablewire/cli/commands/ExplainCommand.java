@@ -7,10 +7,8 @@ import io.sablewire.cli.client.RRsetEdit;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** The {@code explain} commands. */
@@ -20,22 +18,11 @@ import picocli.CommandLine.Parameters;
         "Shows the scope that a change would get, why, and the keys that it would write. Saves nothing.")
 public final class ExplainCommand {
   @Command(name = "set", description = "Explains 'records set'.")
-  int explainReplacement(
-      @Mixin SessionOptions options,
-      @Mixin RRsetArguments rrset,
-      @Parameters(
-              index = "3..*",
-              arity = "1..*",
-              paramLabel = "RDATA",
-              description = RRsetArguments.RDATA_DESCRIPTION)
-          List<String> records,
-      @Option(names = "--ttl", paramLabel = "SECONDS", description = RRsetArguments.TTL_DESCRIPTION)
-          @Nullable Long ttl) {
+  int explainReplacement(@Mixin SessionOptions options, @Mixin RecordArguments rrset) {
     return explainEdit(
         options,
         rrset,
-        (session, zone) ->
-            rrset.createReplacement(zone, rrset.fetchCurrentPage(session, zone), ttl, records));
+        (session, zone) -> rrset.createReplacement(zone, rrset.fetchCurrentPage(session, zone)));
   }
 
   @Command(name = "delete", description = "Explains 'records delete'.")

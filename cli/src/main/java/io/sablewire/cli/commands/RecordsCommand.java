@@ -6,7 +6,6 @@ import io.sablewire.cli.client.ApiRequest;
 import io.sablewire.cli.client.ApiResponse;
 import io.sablewire.cli.client.RRsetEdit;
 import java.util.List;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -48,22 +47,11 @@ public final class RecordsCommand {
 
   @Command(name = "set", description = "Creates an RRset or replaces all its records.")
   int replaceRRset(
-      @Mixin SessionOptions options,
-      @Mixin WaitOptions wait,
-      @Mixin RRsetArguments rrset,
-      @Parameters(
-              index = "3..*",
-              arity = "1..*",
-              paramLabel = "RDATA",
-              description = RRsetArguments.RDATA_DESCRIPTION)
-          List<String> records,
-      @Option(names = "--ttl", paramLabel = "SECONDS", description = RRsetArguments.TTL_DESCRIPTION)
-          @Nullable Long ttl) {
+      @Mixin SessionOptions options, @Mixin WaitOptions wait, @Mixin RecordArguments rrset) {
     return options.runSession(
         session -> {
           ZoneReference zone = rrset.findZone(session);
-          RRsetEdit edit =
-              rrset.createReplacement(zone, rrset.fetchCurrentPage(session, zone), ttl, records);
+          RRsetEdit edit = rrset.createReplacement(zone, rrset.fetchCurrentPage(session, zone));
           session.reportWrite(
               zone.getId(),
               session.fetchJson(ApiClient.createEditRequest(zone.getId(), List.of(edit))),
@@ -73,31 +61,14 @@ public final class RecordsCommand {
 
   @Command(name = "add", description = "Adds records to an RRset without losing concurrent edits.")
   int addRecords(
-      @Mixin SessionOptions options,
-      @Mixin WaitOptions wait,
-      @Mixin RRsetArguments rrset,
-      @Parameters(
-              index = "3..*",
-              arity = "1..*",
-              paramLabel = "RDATA",
-              description = RRsetArguments.RDATA_DESCRIPTION)
-          List<String> records,
-      @Option(names = "--ttl", paramLabel = "SECONDS", description = RRsetArguments.TTL_DESCRIPTION)
-          @Nullable Long ttl) {
+      @Mixin SessionOptions options, @Mixin WaitOptions wait, @Mixin RecordArguments rrset) {
     return options.runSession(
         session -> {
           ZoneReference zone = rrset.findZone(session);
           for (int attempt = 1; ; attempt++) {
             JsonNode page = rrset.fetchCurrentPage(session, zone);
-            List<String> merged =
-                Stream.concat(
-                        page.at("/rrsets/0/records").valueStream().map(JsonNode::asText),
-                        records.stream())
-                    .distinct()
-                    .toList();
             ApiRequest request =
-                ApiClient.createEditRequest(
-                        zone.getId(), List.of(rrset.createReplacement(zone, page, ttl, merged)))
+                ApiClient.createEditRequest(zone.getId(), List.of(rrset.createAddition(zone, page)))
                     .withHeader("If-Match", page.required("version").asText());
             ApiResponse response = session.client().send(request).join();
             if (response.status() != PRECONDITION_FAILED || attempt == MAX_ADD_ATTEMPTS) {
