@@ -94,10 +94,6 @@ public final class Node implements AutoCloseable {
     }
   }
 
-  public NodeOptions getOptions() {
-    return options;
-  }
-
   public Vertx getVertx() {
     return vertx;
   }

@@ -42,10 +42,6 @@ public final class Shard implements AutoCloseable {
     return index;
   }
 
-  public boolean hasPrimary() {
-    return primary != null;
-  }
-
   /** Returns the number of standbys that answer. */
   public int getStandbyCount() {
     return standbys.size();

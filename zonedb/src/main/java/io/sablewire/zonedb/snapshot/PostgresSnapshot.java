@@ -1,6 +1,7 @@
 package io.sablewire.zonedb.snapshot;
 
 import static com.google.common.base.Preconditions.checkState;
+import static io.sablewire.zonedb.Pipeline.toByteArrays;
 
 import io.sablewire.core.build.ReadLimitException;
 import io.sablewire.core.build.ZoneSnapshot;
@@ -28,7 +29,6 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -191,14 +191,10 @@ public final class PostgresSnapshot implements ZoneSnapshot {
             SnapshotSql.READ_RANGES,
             rows -> new RangeDecoder(queries, maxBytes, rows),
             queries.stream().mapToLong(RangeQuery::generation).toArray(),
-            toByteArrays(queries.stream().map(query -> query.range().from())),
-            toByteArrays(queries.stream().map(query -> query.range().to())),
+            toByteArrays(queries, query -> query.range().from().array()),
+            toByteArrays(queries, query -> query.range().to().array()),
             queries.stream().mapToInt(query -> Math.max(1, query.maxRows())).toArray());
     return decoder.completePages(names -> readNames(names, Long.MAX_VALUE));
-  }
-
-  private static byte[][] toByteArrays(Stream<Bytes> values) {
-    return values.map(Bytes::array).toArray(byte[][]::new);
   }
 
   @Override
@@ -224,7 +220,7 @@ public final class PostgresSnapshot implements ZoneSnapshot {
                 new ZoneTraits(row.getBoolean(1), row.getBoolean(2), row.getBoolean(3)),
                 excludedNames),
         toLongArray(generations),
-        toByteArrays(excludedNames.stream().map(NameKey::bytes)));
+        toByteArrays(excludedNames, name -> name.bytes().array()));
   }
 
   @Override
