@@ -11,6 +11,8 @@ import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.net.HostAndPort;
+import io.sablewire.cli.client.ApiRequest;
+import io.sablewire.cli.client.ApiResponse;
 import io.sablewire.cli.launch.Role;
 import io.sablewire.cli.local.ClusterFile;
 import io.sablewire.core.keys.EdgeKeys;
@@ -25,10 +27,6 @@ import io.sablewire.store.StoreTransport;
 import io.sablewire.store.SyncStatus;
 import io.sablewire.store.proto.StoreRpc.Site;
 import io.sablewire.systemtests.harness.TestCluster;
-import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -36,8 +34,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -166,16 +162,23 @@ final class EdgeTreeTest {
       awaitCondition()
           .ignoreExceptions()
           .until(() -> readMetric(RELAY, "keys_written_total") >= 10);
-      assertThat(sendAdminRequest(RELAY, "/v1/domains/zone-1.test").statusCode()).isEqualTo(503);
+      assertThat(
+              cluster.sendAdminRequest(RELAY, ApiRequest.get("/v1/domains/zone-1.test")).status())
+          .isEqualTo(503);
       assertThat(cluster.isNodeReady(RELAY)).isFalse();
     } finally {
       cluster.resumeNode("log-1");
     }
     cluster.startNode(RELAY);
-    HttpResponse<String> keys =
-        sendAdminRequest(RELAY, "/v1/domains/zone-1.test/keys?min_sequence=1");
-    assertThat(keys.headers().firstValue("Sablewire-Sequence")).contains("1");
-    assertThat(sendAdminRequest(RELAY, "/v1/domains/zone-1.test/keys?min_sequence=2").statusCode())
+    ApiResponse keys =
+        cluster.sendAdminRequest(
+            RELAY, ApiRequest.get("/v1/domains/zone-1.test/keys?min_sequence=1"));
+    assertThat(keys.headers().get("Sablewire-Sequence")).isEqualTo("1");
+    assertThat(
+            cluster
+                .sendAdminRequest(
+                    RELAY, ApiRequest.get("/v1/domains/zone-1.test/keys?min_sequence=2"))
+                .status())
         .isEqualTo(503);
   }
 
@@ -242,22 +245,8 @@ final class EdgeTreeTest {
         new StoreTransport(new Token(cluster.readFile().clusterToken()), null));
   }
 
-  private static long readMetric(String node, String name) throws Exception {
-    Matcher match =
-        Pattern.compile("(?m)^sablewire_edge_" + name + " (.*)$")
-            .matcher(sendAdminRequest(node, "/metrics").body());
-    assertThat(match.find()).as(name).isTrue();
-    return (long) Double.parseDouble(match.group(1));
-  }
-
-  private static HttpResponse<String> sendAdminRequest(String node, String path) throws Exception {
-    ClusterFile file = cluster.readFile();
-    try (HttpClient client = file.createHttpClientBuilder().build()) {
-      return client.send(
-          HttpRequest.newBuilder(URI.create(file.findNode(node).adminUrl() + path))
-              .header("Authorization", new Token(file.operatorToken()).toBearerHeader())
-              .build(),
-          HttpResponse.BodyHandlers.ofString());
-    }
+  private static long readMetric(String node, String name) {
+    return Iterables.getOnlyElement(cluster.listSamples("sablewire_edge_" + name + " ", node))
+        .longValue();
   }
 }

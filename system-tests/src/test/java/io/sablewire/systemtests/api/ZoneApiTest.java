@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Ascii;
 import com.google.common.io.Resources;
+import io.sablewire.cli.client.ApiRequest;
 import io.sablewire.cli.client.DnsProbe;
 import io.sablewire.cli.launch.Role;
 import io.sablewire.systemtests.api.RawClient.TestZone;
@@ -51,14 +52,12 @@ class ZoneApiTest {
   }
 
   @Test
-  void addressesTheRootDomainInPaths() throws Exception {
+  void addressesTheRootDomainInPaths() {
     TestZone root = OPERATOR.createZone(".", "root-owner", "pending");
-    String edgeUrl = CLUSTER.readFile().findNodes(Role.EDGE).getFirst().adminUrl();
-    RawClient edge = new RawClient(OPERATOR.http(), edgeUrl, OPERATOR.token());
 
     for (String path : List.of("/v1/domains/./keys", "/v1/domains/%2E/keys")) {
-      var keys = edge.http().send(edge.createRequest(path).build(), BodyHandlers.ofLines());
-      assertThat(keys.body()).as("the metadata and the apex").hasSize(2);
+      String keys = CLUSTER.sendAdminRequest("edge-1", ApiRequest.get(path)).body();
+      assertThat(keys.lines()).as("the metadata and the apex").hasSize(2);
     }
     OPERATOR.send("POST", "/v1/domains/./accept-history", "").expectProblem(409, "domain=. ");
     OPERATOR.send("DELETE", root.getPath(), "").expectStatus(200);

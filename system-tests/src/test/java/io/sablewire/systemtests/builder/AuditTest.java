@@ -98,7 +98,7 @@ class AuditTest {
     fixture.cluster.startNode("builder-1");
     waitUntilIdentical();
     assertThat(fixture.queryAddresses(small, formatHost(1))).isEmpty();
-    assertThat(fixture.readMetric("sablewire_audit_drift_keys_total", "builder-1"))
+    assertThat(fixture.cluster.readMetric("sablewire_audit_drift_keys_total", "builder-1"))
         .isGreaterThanOrEqualTo(4);
     assertThat(fixture.cluster.readLog("builder-1")).contains("Drift in 1 edge keys");
     assertThat(fixture.listBuilds(largeZone).getFirst().get("reason").asText()).isEqualTo("audit");
@@ -168,12 +168,14 @@ class AuditTest {
 
     fixture.cluster.startNode("builder-1");
     awaitCondition()
-        .until(() -> fixture.readMetric("sablewire_backfill_domains_total", "builder-1") > 0);
+        .until(
+            () -> fixture.cluster.readMetric("sablewire_backfill_domains_total", "builder-1") > 0);
     assertThat(waitUntilIdentical().domainCount()).isEqualTo(domainCount + 3000);
     assertThat(fixture.queryAddresses(new TestZone("", "loaded-2999.test"), "www"))
         .containsExactly(ADDRESS);
     assertThat(
             fixture
+                .cluster
                 .sendAdminRequest("builder-1", new ApiRequest("POST", "/v1/backfill", null))
                 .status())
         .isEqualTo(202);

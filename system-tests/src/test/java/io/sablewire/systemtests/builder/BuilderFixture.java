@@ -6,8 +6,6 @@ import static org.awaitility.Awaitility.await;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.net.HostAndPort;
 import io.sablewire.cli.client.ApiClient;
-import io.sablewire.cli.client.ApiRequest;
-import io.sablewire.cli.client.ApiResponse;
 import io.sablewire.cli.client.DnsProbe;
 import io.sablewire.cli.client.RRsetEdit;
 import io.sablewire.cli.local.ClusterFile;
@@ -33,7 +31,6 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.awaitility.core.ConditionFactory;
 import org.xbill.DNS.Type;
 
@@ -130,31 +127,6 @@ final class BuilderFixture implements AutoCloseable {
             database.getShard(Long.parseLong(zone.id())).getPrimaryConnection();
         Statement statement = connection.createStatement()) {
       statement.execute(sql);
-    }
-  }
-
-  /** Returns the values of the samples whose name and labels start with {@code prefix}. */
-  List<Double> listSamples(String prefix, String nodeName) {
-    return sendAdminRequest(nodeName, ApiRequest.get("/metrics"))
-        .body()
-        .lines()
-        .filter(line -> line.startsWith(prefix))
-        .map(line -> Double.valueOf(line.substring(line.lastIndexOf(' ') + 1)))
-        .toList();
-  }
-
-  long readMetric(String prefix, String... nodeNames) {
-    return Stream.of(nodeNames)
-        .flatMap(name -> listSamples(prefix, name).stream())
-        .mapToLong(Double::longValue)
-        .sum();
-  }
-
-  ApiResponse sendAdminRequest(String nodeName, ApiRequest request) {
-    ClusterFile file = cluster.readFile();
-    try (ApiClient admin =
-        new ApiClient(List.of(file.findNode(nodeName).adminUrl()), file.operatorToken())) {
-      return admin.send(request).join();
     }
   }
 

@@ -69,13 +69,13 @@ class BuilderTest {
   void writesNoUnchangedName() throws Exception {
     TestZone zone = fixture.createZone();
     fixture.waitUntilInSync(zone, fixture.importHosts(zone, 500, OLD_ADDRESS));
-    long writtenKeys = fixture.readMetric("sablewire_edge_keys_written_total", "edge-1");
+    long writtenKeys = fixture.cluster.readMetric("sablewire_edge_keys_written_total", "edge-1");
 
     assertBuild(zone, fixture.setAddress(zone, formatHost(7), OLD_ADDRESS).join(), "names", 1, 0);
     // A sweep sets the metadata flags when it opens and restores them when it closes.
     assertBuild(zone, fixture.importHosts(zone, 500, OLD_ADDRESS), "full", 500, 2);
     assertBuild(zone, fixture.importHosts(zone, 503, OLD_ADDRESS), "full", 503, 2 + 3);
-    assertThat(fixture.readMetric("sablewire_edge_keys_written_total", "edge-1"))
+    assertThat(fixture.cluster.readMetric("sablewire_edge_keys_written_total", "edge-1"))
         .isEqualTo(writtenKeys + 2 + 2 + 3);
   }
 
@@ -115,12 +115,13 @@ class BuilderTest {
     assertThat(replayPids).hasSize(2).doesNotHaveDuplicates();
     Commands.sendSignal("STOP", replayPids);
     try {
-      long laggingReads = fixture.readMetric("sablewire_builder_lagging_reads_total", BUILDERS);
+      long laggingReads =
+          fixture.cluster.readMetric("sablewire_builder_lagging_reads_total", BUILDERS);
       for (String address : List.of(NEW_ADDRESS, OLD_ADDRESS, NEW_ADDRESS)) {
         assertBuild(zone, fixture.setAddress(zone, "www", address).join(), "names", 1, 1);
         assertThat(fixture.queryAddresses(zone, "www")).containsExactly(address);
       }
-      assertThat(fixture.readMetric("sablewire_builder_lagging_reads_total", BUILDERS))
+      assertThat(fixture.cluster.readMetric("sablewire_builder_lagging_reads_total", BUILDERS))
           .isGreaterThanOrEqualTo(laggingReads + 3);
       // A sweep scans standbys, and must notice that they lack its start version.
       fixture.waitUntilInSync(zone, fixture.importHosts(zone, 500, OLD_ADDRESS));
@@ -137,8 +138,8 @@ class BuilderTest {
     fixture.waitUntilInSync(zone, fixture.setAddress(zone, "www", OLD_ADDRESS).join());
     String owner = findOwner(zone);
     String rejectedMetric = "sablewire_builder_batches_total{outcome=\"rejected\"}";
-    long rejectedCount = fixture.readMetric(rejectedMetric, owner);
-    long buildCount = fixture.readMetric("sablewire_builds_total", owner);
+    long rejectedCount = fixture.cluster.readMetric(rejectedMetric, owner);
+    long buildCount = fixture.cluster.readMetric("sablewire_builds_total", owner);
 
     // The lock holds the build after it has read the store and fixed its snapshot.
     try (Connection connection = fixture.database.getShard(0).getPrimaryConnection();
@@ -161,9 +162,10 @@ class BuilderTest {
     // Without the broker, the builder finishes its batch before it learns that it was replaced.
     fixture.cluster.pauseNode("log-1");
     fixture.cluster.resumeNode(owner);
-    awaitCondition().until(() -> fixture.readMetric("sablewire_builds_total", owner) > buildCount);
+    awaitCondition()
+        .until(() -> fixture.cluster.readMetric("sablewire_builds_total", owner) > buildCount);
     fixture.cluster.resumeNode("log-1");
-    awaitCondition().until(() -> fixture.readMetric(rejectedMetric, owner) > rejectedCount);
+    awaitCondition().until(() -> fixture.cluster.readMetric(rejectedMetric, owner) > rejectedCount);
     assertThat(fixture.readState(zone)).isEqualTo(replacedState);
   }
 
@@ -319,7 +321,10 @@ class BuilderTest {
       awaitCondition()
           .until(
               () ->
-                  fixture.listSamples("sablewire_builder_partition_lag_events", builder).size()
+                  fixture
+                          .cluster
+                          .listSamples("sablewire_builder_partition_lag_events", builder)
+                          .size()
                       == 8);
     }
     return awaitCondition()

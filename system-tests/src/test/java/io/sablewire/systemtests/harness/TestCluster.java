@@ -8,6 +8,8 @@ import static org.awaitility.Awaitility.await;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.ObjectArrays;
 import io.sablewire.cli.client.ApiClient;
+import io.sablewire.cli.client.ApiRequest;
+import io.sablewire.cli.client.ApiResponse;
 import io.sablewire.cli.client.ClientOptions;
 import io.sablewire.cli.launch.NodeContext;
 import io.sablewire.cli.launch.NodeProcess;
@@ -26,6 +28,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import picocli.CommandLine;
 
 /**
@@ -122,6 +125,36 @@ public final class TestCluster implements AutoCloseable {
 
   public ApiClient createApiClient() {
     return ApiClient.forCluster(readFile(), readFile().apiUrls(), ClientOptions.DEFAULT);
+  }
+
+  /** Returns the values of the samples whose name and labels start with {@code prefix}. */
+  public List<Double> listSamples(String prefix, String nodeName) {
+    return sendAdminRequest(nodeName, ApiRequest.get("/metrics"))
+        .body()
+        .lines()
+        .filter(line -> line.startsWith(prefix))
+        .map(line -> Double.valueOf(line.substring(line.lastIndexOf(' ') + 1)))
+        .toList();
+  }
+
+  /** Returns the sum of the matching samples on the nodes. */
+  public long readMetric(String prefix, String... nodeNames) {
+    return Stream.of(nodeNames)
+        .flatMap(name -> listSamples(prefix, name).stream())
+        .mapToLong(Double::longValue)
+        .sum();
+  }
+
+  /** Sends {@code request} once, with the operator token. */
+  public ApiResponse sendAdminRequest(String nodeName, ApiRequest request) {
+    ClusterFile file = readFile();
+    try (ApiClient admin =
+        new ApiClient(
+            List.of(file.findNode(nodeName).adminUrl()),
+            file.operatorToken(),
+            ClientOptions.DEFAULT.withTimeouts(TIMEOUT, Duration.ZERO))) {
+      return admin.send(request).join();
+    }
   }
 
   public ClusterStatus probeStatus(long zoneId) throws Exception {
