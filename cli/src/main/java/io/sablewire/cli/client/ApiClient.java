@@ -142,12 +142,12 @@ public final class ApiClient implements AutoCloseable {
       throws IOException {
     String path = getZonePath(zoneId) + "/zonefile" + (importsApex ? "?apex=import" : "");
     ApiRequest request = new ApiRequest("PUT", path, null).withHeader("Content-Type", "text/dns");
-    return transport.upload(request, zoneFile).requireSuccess(request).parseJson();
+    return transport.uploadBody(request, zoneFile).requireSuccess(request).parseJson();
   }
 
   /** Downloads a zone file in constant memory. Blocks. */
   public void exportZoneFile(String zoneId, OutputStream output) throws IOException {
-    transport.download(ApiRequest.get(getZonePath(zoneId) + "/zonefile"), output);
+    transport.downloadBody(ApiRequest.get(getZonePath(zoneId) + "/zonefile"), output);
   }
 
   public static ApiRequest createEditRequest(String zoneId, List<RRsetEdit> edits) {

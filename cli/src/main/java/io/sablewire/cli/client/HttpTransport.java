@@ -98,7 +98,7 @@ final class HttpTransport implements AutoCloseable {
   }
 
   /** Streams {@code body} and stops early if the server replies first. Blocks. */
-  ApiResponse upload(ApiRequest request, InputStream body) throws IOException {
+  ApiResponse uploadBody(ApiRequest request, InputStream body) throws IOException {
     HttpClientRequest httpRequest = connectToAnyNode(request).setChunked(true);
     Future<ApiResponse> response = httpRequest.response().compose(r -> readResponse(r, false));
     httpRequest.exceptionHandler(_ -> {}); // The response future reports the same failure.
@@ -126,7 +126,7 @@ final class HttpTransport implements AutoCloseable {
   }
 
   /** Streams the body of a 2xx reply to {@code output}. Blocks. */
-  void download(ApiRequest request, OutputStream output) throws IOException {
+  void downloadBody(ApiRequest request, OutputStream output) throws IOException {
     HttpClientRequest httpRequest = connectToAnyNode(request);
     Future<Stream<Buffer>> chunks =
         httpRequest

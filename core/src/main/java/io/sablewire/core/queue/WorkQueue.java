@@ -73,7 +73,7 @@ public final class WorkQueue {
     // The event may be the fix for a failing domain, so it shortens a long backoff.
     if (entry.isDelayed
         && entry.retryAtNanos - nanoClock.getAsLong() > Duration.ofSeconds(1).toNanos()) {
-      delay(entry, Duration.ofMillis(500));
+      delayEntry(entry, Duration.ofMillis(500));
     }
     addWork(
         entry, Work.ofEvent(change, planner.classifyChange(change), offset, nanoClock.getAsLong()));
@@ -212,7 +212,7 @@ public final class WorkQueue {
       if (++entry.failureCount >= FAILURES_BEFORE_FLAG) {
         entry.unrecordedFailure = String.valueOf(failed.cause().getMessage());
       }
-      delay(entry, FIRST_RETRY_DELAY);
+      delayEntry(entry, FIRST_RETRY_DELAY);
     } else if (!(outcome instanceof BuildOutcome.Lagging)) {
       entry.needsIsolation = outcome instanceof BuildOutcome.NeedsIsolation;
       entry.unrecordedFailure = null;
@@ -232,7 +232,7 @@ public final class WorkQueue {
     entry.running = null;
     entry.prepend(task.work);
     if (retryDelay.isPositive()) {
-      delay(entry, retryDelay);
+      delayEntry(entry, retryDelay);
     }
     updateEntry(entry);
   }
@@ -278,7 +278,7 @@ public final class WorkQueue {
     }
     if (isBlocked) {
       Duration backoff = FIRST_RETRY_DELAY.multipliedBy(1L << Math.min(++entry.failureCount, 10));
-      delay(entry, Collections.min(List.of(backoff, MAX_RETRY_DELAY)));
+      delayEntry(entry, Collections.min(List.of(backoff, MAX_RETRY_DELAY)));
     } else {
       entry.failureCount = 0;
     }
@@ -287,7 +287,7 @@ public final class WorkQueue {
     }
   }
 
-  private void delay(QueueEntry entry, Duration retryDelay) {
+  private void delayEntry(QueueEntry entry, Duration retryDelay) {
     if (entry.isDelayed) {
       delayedEntries.remove(entry);
     }

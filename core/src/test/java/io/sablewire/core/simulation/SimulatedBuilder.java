@@ -103,7 +103,7 @@ final class SimulatedBuilder {
         auditDomain(simulation.chooseDomain());
       }
     } catch (Simulation.TransientFailure e) {
-      simulation.count("failed read");
+      simulation.countSituation("failed read");
     }
   }
 
@@ -158,7 +158,7 @@ final class SimulatedBuilder {
   private void completeBuilds(List<BuildTask> tasks, List<BuildOutcome> outcomes) {
     for (int i = 0; i < tasks.size(); i++) {
       BuildOutcome outcome = outcomes.get(i);
-      simulation.count(outcome.getClass().getSimpleName());
+      simulation.countSituation(outcome.getClass().getSimpleName());
       if (outcome instanceof BuildOutcome.Failed(RuntimeException cause)
           && !(cause instanceof InvalidInputException || cause instanceof ReadLimitException)) {
         throw cause;
@@ -166,7 +166,7 @@ final class SimulatedBuilder {
       if (queue.completeBuild(tasks.get(i), outcome)
           && outcome instanceof BuildOutcome.Built built) {
         if (!tasks.get(i).getRequest().unconfirmedBatches().isEmpty()) {
-          simulation.count("pipelined batch");
+          simulation.countSituation("pipelined batch");
         }
         EdgeBatch batch = built.batch();
         simulation.appendBatch(
@@ -245,7 +245,7 @@ final class SimulatedBuilder {
         new AuditListener() {
           @Override
           public void onDifferences(List<Difference> differences) {
-            simulation.count("audit finding");
+            simulation.countSituation("audit finding");
             for (Difference difference : differences) {
               Invariants.check(
                   simulation.invariants.corruptKeys.contains(difference.key())
@@ -260,7 +260,7 @@ final class SimulatedBuilder {
 
           @Override
           public void onChanging(DnsName changing) {
-            simulation.count("audit of a changing domain");
+            simulation.countSituation("audit of a changing domain");
           }
         };
     new RangeComparer(simulation::readStore, () -> simulation.openSnapshot(false), listener)

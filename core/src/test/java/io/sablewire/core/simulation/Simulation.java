@@ -140,7 +140,7 @@ final class Simulation {
         remainingWrites--;
         DomainImage image = generator.commitRandomWrite();
         if (!ScopeOracle.coversChangedKeys(options.planner().classifyChange(image.change), image)) {
-          count("incomplete planned scope");
+          countSituation("incomplete planned scope");
         }
         publishChange(image.change);
       }
@@ -168,7 +168,7 @@ final class Simulation {
     return generator.chooseElement(database.heads.keySet());
   }
 
-  void count(String situation) {
+  void countSituation(String situation) {
     counts.add(situation);
   }
 
@@ -176,14 +176,14 @@ final class Simulation {
     return failedDomains.contains(domain);
   }
 
-  private static void trace(Object... values) {
+  private static void printTrace(Object... values) {
     if (IS_TRACING) {
       System.out.println(Arrays.asList(values));
     }
   }
 
   private void publishChange(Change change) {
-    trace("commit", change);
+    printTrace("commit", change);
     (isInjected(Fault.UNRELIABLE_EVENTS, 25) ? unpublishedChanges : events).add(change);
     if (!events.isEmpty() && isInjected(Fault.UNRELIABLE_EVENTS, 20)) {
       events.add(generator.chooseElement(events));
@@ -254,34 +254,36 @@ final class Simulation {
     EdgeBatch batch = append.batch();
     ModelStore.Image before = store.getHead();
     boolean isAccepted = store.applyBatch(batch, options.guard());
-    trace(isAccepted ? "accept" : "reject", batch);
-    count(isAccepted ? "accepted batch" : "rejected batch");
+    printTrace(isAccepted ? "accept" : "reject", batch);
+    countSituation(isAccepted ? "accepted batch" : "rejected batch");
     if (isAccepted) {
       countSituations(batch.state());
       invariants.checkBatch(before, batch, store.getHead());
       DomainImage image = database.findImage(batch.state());
       if (!batch.builds().stream()
           .allMatch(build -> ScopeOracle.isReportedAsDocumented(build, image))) {
-        count("undocumented reported scope");
+        countSituation("undocumented reported scope");
       }
     }
     append.onResult().accept(store.getPosition());
   }
 
   private void countSituations(DomainState state) {
-    state.sweeps().forEach(sweep -> count(sweep.nextPass() == null ? "sweep" : "extended sweep"));
+    state
+        .sweeps()
+        .forEach(sweep -> countSituation(sweep.nextPass() == null ? "sweep" : "extended sweep"));
     counts.add("backlog", state.backlog() == null ? 0 : 1);
     counts.add("withheld owner", state.withheldZoneId() == 0 ? 0 : 1);
     if (state.failure() != null) {
       failedDomains.add(state.domain());
-      count(state.failure().isFork() ? "flagged fork" : "flagged failure");
+      countSituation(state.failure().isFork() ? "flagged fork" : "flagged failure");
     }
   }
 
   private void injectFault() {
     DnsName domain = chooseDomain();
     if (isInjected(Fault.FAILOVERS, 25)) {
-      trace("failover");
+      printTrace("failover");
       if (random.nextInt(4) == 0) {
         builders.getLast().takePartition();
       } else {
@@ -291,11 +293,12 @@ final class Simulation {
     }
     if (isInjected(Fault.RETENTION_GAPS, 20)) {
       long version = random.nextLong(database.heads.get(domain).version.number() + 1);
-      trace("drop changes", domain, database.droppedVersions.merge(domain, version, Math::max));
+      printTrace(
+          "drop changes", domain, database.droppedVersions.merge(domain, version, Math::max));
     }
     if (isInjected(Fault.RESTORES, 10)) {
       database.restoreDomain(domain, random.nextInt(1, 8));
-      trace("restore", domain, database.heads.get(domain).version);
+      printTrace("restore", domain, database.heads.get(domain).version);
     }
     if (isInjected(Fault.RESTORES, 50)) {
       acceptFork(domain);
@@ -314,7 +317,7 @@ final class Simulation {
             ? EdgeKeys.getNameKey(
                 EdgeKeys.decodeZoneId(storedKey), generator.chooseElement(HistoryGenerator.NAMES))
             : storedKey;
-    trace("corrupt", key);
+    printTrace("corrupt", key);
     invariants.corruptKeys.add(key);
     store.corruptKey(key, random.nextBoolean() ? null : Bytes.parseHex("ff"));
   }
