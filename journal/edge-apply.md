@@ -1,0 +1,50 @@
+# Applying the edge log
+
+## Problem
+
+One thread applies the log. It must take 500,000 sorted keys/s from a sweep and 33,000 small zones/s
+from a backfill, and its time per bulk frame delays every edit behind that frame.
+
+## Measurements
+
+Throwaway loops over prepared frames, on a shared machine under a load of 30 to 70. CPU time of the
+apply thread; a range is two runs. Sweep: 4,000 sorted keys per frame, 26-byte keys and 20-byte
+values. Backfill: 250 zones of 16 keys per frame, in random order.
+
+| Step | Sweep, ns per key | Backfill, µs per zone |
+| --- | --- | --- |
+| RocksDB's write-ahead log on, not synced | 951-956 | not run |
+| Write-ahead log off, atomic flush | 767-864 | 38-46 |
+| Also without the memtable Bloom filter (not kept) | 590-626 | not run |
+| Write-ahead log off, next frame prepared on a second thread | 495-544 | 28 |
+
+- **No write-ahead log.** The edge log already is one, and the start-up barrier hides the older state
+  after a crash. The cost is a replay of up to 30 s of log.
+- **The memtable filter stays**, although it costs 170 ns per key: most lookups of a DNS query miss
+  the memtable. Its gain for queries was not measured by itself.
+- **Lookahead** guards a frame against the snapshot plus the states of the one uncommitted frame. It
+  helps only when frames are queued, which is when throughput matters. What remains is the memtable
+  insert; in a backfill, two thirds of that is the skip-list search.
+- Not tried: building the `WriteBatch` bytes in Java (JNI puts were 19% before the lookahead, and are
+  now off the apply thread when it is behind), and SST ingestion.
+
+End to end, one generator thread wrote 20 million keys through one broker to four nodes at 550,000
+keys/s on the busy machine, and 10 million through three brokers at 479,000 keys/s on an idle one,
+with only eight batches outstanding.
+
+## Small reads
+
+A read of one state and one key went through gRPC's thread pool. Running reads of up to 32 lookups on
+the event loop took p50 in a tight loop from 0.58-0.68 ms to 0.18-0.21 ms. With 3 ms between reads it
+barely moved (1.3 ms, then 1.1-1.3 ms), so the handoff was not the main cost at low rates, as we had
+guessed. (The load differed between the two runs.) The first 500 reads of a new process took 4 to 8 ms each.
+
+## Layout
+
+Edge keys, states and staged fragments share one column family, so a digest is one ordered scan.
+Frames for children are in a second RocksDB instance: as a column family they would have added up to
+512 MiB to every checkpoint.
+
+With `--cache-megabytes 32`, the serial collector and C1 only, a relay had a proportional set size of
+154 MB (189 MB resident) after two million keys. RocksDB's default loader extracts its library once
+per process, which shares no pages, so nodes load one cached copy.
