@@ -13,11 +13,12 @@ import org.jspecify.annotations.Nullable;
 
 /** The queued, running and unconfirmed work of one domain. */
 final class QueueEntry {
-  private static final int MAX_UNCONFIRMED_BATCHES = 4;
+  private static final int MAX_UNCONFIRMED_BATCHES = 8;
+  private static final int MAX_RANGE_SKIPS = 4;
   private static final int MAX_UNCONFIRMED_SWEEP_BATCHES = 2;
 
   /** A batch that merged more events than this marks a burst, in which waiting merges more. */
-  private static final int MAX_EVENTS_BEFORE_PIPELINING = 2;
+  private static final int MAX_EVENTS_BEFORE_PIPELINING = 8;
 
   final DnsName domain;
   final int partition;
@@ -38,7 +39,7 @@ final class QueueEntry {
   long accountedBytes;
   boolean needsIsolation;
   boolean needsPrimary;
-  boolean hasSkippedRanges;
+  int rangeSkipCount;
   boolean isRemoved;
 
   record Unconfirmed(EdgeBatch batch, Work work) {}
@@ -92,12 +93,13 @@ final class QueueEntry {
         < MAX_UNCONFIRMED_SWEEP_BATCHES;
   }
 
-  /** Moves queued work to running. Edits go ahead of a sweep's ranges, but not twice in a row. */
+  /** Moves queued work to running. Edits go ahead of a sweep's ranges, a few times in a row. */
   Work startWork(int stepKeys) {
     Work work = requireNonNull(queued);
-    boolean takesRanges = canAddSweepBatch() && (work.eventCount == 0 || hasSkippedRanges);
+    boolean takesRanges =
+        canAddSweepBatch() && (work.eventCount == 0 || rangeSkipCount >= MAX_RANGE_SKIPS);
     queued = work.splitRanges(takesRanges ? stepKeys : 0);
-    hasSkippedRanges = !takesRanges && queued != null && canAddSweepBatch();
+    rangeSkipCount = !takesRanges && queued != null && canAddSweepBatch() ? rangeSkipCount + 1 : 0;
     running = work;
     return work;
   }
