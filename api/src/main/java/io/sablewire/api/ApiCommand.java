@@ -117,7 +117,7 @@ public final class ApiCommand implements Callable<Integer> {
     node.closeOnShutdown(
         new ApiServer(node.getVertx(), serverOptions, node.getMetrics(), authenticator, groups));
     if (dnsUpdateAddress != null) {
-      DnsOperations operations = new DnsOperations(writer, database, zones);
+      DnsOperations operations = new DnsOperations(writer, zones, zoneFiles.getSpooler());
       node.closeOnShutdown(
           new DnsServer(
               new InetSocketAddress(dnsUpdateAddress.getHost(), dnsUpdateAddress.getPort()),

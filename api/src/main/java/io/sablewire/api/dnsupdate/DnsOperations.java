@@ -6,13 +6,12 @@ import io.sablewire.api.write.WriteException;
 import io.sablewire.api.write.WriteResult;
 import io.sablewire.api.write.ZoneTarget;
 import io.sablewire.api.write.ZoneWriter;
-import io.sablewire.core.build.ZoneSnapshot;
+import io.sablewire.api.zonefile.ZoneSpool;
+import io.sablewire.api.zonefile.ZoneSpooler;
 import io.sablewire.core.model.DnsName;
 import io.sablewire.core.model.Zone;
-import io.sablewire.zonedb.ZoneDatabase;
 import io.sablewire.zonedb.query.ZoneQueries;
-import io.sablewire.zonedb.query.ZoneView;
-import io.sablewire.zonedb.snapshot.SnapshotSource;
+import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
@@ -34,19 +33,17 @@ public final class DnsOperations {
   private static final Duration TRANSFER_GRACE_PERIOD = Duration.ofSeconds(30);
 
   private final ZoneWriter writer;
-  private final ZoneDatabase database;
+  private final ZoneSpooler spooler;
   private final ZoneLocator locator;
   private final QueryResponder responder;
   private final BlockingExecutor signedQueries = new BlockingExecutor("query", MAX_SIGNED_QUERIES);
   private final BlockingExecutor unsignedQueries =
       new BlockingExecutor("unsigned query", MAX_UNSIGNED_QUERIES);
   private final BlockingExecutor transfers = new BlockingExecutor("transfer", MAX_TRANSFERS);
-  private final SnapshotSource transferSnapshots =
-      new SnapshotSource("transfer", MAX_TRANSFERS, Duration.ofMinutes(1));
 
-  public DnsOperations(ZoneWriter writer, ZoneDatabase database, ZoneQueries zones) {
+  public DnsOperations(ZoneWriter writer, ZoneQueries zones, ZoneSpooler spooler) {
     this.writer = writer;
-    this.database = database;
+    this.spooler = spooler;
     locator = new ZoneLocator(zones);
     responder = new QueryResponder(zones, locator);
   }
@@ -113,16 +110,14 @@ public final class DnsOperations {
             zoneId -> writer.submit(update.createRequest(new ZoneTarget(zoneId, account))));
   }
 
-  private @Nullable Void transferZone(DnsRequest request, String account) throws SQLException {
+  private @Nullable Void transferZone(DnsRequest request, String account)
+      throws SQLException, IOException {
     DnsName domain = DnsName.fromName(request.message().getQuestion().getName());
     Zone zone =
         locator.findZone(account, List.of(domain)).orElseThrow(() -> createNotAuthError(domain));
-    // The primary, because clients compare a transfer with the updates that they have just sent.
-    try (ZoneSnapshot snapshot = transferSnapshots.openOnPrimary(database.getShard(domain))) {
-      new ZoneTransfer(request, TRANSFER_GRACE_PERIOD)
-          .sendZone(
-              ZoneView.findZone(snapshot, domain, zone.id())
-                  .orElseThrow(() -> createNotAuthError(domain)));
+    try (ZoneSpool spool =
+        spooler.spoolZone(domain, zone.id()).orElseThrow(() -> createNotAuthError(domain))) {
+      new ZoneTransfer(request, TRANSFER_GRACE_PERIOD).sendZone(spool);
     }
     return null;
   }

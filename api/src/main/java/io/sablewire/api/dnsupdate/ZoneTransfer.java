@@ -1,9 +1,9 @@
 package io.sablewire.api.dnsupdate;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.sablewire.api.zonefile.ZoneSpool;
 import io.sablewire.core.model.DnsName;
 import io.sablewire.core.model.RRset;
-import io.sablewire.zonedb.query.ZoneView;
 import java.time.Duration;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
@@ -15,14 +15,12 @@ import org.xbill.DNS.Record;
 import org.xbill.DNS.Section;
 import org.xbill.DNS.TSIG;
 
-/** Streams one snapshot of a zone as AXFR (RFC 5936), with every message signed. */
+/** Streams one version of a zone as AXFR (RFC 5936), with every message signed. */
 final class ZoneTransfer {
-  private static final int PAGE_RRSETS = 10_000;
   // Name compression only reaches the first 16 KiB of a message.
   private static final int TARGET_MESSAGE_BYTES = 16 << 10;
   private static final int RECORD_HEADER_BYTES = 10;
-  // An open snapshot stops PostgreSQL from pruning, which slows all writes, so a client must keep
-  // up.
+  // A transfer holds a slot and spill space, so a client must keep up.
   private static final long MAX_WAIT_NANOS_PER_BYTE = 1000;
 
   private final DnsRequest request;
@@ -41,16 +39,14 @@ final class ZoneTransfer {
   }
 
   /** Blocks until the socket has accepted the last message. */
-  void sendZone(ZoneView view) {
-    DnsName domain = view.zone().domain();
-    ApexRecords apex = ApexRecords.from(view.zone(), view.version());
+  void sendZone(ZoneSpool spool) {
+    DnsName domain = spool.getZone().domain();
+    ApexRecords apex = ApexRecords.from(spool.getZone(), spool.getVersion());
     addRRset(domain, apex.soa());
     addRRset(domain, apex.nameservers());
-    for (ZoneView.Cursor cursor = ZoneView.Cursor.START; cursor != null; ) {
-      ZoneView.Page page = view.readPage(null, null, cursor, PAGE_RRSETS);
-      page.rrsets().forEach(found -> addRRset(domain.resolve(found.name()), found.rrset()));
-      cursor = page.next();
-    }
+    spool.forEachName(
+        records ->
+            records.rrsets().forEach(rrset -> addRRset(domain.resolve(records.name()), rrset)));
     addRRset(domain, apex.soa());
     sendMessage();
   }

@@ -44,6 +44,10 @@ final class ParsedRecord implements Comparable<ParsedRecord> {
     return Arrays.equals(bytes, 0, getKeyLength(), key, 0, key.length);
   }
 
+  boolean isNameBefore(Bytes nameKey) {
+    return Arrays.compareUnsigned(bytes, nameKey.array()) < 0;
+  }
+
   NameKey getName() {
     return new NameKey(Bytes.wrap(Arrays.copyOf(bytes, getKeyLength())));
   }

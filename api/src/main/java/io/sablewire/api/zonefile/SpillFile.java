@@ -1,12 +1,19 @@
 package io.sablewire.api.zonefile;
 
+import static java.util.Comparator.comparing;
+
 import io.sablewire.api.http.ApiException;
 import io.sablewire.api.zonefile.SpillSpace.BlockBuffer;
 import io.sablewire.api.zonefile.SpillSpace.BlockFile;
+import io.sablewire.api.zonefile.SpillSpace.BlockRange;
+import io.sablewire.core.keys.KeyRange;
+import io.sablewire.core.model.Bytes;
+import io.sablewire.core.model.NameKey;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -19,9 +26,15 @@ final class SpillFile implements AutoCloseable {
   private static final int MAX_RECORD_BYTES = 128 << 10;
   private static final int MAX_RUN_COUNT = 8_192;
 
+  private static final int MIN_SLICE_LENGTH = 256;
+  private static final int MAX_SLICES_PER_RUN = 32;
+
+  /** An index entry of a run. {@code blocks} extend to the end of the run. */
+  private record RunSlice(Bytes firstKey, int recordCount, BlockRange blocks) {}
+
   private final BlockFile file;
   // Guarded by this.
-  private final List<RunReader> runs = new ArrayList<>();
+  private final List<List<RunSlice>> runs = new ArrayList<>();
   private long recordCount;
 
   SpillFile(SpillSpace space) throws IOException {
@@ -33,22 +46,38 @@ final class SpillFile implements AutoCloseable {
     ParsedRecord[] sorted = records.toArray(ParsedRecord[]::new);
     RunSorter.sortRecords(sorted);
     ByteBuffer block = ByteBuffer.allocate(BLOCK_BYTES + MAX_RECORD_BYTES);
+    int sliceLength = Math.max(MIN_SLICE_LENGTH, Math.ceilDiv(sorted.length, MAX_SLICES_PER_RUN));
+    int[] offsets = new int[Math.ceilDiv(sorted.length, sliceLength)];
     try (BlockBuffer blocks = new BlockBuffer()) {
-      for (int i = 0; i < sorted.length; i++) {
-        byte[] record = sorted[i].getBytes();
-        block.putInt(record.length).put(record);
-        if (block.position() >= BLOCK_BYTES || i == sorted.length - 1) {
-          blocks.addBlock(block.array(), 0, block.position());
-          block.clear();
+      for (int i = 0; i < offsets.length; i++) {
+        offsets[i] = blocks.getByteCount();
+        int end = Math.min(sorted.length, (i + 1) * sliceLength);
+        for (int index = i * sliceLength; index < end; index++) {
+          byte[] record = sorted[index].getBytes();
+          block.putInt(record.length).put(record);
+          if (block.position() >= BLOCK_BYTES || index == end - 1) {
+            blocks.addBlock(block.array(), 0, block.position());
+            block.clear();
+          }
         }
       }
-      registerRun(new RunReader(file.appendBlocks(blocks)), sorted.length);
+      BlockRange range = file.appendBlocks(blocks);
+      List<RunSlice> slices = new ArrayList<>();
+      for (int i = 0; i < offsets.length; i++) {
+        int start = i * sliceLength;
+        slices.add(
+            new RunSlice(
+                sorted[start].getName().bytes(),
+                Math.min(sliceLength, sorted.length - start),
+                range.skipBytes(offsets[i])));
+      }
+      registerRun(slices, sorted.length);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
 
-  private synchronized void registerRun(RunReader run, int runRecordCount) {
+  private synchronized void registerRun(List<RunSlice> run, int runRecordCount) {
     if (runs.size() == MAX_RUN_COUNT) {
       throw new ApiException(
           413,
@@ -66,9 +95,40 @@ final class SpillFile implements AutoCloseable {
     return file.getByteCount();
   }
 
-  /** Returns all records in order. Call it once, after the last {@link #addRun} has returned. */
-  synchronized RunMerger mergeRuns() {
-    return new RunMerger(List.copyOf(runs));
+  /**
+   * Divides all name keys into at most {@code maxCount} ranges of similar record counts, and into
+   * fewer if their merges would together hold more than {@link #MAX_RUN_COUNT} blocks.
+   */
+  synchronized List<KeyRange> splitKeys(int maxCount) {
+    int rangeCount = Math.min(maxCount, MAX_RUN_COUNT / Math.max(1, runs.size()));
+    List<KeyRange> ranges = new ArrayList<>();
+    Bytes from = Bytes.EMPTY;
+    long precedingCount = 0;
+    for (RunSlice slice :
+        runs.stream().flatMap(List::stream).sorted(comparing(RunSlice::firstKey)).toList()) {
+      if (precedingCount * rangeCount >= (ranges.size() + 1) * recordCount
+          && !slice.firstKey().equals(from)) {
+        ranges.add(new KeyRange(from, slice.firstKey()));
+        from = slice.firstKey();
+      }
+      precedingCount += slice.recordCount();
+    }
+    ranges.add(new KeyRange(from, NameKey.UPPER_BOUND));
+    return ranges;
+  }
+
+  /** Returns all records in order. Call it after the last {@link #addRun} has returned. */
+  RunMerger mergeRuns() {
+    return mergeRuns(new KeyRange(Bytes.EMPTY, NameKey.UPPER_BOUND));
+  }
+
+  /** Returns the records whose names are in {@code range}, in order. */
+  RunMerger mergeRuns(KeyRange range) {
+    List<RunReader> readers;
+    synchronized (this) {
+      readers = runs.stream().map(run -> new RunReader(run, range)).toList();
+    }
+    return new RunMerger(readers);
   }
 
   @Override
@@ -77,28 +137,36 @@ final class SpillFile implements AutoCloseable {
   }
 
   private static final class RunReader implements Supplier<@Nullable ParsedRecord> {
-    private final BlockFile.BlockReader blocks;
+    private final Iterator<byte[]> blocks;
+    private final KeyRange range;
     private ByteBuffer block = ByteBuffer.allocate(0);
+    private boolean isInRange;
 
-    RunReader(BlockFile.BlockReader blocks) {
-      this.blocks = blocks;
+    RunReader(List<RunSlice> run, KeyRange range) {
+      this.range = range;
+      // The records of one name may begin in the slice before the one that has it as firstKey.
+      int index = 0;
+      while (index + 1 < run.size() && run.get(index + 1).firstKey().compareTo(range.from()) < 0) {
+        index++;
+      }
+      blocks = run.get(index).blocks().iterator();
     }
 
     @Override
     public @Nullable ParsedRecord get() {
-      if (!block.hasRemaining()) {
-        if (!blocks.hasNextBlock()) {
-          return null;
+      while (block.hasRemaining() || blocks.hasNext()) {
+        if (!block.hasRemaining()) {
+          block = ByteBuffer.wrap(blocks.next());
         }
-        try {
-          block = ByteBuffer.wrap(blocks.readBlock());
-        } catch (IOException e) {
-          throw new UncheckedIOException(e);
+        byte[] bytes = new byte[block.getInt()];
+        block.get(bytes);
+        ParsedRecord record = new ParsedRecord(bytes);
+        isInRange = isInRange || !record.isNameBefore(range.from());
+        if (isInRange) {
+          return record.isNameBefore(range.to()) ? record : null;
         }
       }
-      byte[] record = new byte[block.getInt()];
-      block.get(record);
-      return new ParsedRecord(record);
+      return null;
     }
   }
 }

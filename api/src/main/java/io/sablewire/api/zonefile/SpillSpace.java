@@ -5,27 +5,29 @@ import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
-import com.github.luben.zstd.ZstdDecompressCtx;
 import io.sablewire.api.http.ApiException;
 import java.io.ByteArrayOutputStream;
 import java.io.EOFException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.util.Iterator;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** The bounded disk space that all transfers of a node share. Thread-safe. */
-final class SpillSpace {
+public final class SpillSpace {
   private static final int BLOCK_HEADER_BYTES = 2 * Integer.BYTES;
 
   private final Path directory;
   private final long maxBytes;
   private final AtomicLong usedBytes = new AtomicLong();
 
-  SpillSpace(Path directory, long maxBytes) {
+  public SpillSpace(Path directory, long maxBytes) {
     this.directory = directory;
     this.maxBytes = maxBytes;
   }
@@ -46,6 +48,11 @@ final class SpillSpace {
     private final ByteArrayOutputStream output = new ByteArrayOutputStream();
     private ByteBuffer block = ByteBuffer.allocate(0);
 
+    /** Returns the offset of the next block. */
+    int getByteCount() {
+      return output.size();
+    }
+
     void addBlock(byte[] bytes, int offset, int length) {
       // Above zstd's bound for incompressible input.
       int capacity = length + length / 8 + 1024;
@@ -65,11 +72,10 @@ final class SpillSpace {
     }
   }
 
-  /** A temporary file of blocks. Several threads may append, and one may read. */
+  /** A temporary file of blocks. Several threads may append and read. */
   final class BlockFile implements AutoCloseable {
     private final FileChannel channel;
     private final AtomicLong byteCount = new AtomicLong();
-    private final ZstdDecompressCtx decompressor = new ZstdDecompressCtx();
 
     private BlockFile(FileChannel channel) {
       this.channel = channel;
@@ -79,8 +85,8 @@ final class SpillSpace {
       return byteCount.get();
     }
 
-    /** Writes {@code blocks} and returns a reader of them. */
-    BlockReader appendBlocks(BlockBuffer blocks) throws IOException {
+    /** Writes {@code blocks} and returns their location. */
+    BlockRange appendBlocks(BlockBuffer blocks) throws IOException {
       ByteBuffer bytes = ByteBuffer.wrap(blocks.output.toByteArray());
       long start = byteCount.getAndAdd(bytes.limit());
       if (usedBytes.addAndGet(bytes.limit()) > maxBytes) {
@@ -92,45 +98,55 @@ final class SpillSpace {
       while (bytes.hasRemaining()) {
         channel.write(bytes, start + bytes.position());
       }
-      return new BlockReader(start, start + bytes.limit());
+      return new BlockRange(channel, start, start + bytes.limit());
     }
 
     @Override
     public void close() throws IOException {
       usedBytes.addAndGet(-byteCount.getAndSet(0));
-      decompressor.close();
       channel.close();
     }
+  }
 
-    /** A position in the blocks of one {@link #appendBlocks} call. */
-    final class BlockReader {
-      private final long end;
-      private long position;
+  /** Adjacent blocks of a file. An iterator decompresses them one at a time. */
+  record BlockRange(FileChannel channel, long start, long end) implements Iterable<byte[]> {
+    /** Returns the blocks from an offset that {@link BlockBuffer#getByteCount} returned. */
+    BlockRange skipBytes(int offset) {
+      return new BlockRange(channel, start + offset, end);
+    }
 
-      private BlockReader(long start, long end) {
-        this.position = start;
-        this.end = end;
-      }
+    @Override
+    public Iterator<byte[]> iterator() {
+      return new Iterator<>() {
+        private long position = start;
 
-      boolean hasNextBlock() {
-        return position < end;
-      }
+        @Override
+        public boolean hasNext() {
+          return position < end;
+        }
 
-      byte[] readBlock() throws IOException {
-        ByteBuffer header = readBytes(BLOCK_HEADER_BYTES);
-        return decompressor.decompress(readBytes(header.getInt()).array(), header.getInt());
-      }
+        @Override
+        public byte[] next() {
+          ByteBuffer header = readBytes(position, BLOCK_HEADER_BYTES);
+          byte[] compressed = readBytes(position + BLOCK_HEADER_BYTES, header.getInt()).array();
+          position += BLOCK_HEADER_BYTES + compressed.length;
+          return Zstd.decompress(compressed, header.getInt());
+        }
+      };
+    }
 
-      private ByteBuffer readBytes(int length) throws IOException {
-        ByteBuffer buffer = ByteBuffer.allocate(length);
+    private ByteBuffer readBytes(long position, int length) {
+      ByteBuffer buffer = ByteBuffer.allocate(length);
+      try {
         while (buffer.hasRemaining()) {
           if (channel.read(buffer, position + buffer.position()) < 0) {
             throw new EOFException("The spill file ends before position=" + end);
           }
         }
-        position += length;
-        return buffer.flip();
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
       }
+      return buffer.flip();
     }
   }
 }

@@ -13,6 +13,7 @@ import io.sablewire.api.write.ZoneTarget;
 import io.sablewire.api.write.ZoneWriter;
 import io.sablewire.core.model.DnsName;
 import io.sablewire.core.model.NameRecords;
+import io.sablewire.core.model.Zone;
 import io.sablewire.runtime.Node;
 import io.sablewire.zonedb.Shard;
 import io.sablewire.zonedb.ZoneDatabase;
@@ -34,6 +35,7 @@ import java.util.concurrent.Callable;
 public final class ZoneFileRoutes implements RouteGroup {
   private static final String PATH = "/v1/zones/:id/zonefile";
   private static final int MAX_WAITING_COUNT = 256;
+  private static final int MAX_RUNNING_EXPORT_COUNT = 8;
 
   /** A running import may buffer about 32 MiB, outside the parser threads. */
   private static final int MAX_RUNNING_IMPORT_COUNT =
@@ -43,19 +45,20 @@ public final class ZoneFileRoutes implements RouteGroup {
   public record ParsedFile(List<NameRecords> names, long recordCount, List<String> notes) {}
 
   private final ZoneQueries zones;
-  private final SpillSpace space;
   private final ZoneImporter importer;
-  private final ZoneExporter exporter;
+  private final ZoneSpooler spooler;
   private final BlockingExecutor executor = new BlockingExecutor("zone file", MAX_WAITING_COUNT);
   private final TransferSlots importSlots = new TransferSlots("import", MAX_RUNNING_IMPORT_COUNT);
-  private final TransferSlots exportSlots =
-      new TransferSlots("export", ZoneExporter.MAX_RUNNING_COUNT);
+  private final TransferSlots exportSlots = new TransferSlots("export", MAX_RUNNING_EXPORT_COUNT);
 
   private ZoneFileRoutes(ZoneDatabase database, ZoneImporter importer, SpillSpace space) {
-    this.space = space;
     this.importer = importer;
     zones = new ZoneQueries(database);
-    exporter = new ZoneExporter(database);
+    spooler = new ZoneSpooler(database, space);
+  }
+
+  public ZoneSpooler getSpooler() {
+    return spooler;
   }
 
   /** Creates the routes, and starts to remove replaced generations and deleted zones. */
@@ -134,16 +137,18 @@ public final class ZoneFileRoutes implements RouteGroup {
     runTask(
             request,
             () -> {
-              ZoneRow row = zoneReader.call();
+              Zone zone = zoneReader.call().zone();
               return exportSlots.runTransfer(
                   request.getPrincipal(),
                   () -> {
-                    try (DownloadStream body =
-                        new DownloadStream(context.response(), contentType, space)) {
-                      exporter.exportZone(row, body);
-                      body.sendBacklog();
+                    try (ZoneSpool spool =
+                        spooler
+                            .spoolZone(zone.domain(), zone.id())
+                            .orElseThrow(() -> ZoneAccess.createNotFoundError(zone.id()))) {
+                      ZoneExporter.writeZone(
+                          spool, new DownloadStream(context.response(), contentType)::writeBytes);
                     }
-                    return row;
+                    return zone;
                   });
             })
         .onSuccess(_ -> context.response().end());

@@ -41,6 +41,7 @@ final class ZoneImporter implements AutoCloseable {
   private final ZoneWriter writer;
   private final SpillSpace space;
   private final ZoneFileSorter sorter;
+  private final RangeLoader rangeLoader;
   private final long packedRecordCount;
 
   ZoneImporter(ZoneDatabase database, ZoneWriter writer, SpillSpace space, ImportOptions options) {
@@ -48,6 +49,7 @@ final class ZoneImporter implements AutoCloseable {
     this.writer = writer;
     this.space = space;
     sorter = new ZoneFileSorter(options.threadCount, ZoneFileSorter.DEFAULT_CHUNK_BYTES);
+    rangeLoader = new RangeLoader(options.threadCount);
     packedRecordCount = options.packedRecordCount;
   }
 
@@ -65,19 +67,15 @@ final class ZoneImporter implements AutoCloseable {
               target.zoneId(),
               spillFile.getRecordCount() >= packedRecordCount);
       try {
-        NameAssembler names = new NameAssembler(domain, spillFile.mergeRuns(), report);
-        while (names.hasNext()) {
-          loader.addName(requireNonNull(names.next()));
-        }
-        loader.finishLoad();
+        RangeLoader.Counts counts = rangeLoader.loadRecords(domain, spillFile, report, loader);
         WriteRequest request =
             new WriteRequest.SwitchGeneration(
-                target, loader.getGeneration(), loader.getRRsetCount(), report.getSettings());
+                target, loader.getGeneration(), counts.rrsetCount(), report.getSettings());
         long version = writer.submit(request).join().getVersion();
         LOG.atInfo()
             .addKeyValue("domain", domain)
             .addKeyValue("version", version)
-            .addKeyValue("record_count", names.getRecordCount())
+            .addKeyValue("record_count", counts.recordCount())
             .addKeyValue("spill_bytes", spillFile.getByteCount())
             .addKeyValue("sort_ms", Duration.ofNanos(sortedNanos - startNanos).toMillis())
             .addKeyValue("load_ms", Duration.ofNanos(System.nanoTime() - sortedNanos).toMillis())
@@ -85,7 +83,7 @@ final class ZoneImporter implements AutoCloseable {
         List<SkippedRecord> skipped = report.getSkippedRecords();
         return new Result(
             version,
-            names.getRecordCount() - skipped.size(),
+            counts.recordCount() - skipped.size(),
             skipped,
             report.getWarningCount(),
             report.getWarnings());

@@ -2,20 +2,19 @@ package io.sablewire.api.dnsupdate;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.sablewire.core.build.ZoneSnapshot;
+import io.sablewire.api.write.WriteFixture;
+import io.sablewire.api.zonefile.SpillSpace;
+import io.sablewire.api.zonefile.ZoneSpool;
+import io.sablewire.api.zonefile.ZoneSpooler;
 import io.sablewire.core.model.DnsName;
-import io.sablewire.core.model.Zone;
-import io.sablewire.core.model.ZoneSettings;
-import io.sablewire.core.model.ZoneStatus;
 import io.sablewire.runtime.dns.DnsExchange;
 import io.sablewire.zonedb.TestPostgres;
-import io.sablewire.zonedb.ZoneDatabase;
-import io.sablewire.zonedb.query.ZoneQueries;
-import io.sablewire.zonedb.query.ZoneView;
 import java.net.InetSocketAddress;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.xbill.DNS.DClass;
 import org.xbill.DNS.Message;
 import org.xbill.DNS.Record;
@@ -48,20 +47,22 @@ class ZoneTransferTest {
   }
 
   @Test
-  void abortsTransferToStalledClient() throws Exception {
+  void abortsTransferToStalledClient(@TempDir Path directory) throws Exception {
     DnsName domain = DnsName.parse("example.test");
     TSIG key = new TSIG(TSIG.HMAC_SHA256, domain.toName(), new byte[32]);
     Message query = Message.newQuery(Record.newRecord(domain.toName(), Type.AXFR, DClass.IN));
     key.apply(query, null);
     DnsRequest request =
         new DnsRequest(query, new StalledExchange(), new DnsRequest.Signer(key, "account"));
-    Zone zone = new Zone(1, domain, ZoneStatus.ACTIVE, ZoneSettings.DEFAULTS, 1);
 
-    try (ZoneDatabase database = TestPostgres.openDatabase(1);
-        ZoneSnapshot snapshot = new ZoneQueries(database).openSnapshot(domain)) {
+    try (WriteFixture fixture = new WriteFixture(TestPostgres.openDatabase(1));
+        ZoneSpool spool =
+            new ZoneSpooler(fixture.database, new SpillSpace(directory, 1 << 20))
+                .spoolZone(domain, fixture.createZone("example.test").id())
+                .orElseThrow()) {
       ZoneTransfer transfer = new ZoneTransfer(request, Duration.ofMillis(10));
 
-      assertThatThrownBy(() -> transfer.sendZone(new ZoneView(snapshot, zone, 1)))
+      assertThatThrownBy(() -> transfer.sendZone(spool))
           .isInstanceOf(RcodeException.class)
           .hasMessageContaining("less than 1 MB/s");
     }

@@ -21,7 +21,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Fills a new, detached generation in short transactions, without the domain lock. One batch is
- * written while the next is encoded. Not thread-safe.
+ * written while the next is encoded. Not thread-safe, but see {@link #createSibling}.
  */
 public final class GenerationLoader {
   private static final Logger LOG = LoggerFactory.getLogger(GenerationLoader.class);
@@ -63,6 +63,14 @@ public final class GenerationLoader {
         return new GenerationLoader(shard, row.getLong(1));
       }
     }
+  }
+
+  /**
+   * Creates a loader for another thread. The loaders of a generation must receive disjoint key
+   * ranges. Their batches commit one at a time, so more loaders cause no larger WAL burst.
+   */
+  public GenerationLoader createSibling() {
+    return new GenerationLoader(shard, generation);
   }
 
   public long getGeneration() {
@@ -155,14 +163,22 @@ public final class GenerationLoader {
         if (!updateState(connection, "importing")) {
           break;
         }
-        rows.copyRows(connection);
+        try {
+          rows.copyRows(connection);
+        } catch (SQLException e) {
+          if (!isRetry || !PSQLState.UNIQUE_VIOLATION.getState().equals(e.getSQLState())) {
+            throw e;
+          }
+          // An earlier attempt committed and its reply was lost, perhaps before a standby had it.
+          // A commit of only the heartbeat, on the same server, waits for the standby.
+          connection.rollback();
+          if (!updateState(connection, "importing")) {
+            break;
+          }
+        }
         connection.commit();
         return;
       } catch (SQLException e) {
-        if (isRetry && PSQLState.UNIQUE_VIOLATION.getState().equals(e.getSQLState())) {
-          // An earlier attempt committed, and its reply was lost.
-          return;
-        }
         if (!SqlErrors.isTransient(e) || System.nanoTime() - deadline > 0) {
           throw e;
         }

@@ -8,6 +8,7 @@ import io.sablewire.core.model.ZoneTraits;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
 
 /**
@@ -17,11 +18,20 @@ import java.util.List;
  *     bytes of the rest of the key, the RRset count, and for each RRset its type, TTL, and the
  *     length and bytes of {@link RRset#encodedRdata}. Numbers are unsigned LEB128.
  */
-record Segment(NameKey lastKey, int rrsetCount, ZoneTraits traits, Bytes names) {
+public record Segment(NameKey lastKey, int rrsetCount, ZoneTraits traits, Bytes names) {
   /** Four such rows fit in a page, and each stays below the TOAST threshold of 2,032 bytes. */
   static final int TARGET_BYTES = 1_900;
 
-  static List<NameRecords> decodeNames(byte[] encoded) {
+  /** Consumes {@code names} until their encoding reaches {@code targetBytes}. */
+  public static byte[] encodeNames(Iterator<NameRecords> names, int targetBytes) {
+    Builder builder = new Builder();
+    while (names.hasNext() && builder.output.position() < targetBytes) {
+      builder.addName(names.next());
+    }
+    return builder.build().names().array();
+  }
+
+  public static List<NameRecords> decodeNames(byte[] encoded) {
     List<NameRecords> names = new ArrayList<>(96);
     ByteBuffer input = ByteBuffer.wrap(encoded);
     byte[] key = new byte[0];
@@ -75,7 +85,7 @@ record Segment(NameKey lastKey, int rrsetCount, ZoneTraits traits, Bytes names) 
     void addName(NameRecords records) {
       int maxBytes = getMaxBytes(records);
       if (output.remaining() < maxBytes) {
-        output = ByteBuffer.allocate(output.position() + maxBytes).put(output.flip());
+        output = ByteBuffer.allocate(2 * output.position() + maxBytes).put(output.flip());
       }
       byte[] key = records.name().bytes().array();
       int sharedLength = Math.max(0, Arrays.mismatch(lastKey.bytes().array(), key));
