@@ -19,7 +19,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 final class RangeLoader {
   private static final int MIN_RECORDS_PER_RANGE = 10_000;
 
-  /** More threads only wait for the generation's batches, which commit one at a time. */
+  /** Each range has one batch of WAL in flight, which other zones' commits may wait for. */
   private static final int MAX_RANGE_COUNT = 4;
 
   /** {@code recordCount} includes the apex SOA, NS and DS records. */

@@ -41,20 +41,22 @@ final class SpillFile implements AutoCloseable {
     file = space.createFile();
   }
 
-  /** Sorts {@code records} and stores them as one run. */
-  void addRun(List<ParsedRecord> records) {
-    ParsedRecord[] sorted = records.toArray(ParsedRecord[]::new);
-    RunSorter.sortRecords(sorted);
+  /** Moves {@code records} into one sorted run. */
+  void addRun(RunBuffer records) {
+    int runLength = records.getRecordCount();
+    if (runLength == 0) {
+      return;
+    }
+    records.sortRecords();
     ByteBuffer block = ByteBuffer.allocate(BLOCK_BYTES + MAX_RECORD_BYTES);
-    int sliceLength = Math.max(MIN_SLICE_LENGTH, Math.ceilDiv(sorted.length, MAX_SLICES_PER_RUN));
-    int[] offsets = new int[Math.ceilDiv(sorted.length, sliceLength)];
+    int sliceLength = Math.max(MIN_SLICE_LENGTH, Math.ceilDiv(runLength, MAX_SLICES_PER_RUN));
+    int[] offsets = new int[Math.ceilDiv(runLength, sliceLength)];
     try (BlockBuffer blocks = new BlockBuffer()) {
       for (int i = 0; i < offsets.length; i++) {
         offsets[i] = blocks.getByteCount();
-        int end = Math.min(sorted.length, (i + 1) * sliceLength);
+        int end = Math.min(runLength, (i + 1) * sliceLength);
         for (int index = i * sliceLength; index < end; index++) {
-          byte[] record = sorted[index].getBytes();
-          block.putInt(record.length).put(record);
+          records.copyRecord(index, block);
           if (block.position() >= BLOCK_BYTES || index == end - 1) {
             blocks.addBlock(block.array(), 0, block.position());
             block.clear();
@@ -67,11 +69,12 @@ final class SpillFile implements AutoCloseable {
         int start = i * sliceLength;
         slices.add(
             new RunSlice(
-                sorted[start].getName().bytes(),
-                Math.min(sliceLength, sorted.length - start),
+                records.getRecord(start).getName().bytes(),
+                Math.min(sliceLength, runLength - start),
                 range.skipBytes(offsets[i])));
       }
-      registerRun(slices, sorted.length);
+      registerRun(slices, runLength);
+      records.clearRecords();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

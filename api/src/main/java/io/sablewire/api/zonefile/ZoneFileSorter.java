@@ -6,9 +6,7 @@ import io.sablewire.core.model.DnsName;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
@@ -19,11 +17,6 @@ import java.util.function.Consumer;
 /** Parses zone files into sorted runs, on a bounded pool that all imports of a node share. */
 final class ZoneFileSorter implements AutoCloseable {
   static final int DEFAULT_CHUNK_BYTES = 4 << 20;
-
-  /** The object headers and references of one {@link ParsedRecord} in a list. */
-  private static final int RECORD_OVERHEAD_BYTES = 40;
-
-  private static final int MAX_RUN_HEAP_BYTES = 16 << 20;
 
   private final ExecutorService pool;
   private final Semaphore idleThreads;
@@ -53,11 +46,7 @@ final class ZoneFileSorter implements AutoCloseable {
             CompletableFuture.supplyAsync(
                 () -> {
                   try {
-                    RunBuffer run = new RunBuffer(spillFile);
-                    Inherited inherited =
-                        new ChunkParser(domain, chunk, previous::join, report, run).parseChunk();
-                    run.flushRun();
-                    return inherited;
+                    return sortChunk(domain, chunk, previous, report, spillFile);
                   } finally {
                     idleThreads.release();
                   }
@@ -79,6 +68,26 @@ final class ZoneFileSorter implements AutoCloseable {
     report.checkZoneMatches(spillFile.getRecordCount());
   }
 
+  private static Inherited sortChunk(
+      DnsName domain,
+      Chunk chunk,
+      CompletableFuture<Inherited> previous,
+      ImportReport report,
+      SpillFile spillFile) {
+    RunBuffer run = new RunBuffer(chunk.end() + chunk.end() / 2);
+    Consumer<ParsedRecord> consumer =
+        record -> {
+          run.addRecord(record);
+          if (run.isFull()) {
+            spillFile.addRun(run);
+          }
+        };
+    Inherited inherited =
+        new ChunkParser(domain, chunk, previous::join, report, consumer).parseChunk();
+    spillFile.addRun(run);
+    return inherited;
+  }
+
   /** Waits until no parser uses the spill file, then throws the error of the earliest chunk. */
   private static void awaitChunks(Deque<CompletableFuture<Inherited>> chunks) {
     chunks.forEach(chunk -> chunk.exceptionally(_ -> Inherited.NONE).join());
@@ -95,32 +104,5 @@ final class ZoneFileSorter implements AutoCloseable {
   @Override
   public void close() {
     pool.shutdown();
-  }
-
-  private static final class RunBuffer implements Consumer<ParsedRecord> {
-    private final SpillFile spillFile;
-    private final List<ParsedRecord> records = new ArrayList<>();
-    private int heapBytes;
-
-    RunBuffer(SpillFile spillFile) {
-      this.spillFile = spillFile;
-    }
-
-    @Override
-    public void accept(ParsedRecord record) {
-      records.add(record);
-      heapBytes += record.getBytes().length + RECORD_OVERHEAD_BYTES;
-      if (heapBytes >= MAX_RUN_HEAP_BYTES) {
-        flushRun();
-      }
-    }
-
-    void flushRun() {
-      if (!records.isEmpty()) {
-        spillFile.addRun(records);
-      }
-      records.clear();
-      heapBytes = 0;
-    }
   }
 }

@@ -24,8 +24,8 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Optional;
-import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -168,7 +168,7 @@ public final class ZoneSpooler {
     private boolean applyChanges(ZoneSnapshot snapshot, DomainVersion target, ZoneSpool output)
         throws IOException {
       long deadline = System.nanoTime() + MAX_PATCH_DURATION.toNanos();
-      SortedSet<NameKey> names = new TreeSet<>();
+      NavigableSet<NameKey> names = new TreeSet<>();
       for (DomainVersion reached = version; !reached.equals(target); ) {
         List<Change> changes = snapshot.readChanges(new ChangeQuery(domain, reached.number()));
         if (changes.isEmpty()) {
@@ -197,7 +197,7 @@ public final class ZoneSpooler {
       return true;
     }
 
-    private void copyNames(ZoneSnapshot snapshot, SortedSet<NameKey> names, ZoneSpool output)
+    private void copyNames(ZoneSnapshot snapshot, NavigableSet<NameKey> names, ZoneSpool output)
         throws IOException {
       for (List<NameKey> slice : Iterables.partition(names, NAMES_PER_QUERY)) {
         NameQuery query = new NameQuery(output.getZone().generation(), slice);

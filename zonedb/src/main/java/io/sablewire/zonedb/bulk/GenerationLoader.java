@@ -67,7 +67,7 @@ public final class GenerationLoader {
 
   /**
    * Creates a loader for another thread. The loaders of a generation must receive disjoint key
-   * ranges. Their batches commit one at a time, so more loaders cause no larger WAL burst.
+   * ranges.
    */
   public GenerationLoader createSibling() {
     return new GenerationLoader(shard, generation);
@@ -159,10 +159,6 @@ public final class GenerationLoader {
       try (Connection connection = shard.getPrimaryConnection(PROFILE)) {
         StandbyPacer.awaitStandbys(connection);
         connection.setAutoCommit(false);
-        // The row lock fences this batch against the cleaner, and the time is the heartbeat.
-        if (!updateState(connection, "importing")) {
-          break;
-        }
         try {
           rows.copyRows(connection);
         } catch (SQLException e) {
@@ -172,9 +168,12 @@ public final class GenerationLoader {
           // An earlier attempt committed and its reply was lost, perhaps before a standby had it.
           // A commit of only the heartbeat, on the same server, waits for the standby.
           connection.rollback();
-          if (!updateState(connection, "importing")) {
-            break;
-          }
+        }
+        // The row lock fences this batch against the cleaner, and the time is the heartbeat. It is
+        // taken last, so that sibling loaders copy their rows meanwhile.
+        if (!updateState(connection, "importing")) {
+          connection.rollback();
+          break;
         }
         connection.commit();
         return;
