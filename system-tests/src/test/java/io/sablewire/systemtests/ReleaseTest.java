@@ -1,0 +1,121 @@
+package io.sablewire.systemtests;
+
+import static io.sablewire.systemtests.harness.TestCluster.TIMEOUT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.io.MoreFiles;
+import io.sablewire.cli.client.ApiClient;
+import io.sablewire.cli.client.DnsProbe;
+import io.sablewire.cli.client.RRsetEdit;
+import io.sablewire.cli.launch.ClusterLayout;
+import io.sablewire.cli.launch.Commands;
+import io.sablewire.cli.launch.Installation;
+import io.sablewire.systemtests.harness.CommandResult;
+import io.sablewire.systemtests.harness.TestCluster;
+import io.sablewire.systemtests.harness.TestDatabases;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.xbill.DNS.Rcode;
+import org.xbill.DNS.Section;
+import org.xbill.DNS.Type;
+
+/**
+ * The release archive, unpacked outside the checkout, opens the data of every earlier release. See
+ * scripts/write-release-data.sh for that data.
+ */
+class ReleaseTest {
+  private static final ObjectMapper JSON = new ObjectMapper();
+
+  @TempDir private static Path releaseDirectory;
+  @AutoClose private final TestCluster cluster = TestCluster.create();
+
+  @BeforeAll
+  static void unpackRelease(@TempDir Path output) throws Exception {
+    String archive = runProgram(Installation.getHome() + "/scripts/package.sh", output.toString());
+    runProgram("tar", "-xf", archive.strip(), "--strip-components=1", "-C" + releaseDirectory);
+  }
+
+  static List<Path> listReleaseData() throws IOException {
+    return MoreFiles.listFiles(Path.of("src/test/resources/release-data"));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listReleaseData")
+  void opensDataOfRelease(Path archive, @TempDir Path data) throws Exception {
+    runProgram("tar", "-xf", archive.toString(), "-C" + data);
+    runRelease("local", "up", "--small", "--base-port=" + cluster.getBasePort());
+    replaceClusterData(data);
+    runRelease("local", "up");
+
+    String accountToken = JSON.readTree(data.resolve("token.json").toFile()).get("token").asText();
+    DnsProbe dns = new DnsProbe(cluster.readFile().findNode("edge-1").dnsAddress());
+    try (ApiClient api = new ApiClient(cluster.readFile().apiUrls(), accountToken)) {
+      List<JsonNode> zones = api.streamPages("/v1/zones", Map.of(), "zones").toList();
+      assertThat(zones).map(zone -> zone.get("name").asText()).containsExactly("release.test.");
+      String zoneId = zones.getFirst().get("id").asText();
+      List<RRsetEdit> edits = List.of(RRsetEdit.replace("new.release.test", "A", 300, "192.0.2.3"));
+      api.waitUntilInSync(zoneId, api.editRRsets(zoneId, edits).join(), TIMEOUT);
+      // The edge store continued from the release's state instead of being rebuilt.
+      assertThat(api.listBuilds(zoneId).join())
+          .filteredOn(build -> build.get("to_version").asLong() > 4)
+          .isNotEmpty()
+          .allMatch(build -> build.get("scope").asText().equals("names"));
+    }
+    assertThat(resolveRecords(dns, "www.release.test", Type.A)).containsExactly("120 192.0.2.1");
+    assertThat(resolveRecords(dns, "a.wild.release.test", Type.TXT))
+        .containsExactly("120 wildcard");
+    assertThat(resolveRecords(dns, "unbuilt.release.test", Type.A))
+        .singleElement()
+        .asString()
+        .endsWith("192.0.2.2");
+    assertThat(dns.sendQuery("deleted.test", Type.MX).join().getRcode()).isEqualTo(Rcode.REFUSED);
+    cluster.assertVerified();
+  }
+
+  private void replaceClusterData(Path data) throws Exception {
+    for (String node : List.of("api-1", "builder-1", "edge-1", "log-1")) {
+      cluster.killNode(node);
+    }
+    cluster.replaceDataDirectory("edge-1", data.resolve("edge-1"));
+    cluster.replaceDataDirectory("log-1", data.resolve("log-1"));
+    File layoutFile = cluster.getDirectory().resolve(ClusterLayout.FILE_NAME).toFile();
+    ObjectNode layout = (ObjectNode) JSON.readTree(layoutFile);
+    layout.put("cluster_id", ClusterLayout.read(data).clusterId());
+    JSON.writeValue(layoutFile, layout);
+    TestDatabases.runProgram(
+            "psql",
+            cluster.readFile().databaseUrls().getFirst(),
+            "--set=ON_ERROR_STOP=1",
+            "--command=DROP SCHEMA public CASCADE; CREATE SCHEMA public",
+            "--file=" + data.resolve("database.sql"))
+        .requireOutput();
+  }
+
+  private static List<String> resolveRecords(DnsProbe dns, String name, int type) {
+    return dns.sendQuery(name, type).join().getSection(Section.ANSWER).stream()
+        .map(record -> record.getTTL() + " " + record.rdataToString())
+        .toList();
+  }
+
+  private void runRelease(String... arguments) throws Exception {
+    List<String> launcher = List.of(releaseDirectory + "/bin/sablewire");
+    List<String> directory = List.of("--dir=" + cluster.getDirectory());
+    CommandResult.runProgram(Commands.concatenate(launcher, List.of(arguments), directory), "")
+        .requireOutput();
+  }
+
+  private static String runProgram(String... command) throws Exception {
+    return CommandResult.runProgram(List.of(command), "").requireOutput();
+  }
+}
