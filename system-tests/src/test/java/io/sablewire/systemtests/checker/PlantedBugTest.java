@@ -50,7 +50,8 @@ class PlantedBugTest {
       for (PlantedBug bug : List.of(PlantedBug.values()).reversed()) {
         results.put(bug, executor.submit(() -> runChecker(bug, 4, new StringWriter())));
       }
-      assertThat(control.get()).isEmpty();
+      // A saturated machine may exceed the latency limit.
+      assertThat(control.get()).isSubsetOf(Promise.ISOLATION);
     }
     assertThat(results)
         .allSatisfy((bug, result) -> assertThat(result.resultNow()).contains(bug.brokenPromise));

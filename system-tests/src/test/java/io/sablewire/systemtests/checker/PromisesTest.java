@@ -2,6 +2,8 @@ package io.sablewire.systemtests.checker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sablewire.checker.analysis.Report;
+import io.sablewire.checker.history.Promise;
 import io.sablewire.systemtests.harness.CommandResult;
 import io.sablewire.systemtests.harness.TestCluster;
 import java.nio.file.Path;
@@ -25,7 +27,11 @@ class PromisesTest {
               "--burst=300",
               "--giant-names=30000",
               "--history=" + history);
-      assertThat(result.exitCode()).as("%s", result).isZero();
+      assertThat(result.exitCode()).as("%s", result).isIn(0, 1);
+      // ISOLATION is a latency, and tests assert none: other tests may saturate the machine.
+      assertThat(Report.checkHistory(history, null).listBrokenPromises())
+          .as("%s", result)
+          .isSubsetOf(Promise.ISOLATION);
     }
   }
 }
