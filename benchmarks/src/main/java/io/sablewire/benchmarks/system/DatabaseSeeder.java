@@ -38,6 +38,7 @@ import org.xbill.DNS.Type;
 final class DatabaseSeeder {
   private static final int ZONES_PER_TRANSACTION = 5000;
   private static final int THREAD_COUNT = 16;
+  private static final int FETCH_ROWS = 50_000;
   private static final long IDS_PER_MILLISECOND = 1L << 22;
   private static final SessionProfile PROFILE =
       new SessionProfile("seeding", THREAD_COUNT, Duration.ZERO, Map.of());
@@ -53,6 +54,33 @@ final class DatabaseSeeder {
     this.database = database;
     this.dataset = dataset;
     this.zoneIds = zoneIds;
+  }
+
+  /** Loads the ids of the data set's existing zones and returns their count. */
+  long loadZoneIds() {
+    return database.getShards().parallelStream().mapToLong(this::loadZoneIds).sum();
+  }
+
+  private long loadZoneIds(Shard shard) {
+    try (Connection connection = shard.getPrimaryConnection(PROFILE);
+        Statement statement = connection.createStatement()) {
+      connection.setAutoCommit(false);
+      statement.setFetchSize(FETCH_ROWS);
+      long zoneCount = 0;
+      try (ResultSet rows =
+          statement.executeQuery("SELECT domain, id FROM zones WHERE NOT deleted")) {
+        while (rows.next()) {
+          if (dataset.containsDomain(rows.getString(1))) {
+            zoneIds.putId(rows.getString(1), rows.getLong(2));
+            zoneCount++;
+          }
+        }
+      }
+      connection.commit();
+      return zoneCount;
+    } catch (SQLException e) {
+      throw new IllegalStateException("Cannot read the zone ids of " + dataset, e);
+    }
   }
 
   void seedZones() throws IOException, InterruptedException {

@@ -14,14 +14,12 @@ import io.sablewire.cli.demo.ClusterController;
 import io.sablewire.cli.launch.Role;
 import io.sablewire.cli.local.ClusterFile;
 import io.sablewire.cli.local.ClusterFile.NodeEntry;
-import io.sablewire.core.model.DnsName;
 import io.sablewire.zonedb.ZoneDatabase;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.HashMap;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -64,18 +62,9 @@ public final class SablewireTarget implements Target {
   }
 
   private long loadZoneIds() {
-    long zoneCount = 0;
-    for (Iterator<JsonNode> zones =
-            client.streamPages("/v1/zones", Map.of("limit", "1000"), "zones").iterator();
-        zones.hasNext(); ) {
-      JsonNode zone = zones.next();
-      String domain = DnsName.parse(zone.required("name").asText()).toString();
-      if (dataset.containsDomain(domain)) {
-        zoneIds.putId(domain, zone.required("id").asLong());
-        zoneCount++;
-      }
+    try (ZoneDatabase database = ZoneDatabase.open(cluster.databaseUrls())) {
+      return new DatabaseSeeder(database, dataset, zoneIds).loadZoneIds();
     }
-    return zoneCount;
   }
 
   private ApiClient createClient(List<String> urls, ClientOptions options) {
@@ -113,6 +102,9 @@ public final class SablewireTarget implements Target {
     List<NodeEntry> builders = cluster.findNodes(Role.BUILDER);
     for (NodeEntry builder : builders) {
       try (ApiClient adminClient = createAdminClient(builder)) {
+        // A builder serves its metrics before it has registered the backfill route.
+        ApiRequest readiness = ApiRequest.get("/ready");
+        adminClient.send(readiness).join().requireSuccess(readiness);
         if (!isBackfillRunning(adminClient)) {
           ApiRequest request = new ApiRequest("POST", "/v1/backfill", null);
           adminClient.send(request).join().requireSuccess(request);

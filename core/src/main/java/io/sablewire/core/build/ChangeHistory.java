@@ -63,7 +63,8 @@ public final class ChangeHistory {
         if (lastVersion >= row.version().number()) {
           return endOfData();
         }
-        if (!page.hasNext()) {
+        // Without this condition, each domain whose changes were pruned costs a round trip.
+        if (!page.hasNext() && !(row.hasAllChanges() && lastVersion >= firstPageAfter)) {
           page =
               snapshot
                   .readChanges(new ZoneSnapshot.ChangeQuery(row.domain(), lastVersion))

@@ -66,13 +66,19 @@ public interface ZoneSnapshot extends AutoCloseable {
    * @param zones the zones that are not deleted
    * @param changes a prefix, possibly empty, of the queried changes; {@link #readChanges} continues
    *     it
+   * @param hasAllChanges whether {@code changes} is known to hold every retained queried change
    */
   record DomainRow(
       DnsName domain,
       DomainVersion version,
       long acceptedToken,
       List<Zone> zones,
-      List<Change> changes) {
+      List<Change> changes,
+      boolean hasAllChanges) {
+    public DomainRow withAllChanges() {
+      return new DomainRow(domain, version, acceptedToken, zones, changes, true);
+    }
+
     public Optional<Zone> findZone(long zoneId) {
       return zones.stream().filter(zone -> zone.id() == zoneId).findAny();
     }

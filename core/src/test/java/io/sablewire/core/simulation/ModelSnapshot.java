@@ -70,9 +70,12 @@ final class ModelSnapshot implements ZoneSnapshot {
     for (ChangeQuery query : queries) {
       DomainImage image = images.get(query.domain());
       List<Zone> zones = image.zones.values().stream().map(zone -> toZone(image, zone)).toList();
+      List<Change> changes = listChanges(query, 0);
+      boolean hasAllChanges =
+          !changes.isEmpty() && changes.getLast().version().equals(image.version);
       rows.add(
           new DomainRow(
-              image.domain, image.version, image.acceptedToken, zones, listChanges(query, 0)));
+              image.domain, image.version, image.acceptedToken, zones, changes, hasAllChanges));
     }
     return rows;
   }

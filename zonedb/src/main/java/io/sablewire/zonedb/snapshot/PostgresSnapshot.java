@@ -82,11 +82,15 @@ public final class PostgresSnapshot implements ZoneSnapshot {
           List<DomainRow> domains = decodeDomains(queries, rows);
           checkState(rows.getStatement().getMoreResults(), "The result of READ_CHANGES is missing");
           ResultSet changes = rows.getStatement().getResultSet();
+          boolean hasAllChanges = true;
           while (changes.next()) {
             DomainRow domain = domains.get(changes.getInt(1) - 1);
             domain.changes().add(Rows.readChange(changes, domain.domain()));
+            hasAllChanges =
+                changes.getRow() < SnapshotSql.MAX_DOMAIN_CHANGES
+                    && changes.getLong("total_bytes") < SnapshotSql.MAX_CHANGE_BYTES;
           }
-          return domains;
+          return hasAllChanges ? domains.stream().map(DomainRow::withAllChanges).toList() : domains;
         },
         names,
         names,
@@ -110,7 +114,8 @@ public final class PostgresSnapshot implements ZoneSnapshot {
         }
       }
       zones.sort(Comparator.comparingLong(Zone::id));
-      domains.add(new DomainRow(query.domain(), version, acceptedToken, zones, new ArrayList<>()));
+      domains.add(
+          new DomainRow(query.domain(), version, acceptedToken, zones, new ArrayList<>(), false));
     }
     checkState(!hasRow, "READ_DOMAINS returned rows out of order");
     return domains;

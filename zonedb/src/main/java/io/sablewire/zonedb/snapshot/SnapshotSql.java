@@ -25,21 +25,24 @@ final class SnapshotSql {
         SELECT id, status, settings, generation, imported_rrset_count FROM zones
         WHERE domain = q.name AND NOT deleted OFFSET 0) z ON true""";
 
-  /** Stops after 4,096 changes of a domain, 16,384 in all, or 1 MiB of stored name keys. */
+  static final int MAX_DOMAIN_CHANGES = 4096;
+  static final int MAX_CHANGE_BYTES = 1 << 20;
+
+  /** Stops at the limit of changes of a domain, at 16,384 in all, or at the limit of name keys. */
   static final String READ_CHANGES =
       """
       SELECT * FROM (
-        SELECT q.ordinal, c.*,
-          sum(pg_column_size(name_keys)) OVER (ROWS UNBOUNDED PRECEDING)
-            - pg_column_size(name_keys) AS preceding_bytes
+        SELECT q.ordinal, c.*, pg_column_size(name_keys) AS row_bytes,
+          sum(pg_column_size(name_keys)) OVER (ROWS UNBOUNDED PRECEDING) AS total_bytes
         FROM unnest(?::text[], ?::bigint[]) WITH ORDINALITY q(name, after_version, ordinal)
         CROSS JOIN LATERAL (
           SELECT version, history_token, previous_token, zone_id, kind, name_keys, types,
             setting_names
           FROM changes WHERE domain = q.name AND version > q.after_version
-          ORDER BY version LIMIT 4096) c
+          ORDER BY version LIMIT %d) c
         LIMIT 16384) page
-      WHERE preceding_bytes < 1048576""";
+      WHERE total_bytes - row_bytes < %d"""
+          .formatted(MAX_DOMAIN_CHANGES, MAX_CHANGE_BYTES);
 
   /** Includes the first row that exceeds the byte limit, so that the caller can tell. */
   static final String READ_NAMES =

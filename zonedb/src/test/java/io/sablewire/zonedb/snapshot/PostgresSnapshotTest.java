@@ -80,6 +80,7 @@ class PostgresSnapshotTest {
           .extracting(DomainRow::version)
           .containsExactly(
               new DomainVersion(1, 11), DomainVersion.INITIAL, new DomainVersion(3, 33));
+      assertThat(rows).allMatch(DomainRow::hasAllChanges);
       assertThat(rows.get(0).zones()).isEmpty();
       assertThat(rows.get(2).acceptedToken()).isEqualTo(7);
       assertThat(rows.get(2).zones()).extracting(Zone::id).containsExactly(11L, 12L);
@@ -111,6 +112,9 @@ class PostgresSnapshotTest {
         FROM generate_series(1, 8) v""");
     List<Long> versions = new ArrayList<>();
     try (ZoneSnapshot snapshot = SOURCE.openOnPrimary(shard)) {
+      assertThat(snapshot.readDomains(List.of(new ChangeQuery(DnsName.parse("large.test"), 0))))
+          .singleElement()
+          .returns(false, DomainRow::hasAllChanges);
       while (versions.size() < 8) {
         assertThat(
                 snapshot.readChanges(new ChangeQuery(DnsName.parse("large.test"), versions.size())))
