@@ -39,6 +39,14 @@ the event loop took p50 in a tight loop from 0.58-0.68 ms to 0.18-0.21 ms. With 
 barely moved (1.3 ms, then 1.1-1.3 ms), so the handoff was not the main cost at low rates, as we had
 guessed. (The load differed between the two runs.) The first 500 reads of a new process took 4 to 8 ms each.
 
+## DNS reads
+
+dnsperf, four DNS threads, 1,000 queried zones out of 10,000, one warm run of 5 s each on the busy
+machine: 111,000 hits/s at 30 µs of CPU each, and 77,000 NXDOMAIN/s at 43 µs. RocksDB's `Get` is half
+of both. `bench dns` with the whole node pinned to four cores that other processes also used gave
+only 22,000 to 48,000 queries/s. A cache of domain keys and zone metadata in Java could remove about
+a third of the time; it needs invalidation per frame and was not built.
+
 ## Layout
 
 Edge keys, states and staged fragments share one column family, so a digest is one ordered scan.
