@@ -1,6 +1,6 @@
 # Importing and exporting zone files
 
-All times are single runs on a shared 32-core machine whose load average was 45 to 160. They show that
+Unless a section says otherwise, times are single runs on a shared 32-core machine whose load average was 45 to 160. They show that
 the code works at size, and they cannot rank small changes.
 
 ## Parser
@@ -29,10 +29,50 @@ The second takes about the same time on half of the threads. The noise hid the g
 
 100M records took 176 s (sort 49 s, load 127 s) and 1.72 GB of spill space, with a 2 GiB heap. In 25
 thread dumps during a load, the merging thread never waited for PostgreSQL, so that one thread is the
-limit. Merging key ranges in parallel would lift it and was not tried.
+limit. The next section lifts it.
+
+## Parallel load
+
+A 204 MB file of 6M unsorted records, whose last name has a conflict so that everything is loaded and no
+sweep follows; default local cluster, warm JVM. The machine was shared, so only versions that alternated
+on two API nodes are comparable. CPU is the API process's.
+
+| Change | Before | After | Machine |
+| --- | --- | --- | --- |
+| Four merge threads, over key ranges from a sparse index of each run | Load 8.9, 5.9, 4.8 s | 6.8, 4.8, 3.4 s; about the same CPU | Busy |
+| A run is one array, not two objects for each record | 23.8 to 33.3 CPU s | 13.9 to 22.9 CPU s | Busy, not alternated |
+| The heartbeat's row lock is taken after COPY, not before | Load 2.9, 2.4, 2.3 s | 1.5, 1.4, 1.4 s | Quiet |
+
+All three together took 3.5, 2.9 and 2.9 s on the quiet machine, and 5.5 to 5.9 s on the busy one.
+
+Wrong guess: that the merge was the only limit. With four mergers, `pg_stat_activity` showed a batch in
+progress in almost every sample: the row lock serialized whole batches, round trips included.
+ZGC's young workers were 18% of the CPU samples before runs became arrays.
+
+## Commit latency during an import
+
+pgbench inserted 500 rows/s on the primary, with a synchronous standby. We suspected GC, but a profiled
+import logged no allocation stall, and the delay showed in pgbench, which uses no API node. The wait event `WALInitSync`
+led to the cause: a new WAL segment is filled with zeros and synced while commits wait. Writing and syncing
+16 MiB took 35 ms on this disk, and 2 MiB 5 to 7 ms. With `wal_keep_size` at 2 GB, a young cluster recycles none.
+
+| Commit p99 during the load, quiet machine, three runs | Overlapping batches | One batch at a time |
+| --- | --- | --- |
+| 16 MiB segments | 31, 32, 43 ms | 27 ms (one run) |
+| 2 MiB segments | 11, 9, 15 ms | 15, 8, 8 ms |
+
+While the file was only being sorted, p99 was 2 to 9 ms with 2 MiB segments. Overlapping batches stay: they
+cost about 2 ms at p99 and shorten the load by 40%. On a busy machine 2 MiB segments gave 19 to 34 ms. The effect on
+latency as far as the edge was not measured, and neither were checkpoints, which 6M records do not trigger.
 
 ## Export
 
 The first version held its snapshot until the client had read everything, with a minimum rate. Any
 customer could thus delay vacuum on the primary for 90 s at a time. Pages that the client is not ready
-for now go to the spill space. The snapshot still lasts as long as formatting does: 8 s for 6M records.
+for then went to the spill space. That snapshot still lasted as long as formatting did, 8 s for 6M records,
+and AXFR still held one at the client's pace.
+
+No later snapshot can show the first one's values, so a series of short snapshots must end at the last
+version instead. Each reads the names in `changes` that lie behind the cursor again, and writes them as a
+sorted patch; sending merges the scan with the patches. The cost is that nothing can be sent until the
+scan ends: for 6M records, the first byte came after 4.1 and 4.6 s of 8.6 and 8.8 s, beside the zone's first sweep.

@@ -97,6 +97,9 @@ public record DatabaseDriver(NodeContext context) implements RoleDriver {
                 "--auth=scram-sha-256",
                 "--encoding=UTF8",
                 "--locale=C",
+                // Commits wait while a new segment is filled with zeros: 35 ms for the default of
+                // 16 MiB (journal/zone-file-import.md).
+                "--wal-segsize=2",
                 "--data-checksums")),
         "");
     String postgres = Installation.findPostgresProgram("postgres");
