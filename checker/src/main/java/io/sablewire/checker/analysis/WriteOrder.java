@@ -6,17 +6,18 @@ import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import io.sablewire.checker.history.Event.ChangeRow;
 import io.sablewire.checker.history.Event.DatabaseRead;
+import io.sablewire.checker.history.Event.EdgeRead;
 import io.sablewire.checker.history.Event.Outcome;
 import io.sablewire.checker.history.Event.Write;
 import io.sablewire.checker.history.Promise;
 import io.sablewire.checker.model.DomainModel;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Optional;
-import java.util.TreeMap;
+import java.util.function.BiConsumer;
 
 /**
  * Assigns one write to each version of a domain. Replies name most versions. Each other version
@@ -28,7 +29,7 @@ final class WriteOrder {
 
   /** Returns empty, after reporting a violation, if no order explains the replies. */
   static Optional<DomainModel> buildModel(DomainEvents events, DatabaseRead database) {
-    NavigableMap<Long, Write> savedWrites = new TreeMap<>();
+    Map<Long, Write> savedWrites = new HashMap<>();
     ListMultimap<String, Write> unknownWrites = ArrayListMultimap.create();
     for (Write write : events.selectEvents(Write.class).toList()) {
       if (write.outcome() == Outcome.UNKNOWN) {
@@ -47,14 +48,14 @@ final class WriteOrder {
     Map<Long, ChangeRow> rows = new HashMap<>();
     events.selectEvents(ChangeRow.class).forEach(row -> rows.put(row.version(), row));
 
+    long[] sightingTimes = findSightingTimes(events, (int) database.version());
     DomainModel model = new DomainModel(events.domain());
     long latestStart = 0;
     for (long version = 1; version <= database.version(); version++) {
       Write write = savedWrites.get(version);
       ChangeRow row = rows.get(version);
       if (write == null && row != null) {
-        Map.Entry<Long, Write> next = savedWrites.higherEntry(version);
-        long deadline = next == null ? Long.MAX_VALUE : next.getValue().end();
+        long deadline = sightingTimes[(int) version];
         write = removeAttempt(unknownWrites.get(row.signature()), row, deadline).orElse(null);
       }
       if (write == null) {
@@ -75,6 +76,27 @@ final class WriteOrder {
       }
     }
     return Optional.of(model);
+  }
+
+  /** Returns, for each version, when a reply or a read first showed it or a later one. */
+  private static long[] findSightingTimes(DomainEvents events, int lastVersion) {
+    long[] times = new long[lastVersion + 1];
+    Arrays.fill(times, Long.MAX_VALUE);
+    BiConsumer<Long, Long> addSighting =
+        (version, time) -> {
+          int index = Math.clamp(version, 0, lastVersion);
+          times[index] = Math.min(times[index], time);
+        };
+    events
+        .selectEvents(Write.class)
+        .forEach(write -> addSighting.accept(write.version(), write.end()));
+    events
+        .selectEvents(EdgeRead.class)
+        .forEach(read -> addSighting.accept(read.version(), read.end()));
+    for (int version = lastVersion - 1; version > 0; version--) {
+      times[version] = Math.min(times[version], times[version + 1]);
+    }
+    return times;
   }
 
   /** Takes the last attempt before {@code deadline}. Recent ones of a signature are identical. */
