@@ -140,15 +140,16 @@ public final class BenchRun implements AutoCloseable {
   /** Stops the load, waits for its changes and returns the window since time zero. */
   Window endMeasurement() {
     Window window = Window.since(measurementStartNanos);
+
+    drivers.forEach(driver -> driver.getStreams().forEach(ChangeStream::stop));
+    drivers.forEach(LoadDriver::drainStreams);
+    double drainedSeconds = Window.since(measurementStartNanos).getSeconds();
     report.addMetric(
         "generator_cores",
-        (NodeProcesses.getCpuSeconds(ProcessHandle.current()) - startCpuSeconds)
-            / window.getSeconds());
-    drivers.forEach(driver -> driver.getStreams().forEach(ChangeStream::stop));
+        (NodeProcesses.getCpuSeconds(ProcessHandle.current()) - startCpuSeconds) / drainedSeconds);
     ClusterUsage usage = new ClusterUsage(startSnapshots, captureSnapshots());
-    drivers.forEach(LoadDriver::drainStreams);
     usage.printStages(log);
-    usage.addToReport(report, window.getSeconds());
+    usage.addToReport(report, drainedSeconds);
     for (LoadDriver driver : drivers) {
       driver
           .getStreams()
