@@ -28,6 +28,16 @@ public record NodeContext(ClusterLayout layout, NodeSpec node, Path clusterDirec
 
   static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
 
+  /**
+   * Less CPU and memory than ZGC, whose heap gets no huge pages. See journal/garbage-collector.md.
+   */
+  private static final List<String> LOW_PAUSE_OPTIONS =
+      List.of(
+          "-XX:+UseG1GC",
+          "-XX:MaxGCPauseMillis=5",
+          "-XX:ParallelGCThreads=4",
+          "-XX:+UseTransparentHugePages");
+
   public Path getDirectory() {
     return clusterDirectory.resolve("nodes").resolve(node.name());
   }
@@ -93,7 +103,7 @@ public record NodeContext(ClusterLayout layout, NodeSpec node, Path clusterDirec
     options.add(isCompact ? "-Xms32m" : "-Xms" + Math.min(maxHeapMegabytes, 512) + "m");
     options.add("-XX:+PerfDisableSharedMem");
     if (overrides.stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
-      options.add(hasSpareCores ? "-XX:+UseZGC" : "-XX:+UseSerialGC");
+      options.addAll(hasSpareCores ? LOW_PAUSE_OPTIONS : List.of("-XX:+UseSerialGC"));
     }
     if (isCompact) {
       options.add("-XX:ActiveProcessorCount=2");
