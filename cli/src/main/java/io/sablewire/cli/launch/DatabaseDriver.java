@@ -52,17 +52,29 @@ public record DatabaseDriver(NodeContext context) implements RoleDriver {
 
   @Override
   public boolean isReady() {
-    return context.layout().findShardNodes(context.node().shard()).size() == 1
+    return isAlone()
         ? isPrimary()
         : queryBoolean(
             "SELECT EXISTS (SELECT FROM pg_stat_activity WHERE application_name = 'guard-caught-up')");
   }
 
+  /**
+   * To PostgreSQL, TERM means "wait for all clients to disconnect". Patroni ignores INT if it
+   * inherited that disposition, as from a background job of a script.
+   */
+  @Override
+  public String getStopSignal() {
+    return isAlone() ? "INT" : "TERM";
+  }
+
+  private boolean isAlone() {
+    return context.layout().findShardNodes(context.node().shard()).size() == 1;
+  }
+
   /** PostgreSQL survives if Patroni and the guard are both killed. */
   @Override
   public void killOrphans() {
-    if (context.layout().findShardNodes(context.node().shard()).size() == 1
-        || NodeContext.isListening(context.node(), "manager")) {
+    if (isAlone() || NodeContext.isListening(context.node(), "manager")) {
       return;
     }
     String commandLine = "/postgres -D " + context.getDataDirectory() + " ";

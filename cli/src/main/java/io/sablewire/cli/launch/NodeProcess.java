@@ -89,8 +89,7 @@ public record NodeProcess(NodeContext context) {
     PrivateFiles.callWithLock(
         resolveLockFile(),
         () -> {
-          // To PostgreSQL, TERM means "wait for all clients to disconnect".
-          sendSignal(context.node().role() == Role.DATABASE ? "INT" : "TERM");
+          sendSignal(RoleDriver.create(context).getStopSignal());
           sendSignal("CONT");
           if (!waitUntilStopped(timeout)) {
             sendSignal("KILL");
@@ -111,9 +110,7 @@ public record NodeProcess(NodeContext context) {
   public void sendSignal(String name) throws IOException, InterruptedException {
     Optional<ProcessIdentity> identity = readIdentity().filter(ProcessIdentity::isRunning);
     if (identity.isPresent()) {
-      Commands.run(
-          List.of("sh", "-c", "kill -s \"$0\" \"$1\" || true", name, "" + identity.get().pid()),
-          "");
+      Commands.sendSignal(name, List.of(identity.get().pid()));
     }
   }
 

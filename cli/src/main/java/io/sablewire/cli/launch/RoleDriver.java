@@ -14,6 +14,11 @@ interface RoleDriver {
 
   boolean isReady() throws InterruptedException;
 
+  /** Returns the name of the signal that shuts the node down cleanly. */
+  default String getStopSignal() {
+    return "TERM";
+  }
+
   /** Kills the processes that outlived the node's main process, if the role can leave any. */
   default void killOrphans() {}
 
