@@ -97,9 +97,6 @@ final class BuildWorker implements Node.Task {
 
   private void completeBuilds(List<BuildTask> tasks, List<BuildOutcome> outcomes)
       throws InterruptedException {
-    for (int i = 0; i < tasks.size(); i++) {
-      reportOutcome(tasks.get(i).getRequest(), outcomes.get(i));
-    }
     List<EdgeBatch> batches = new ArrayList<>();
     queue.run(
         locked -> {
@@ -110,6 +107,9 @@ final class BuildWorker implements Node.Task {
             }
           }
         });
+    for (int i = 0; i < tasks.size(); i++) {
+      reportOutcome(tasks.get(i).getRequest(), outcomes.get(i));
+    }
     if (!batches.isEmpty()) {
       pool.appender().appendBatches(queue, batches);
     }

@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumMap;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -47,6 +48,8 @@ public final class WorkQueue {
   private final int stepKeys;
   private final LongSupplier nanoClock;
   private final Map<DnsName, QueueEntry> entries = new HashMap<>();
+  // Batches that another batch's confirmation showed to be accepted, until their own arrives.
+  private final Set<Long> acceptedBatchIds = new HashSet<>();
   private final Map<Lane, SequencedSet<QueueEntry>> readyEntries = new EnumMap<>(Lane.class);
   private final PriorityQueue<QueueEntry> delayedEntries =
       new PriorityQueue<>((a, b) -> Long.signum(a.retryAtNanos - b.retryAtNanos));
@@ -248,12 +251,16 @@ public final class WorkQueue {
     QueueEntry entry = entries.get(batch.domain());
     int index = entry == null ? -1 : entry.findUnconfirmed(batch.batchId());
     if (entry == null || index < 0) {
-      return true;
+      return acceptedBatchIds.remove(batch.batchId())
+          || (state != null && state.batchId() == batch.batchId());
     }
     int acceptedCount = state == null ? 0 : entry.findUnconfirmed(state.batchId()) + 1;
     for (int i = 0; i < acceptedCount; i++) {
       QueueEntry.Unconfirmed accepted = entry.unconfirmed.removeFirst();
       finishWork(entry, accepted.work(), accepted.batch().state());
+      if (i != index) {
+        acceptedBatchIds.add(accepted.batch().batchId());
+      }
     }
     if (acceptedCount <= index) {
       entry.rejectionCount++;

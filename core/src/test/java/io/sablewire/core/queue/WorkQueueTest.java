@@ -74,6 +74,24 @@ class WorkQueueTest {
   }
 
   @Test
+  void reportsABatchAsAcceptedAfterItsSuccessorWasConfirmed() {
+    addEdit(1);
+    EdgeBatch first = completeBuild(startBuild(Lane.EDITS), 1);
+    addEdit(2);
+    EdgeBatch second = completeBuild(startBuild(Lane.EDITS), 2);
+    assertThat(queue.confirmBatch(second, second.state())).isTrue();
+    assertThat(queue.confirmBatch(first, second.state())).isTrue();
+  }
+
+  @Test
+  void reportsARejectionAfterThePartitionWasRemoved() {
+    addEdit(1);
+    EdgeBatch batch = completeBuild(startBuild(Lane.EDITS), 1);
+    queue.removePartitions(Set.of(PARTITION));
+    assertThat(queue.confirmBatch(batch, createState(2, 999, null))).isFalse();
+  }
+
+  @Test
   void keepsEditsOutOfTheSettingsLane() {
     for (int i = 0; i < 1000; i++) {
       queue.addEvent(
