@@ -156,7 +156,7 @@ public final class KafkaUpstream implements Upstream {
   private Poll reportFork(String finding, long position) throws InterruptedException {
     return retryLater(
         ("The replica has position=%d, but the edge log %s. If the log was lost, empty the data"
-                + " directories of all edge nodes; the builders then fill the store again")
+                + " directories of all edge nodes and restart the builders, which fill the store again")
             .formatted(position, finding));
   }
 
