@@ -35,6 +35,9 @@ public final class DnsResponder implements DnsHandler {
             .labelNames("rcode")
             .withoutExemplars()
             .register(metrics);
+    // A rate misses the first increase of a series that did not exist before it.
+    responses.initLabelValues(Rcode.string(Rcode.NOERROR));
+    responses.initLabelValues(Rcode.string(Rcode.SERVFAIL));
   }
 
   @Override
