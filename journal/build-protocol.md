@@ -15,3 +15,9 @@ These choices were made by reasoning before the first run, unless a figure is gi
 
 An event whose version the primary lacks is finished after one build and counted. Holding it would let one bad event
 pin a partition, and the outbox publishes the change again if it commits later.
+
+**A test timeout that was a product bug.** The test of a paused and replaced builder timed out once on a
+loaded machine, waiting for a rejection. The builder's log showed that it lost its partitions 0.3 s after it
+resumed. The queue reported every batch that it no longer tracked as accepted, so such a rejection was counted
+as an acceptance and not logged. No stale key was written. The queue now remembers the batches that a
+successor confirmed, and the test is unchanged.

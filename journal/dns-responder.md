@@ -37,3 +37,10 @@ At saturation a query took 5.8 µs of user time and 8.5 µs of kernel time.
 The first TCP handler resumed reading whenever its request queue became empty. After a client's
 half-close, Netty's epoll transport fails that call (`epoll_ctl` returns ENOENT), and the connection
 closed with replies outstanding. The test of 2,000 pipelined requests found it.
+
+## Replies on a wildcard address
+
+The route to the client chooses the source of a wildcard socket's reply, and the example configuration
+listens on `0.0.0.0`. A warning in the docs was no fix. The server now also binds each address that the host
+has at start-up. Choosing the source for each datagram would cover addresses that are added later, and was
+not built.

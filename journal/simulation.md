@@ -37,3 +37,9 @@ whose version differs, which flags the fork.
 **Result.** 1,000,000 schedules pass: 20.8M accepted and 2.0M rejected batches, 1.6M pipelined ones,
 466,429 batches with a fork flag, in 179 s on a shared 32-core machine. Two planted guards, "newer
 version" and "next counter", are each caught within 0.2 s.
+
+**Narrowed rules that change no byte.** Creation, deletion, status and unknown settings leave the right
+bytes even with a narrower rule, so `ExactBytes` could not fail for them. The random-history test now also
+compares each build's reported scope and reason with a table that is written without the planner, which
+catches three of them. A narrowed deletion is still reported as a purge; it fails because the planned scope
+does not cover the keys that the oracle removes.
