@@ -1,0 +1,119 @@
+# History checker and fault runs
+
+The promises had only been tested by the authors of the code, against their own model. The checker
+was written by a model that wrote none of the product. It read the product's source for the byte
+format of values, which the docs do not spell out, and shares no code with it.
+
+## Design
+
+The hard part is a write with an unknown outcome: it may have taken any later version, or none.
+
+| Option | Result |
+| --- | --- |
+| Fence each write with `If-Match` | Not built: it serializes writers, and creation cannot be fenced |
+| Search all assignments of unknown writes to unnamed versions | Not built: one run had 312,339 unknown attempts and 67,826 unnamed versions |
+| Take the assignment from the `changes` table, and check every read against it | Chosen. Any order that explains all reads is a proof, whoever suggested it |
+
+An edit deletes an absent RRset with a unique name, which identifies its row. Two other writes with
+the same kind, zone and setting names are never in doubt at the same time.
+
+## Planted bugs
+
+`PlantedBugTest` has 14 proxy bugs and one unannounced builder restart. All are caught now. At
+first, a sweep reported as `in_sync` was missed, because the readers had stopped before the import
+ended. Readers now outlive the writers, and every sampled name is read after each claim.
+
+Three real bugs were patched into temporary copies of the jars:
+
+| Patch | Violations |
+| --- | --- |
+| An edge node skips its start-up barrier; run with an old disk | MONOTONIC 7,007, IN_SYNC 1,232, NO_EARLY_DENIAL 964 |
+| Wildcard, NS and DNAME edits do not recompile the metadata | EXACT 288 |
+| Change status waits for one root only | IN_SYNC 40 |
+
+## Runs on one machine
+
+A is a shared 32-core machine with a load average above 100. B is an 8-core VM, which the default
+cluster and the checker nearly saturate. "Before" and "after" refer to the overload fix below.
+
+| Seed | Machine and flags | Faults | Saved writes | Result |
+| --- | --- | --- | --- | --- |
+| 1 | A | 15 | 184,847 | No violation |
+| 11, 12, 14 | B, first client | 21 or more | | Stopped without a result: see the client's errors below |
+| 16 | B, first client, database and coordinator | 11 | 129,684 | ISOLATION: p99 10.05 s; the first 30 s after a cold start were saturated |
+| 13 | 2 cores of B, first client, no faults, 100 writes/s | 0 | 1,381 | RECOVERY: 4,428 requests never completed |
+| 15 | B, first client, no faults, 10,000 writes/s offered | 0 | 13,730 | ISOLATION: p99 101 s. No failover |
+| 11 | B, before; API, builder and edge | 15 | 273,782 | No violation |
+| 16 | B, before; database, coordinator and log | 18 | 235,565 | No violation |
+| 12 | B, before; 3 roots, 3 relays, 2 shards | 11 | 233,492 | No violation |
+| 13 | 2 cores of B, before, no faults, 100 writes/s | 0 | 15,054 | ISOLATION: p99 72 s. No failover |
+| 17 | 2 cores of B, before, no faults, 20 writes/s | 0 | 5,314 | ISOLATION: p99 37 s. No failover |
+| 12 | B, after; 3 roots, 3 relays, 2 shards | 14 | 234,491 | No violation |
+| 16 | B, after; database and coordinator | 11 | 183,754 | No violation |
+| 18, 19 | B, after; rolling restarts, all API or edge nodes killed, edge-log retention | 5 | 153,687 | No violation |
+| 15 | B, after, no faults, 10,000 writes/s offered | 0 | 149,573 | ISOLATION: p99 30 s. No failover |
+| 13 | 2 cores of B, after, no faults, 100 writes/s | 0 | 11,305 | ISOLATION: p99 59 s, and the false EXACT below. No failover |
+| 17 | 2 cores of B, after, no faults, 20 writes/s | 0 | 4,448 | ISOLATION: p99 76 s. No failover |
+| 13 | The same as 13, with the checker on two other cores | 0 | 8,075 | ISOLATION: p99 23 s. No failover |
+| 1 | 2 cores of B, after, the flags of `PromisesTest` | 1 | 4,273 | RECOVERY: 55 requests never completed. The false EXACT again |
+| 1 | The same with `--small` | 2 | 10,505 | No violation |
+| 13 | 2 cores of B, after, `--small`, no faults, 100 writes/s | 0 | 11,393 | No violation; p99 7.9 s |
+
+The failures after the overload fix are open, and `PromisesTest` fails on two such cores. In each of
+them the CPUs were saturated from a cold start, and retries after the 2 s client timeout kept them
+so: about half of the timed-out attempts were committed anyway. The fix raised the acknowledged
+writes elevenfold on 8 cores, and did not help on 2.
+
+Visible p99 in the window of one fault, on B at 300 writes/s, mostly one sample of each:
+
+| Role | Kill | Pause | Empty disk | Old disk | Rolling restart | All killed |
+| --- | --- | --- | --- | --- | --- | --- |
+| API | 1.3 s | 2.5 s | | | 7.1 s, from a cold start | 15 s |
+| Builder | 6.4 s, from a cold start | 0.5 to 2.7 s | | | 0.5 s | 21 to 34 s |
+| Edge | 0.7 s | 2.6 s | 0.9 to 1.9 s | 0.7 s | 0.8 s | 24 to 62 s |
+| Broker | 1.6 s | 1.6 to 4.5 s | 1.5 s | 3.8 s | 0.6 s | 14 s |
+| Database primary | 3.5 to 3.8 s | 3.6 s | 3.4 s; 17 to 24 s from a cold start with 2 shards | | 0.6 to 2.1 s | 10 to 18 s |
+
+Nothing was measured at 10,000 changes/s: the checker and the cluster cannot reach that on B.
+
+## Runs on separate machines
+
+15 VMs of 2 or 4 cores: 3 databases with etcd, 3 brokers, 2 API nodes, 2 builders, 3 roots and 2
+relays, without TLS; the checker on another. The load was 200 mixed writes/s, a burst of 500 every
+10 s and continual rewrites of 30,000 names. Faults overlapped. VM speeds vary by up to a factor of 2.
+
+| Seed | Commit | Faults | Saved writes | Reads | Result |
+| --- | --- | --- | --- | --- | --- |
+| 21 | 8a77b2d | 71, about half during the outage | 88,126 | 709,715 | RECOVERY: 6,311 requests timed out in the clock outage below. No other violation |
+| 31 | 516eb1d | 203 | 187,108 | 1,191,291 | No violation. Visible p99 10.9 s and maximum 15.6 s over the whole run |
+
+The second run had kills, pauses, partitions in one and both directions, slow and full disks, clock
+steps of 30 s and 1 h, empty and old disks, and power loss of single nodes. It ended with a clock
+step on all databases and these power losses:
+
+| Power loss | Longest time to visible |
+| --- | --- |
+| All brokers | 11.4 s |
+| All databases and etcd | 10.1 s |
+| All roots | 12.4 s |
+| Everything | 13.5 s |
+
+A database or broker lost its disk only while the other two had no fault. The times include those
+of nodes that were cut off but still answered the checker. ISOLATION was not evaluated in these runs,
+because they were one fault window.
+
+## What the runs found
+
+| Finding | Cause | Fix |
+| --- | --- | --- |
+| A deployment without TLS never started | etcd had no secret file, so its node directory was not generated | 81c4e4a |
+| No writes for 7 minutes, until a node was restarted by hand | The primary's clock stepped forward 1 h and back. Patroni schedules by wall clock, so its loop slept while PostgreSQL stayed primary on an old timeline. That blocked the next promotion | 6b4929d |
+| Overload did not end while clients retried | The API executed writes whose client had gone: 55,221 of 106,040 timed-out attempts were committed, and 13,730 acknowledged | 9b793d7, f7a2179 |
+| After a total power loss, no edge node answered DNS for 150 s | One broker could not start, because the fault script had restored its old disk without `sync`. Kafka then elects no leader for a partition that this broker led. Emptying the broker ended it without a violation | None; a documented limit |
+
+The checker had errors of its own. Its first client retried within 200 ms on an unbounded thread
+pool, and reached 31,000 threads during an outage; it now backs off to 2 s on virtual threads. One
+fault did not retry its set-up request. It also raised a false EXACT violation by giving a version
+to a zone creation that was sent after the version had been read; c4dc911 bounds the choice by
+reads, and both histories then passed that check. No limit, rate or seed changed. The two tests
+that CI runs ignore ISOLATION in runs without a planted bug, because tests assert no latency.
