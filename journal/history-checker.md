@@ -58,6 +58,7 @@ cluster and the checker nearly saturate. "Before" and "after" refer to the overl
 | 1 | 2 cores of B, after, the flags of `PromisesTest` | 1 | 4,273 | RECOVERY: 55 requests never completed. The false EXACT again |
 | 1 | The same with `--small` | 2 | 10,505 | No violation |
 | 13 | 2 cores of B, after, `--small`, no faults, 100 writes/s | 0 | 11,393 | No violation; p99 7.9 s |
+| 41 to 44 | B, commit 997d4b0; API and builder, edge with 2 relays, log, database | 30 | 427,596 | No violation |
 
 The failures after the overload fix are open, and `PromisesTest` fails on two such cores. In each of
 them the CPUs were saturated from a cold start, and retries after the 2 s client timeout kept them
@@ -74,6 +75,7 @@ Visible p99 in the window of one fault, on B at 300 writes/s, mostly one sample 
 | Broker | 1.6 s | 1.6 to 4.5 s | 1.5 s | 3.8 s | 0.6 s | 14 s |
 | Database primary | 3.5 to 3.8 s | 3.6 s | 3.4 s; 17 to 24 s from a cold start with 2 shards | | 0.6 to 2.1 s | 10 to 18 s |
 
+On B, a cold start under load often delayed edits by 15 to 30 s without any fault.
 Nothing was measured at 10,000 changes/s: the checker and the cluster cannot reach that on B.
 
 ## Runs on separate machines
