@@ -96,8 +96,10 @@ final class QueueEntry {
   /** Moves queued work to running. Edits go ahead of a sweep's ranges, a few times in a row. */
   Work startWork(int stepKeys) {
     Work work = requireNonNull(queued);
+    boolean isSweepIdle = unconfirmed.stream().allMatch(batch -> batch.work().ranges.isEmpty());
     boolean takesRanges =
-        canAddSweepBatch() && (work.eventCount == 0 || rangeSkipCount >= MAX_RANGE_SKIPS);
+        canAddSweepBatch()
+            && (work.eventCount == 0 || rangeSkipCount >= (isSweepIdle ? 1 : MAX_RANGE_SKIPS));
     queued = work.splitRanges(takesRanges ? stepKeys : 0);
     rangeSkipCount = !takesRanges && queued != null && canAddSweepBatch() ? rangeSkipCount + 1 : 0;
     running = work;

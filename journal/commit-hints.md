@@ -1,0 +1,31 @@
+# Hints after the commit
+
+## Problem
+
+On the baseline, an event needed about 3 ms at the median, and 11 to 32 ms at p99, to pass through the change log. The
+builder does not need the log to start: it takes the scope from the database.
+
+## Options
+
+| Channel | Verdict |
+| --- | --- |
+| A stream from API nodes to builders | Needs a new address list, a listener and credentials. Not built |
+| `NOTIFY` inside the write | One lock is held until each commit ends, which would serialize the waits for the standby. Not built |
+| **`NOTIFY` from a separate thread after the commit** | Uses the connections, TLS and failover that both roles have |
+
+A hint queues work without an offset. When the event arrives and that work is unfinished, it adds only its offset, so
+the change is built once. The simulation sends hints too.
+
+## Measurements
+
+`bench headline --records 6M --warmup 25` on commit `a5463e1`, 32 cores. p50 of all changes:
+
+| | p50, ms | Time that the CPUs waited for the host, s |
+| --- | --- | --- |
+| Hints (default) | 24.9, 26.3 | 17, 48 |
+| `--hint-rate 0` | 32.2 | 217 |
+
+The run without hints had a much busier host, so this does not establish a gain. In the runs with hints the median is
+no better than the baseline's 25.8 ms, although events then needed up to 8 ms in the change log where the baseline needed
+up to 2. An earlier comparison at a load average of 38 to 83 favoured no hints, 32 against 47 ms, and was noise too. Hints
+stay on because they remove a stage from the critical path, but a clean comparison is still owed.
