@@ -39,7 +39,7 @@ to the edge log's latency or the pacer and not to CPU; we did not separate the t
 | --- | --- | --- |
 | Setting flips on 60M records, with the cut-off rewrite possibly still running | 7e9488f | At most 2 keys and 0 rows for a build; p50 32.2 ms against 31.8 ms on 5 records |
 | One burst of 10,000 | 7e9488f | None refused; last reply after 1,037 ms and visible 34 ms later; 32 builds |
-| Twenty bursts at once | 7e9488f | None refused; last reply after 8.8 s and visible at most 247 ms after a zone's last reply; at most 161 builds for a zone. The generator used 18 cores, so the 8.8 s are not the server's limit |
+| Twenty bursts at once | 7e9488f | None refused; last reply after 8.8 s and visible at most 247 ms after a zone's last reply; at most 161 builds for a zone. The generator's 2,048 connections bound the requests in flight, so the rest queued in the client and no 429 was provoked |
 | 1,000 rebuilds of 50,000 records | f53cc72 | 24.7 s; 920 changes a second beside them had p50 28.5 ms and p99 113 ms; 37 GB on disk |
 
 The bursts and the rebuilds were read back through DNS, without `verify`.

@@ -41,9 +41,18 @@ A run at 920 changes a second and a p50 of 143 ms (an overloaded machine) sent 5
   `postmaster.pid`.
 - **`edge-restore` reported a regression that was not one.** The node had answered with the record;
   the check compared its TXT data with a quoted string. It now uses a PTR record.
+- **`saved_per_s` overstated an overloaded system.** It counted changes by scheduled time, however late
+  they were saved: 42,854 at an offered 50,000 a second. It now counts replies within the window.
+- **`fault` looked only at the outage.** The timeline showed that a builder's return (5.3 s) was worse
+  than its death (2.1 s). Rejoin windows are now on the result line.
 
 ## Peers
 
 Knot 3.2 shows a p50 of about 1.03 s even at 100 changes a second, with replies after 6 ms, which
-suggests a fixed one-second delay before NOTIFY. We found no setting for it. BIND's three secondaries took 164 s
-to transfer 10,000 zones on an overloaded machine and 1.2 to 6.7 s for 1,000; the cause was not examined.
+suggests a fixed one-second delay before NOTIFY. We found no setting for it.
+
+Our first BIND configuration was unfair. With 10,000 zones the secondaries took 27 s to load (164 s on
+an overloaded machine), and at 920 changes a second the last changes needed 30 s. Every transfer is a
+new TCP connection, and 30,000 of them exceed the 28,232 ephemeral ports of one source address. We did
+not observe the exhaustion directly, but with 16 loopback source addresses for each secondary the load
+took 8 s and the p99 was 57 ms.

@@ -57,6 +57,12 @@ final class TargetOptions {
       description = "Passes an argument to 'local up', as in --up=--edges=5. Repeatable.")
   private List<String> upArguments = new ArrayList<>();
 
+  @Option(
+      names = "--connections",
+      description =
+          "Requests in flight to one API node; more wait in the generator. Default: ${DEFAULT-VALUE}.")
+  private int connectionsPerNode = 1024;
+
   String getTargetName() {
     return Ascii.toLowerCase(targetName.name());
   }
@@ -71,7 +77,8 @@ final class TargetOptions {
         directory != null ? directory : Path.of(System.getProperty("java.io.tmpdir"));
     return switch (targetName) {
       case SABLEWIRE, RFC2136 ->
-          new SablewireTarget(openCluster(), dataset, targetName == TargetName.RFC2136);
+          new SablewireTarget(
+              openCluster(), dataset, targetName == TargetName.RFC2136, connectionsPerNode);
       case BIND -> PeerTarget.createBind(dataset, peerDirectory, basePort);
       case KNOT -> PeerTarget.createKnot(dataset, peerDirectory, basePort);
     };

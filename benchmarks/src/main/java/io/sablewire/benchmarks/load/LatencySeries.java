@@ -94,13 +94,21 @@ public final class LatencySeries {
     return seconds.stream().map(second -> Summary.compute(second.build())).toList();
   }
 
+  /** Counts the finite samples that ended in {@code window}, whenever they were scheduled. */
+  public synchronized long countCompletions(Window window) {
+    return streamEndTimes().filter(window::contains).count();
+  }
+
   /** Returns the time at which the last finite sample ended, or {@code defaultNanos} if later. */
   public synchronized long getLastEndNanos(long defaultNanos) {
+    return streamEndTimes().reduce(defaultNanos, Math::max);
+  }
+
+  private LongStream streamEndTimes() {
     ImmutableLongArray times = scheduledTimes.build();
     ImmutableLongArray values = latencies.build();
     return IntStream.range(0, times.length())
         .filter(i -> values.get(i) != INFINITE)
-        .mapToLong(i -> times.get(i) + values.get(i))
-        .reduce(defaultNanos, Math::max);
+        .mapToLong(i -> times.get(i) + values.get(i));
   }
 }

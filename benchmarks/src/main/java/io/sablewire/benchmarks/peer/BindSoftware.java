@@ -12,6 +12,8 @@ import java.util.stream.Stream;
 
 /** BIND 9.18 without NOTIFY delays, rate limits or logging. It fsyncs every journal transaction. */
 final class BindSoftware implements PeerSoftware {
+  private static final int SOURCE_ADDRESS_COUNT = 16;
+
   private final String named = Programs.findProgram("named", "bind9");
   private final String rndc = Programs.findProgram("rndc", "bind9");
 
@@ -37,7 +39,7 @@ final class BindSoftware implements PeerSoftware {
           directory "%s"; pid-file none; session-keyfile none;
           listen-on port %d { 127.0.0.1; }; listen-on-v6 { none; };
           recursion no; dnssec-validation no; minimal-responses yes;
-          allow-transfer { 127.0.0.1; }; %s
+          allow-transfer { 127.0.0.0/8; }; %s
           notify-delay 0; notify-rate 100000; startup-notify-rate 100000; serial-query-rate 100000;
           transfers-in 200; transfers-out 600; transfers-per-ns 200; tcp-clients 2000;
           update-quota 65000; max-ixfr-ratio unlimited; max-journal-size 1g;
@@ -61,8 +63,16 @@ final class BindSoftware implements PeerSoftware {
         domains.stream()
             .map(
                 domain ->
-                    "zone \"%s\" { file \"%szone\"; %s };\n".formatted(domain, domain, zoneOptions))
+                    "zone \"%s\" { file \"%szone\"; %s %s };\n"
+                        .formatted(
+                            domain, domain, zoneOptions, formatTransferSource(server, domain)))
             .collect(Collectors.joining("", key + options, "")));
+  }
+
+  /** Each transfer is a new TCP connection, and one source address would run out of ports. */
+  private static String formatTransferSource(PeerServer server, String domain) {
+    int host = 1 + Math.floorMod(domain.hashCode(), SOURCE_ADDRESS_COUNT);
+    return server.isPrimary() ? "" : "transfer-source 127.0.%d.%d;".formatted(server.index(), host);
   }
 
   @Override

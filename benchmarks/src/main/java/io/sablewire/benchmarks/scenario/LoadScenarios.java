@@ -21,6 +21,8 @@ final class LoadScenarios {
   static final int STEADY_RATE = 920;
 
   private static final double SETTINGS_FRACTION = 120.0 / STEADY_RATE;
+  // A restarted node takes work shortly before it is seen to be ready.
+  private static final Duration REJOIN_LEAD = Duration.ofSeconds(2);
   private static final int THROUGHPUT_RATE = 10_000;
   private static final int BURST_ZONE_RECORD_COUNT = 100;
   private static final List<String> ALL_ROLES =
@@ -68,9 +70,9 @@ final class LoadScenarios {
     Thread.sleep(run.options.getDuration(30));
     Window window = run.endMeasurement();
     Summary summary = run.reportStreams(streams, window);
-    Summary replies = BenchRun.mergeSeries(streams, ChangeStream::getReplies).summarize(window);
-    run.report.addResult(
-        "saved_per_s", (replies.count() - replies.infiniteCount()) / window.getSeconds());
+    long savedCount =
+        BenchRun.mergeSeries(streams, ChangeStream::getReplies).countCompletions(window);
+    run.report.addResult("saved_per_s", savedCount / window.getSeconds());
     run.report.addResult("p50_ms", summary.p50Ms());
     run.report.addResult("p99_ms", summary.p99Ms());
   }
@@ -85,7 +87,9 @@ final class LoadScenarios {
     Map<String, Window> faultWindows = new LinkedHashMap<>();
     for (String victim : run.options.victims.isEmpty() ? ALL_ROLES : run.options.victims) {
       faultWindows.put(victim, injector.injectFault(victim, duration));
+      long readyNanos = System.nanoTime();
       Thread.sleep(duration);
+      faultWindows.put(victim + "_rejoin", Window.since(readyNanos - REJOIN_LEAD.toNanos()));
     }
     run.reportStreams(List.of(stream), run.endMeasurement());
     faultWindows.forEach(

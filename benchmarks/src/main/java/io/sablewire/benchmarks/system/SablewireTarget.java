@@ -33,7 +33,6 @@ public final class SablewireTarget implements Target {
   private static final Duration BACKFILL_POLL_INTERVAL = Duration.ofMillis(250);
   private static final int EVENT_LOOP_COUNT =
       Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 8);
-  private static final int CONNECTIONS_PER_NODE = 1024;
 
   private final ClusterController controller;
   private final ClusterFile cluster;
@@ -42,11 +41,17 @@ public final class SablewireTarget implements Target {
   private final ApiClient client;
   private final boolean isFreshData;
   private final boolean usesDnsUpdate;
+  private final int connectionsPerNode;
   private final Set<String> accounts = ConcurrentHashMap.newKeySet();
   private final Map<String, JsonNode> tsigKeys = new ConcurrentHashMap<>();
 
   /** Takes ownership of {@code controller}. */
-  public SablewireTarget(ClusterController controller, Dataset dataset, boolean usesDnsUpdate) {
+  public SablewireTarget(
+      ClusterController controller,
+      Dataset dataset,
+      boolean usesDnsUpdate,
+      int connectionsPerNode) {
+    this.connectionsPerNode = connectionsPerNode;
     this.usesDnsUpdate = usesDnsUpdate;
     this.controller = controller;
     this.dataset = dataset;
@@ -69,7 +74,7 @@ public final class SablewireTarget implements Target {
 
   private ApiClient createClient(List<String> urls, ClientOptions options) {
     return ApiClient.forCluster(
-        cluster, urls, options.withConcurrency(EVENT_LOOP_COUNT, CONNECTIONS_PER_NODE));
+        cluster, urls, options.withConcurrency(EVENT_LOOP_COUNT, connectionsPerNode));
   }
 
   @Override

@@ -23,5 +23,6 @@ final class LatencySeriesTest {
     assertThat(series.summarize(window))
         .isEqualTo(new Summary(1000, 1, 500, 990, 999, Double.POSITIVE_INFINITY));
     assertThat(series.summarizeSeconds(window)).extracting(Summary::count).containsExactly(999, 1);
+    assertThat(series.countCompletions(new Window(SECOND + SECOND / 2, 3 * SECOND))).isEqualTo(500);
   }
 }
