@@ -177,11 +177,16 @@ public final class ClusterMonitor implements AutoCloseable {
   StoreLoad getLoad() {
     List<Site> sites = listSites().stream().filter(ClusterMonitor::isAnswering).toList();
     List<Site> rootSites = sites.stream().filter(site -> site.getParent().isEmpty()).toList();
-    long[] lagMillis = sites.stream().mapToLong(Site::getLagMillis).sorted().toArray();
+    List<Duration> relayDelays =
+        sites.stream()
+            .filter(site -> !site.getParent().isEmpty())
+            .map(site -> Duration.ofMillis(site.getQueueDelayMillis()))
+            .sorted(Comparator.reverseOrder())
+            .toList();
     return new StoreLoad(
         Duration.ofMillis(rootSites.stream().mapToLong(Site::getLagMillis).max().orElse(0)),
-        Duration.ofMillis(sites.isEmpty() ? 0 : lagMillis[lagMillis.length / 2]),
-        Duration.ofMillis(sites.isEmpty() ? 0 : lagMillis[lagMillis.length - 1]),
+        Duration.ofMillis(sites.stream().mapToLong(Site::getLagMillis).max().orElse(0)),
+        relayDelays.stream().skip(relayDelays.size() / 10).findFirst(),
         rootSites.stream().mapToLong(Site::getCompactionDebtBytes).max().orElse(0));
   }
 

@@ -13,11 +13,12 @@ public final class SweepPacer {
   private static final Duration MAX_ROOT_LAG = Duration.ofMillis(50);
   private static final Duration MAX_SITE_LAG = Duration.ofMillis(700);
   private static final long MAX_COMPACTION_DEBT_BYTES = 16L << 30;
-  private static final int MIN_KEYS_PER_SECOND = 10_000;
+  static final int MIN_KEYS_PER_SECOND = 10_000;
   private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
 
   private final Supplier<StoreLoad> loads;
   private final int maxKeysPerSecond;
+  private final RelayRateController relayRate = new RelayRateController(System.nanoTime());
   private long nextMaxRateNanos = System.nanoTime();
   private long lastGrantNanos = System.nanoTime();
 
@@ -40,7 +41,16 @@ public final class SweepPacer {
       Thread.sleep(POLL_INTERVAL);
     }
     lastGrantNanos = System.nanoTime();
-    nextMaxRateNanos = lastGrantNanos + TimeUnit.SECONDS.toNanos(keyCount) / maxKeysPerSecond;
+    long keysPerSecond =
+        loads
+            .get()
+            .relayQueueDelay()
+            .map(
+                delay ->
+                    Math.min(
+                        maxKeysPerSecond, relayRate.recordKeys(keyCount, delay, lastGrantNanos)))
+            .orElse((long) maxKeysPerSecond);
+    nextMaxRateNanos = lastGrantNanos + TimeUnit.SECONDS.toNanos(keyCount) / keysPerSecond;
   }
 
   private boolean isStoreBusy() {

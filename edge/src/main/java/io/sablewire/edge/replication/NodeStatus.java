@@ -121,11 +121,13 @@ public final class NodeStatus {
   }
 
   Site createSite() {
+    long lagMillis = getLag().toMillis();
     return Site.newBuilder()
         .setName(name)
         .setAddress(address.toString())
         .setPosition(getPosition())
-        .setLagMillis(getLag().toMillis())
+        .setLagMillis(lagMillis)
+        .setQueueDelayMillis(lagMillis)
         .setIsReachable(true)
         .setIsServing(store.isReady())
         .setCompactionDebtBytes(store.estimateCompactionDebtBytes())
