@@ -36,6 +36,9 @@ final class Backfill implements Node.Task {
   private static final int SAMPLE_DOMAINS = 64;
   private static final int PAGE_DOMAINS = 2048;
 
+  /** The pacer counts keys, which are unknown until a domain is built. */
+  private static final int TYPICAL_DOMAIN_KEYS = 16;
+
   /** Enough to keep the bulk workers busy; other bulk work waits behind these. */
   private static final int MAX_QUEUED_BUILDS = 4096;
 
@@ -149,7 +152,7 @@ final class Backfill implements Node.Task {
             page,
             (domain, state) ->
                 state.failure() == null && state.version().number() != domain.version());
-    pacer.acquireKeys(stale.size());
+    pacer.acquireKeys(TYPICAL_DOMAIN_KEYS * stale.size());
     permits.acquire(stale.size());
     for (ListedDomain domain : stale) {
       var _ =
