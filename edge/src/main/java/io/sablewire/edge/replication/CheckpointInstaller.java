@@ -24,6 +24,8 @@ import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -31,6 +33,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -101,11 +104,15 @@ public final class CheckpointInstaller {
 
   private CheckpointManifest downloadCheckpoint(HostAndPort source, Path sourceFile, Path assembly)
       throws IOException, InterruptedException, ExecutionException {
-    ManagedChannel channel = transport.openBulkChannel(source);
+    // The kernel's send buffer limits each connection to a few MiB per round trip.
+    List<ManagedChannel> channels =
+        Stream.generate(() -> transport.openBulkChannel(source)).limit(PARALLEL_FILES).toList();
+    BlockingQueue<ManagedChannel> idleChannels =
+        new ArrayBlockingQueue<>(PARALLEL_FILES, false, channels);
     ExecutorService workers = Executors.newFixedThreadPool(PARALLEL_FILES);
     try {
       CheckpointManifest manifest =
-          ReplicationGrpc.newFutureStub(channel)
+          ReplicationGrpc.newFutureStub(channels.getFirst())
               .withDeadlineAfter(MANIFEST_TIMEOUT)
               .openCheckpoint(
                   CheckpointRequest.newBuilder()
@@ -126,12 +133,17 @@ public final class CheckpointInstaller {
             workers.submit(
                 () -> {
                   Path target = resolveFile(assembly, file.getName());
-                  if (!file.getName().endsWith(".sst")) {
-                    return downloadFile(channel, manifest, file, target);
+                  ManagedChannel channel = idleChannels.remove();
+                  try {
+                    if (!file.getName().endsWith(".sst")) {
+                      return downloadFile(channel, manifest, file, target);
+                    }
+                    return Files.createLink(
+                        target,
+                        downloadFile(channel, manifest, file, tables.resolve(file.getName())));
+                  } finally {
+                    idleChannels.add(channel);
                   }
-                  return Files.createLink(
-                      target,
-                      downloadFile(channel, manifest, file, tables.resolve(file.getName())));
                 }));
       }
       for (Future<Path> download : downloads) {
@@ -139,7 +151,7 @@ public final class CheckpointInstaller {
       }
       return manifest;
     } finally {
-      channel.shutdownNow();
+      channels.forEach(ManagedChannel::shutdownNow);
       workers.shutdownNow();
       workers.close();
     }
