@@ -64,7 +64,7 @@ final class EdgeOptions {
       names = "--max-children",
       paramLabel = "COUNT",
       description = "Nodes that may stream from this one. Default: ${DEFAULT-VALUE}.")
-  int maxChildCount = 16;
+  int maxChildCount = Math.min(16, 4 * Runtime.getRuntime().availableProcessors());
 
   @Option(
       names = "--cache-megabytes",
