@@ -166,7 +166,8 @@ class AuditTest {
     }
     assertThat(fixture.verifyCluster(Duration.ZERO).changingCount()).isEqualTo(3000);
 
-    fixture.cluster.startNode("builder-1");
+    // The auditor builds absent domains too, and can finish before the backfill's first sample.
+    startBuilder(Duration.ofHours(1));
     awaitCondition()
         .until(
             () -> fixture.cluster.readMetric("sablewire_backfill_domains_total", "builder-1") > 0);
@@ -179,6 +180,15 @@ class AuditTest {
                 .sendAdminRequest("builder-1", new ApiRequest("POST", "/v1/backfill", null))
                 .status())
         .isEqualTo(202);
+    fixture.cluster.stopNode("builder-1");
+    startBuilder(Duration.ofSeconds(1));
+  }
+
+  private static void startBuilder(Duration auditInterval) throws Exception {
+    CommandResult result =
+        fixture.cluster.runSablewire(
+            "local", "up", "--set=builder:audit-interval-seconds=" + auditInterval.toSeconds());
+    assertThat(result.exitCode()).as("%s", result).isZero();
   }
 
   private static VerifyReport waitUntilIdentical() {
