@@ -19,3 +19,6 @@ busy machine are not used for decisions.
 Stage medians at 920 changes/s, as histogram upper bounds: lock and read 1.1 ms, commit 2.8, change log 2.8 to 4, build
 2.8 (of which the store read is 1.0 to 1.4), edge log 11.3, apply 0.3. Latency at 100 changes/s is the same as at 920,
 so the time is fixed cost and not queueing.
+
+On commit `6f306cf`, one run of the first command gave p50 19.3 ms, p99 31.4 ms and p99.9 37.3 ms. It was made on another
+machine of the same kind, not in alternation with the baseline.
