@@ -43,3 +43,9 @@ to the edge log's latency or the pacer and not to CPU; we did not separate the t
 | 1,000 rebuilds of 50,000 records | f53cc72 | 24.7 s; 920 changes a second beside them had p50 28.5 ms and p99 113 ms; 37 GB on disk |
 
 The bursts and the rebuilds were read back through DNS, without `verify`.
+
+## The headline at full size has no result
+
+`bench headline --zones 1M --records 60M` was tried twice. The first attempt reused a cluster directory with another base
+port and did not start. The second, on f355b34, was stopped after 830 s and its output was lost. The phases measured
+separately add up to about 790 s, and the host was busy, so the limit was probably too short; a stall is not ruled out.
