@@ -25,7 +25,7 @@ import io.sablewire.runtime.AddressConverter;
 import io.sablewire.runtime.KafkaOptions;
 import io.sablewire.runtime.Node;
 import io.sablewire.runtime.NodeOptions;
-import io.sablewire.runtime.Token;
+import io.sablewire.runtime.TokenHash;
 import io.sablewire.runtime.dns.DnsServer;
 import io.sablewire.runtime.dns.DnsServerLimits;
 import io.sablewire.store.StoreClient;
@@ -84,7 +84,7 @@ public final class ApiCommand implements Callable<Integer> {
   private void startApi(Node node) throws Exception {
     // Flags are checked before the node waits for its dependencies.
     HttpServerOptions serverOptions = node.createHttpServerOptions("--listen", listenAddress);
-    Token operatorToken = nodeOptions.readOperatorToken();
+    TokenHash operatorTokenHash = nodeOptions.getOperatorTokenHash();
     StoreClient store = node.closeOnShutdown(storeOptions.createClient(nodeOptions));
     ZoneDatabase database = node.closeOnShutdown(databaseOptions.open());
     database.migrateSchema();
@@ -97,7 +97,7 @@ public final class ApiCommand implements Callable<Integer> {
     OperationsRoutes.registerSiteMetrics(store, node.getMetrics());
 
     AccountStore accounts = new AccountStore(database);
-    Authenticator authenticator = new Authenticator(operatorToken, accounts);
+    Authenticator authenticator = new Authenticator(operatorTokenHash, accounts);
     ZoneQueries zones = new ZoneQueries(database);
     StatusReader statusReader = new StatusReader(store, zones);
     AccountRegistry registry = new AccountRegistry(accounts);

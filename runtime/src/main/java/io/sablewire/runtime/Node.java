@@ -134,10 +134,10 @@ public final class Node implements AutoCloseable {
 
   /** Returns a route handler that passes only requests with the operator token. */
   public Handler<RoutingContext> createOperatorTokenCheck() {
-    Token token = options.readOperatorToken();
+    TokenHash tokenHash = options.getOperatorTokenHash();
     return context -> {
       String header = context.request().getHeader(HttpHeaders.AUTHORIZATION);
-      if (token.matches(Token.parseBearerHeader(header))) {
+      if (tokenHash.matches(Token.parseBearerHeader(header))) {
         context.next();
       } else {
         Problems.sendProblem(context.response(), 401, "The operator token is required");

@@ -29,10 +29,10 @@ public final class NodeOptions {
   HostAndPort adminAddress;
 
   @Option(
-      names = "--operator-token-file",
-      paramLabel = "FILE",
-      description = "File that holds the operator token.")
-  @Nullable Path operatorTokenFile;
+      names = "--operator-token-sha256",
+      paramLabel = "HEX",
+      description = "SHA-256 hash of the operator token.")
+  @Nullable String operatorTokenHash;
 
   @Option(
       names = "--cluster-token-file",
@@ -65,8 +65,8 @@ public final class NodeOptions {
     return adminAddress;
   }
 
-  public Token readOperatorToken() {
-    return Token.read("--operator-token-file", operatorTokenFile);
+  public TokenHash getOperatorTokenHash() {
+    return TokenHash.parse("--operator-token-sha256", operatorTokenHash);
   }
 
   public Token readClusterToken() {

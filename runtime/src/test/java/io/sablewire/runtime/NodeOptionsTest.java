@@ -7,6 +7,7 @@ import com.google.common.net.HostAndPort;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Locale;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import picocli.CommandLine;
@@ -21,13 +22,13 @@ class NodeOptionsTest {
     Files.writeString(directory.resolve("token"), "\uFEFF" + TOKEN + "\r\n");
     String config =
         writeConfig(
-            "\uFEFFName\t= a\r\n\r\n# comment\r\nadmin-listen=127.0.0.1:1\r\noperator-token-file = token\r\n");
+            "\uFEFFName\t= a\r\n\r\n# comment\r\nadmin-listen=127.0.0.1:1\r\ncluster-token-file = token\r\n");
 
     NodeOptions options = parseOptions(config);
 
     assertThat(options.getName()).isEqualTo("a");
-    assertThat(options.readOperatorToken().matches(TOKEN)).isTrue();
-    assertThat(options.readOperatorToken().matches(TOKEN + "0")).isFalse();
+    assertThat(options.readClusterToken().matches(TOKEN)).isTrue();
+    assertThat(options.readClusterToken().matches(TOKEN + "0")).isFalse();
   }
 
   @Test
@@ -62,6 +63,25 @@ class NodeOptionsTest {
   void hasNoDefaultToken() {
     assertThatThrownBy(parseOptions("--name=a", "--admin-listen=127.0.0.1:1")::readClusterToken)
         .hasMessage("--cluster-token-file is required");
+  }
+
+  @Test
+  void verifiesOperatorTokenByItsHash() {
+    // printf %s 0123456789abcdef | sha256sum
+    String hex = "9f9f5111f7b27a781f1f1ddde5ebc2dd2b796bfc7365c9c28b548e564176929f";
+
+    assertThat(parseTokenHash(hex.toUpperCase(Locale.ROOT)).matches(TOKEN)).isTrue();
+    assertThat(parseTokenHash(hex).matches(hex)).isFalse();
+    assertThatThrownBy(() -> parseTokenHash(TOKEN))
+        .hasMessageContaining("sha256sum")
+        .hasMessageNotContaining(TOKEN);
+    assertThatThrownBy(() -> parseTokenHash(TokenHash.compute("").toString()))
+        .hasMessageContaining("empty token");
+  }
+
+  private static TokenHash parseTokenHash(String hex) {
+    return parseOptions("--name=a", "--admin-listen=127.0.0.1:1", "--operator-token-sha256=" + hex)
+        .getOperatorTokenHash();
   }
 
   private String writeConfig(String text) throws IOException {

@@ -4,7 +4,7 @@ import com.github.benmanes.caffeine.cache.AsyncLoadingCache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.sablewire.api.http.BlockingExecutor;
 import io.sablewire.core.model.Bytes;
-import io.sablewire.runtime.Token;
+import io.sablewire.runtime.TokenHash;
 import io.sablewire.zonedb.query.AccountStore;
 import io.sablewire.zonedb.query.Credential;
 import java.sql.SQLException;
@@ -27,18 +27,18 @@ public final class Authenticator {
     Optional<Credential> loadCredential(K key) throws SQLException;
   }
 
-  private final Token operatorToken;
+  private final TokenHash operatorTokenHash;
   private final AsyncLoadingCache<Bytes, Optional<Credential>> tokensByHash;
   private final AsyncLoadingCache<String, Optional<Credential>> tsigKeysById;
 
-  public Authenticator(Token operatorToken, AccountStore accounts) {
-    this.operatorToken = operatorToken;
+  public Authenticator(TokenHash operatorTokenHash, AccountStore accounts) {
+    this.operatorTokenHash = operatorTokenHash;
     tokensByHash = createCache("token lookup", accounts::findToken);
     tsigKeysById = createCache("TSIG key lookup", accounts::findTsigKey);
   }
 
   public CompletableFuture<Optional<Principal>> authenticateToken(String token) {
-    if (operatorToken.matches(token)) {
+    if (operatorTokenHash.matches(token)) {
       return CompletableFuture.completedFuture(Optional.of(Principal.OPERATOR));
     }
     if (!token.startsWith(Secrets.TOKEN_PREFIX)) {

@@ -1,9 +1,7 @@
 package io.sablewire.api.auth;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import com.google.common.hash.Hashing;
 import io.sablewire.core.model.Bytes;
+import io.sablewire.runtime.TokenHash;
 import java.security.SecureRandom;
 import java.util.HexFormat;
 
@@ -30,9 +28,9 @@ public final class Secrets {
     return HexFormat.of().formatHex(generateBytes(IDENTIFIER_BYTES));
   }
 
-  /** Returns what the database stores. A token has 256 random bits, so a fast hash suffices. */
+  /** Returns what the database stores. */
   public static Bytes hashToken(String token) {
-    return Bytes.wrap(Hashing.sha256().hashBytes(token.getBytes(UTF_8)).asBytes());
+    return Bytes.wrap(TokenHash.compute(token).sha256().asBytes());
   }
 
   private static byte[] generateBytes(int length) {

@@ -8,6 +8,7 @@ import io.sablewire.api.auth.Authenticator;
 import io.sablewire.runtime.Node;
 import io.sablewire.runtime.NodeOptions;
 import io.sablewire.runtime.Token;
+import io.sablewire.runtime.TokenHash;
 import io.sablewire.zonedb.TestPostgres;
 import io.sablewire.zonedb.ZoneDatabase;
 import io.sablewire.zonedb.query.AccountStore;
@@ -70,7 +71,7 @@ class ApiServerTlsTest {
                 node.getVertx(),
                 node.createHttpServerOptions("--listen", HostAndPort.fromParts(HOST, port)),
                 node.getMetrics(),
-                new Authenticator(token, new AccountStore(database)),
+                new Authenticator(TokenHash.compute(token.value()), new AccountStore(database)),
                 List.of())) {
       HttpClientOptions tls =
           new HttpClientOptions()

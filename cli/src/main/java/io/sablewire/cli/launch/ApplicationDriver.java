@@ -42,7 +42,9 @@ record ApplicationDriver(NodeContext context) implements RoleDriver {
     ListMultimap<String, Object> flags = MultimapBuilder.linkedHashKeys().arrayListValues().build();
     flags.put("name", node.name());
     flags.put("admin-listen", node.formatAddress("admin"));
-    flags.put("operator-token-file", Secret.OPERATOR_TOKEN.resolveFile(context.getDirectory()));
+    flags.put(
+        "operator-token-sha256",
+        Files.readString(context.resolveFile(Secret.OPERATOR_TOKEN_HASH_FILE)).strip());
     flags.put("cluster-token-file", Secret.CLUSTER_TOKEN.resolveFile(context.getDirectory()));
     if (layout.tls()) {
       flags.put("tls-certificate", context.resolveFile(NodeContext.IDENTITY_FILE));

@@ -1,6 +1,7 @@
 package io.sablewire.cli.launch;
 
 import io.sablewire.runtime.Token;
+import io.sablewire.runtime.TokenHash;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -12,6 +13,9 @@ public enum Secret {
   CLUSTER_TOKEN,
   DATABASE_PASSWORD,
   KAFKA_PASSWORD;
+
+  /** Nodes only verify the operator token, so they get its hash instead. */
+  static final String OPERATOR_TOKEN_HASH_FILE = "operator-token-sha256";
 
   public Path resolveFile(Path directory) {
     return directory.resolve(name().toLowerCase(Locale.ROOT).replace('_', '-'));
@@ -38,12 +42,18 @@ public enum Secret {
         PrivateFiles.write(secret.resolveFile(nodeDirectory), secret.readValue(directory) + "\n");
       }
     }
+    if (node.role().isApplication()) {
+      PrivateFiles.write(
+          nodeDirectory.resolve(OPERATOR_TOKEN_HASH_FILE),
+          TokenHash.compute(OPERATOR_TOKEN.readValue(directory)) + "\n");
+    }
   }
 
   private boolean isNeededBy(NodeSpec node) {
     Role role = node.role();
     return switch (this) {
-      case OPERATOR_TOKEN, CLUSTER_TOKEN -> role.isApplication();
+      case OPERATOR_TOKEN -> false;
+      case CLUSTER_TOKEN -> role.isApplication();
       case DATABASE_PASSWORD -> role == Role.API || role == Role.BUILDER || role == Role.DATABASE;
       case KAFKA_PASSWORD -> role == Role.LOG || (role.isApplication() && !node.relay());
     };

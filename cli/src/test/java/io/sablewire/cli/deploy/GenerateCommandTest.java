@@ -9,6 +9,7 @@ import io.sablewire.cli.local.ClusterFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import picocli.CommandLine;
@@ -42,6 +43,18 @@ class GenerateCommandTest {
     assertThat(ClusterLayout.read(output).clusterId()).isEqualTo(clusterId);
     assertThat(output.resolve("hosts/c/nodes/edge-2/cluster-token")).hasContent(token);
     assertThat(output.resolve("hosts/c/nodes/edge-2/ca.pem")).hasContent(certificate);
+  }
+
+  @Test
+  void copiesOperatorTokenToNoHost() throws IOException {
+    runGenerate(HOSTS + "relay c\n", "--small");
+    String token = ClusterFile.read(output).operatorToken();
+
+    try (Stream<Path> paths = Files.walk(output.resolve("hosts"))) {
+      assertThat(paths.filter(Files::isRegularFile))
+          .isNotEmpty()
+          .allSatisfy(file -> assertThat(file).content().doesNotContain(token));
+    }
   }
 
   @Test
