@@ -22,9 +22,21 @@ Two runs of `dnsperf -u -c 16 -q 500` with TSIG over UDP gave 12,300 and 15,200 
   them would report a success.
 - **Queries read the database**, not an edge node. OpenTofu reads each record back straight after its
   update and would otherwise race with propagation.
-- **No replay cache.** Dropping a repeated MAC would make retransmissions harmless, but a client that
-  reuses a message id within one second can produce the same bytes for a new update, which would then
-  be acknowledged and lost.
+
+## Replays
+
+A captured update could be sent again within its fudge window and undo a later change.
+
+| Option | Outcome |
+| --- | --- |
+| Refuse a signing time older than the key's latest (RFC 8945 section 5.2.3) | Not built. It refuses valid updates from parallel requests and from two hosts with one key, and still accepts a replay of the latest message |
+| A cache of MACs on each node | Not built. A replay to another node, or after a restart, passes |
+| Acknowledge every repeated MAC without applying it | Rejected. A client that reuses a message id within one second can produce the same bytes for a new update, which would be acknowledged and lost |
+| Store the MAC in the update's `changes` row and look it up under the domain lock | Chosen. No extra round trip, no table to expire, and atomic with the update |
+
+A copy gets NOERROR only if its update section would change nothing, and SERVFAIL otherwise, so the reused
+message id is an error and no loss. Prerequisites are not checked again: a retransmitted "add if absent" used
+to get YXDOMAIN from its own first copy. An update that was refused leaves no row, so its copy is evaluated anew.
 
 ## Wrong guess
 

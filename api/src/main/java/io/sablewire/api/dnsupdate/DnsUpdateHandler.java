@@ -142,6 +142,10 @@ public final class DnsUpdateHandler implements DnsHandler {
 
   private void sendFailure(DnsRequest request, Throwable failure) {
     RcodeException error = classifyFailure(failure);
+    if (error.getRcode() == Rcode.NOERROR) {
+      request.sendResponse(Responses.createResponse(request.message()));
+      return;
+    }
     String reason = String.valueOf(error.getMessage());
     recordError(request.exchange(), Rcode.string(error.getRcode()), reason);
     request.sendError(error.getRcode(), reason);

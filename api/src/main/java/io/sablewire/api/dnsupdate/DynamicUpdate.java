@@ -1,11 +1,13 @@
 package io.sablewire.api.dnsupdate;
 
-import io.sablewire.api.write.NameEditor;
+import com.google.common.collect.Maps;
+import io.sablewire.api.write.SingleUseEditor;
 import io.sablewire.api.write.WriteRequest;
 import io.sablewire.api.write.ZoneTarget;
 import io.sablewire.core.model.DnsName;
 import io.sablewire.core.model.RRset;
 import io.sablewire.core.model.Zone;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -14,17 +16,20 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.UUID;
 import org.xbill.DNS.DClass;
 import org.xbill.DNS.Message;
 import org.xbill.DNS.Rcode;
 import org.xbill.DNS.Record;
 import org.xbill.DNS.Section;
+import org.xbill.DNS.TSIGRecord;
 import org.xbill.DNS.Type;
 
 /** One UPDATE message as an edit that the write path runs under the domain lock. */
-final class DynamicUpdate implements NameEditor {
+final class DynamicUpdate implements SingleUseEditor {
   private final DnsName domain;
   private final int messageBytes;
+  private final UUID requestId;
   private final Set<DnsName> names = new HashSet<>();
   private final Prerequisites prerequisites;
   private final List<UpdateRecord> updates;
@@ -36,6 +41,7 @@ final class DynamicUpdate implements NameEditor {
     }
     domain = DnsName.fromName(message.getQuestion().getName());
     messageBytes = message.numBytes();
+    requestId = computeRequestId(message.getTSIG());
     prerequisites = new Prerequisites(parseSection(message, Section.PREREQ));
     updates = parseSection(message, Section.UPDATE);
     updates.forEach(this::checkNotSetting);
@@ -65,6 +71,44 @@ final class DynamicUpdate implements NameEditor {
           }
           return rrsets;
         });
+    applyUpdates(rrsetsByName);
+  }
+
+  @Override
+  public UUID getRequestId() {
+    return requestId;
+  }
+
+  /**
+   * A copy is a retransmission, a replay, or a new update with the same bytes from a client that
+   * reused its message id within a second. NOERROR is true for all three only if the zone already
+   * has the result. See journal/rfc2136.md.
+   */
+  @Override
+  public RcodeException createDuplicateException(
+      Map<DnsName, SortedMap<Integer, RRset>> rrsetsByName) {
+    Map<DnsName, Map<Integer, RRset>> before =
+        Map.copyOf(Maps.transformValues(rrsetsByName, Map::copyOf));
+    applyUpdates(rrsetsByName);
+    return before.equals(rrsetsByName)
+        ? new RcodeException(Rcode.NOERROR, "A copy of this message was already applied")
+        : new RcodeException(
+            Rcode.SERVFAIL,
+            "A copy of this message was applied and its names have changed since; sign it again");
+  }
+
+  /**
+   * Uses only the first half of the MAC, which truncation cannot remove (RFC 8945 section 5.2.2.1).
+   * The time comes first so that new ids are adjacent in the index.
+   */
+  private static UUID computeRequestId(TSIGRecord signature) {
+    ByteBuffer mac = ByteBuffer.wrap(signature.getSignature());
+    return new UUID(
+        signature.getTimeSigned().getEpochSecond() << 32 | Integer.toUnsignedLong(mac.getInt()),
+        mac.getLong());
+  }
+
+  private void applyUpdates(Map<DnsName, SortedMap<Integer, RRset>> rrsetsByName) {
     Map<DnsName, NameDraft> drafts = new HashMap<>();
     for (UpdateRecord update : updates) {
       drafts

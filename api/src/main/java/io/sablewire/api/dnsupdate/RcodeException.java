@@ -1,6 +1,6 @@
 package io.sablewire.api.dnsupdate;
 
-/** Ends a request with a response code other than NOERROR. */
+/** Ends a request early, with a response code and its reason. */
 final class RcodeException extends RuntimeException {
   private final int rcode;
 

@@ -5,6 +5,7 @@ import io.sablewire.api.write.WriteQueue.Release;
 import io.sablewire.api.write.WriteQueue.Slice;
 import io.sablewire.api.write.WriteRequest.DomainWrite;
 import io.sablewire.api.write.WriteRequest.DryRun;
+import io.sablewire.api.write.WriteRequest.EditNames;
 import io.sablewire.api.write.WriteRequest.SwitchGeneration;
 import io.sablewire.api.write.WriteRequest.UpdateZone;
 import io.sablewire.api.write.WriteRequest.ZoneWrite;
@@ -195,6 +196,9 @@ final class BatchCommitter {
         locks.statusZoneIds().add(update.target().zoneId());
       } else if (write.request instanceof SwitchGeneration switching) {
         locks.generations().add(switching.generation());
+      } else if (write.request instanceof EditNames edit
+          && edit.editor() instanceof SingleUseEditor editor) {
+        locks.requestIds().add(editor.getRequestId());
       }
       if (write.uncertainResult != null) {
         locks.uncertainChanges().add(write.uncertainResult.change());

@@ -125,6 +125,9 @@ final class RequestExecutor {
     }
     if (request instanceof EditNames edit) {
       rows.updateRecordIds(edit.recordIds());
+      if (edit.editor() instanceof SingleUseEditor editor) {
+        rows.putRequestId(change, editor.getRequestId());
+      }
     }
     rows.appendChange(change);
     ZoneRow row = result.row();
@@ -246,6 +249,9 @@ final class RequestExecutor {
     Zone zone = row.zone();
     Map<DnsName, SortedMap<Integer, RRset>> editable = new HashMap<>();
     request.names().forEach(name -> editable.put(name, copyRRsets(zone, name)));
+    if (request.editor() instanceof SingleUseEditor editor && rows.isSaved(editor.getRequestId())) {
+      throw editor.createDuplicateException(editable);
+    }
     request.editor().editNames(zone, rows.getVersion(zone.domain()).number(), Map.copyOf(editable));
     Map<DnsName, SortedMap<Integer, RRset>> edited = new TreeMap<>();
     Set<Integer> types = new TreeSet<>();

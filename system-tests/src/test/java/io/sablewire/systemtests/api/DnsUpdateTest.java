@@ -170,6 +170,27 @@ class DnsUpdateTest {
   }
 
   @Test
+  void appliesSignedMessageAtMostOnce() throws Exception {
+    Name name = Name.fromString("a." + zone.name() + ".");
+    Update update = new Update(Name.fromString(zone.name() + "."));
+    update.absent(name);
+    update.add(name, Type.A, 300, "192.0.2.9");
+    update.setTSIG(createKey());
+    byte[] wire = update.toWire(Message.MAXLENGTH);
+
+    assertThat(exchangeOverTcp(wire).getRcode()).isEqualTo(Rcode.NOERROR);
+    assertThat(exchangeOverTcp(wire).getRcode()).isEqualTo(Rcode.NOERROR);
+    assertThat(OPERATOR.getVersion(zone)).isEqualTo(3);
+
+    target.runNsupdate("del a.~", target.formatKey()).requireOutput();
+    // The MAC covers the original id in the TSIG record, not the id in the header.
+    wire[0]++;
+    assertThat(exchangeOverTcp(wire).getRcode()).isEqualTo(Rcode.SERVFAIL);
+    assertThat(OPERATOR.listRRsets(zone)).containsExactly(STORED);
+    assertThat(OPERATOR.getVersion(zone)).isEqualTo(4);
+  }
+
+  @Test
   void followsZoneThatIsDeletedAndCreatedAgain() throws Exception {
     String commands = "zone ~;add a.~ A 192.0.2.1";
     target.runNsupdate(commands, target.formatKey()).requireOutput();

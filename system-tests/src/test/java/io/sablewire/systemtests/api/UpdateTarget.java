@@ -44,7 +44,7 @@ record UpdateTarget(
   CommandResult runNsupdate(String commands, String... flags) throws Exception {
     String script =
         "server %s %d;ttl 300;%s;send;".formatted(getHost(), address.getPort(), commands);
-    // A long UDP timeout, because a retransmission would be applied again.
+    // A long UDP timeout, so that a slow machine causes no retransmission.
     List<String> command = Stream.concat(Stream.of("nsupdate", "-u120"), Stream.of(flags)).toList();
     return CommandResult.runProgram(command, script.replace("~", zone.name()).replace(';', '\n'));
   }

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.UUID;
 
 /**
  * The rows that a transaction locks and reads. The caller fills the collections.
@@ -16,6 +17,7 @@ import java.util.Set;
  * @param domains domains to create if missing, to lock, and whose zones are read; each element also
  *     allocates one zone id
  * @param generations importing generations to lock
+ * @param requestIds ids to look for among the saved changes
  * @param uncertainChanges changes whose COMMIT got no reply
  */
 public record LockRequest(
@@ -24,6 +26,7 @@ public record LockRequest(
     Set<ZoneName> names,
     List<DnsName> domains,
     Set<Long> generations,
+    Set<UUID> requestIds,
     List<Change> uncertainChanges) {
   /** An absolute name that a request to a zone reads. It may lie outside that zone. */
   public record ZoneName(long zoneId, DnsName name) {}
@@ -34,6 +37,7 @@ public record LockRequest(
         new HashSet<>(),
         new HashSet<>(),
         new ArrayList<>(),
+        new HashSet<>(),
         new HashSet<>(),
         new ArrayList<>());
   }

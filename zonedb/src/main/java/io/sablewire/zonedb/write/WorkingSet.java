@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,8 +38,10 @@ public final class WorkingSet {
   final ListMultimap<Integer, Long> unusedZoneIdsByPartition = ArrayListMultimap.create();
   final Map<Long, Long> zoneIdsByImportingGeneration = new HashMap<>();
   final Set<DomainVersion> committedVersions = new HashSet<>();
+  final Set<UUID> savedRequestIds = new HashSet<>();
 
   final List<Change> changes = new ArrayList<>();
+  final Map<DomainVersion, UUID> requestIdsByVersion = new HashMap<>();
   final Map<DnsName, Long> acceptedTokens = new HashMap<>();
   final Map<Long, ZoneRow> modifiedZones = new LinkedHashMap<>();
   final Map<NameAddress, SortedMap<Integer, RRset>> modifiedNames = new LinkedHashMap<>();
@@ -119,6 +122,16 @@ public final class WorkingSet {
         current);
     versions.put(change.domain(), change.version());
     changes.add(change);
+  }
+
+  /** Returns whether a change has {@code requestId}, one of {@link LockRequest#requestIds}. */
+  public boolean isSaved(UUID requestId) {
+    return savedRequestIds.contains(requestId);
+  }
+
+  public void putRequestId(Change change, UUID requestId) {
+    requestIdsByVersion.put(change.version(), requestId);
+    savedRequestIds.add(requestId);
   }
 
   public void updateRecordIds(RecordIdUpdates updates) {

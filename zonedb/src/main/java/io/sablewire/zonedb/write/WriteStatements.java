@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.StringJoiner;
 import java.util.function.Function;
 
@@ -33,11 +34,13 @@ final class WriteStatements {
   private static final String INSERT_CHANGES =
       """
       INSERT INTO changes
-        (domain, version, history_token, previous_token, zone_id, kind, name_keys, types, setting_names)
-      SELECT domain, version, token, previous, zone_id, kind, names::bytea[], types::int[], settings::text[]
+        (domain, version, history_token, previous_token, zone_id, kind, name_keys, types, setting_names,
+          request_id)
+      SELECT domain, version, token, previous, zone_id, kind, names::bytea[], types::int[], settings::text[],
+        nullif(request_id, '')::uuid
       FROM unnest(?::text[], ?::bigint[], ?::bigint[], ?::bigint[], ?::bigint[], ?::text[],
-        ?::text[], ?::text[], ?::text[])
-        AS new(domain, version, token, previous, zone_id, kind, names, types, settings)
+        ?::text[], ?::text[], ?::text[], ?::text[])
+        AS new(domain, version, token, previous, zone_id, kind, names, types, settings, request_id)
       """;
   private static final String UPDATE_ZONE_VERSIONS =
       """
@@ -120,7 +123,10 @@ final class WriteStatements {
         toTexts(
             changes, change -> formatArray(change.names(), name -> "\\x" + name.bytes().toHex())),
         toTexts(changes, change -> formatArray(change.types(), String::valueOf)),
-        toTexts(changes, change -> formatArray(change.settingNames(), name -> name)));
+        toTexts(changes, change -> formatArray(change.settingNames(), name -> name)),
+        toTexts(
+            changes,
+            change -> Objects.toString(rows.requestIdsByVersion.get(change.version()), "")));
   }
 
   /** Returns an array literal, because {@code unnest} cannot return rows of nested arrays. */

@@ -31,6 +31,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.stream.Stream;
 
 /**
@@ -87,6 +88,9 @@ public final class WriteTransaction implements AutoCloseable {
       SELECT version, history_token
       FROM unnest(?::text[], ?::bigint[]) AS query(domain, version) JOIN changes USING (domain, version)
       """;
+
+  private static final String FIND_REQUESTS =
+      "SELECT request_id FROM changes WHERE request_id = ANY (?::text[]::uuid[])";
 
   /** Returns a null {@code rdata} past the byte limit. */
   private static final String SELECT_NAMES =
@@ -165,6 +169,12 @@ public final class WriteTransaction implements AutoCloseable {
           LOCK_GENERATIONS,
           row -> rows.zoneIdsByImportingGeneration.put(row.getLong(1), row.getLong(2)),
           toLongs(request.generations(), generation -> generation));
+    }
+    if (!request.requestIds().isEmpty()) {
+      pipeline.addQuery(
+          FIND_REQUESTS,
+          row -> rows.savedRequestIds.add(row.getObject(1, UUID.class)),
+          toTexts(request.requestIds(), id -> id));
     }
     if (!request.uncertainChanges().isEmpty()) {
       pipeline.addQuery(
