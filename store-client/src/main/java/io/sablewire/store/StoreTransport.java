@@ -42,6 +42,10 @@ public final class StoreTransport {
 
   private static final int CONNECT_TIMEOUT_MILLIS = 2000;
   private static final int KEEPALIVE_SECONDS = 10;
+
+  /** gRPC's adaptive window starts below a long link's bandwidth-delay product, and sends pings. */
+  private static final int FLOW_CONTROL_WINDOW_BYTES = 16 << 20;
+
   private static final int MAX_CALLS_PER_CONNECTION = 20_000;
   private static final Metadata.Key<String> AUTHORIZATION =
       Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER);
@@ -106,6 +110,7 @@ public final class StoreTransport {
             .keepAliveTime(KEEPALIVE_SECONDS, TimeUnit.SECONDS)
             .keepAliveTimeout(KEEPALIVE_SECONDS, TimeUnit.SECONDS)
             .disableRetry()
+            .flowControlWindow(FLOW_CONTROL_WINDOW_BYTES)
             .maxInboundMessageSize(MAX_MESSAGE_BYTES)
             .intercept(MetadataUtils.newAttachHeadersInterceptor(headers));
     return clientTls == null ? builder.usePlaintext() : builder.sslContext(clientTls);
@@ -125,6 +130,7 @@ public final class StoreTransport {
             .channelType(NioServerSocketChannel.class)
             .withOption(ChannelOption.SO_REUSEADDR, true)
             .keepAliveTime(KEEPALIVE_SECONDS, TimeUnit.SECONDS)
+            .flowControlWindow(NettyServerBuilder.DEFAULT_FLOW_CONTROL_WINDOW)
             .permitKeepAliveTime(1, TimeUnit.SECONDS)
             .maxConcurrentCallsPerConnection(MAX_CALLS_PER_CONNECTION)
             .maxInboundMessageSize(MAX_MESSAGE_BYTES)

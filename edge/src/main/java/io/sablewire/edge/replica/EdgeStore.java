@@ -29,6 +29,8 @@ public final class EdgeStore implements DnsStore, AutoCloseable {
   private volatile @Nullable Replica replica;
   // Either null or replica. It is set once that replica has applied a fresh barrier.
   private volatile @Nullable Replica servingReplica;
+  // Not stored: a reopened replica serves only after a barrier, which follows this position.
+  private volatile long priorityPosition;
 
   public EdgeStore(Path directory, RocksSettings settings) {
     this.directory = directory;
@@ -55,6 +57,24 @@ public final class EdgeStore implements DnsStore, AutoCloseable {
           releaseWaiters(applied);
           listener.accept(applied);
         });
+  }
+
+  /**
+   * Applies {@code batches} ahead of the cursor, to each domain that has all its earlier batches.
+   * Those domains then hold what they will hold when the cursor reaches that position.
+   */
+  public AppliedFrame applyPriorityBatches(PriorityBatches batches) {
+    priorityPosition = Math.max(priorityPosition, batches.position());
+    try (PreparedFrame prepared = new PreparedFrame(requireNonNull(replica), batches)) {
+      AppliedFrame applied = prepared.commitFrame();
+      releaseWaiters(applied);
+      return applied;
+    }
+  }
+
+  /** Returns whether a serving replica may hold batches of positions after its cursor. */
+  public boolean isAheadOfCursor() {
+    return priorityPosition > getCursor().position();
   }
 
   private void releaseWaiters(AppliedFrame applied) {

@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class FrameApplier {
   private static final int MIN_LOOKAHEAD_FRAME_BYTES = 1024;
-  private static final Executor PREPARER =
-      Executors.newCachedThreadPool(Thread.ofPlatform().name("frame-preparer").daemon().factory());
+  static final Executor WORKERS =
+      Executors.newCachedThreadPool(Thread.ofPlatform().name("frame-worker").daemon().factory());
 
   private FrameApplier() {}
 
@@ -29,7 +29,7 @@ final class FrameApplier {
       for (int i = 0; i < frames.size(); i++) {
         try (PreparedFrame current =
             next != null
-                ? getPreparedFrame(next)
+                ? getResult(next)
                 : new PreparedFrame(replica, replica.getWriterSnapshot(), null, frames.get(i))) {
           next = i + 1 < frames.size() ? startLookahead(replica, current, frames.get(i + 1)) : null;
           listener.accept(current.commitFrame());
@@ -54,12 +54,12 @@ final class FrameApplier {
             return new PreparedFrame(replica, snapshot, current, frame);
           }
         },
-        PREPARER);
+        WORKERS);
   }
 
-  private static PreparedFrame getPreparedFrame(CompletableFuture<PreparedFrame> lookahead) {
+  static <T> T getResult(CompletableFuture<T> task) {
     try {
-      return lookahead.join();
+      return task.join();
     } catch (CompletionException e) {
       Throwables.throwIfUnchecked(requireNonNull(e.getCause()));
       throw e;

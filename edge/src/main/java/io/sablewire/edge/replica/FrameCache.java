@@ -7,6 +7,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
@@ -20,10 +22,12 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The newest frames, by position, from which children stream. Frames are immutable, so the cache
- * may have gaps and may be lost. One thread appends; any thread reads.
+ * may have gaps and may be lost. Frames are in memory from their arrival until shortly after they
+ * are stored. One thread stores; any thread publishes and reads.
  */
 public final class FrameCache implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(FrameCache.class);
+  private static final long MAX_RECENT_BYTES = 4 << 20;
 
   private final Path directory;
   private final RocksSettings settings;
@@ -31,7 +35,9 @@ public final class FrameCache implements AutoCloseable {
   // The write lock guards opening and closing only.
   private final ReadWriteLock databaseLock = new ReentrantReadWriteLock();
   private @Nullable RocksDB database;
-  // Guarded by this.
+  // The fields below are guarded by this.
+  private final NavigableMap<Long, byte[]> recentFrames = new TreeMap<>();
+  private long recentBytes;
   private long endPosition;
 
   public FrameCache(Path directory, RocksSettings settings) {
@@ -58,8 +64,22 @@ public final class FrameCache implements AutoCloseable {
     }
   }
 
-  /** Stores the frames that follow {@code position}, and wakes the readers. */
+  /** Offers the frames that follow {@code position} to readers, before they are stored. */
+  public synchronized void publishFrames(long position, List<byte[]> frames) {
+    long knownCount = Math.clamp(endPosition - position, 0, frames.size());
+    for (int i = (int) knownCount; i < frames.size(); i++) {
+      endPosition = position + i + 1;
+      recentFrames.put(endPosition, frames.get(i));
+      recentBytes += frames.get(i).length;
+    }
+    if (knownCount < frames.size()) {
+      notifyAll();
+    }
+  }
+
+  /** Publishes and stores the frames that follow {@code position}. */
   public void appendFrames(long position, List<byte[]> frames) {
+    publishFrames(position, frames);
     try (WriteBatch writes = new WriteBatch()) {
       for (int i = 0; i < frames.size(); i++) {
         writes.put(Longs.toByteArray(position + i + 1), frames.get(i));
@@ -68,9 +88,12 @@ public final class FrameCache implements AutoCloseable {
     } catch (RocksDBException e) {
       throw handleFailure(e);
     }
-    synchronized (this) {
-      endPosition = position + frames.size();
-      notifyAll();
+    evictFrames(position + frames.size());
+  }
+
+  private synchronized void evictFrames(long storedPosition) {
+    while (recentBytes > MAX_RECENT_BYTES && recentFrames.firstKey() <= storedPosition) {
+      recentBytes -= recentFrames.pollFirstEntry().getValue().length;
     }
   }
 
@@ -84,7 +107,7 @@ public final class FrameCache implements AutoCloseable {
     return new ReplicaException(ReplicaException.Kind.OTHER, failure.getMessage() + "; emptied it");
   }
 
-  /** Waits until a frame after {@code position} was appended, and returns the newest position. */
+  /** Waits until a frame after {@code position} was published, and returns the newest position. */
   public synchronized long awaitFrames(long position, Duration timeout)
       throws InterruptedException {
     if (endPosition <= position) {
@@ -95,6 +118,12 @@ public final class FrameCache implements AutoCloseable {
 
   /** Returns the frame that advances the log to {@code position}, or null if it is not retained. */
   public byte @Nullable [] findFrame(long position) {
+    synchronized (this) {
+      byte[] frame = recentFrames.get(position);
+      if (frame != null) {
+        return frame;
+      }
+    }
     databaseLock.readLock().lock();
     try {
       return database == null ? null : database.get(readOptions, Longs.toByteArray(position));

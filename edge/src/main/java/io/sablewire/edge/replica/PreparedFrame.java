@@ -2,21 +2,21 @@ package io.sablewire.edge.replica;
 
 import com.google.common.collect.EnumMultiset;
 import com.google.common.collect.Multiset;
-import io.sablewire.core.keys.KeyRange;
+import com.google.protobuf.ByteString;
 import io.sablewire.core.model.DnsName;
 import io.sablewire.core.plan.ScopeKind;
-import io.sablewire.core.store.BatchGuard;
-import io.sablewire.core.store.BuildRecord;
 import io.sablewire.core.store.DomainState;
-import io.sablewire.core.store.EdgeBatch;
-import io.sablewire.core.store.Mutation;
 import io.sablewire.store.format.FormatException;
 import io.sablewire.store.format.Frames;
-import io.sablewire.store.format.StoreCodec;
 import io.sablewire.store.proto.LogFormat.Batch;
 import io.sablewire.store.proto.LogFormat.LogRecord;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.WriteBatch;
@@ -24,24 +24,25 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One frame, decoded and guarded, as one atomic write. It depends only on the replica and the
- * frame, so malformed content is skipped identically on every node.
+ * One frame, decoded and guarded, which readers see atomically. It depends only on the replica and
+ * the frame, so malformed content is skipped identically on every node.
+ *
+ * <p>A frame of many domains is split by domain among threads, and the cursor is written last.
+ * Domains share no keys, and after a crash {@link BatchGroup} skips those that were written.
  */
 final class PreparedFrame implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(PreparedFrame.class);
+  private static final int MIN_BATCHES_PER_GROUP = 48;
+  private static final int MAX_GROUP_COUNT =
+      Math.clamp(Runtime.getRuntime().availableProcessors(), 1, 4);
 
   private final Replica replica;
-  private final ReplicaSnapshot snapshot;
-  private final Map<DnsName, DomainState> uncommittedStates;
   private final LogCursor cursor;
-  private final WriteBatch writes = new WriteBatch();
+  private final WriteBatch cursorWrites = new WriteBatch();
+  private final List<BatchGroup> groups = new ArrayList<>();
   private final Map<DnsName, DomainState> acceptedStates = new HashMap<>();
-  private final Multiset<ScopeKind> newBuilds = EnumMultiset.create(ScopeKind.class);
   private LogRecord record = LogRecord.getDefaultInstance();
-  private int acceptedCount;
-  private int rejectedCount;
   private int malformedCount;
-  private long keyCount;
 
   /**
    * Prepares the intact {@code frame}.
@@ -52,15 +53,26 @@ final class PreparedFrame implements AutoCloseable {
   PreparedFrame(
       Replica replica, ReplicaSnapshot snapshot, @Nullable PreparedFrame previous, byte[] frame) {
     this.replica = replica;
-    this.snapshot = snapshot;
-    uncommittedStates = previous == null ? Map.of() : previous.acceptedStates;
     cursor = (previous == null ? snapshot.getCursor() : previous.cursor).advance(frame);
     try {
       checkFormatVersion(frame);
-      addFrame(frame);
-    } catch (RocksDBException e) {
+      addBatches(
+          decodeBatches(frame, snapshot),
+          snapshot,
+          previous == null ? Map.of() : previous.acceptedStates,
+          cursor.position());
+    } catch (ReplicaException e) {
       close();
-      throw replica.recordFailure("prepare position=" + cursor.position(), e);
+      throw e;
+    }
+  }
+
+  /** Prepares batches of a later position. Committing them leaves the cursor unchanged. */
+  PreparedFrame(Replica replica, PriorityBatches batches) {
+    this.replica = replica;
+    cursor = replica.getCursor();
+    try {
+      addBatches(batches.batches(), replica.getWriterSnapshot(), Map.of(), batches.position());
     } catch (ReplicaException e) {
       close();
       throw e;
@@ -73,24 +85,27 @@ final class PreparedFrame implements AutoCloseable {
   }
 
   AppliedFrame commitFrame() {
-    try {
-      replica.commitBatch(writes, cursor);
-    } catch (RocksDBException e) {
-      throw replica.recordFailure("apply position=" + cursor.position(), e);
+    if (groups.size() > 1) {
+      runInParallel(index -> replica.writeBatch(groups.get(index).writes));
+    }
+    replica.commitBatch(cursorWrites, cursor);
+    List<Batch> acceptedBatches = new ArrayList<>();
+    Multiset<ScopeKind> newBuilds = EnumMultiset.create(ScopeKind.class);
+    int rejectedCount = 0;
+    for (BatchGroup group : groups) {
+      acceptedBatches.addAll(group.acceptedBatches);
+      newBuilds.addAll(group.newBuilds);
+      rejectedCount += group.rejectedCount;
+      malformedCount += group.malformedCount;
     }
     return new AppliedFrame(
-        record,
-        acceptedStates.values(),
-        newBuilds,
-        acceptedCount,
-        rejectedCount,
-        malformedCount,
-        keyCount);
+        record, acceptedStates.values(), newBuilds, acceptedBatches, rejectedCount, malformedCount);
   }
 
   @Override
   public void close() {
-    writes.close();
+    groups.forEach(group -> group.writes.close());
+    cursorWrites.close();
   }
 
   private void checkFormatVersion(byte[] frame) {
@@ -103,77 +118,53 @@ final class PreparedFrame implements AutoCloseable {
     }
   }
 
-  private void addFrame(byte[] frame) throws RocksDBException {
+  private List<Batch> decodeBatches(byte[] frame, ReplicaSnapshot snapshot) {
+    List<Batch> batches = new ArrayList<>();
     try {
       record = Frames.decodeFrame(frame);
-      addBatches(record);
+      batches.addAll(record.getBatchesList());
       if (record.hasFragment()) {
-        addBatches(
-            Frames.parseRecord(
-                FragmentAssembler.addFragment(record.getFragment(), snapshot, writes)));
+        ByteString payload =
+            FragmentAssembler.addFragment(record.getFragment(), snapshot, cursorWrites);
+        batches.addAll(Frames.parseRecord(payload).getBatchesList());
       }
     } catch (FormatException e) {
-      skipMalformed(e);
+      malformedCount++;
+      LOG.warn("Skipping content at position={}: {}", cursor.position(), e.getMessage());
+    } catch (RocksDBException e) {
+      throw replica.recordFailure("prepare position=" + cursor.position(), e);
     }
+    return batches;
   }
 
-  private void addBatches(LogRecord batches) throws RocksDBException {
-    for (Batch message : batches.getBatchesList()) {
-      try {
-        addBatch(StoreCodec.decodeBatch(message));
-      } catch (FormatException e) {
-        skipMalformed(e);
-      }
+  private void addBatches(
+      List<Batch> batches,
+      ReplicaSnapshot snapshot,
+      Map<DnsName, DomainState> uncommittedStates,
+      long position) {
+    int groupCount = Math.clamp(batches.size() / MIN_BATCHES_PER_GROUP, 1, MAX_GROUP_COUNT);
+    List<List<Batch>> groupBatches = new ArrayList<>();
+    for (int index = 0; index < groupCount; index++) {
+      WriteBatch writes = groupCount == 1 ? cursorWrites : new WriteBatch();
+      groups.add(new BatchGroup(replica, snapshot, uncommittedStates, position, writes));
+      groupBatches.add(new ArrayList<>());
     }
+    for (Batch batch : batches) {
+      int hash = batch.getState().getDomain().hashCode();
+      groupBatches.get(Math.floorMod(hash, groupCount)).add(batch);
+    }
+    runInParallel(index -> groups.get(index).addBatches(groupBatches.get(index)));
+    groups.forEach(group -> acceptedStates.putAll(group.acceptedStates));
   }
 
-  private void skipMalformed(FormatException error) {
-    if (malformedCount++ == 0) {
-      LOG.warn("Skipping content at position={}: {}", cursor.position(), error.getMessage());
+  /** Runs {@code task} for each group's index, and returns or throws once all have ended. */
+  private void runInParallel(IntConsumer task) {
+    CompletableFuture<?>[] results = new CompletableFuture<?>[groups.size()];
+    for (int i = groups.size() - 1; i >= 0; i--) {
+      int index = i;
+      Executor executor = index == 0 ? Runnable::run : FrameApplier.WORKERS;
+      results[index] = CompletableFuture.runAsync(() -> task.accept(index), executor);
     }
-  }
-
-  private void addBatch(EdgeBatch batch) throws RocksDBException {
-    DnsName domain = batch.domain();
-    DomainState current = acceptedStates.getOrDefault(domain, uncommittedStates.get(domain));
-    if (current == null) {
-      current = StoreCodec.decodeState(snapshot.readState(domain));
-    }
-    if (!BatchGuard.accepts(current, batch)) {
-      rejectedCount++;
-      return;
-    }
-    for (Mutation mutation : batch.mutations()) {
-      switch (mutation) {
-        case Mutation.Put put -> writes.put(put.key().array(), put.value().array());
-        case Mutation.Delete delete -> writes.delete(delete.key().array());
-        case Mutation.DeleteRange(KeyRange range) ->
-            writes.deleteRange(range.from().array(), range.to().array());
-      }
-    }
-    DomainState state = batch.state();
-    writes.put(
-        ReplicaKeys.getStateKey(domain).array(),
-        StoreCodec.encodeState(state).toBuilder()
-            .setPosition(cursor.position())
-            .build()
-            .toByteArray());
-    if (state.hasOpenWork() && !current.hasOpenWork()) {
-      writes.put(ReplicaKeys.getOpenWorkKey(domain).array(), new byte[0]);
-    } else if (current.hasOpenWork() && !state.hasOpenWork()) {
-      writes.delete(ReplicaKeys.getOpenWorkKey(domain).array());
-    }
-    for (BuildRecord build : batch.builds()) {
-      if (build.sequence() == state.sequence()) {
-        newBuilds.add(build.scope());
-      }
-      writes.put(
-          replica.builds,
-          ReplicaKeys.getBuildKey(build.zoneId(), build.sequence()),
-          StoreCodec.encodeBuild(build).toByteArray());
-    }
-    acceptedStates.put(domain, state);
-    acceptedCount++;
-    keyCount += batch.mutations().size();
+    FrameApplier.getResult(CompletableFuture.allOf(results));
   }
 }

@@ -23,7 +23,7 @@ import org.rocksdb.WriteBatch;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One open RocksDB replica. One thread writes; any thread reads through snapshots. */
+/** One open RocksDB replica. One thread commits; any thread reads through snapshots. */
 public final class Replica implements AutoCloseable {
   /** The version of the layout in {@link ReplicaKeys}. */
   static final int FORMAT_VERSION = 1;
@@ -118,26 +118,40 @@ public final class Replica implements AutoCloseable {
     return current;
   }
 
+  /** Writes {@code batch}, which readers see after the next commit. Calls may be concurrent. */
+  void writeBatch(WriteBatch batch) {
+    try {
+      database.write(
+          batch.hasDeleteRange() ? settings.rangeDeleteWrite : settings.replicaWrite, batch);
+    } catch (RocksDBException e) {
+      throw recordFailure("write after position=" + getCursor().position(), e);
+    }
+  }
+
   /** Writes {@code batch} atomically with {@code cursor}, and publishes the result to readers. */
-  void commitBatch(WriteBatch batch, LogCursor cursor) throws RocksDBException {
+  void commitBatch(WriteBatch batch, LogCursor cursor) {
     ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES).putInt(FORMAT_VERSION);
-    batch.put(
-        ReplicaKeys.HEADER,
-        header.putLong(cursor.position()).putInt(cursor.frameChecksum()).array());
-    database.write(settings.replicaWrite, batch);
+    try {
+      batch.put(
+          ReplicaKeys.HEADER,
+          header.putLong(cursor.position()).putInt(cursor.frameChecksum()).array());
+    } catch (RocksDBException e) {
+      throw recordFailure("write the header of position=" + cursor.position(), e);
+    }
+    writeBatch(batch);
     ReplicaSnapshot previous = current;
     current = createSnapshot(cursor);
     previous.close();
     if (System.nanoTime() - lastFlushNanos > FLUSH_PERIOD.toNanos()) {
       lastFlushNanos = System.nanoTime();
-      startFlush();
+      flushMemtables(false);
     }
   }
 
-  private void startFlush() {
+  private void flushMemtables(boolean waits) {
     // Without allowWriteStall, the call would block until compaction has caught up.
     try (FlushOptions options =
-        new FlushOptions().setWaitForFlush(false).setAllowWriteStall(true)) {
+        new FlushOptions().setWaitForFlush(waits).setAllowWriteStall(true)) {
       database.flush(options, handles);
     } catch (RocksDBException e) {
       LOG.warn("{}", recordFailure("flush the replica", e).getMessage());
@@ -206,6 +220,8 @@ public final class Replica implements AutoCloseable {
   @Override
   public void close() {
     isClosing = true;
+    // RocksDB's own flush at shutdown can be cancelled if it queues behind another.
+    flushMemtables(true);
     database.cancelAllBackgroundWork(false);
     current.close();
     openSnapshots.arriveAndAwaitAdvance();

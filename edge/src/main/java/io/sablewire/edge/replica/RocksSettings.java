@@ -32,6 +32,9 @@ public final class RocksSettings {
   // atomic flush, and the start-up barrier hides that state (journal/edge-apply.md).
   final WriteOptions replicaWrite =
       new WriteOptions().setDisableWAL(true).setMemtableInsertHintPerBatch(true);
+  // RocksDB shares one insert hint between the skip lists of keys and of range deletes, which
+  // corrupts them in a concurrent insert (journal/edge-apply.md).
+  final WriteOptions rangeDeleteWrite = new WriteOptions().setDisableWAL(true);
   final WriteOptions frameWrite = new WriteOptions();
 
   /** Half of {@code memoryBytes} is block cache, and the rest bounds the write buffers. */
@@ -47,6 +50,8 @@ public final class RocksSettings {
             .setMaxBackgroundJobs(Math.clamp(memoryBytes / (64 * MIB), 2, 6))
             .setMaxFileOpeningThreads(2)
             .setAtomicFlush(true)
+            // Concurrent writes do not wait for each other. No snapshot is taken while one runs.
+            .setUnorderedWrite(true)
             .setAvoidUnnecessaryBlockingIO(true)
             .setBytesPerSync(MIB)
             .setMaxLogFileSize(4 * MIB)

@@ -36,7 +36,9 @@ final class DigestChecker {
     if (record.hasDigestVerdict() && round != null) {
       checkVerdict(round, record.getDigestVerdict());
     }
-    if (record.hasDigestRequest() && (round == null || round.digest().isDone())) {
+    if (record.hasDigestRequest()
+        && !status.store.isAheadOfCursor()
+        && (round == null || round.digest().isDone())) {
       try {
         round = startRound(status.store.openSnapshot(), record.getDigestRequest());
       } catch (NotServingException e) {

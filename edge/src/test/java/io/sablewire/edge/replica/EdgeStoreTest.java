@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Iterables;
 import com.google.common.io.MoreFiles;
+import com.google.protobuf.ByteString;
 import io.sablewire.core.keys.EdgeKeys;
 import io.sablewire.core.keys.KeyRange;
 import io.sablewire.core.model.Bytes;
@@ -23,6 +24,7 @@ import io.sablewire.core.store.Mutation;
 import io.sablewire.runtime.UsageException;
 import io.sablewire.store.format.Frames;
 import io.sablewire.store.format.StoreCodec;
+import io.sablewire.store.proto.LogFormat.Batch;
 import io.sablewire.store.proto.LogFormat.Build;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -36,6 +38,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -88,6 +91,55 @@ final class EdgeStoreTest {
     List<Integer> acceptedCounts = new ArrayList<>();
     store.applyFrames(frames, applied -> acceptedCounts.add(applied.acceptedCount()));
     assertThat(acceptedCounts).containsExactly(1, 1, 0, 1, 0, 1, 0, 0, 1);
+  }
+
+  @Test
+  void keepsEachDomainsOrderInAFrameOfManyDomains() {
+    List<EdgeBatch> batches = new ArrayList<>();
+    for (int zoneId = 1; zoneId <= 300; zoneId++) {
+      String domain = "zone-" + zoneId + ".test";
+      batches.add(createBatch(domain, 1, createPuts(zoneId, 2, 8)));
+      batches.add(createBatch(domain, 2, List.of(new Mutation.Delete(createKey(zoneId, 0)))));
+    }
+    assertThat(applyBatches(batches.toArray(EdgeBatch[]::new)).acceptedCount()).isEqualTo(600);
+    reopenStore();
+    assertThat(listKeys())
+        .isEqualTo(LongStream.rangeClosed(1, 300).mapToObj(id -> createKey(id, 1)).toList());
+  }
+
+  @Test
+  void appliesPriorityBatchesOnlyToDomainsThatLackNoEarlierBatch() {
+    EdgeBatch small = createBatch("a.test", 1, createPuts(1, 1, 8));
+    EdgeBatch afterBulk =
+        createBatch("giant.test", 2, List.of(new Mutation.Delete(createKey(2, 0))));
+    applyPriorityBatches(2, small, afterBulk);
+    assertThat(listKeys()).containsExactly(createKey(1, 0));
+    assertThat(store.getCursor().position()).isZero();
+
+    applyBatches(createBatch("giant.test", 1, createPuts(2, 2, 8)));
+    assertThat(store.isAheadOfCursor()).isTrue();
+    assertThat(applyBatches(small, afterBulk).acceptedCount()).isEqualTo(1);
+    assertThat(store.isAheadOfCursor()).isFalse();
+    assertThat(listKeys()).containsExactly(createKey(1, 0), createKey(2, 1));
+  }
+
+  @Test
+  void skipsABatchThatPrecedesItsParentEvenIfTheParentWasAppliedWithPriority() {
+    EdgeBatch parent = createBatch("a.test", 1, createPuts(1, 1, 8));
+    applyPriorityBatches(2, parent);
+    reopenStore();
+    applyBatches(createBatch("a.test", 2, createPuts(1, 5, 8)));
+    applyBatches(parent);
+    assertThat(listKeys()).containsExactly(createKey(1, 0));
+  }
+
+  private void applyPriorityBatches(long position, EdgeBatch... batches) {
+    List<Batch> messages =
+        Arrays.stream(batches)
+            .map(batch -> Frames.parseRecord(ByteString.copyFrom(StoreCodec.encodeRecord(batch))))
+            .map(record -> record.getBatches(0))
+            .toList();
+    store.applyPriorityBatches(new PriorityBatches(position, messages));
   }
 
   @Test

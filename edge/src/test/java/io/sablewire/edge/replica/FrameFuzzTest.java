@@ -38,8 +38,10 @@ final class FrameFuzzTest {
 
   @BeforeAll
   static void disableWarningsAboutSkippedFrames() {
-    ((ch.qos.logback.classic.Logger) LoggerFactory.getLogger(PreparedFrame.class))
-        .setLevel(ch.qos.logback.classic.Level.ERROR);
+    for (Class<?> type : List.of(PreparedFrame.class, BatchGroup.class)) {
+      ((ch.qos.logback.classic.Logger) LoggerFactory.getLogger(type))
+          .setLevel(ch.qos.logback.classic.Level.ERROR);
+    }
   }
 
   @Test
