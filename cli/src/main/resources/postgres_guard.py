@@ -27,6 +27,7 @@ import urllib3
 
 CAUGHT_UP_MARKER = "guard-caught-up"
 POLL_SECONDS = 0.05
+WATCH_SECONDS = 0.1
 PROMOTION_TIMEOUT_SECONDS = 5
 FREEZE_TIMEOUT_SECONDS = 1
 PRIMARY_FREEZE_TIMEOUT_SECONDS = 2.5
@@ -206,7 +207,7 @@ def reinitialize_after_lost_wal(shard: Shard) -> None:
     credentials = "{username}:{password}".format(**rest["authentication"])
     config = {**shard.config, "restapi": {"auth": credentials}}
     while True:
-        time.sleep(PEER_CHECK_SECONDS)
+        time.sleep(PEER_CHECK_SECONDS * shard.timeout_factor)
         if has_lost_wal(shard):
             log("the primary has removed WAL that this standby needs; reinitializing")
             with suppress(urllib3.exceptions.HTTPError):
@@ -225,7 +226,7 @@ def stop_postgres(shard: Shard) -> None:
 def stop_deposed_primary(shard: Shard) -> None:
     """Stops this primary once another runs on a later timeline, whatever Patroni is doing."""
     while True:
-        time.sleep(PEER_CHECK_SECONDS)
+        time.sleep(PEER_CHECK_SECONDS * shard.timeout_factor)
         own = shard.read_state(shard.name) if shard.is_primary() else None
         if own and not own.is_standby:
             for peer in map(shard.read_state, shard.peers):
@@ -247,8 +248,9 @@ def watch_patroni(shard: Shard, patroni_pid: int, heartbeat_pipe: int) -> None:
     last_running_time = time.monotonic()
     # Counts only the time in which both processes ran, from Patroni's first cycle on.
     silent_seconds: float | None = None
+    poll_seconds = WATCH_SECONDS * shard.timeout_factor
     while True:
-        if select.select([heartbeat_pipe], [], [], POLL_SECONDS)[0]:
+        if select.select([heartbeat_pipe], [], [], poll_seconds)[0]:
             if not os.read(heartbeat_pipe, 4096):
                 break
             silent_seconds = 0
@@ -258,7 +260,7 @@ def watch_patroni(shard: Shard, patroni_pid: int, heartbeat_pipe: int) -> None:
             stop_postgres(shard)
         if not is_suspended(patroni_pid):
             last_running_time = time.monotonic()
-            silent_seconds = None if silent_seconds is None else silent_seconds + POLL_SECONDS
+            silent_seconds = None if silent_seconds is None else silent_seconds + poll_seconds
         elif frozen_seconds > FREEZE_TIMEOUT_SECONDS:
             stop_postgres(shard)
         if silent_seconds and silent_seconds > CYCLE_TIMEOUT_SECONDS * shard.timeout_factor:

@@ -6,6 +6,7 @@ import io.sablewire.core.model.Change;
 import io.sablewire.core.model.InvalidInputException;
 import io.sablewire.runtime.KafkaTopics;
 import io.sablewire.runtime.Node;
+import io.sablewire.runtime.Timeouts;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -35,8 +36,8 @@ import org.slf4j.LoggerFactory;
  */
 final class ChangeConsumer implements Node.Task, ConsumerRebalanceListener {
   private static final Logger LOG = LoggerFactory.getLogger(ChangeConsumer.class);
-  private static final Duration POLL_TIMEOUT = Duration.ofMillis(20);
-  private static final Duration COMMIT_INTERVAL = Duration.ofMillis(250);
+  private static final Duration POLL_TIMEOUT = Timeouts.scaleMillis(100);
+  private static final Duration COMMIT_INTERVAL = Timeouts.scaleMillis(250);
   private static final Duration LEAVE_TIMEOUT = Duration.ofSeconds(1);
 
   private final KafkaConsumer<byte[], byte[]> consumer;

@@ -22,15 +22,26 @@ import picocli.CommandLine.Option;
 public final class KafkaOptions {
   private static final Map<String, Object> COMMON_DEFAULTS =
       Map.of(
-          CommonClientConfigs.REQUEST_TIMEOUT_MS_CONFIG, "2000",
-          CommonClientConfigs.SOCKET_CONNECTION_SETUP_TIMEOUT_MS_CONFIG, "1000",
-          CommonClientConfigs.SOCKET_CONNECTION_SETUP_TIMEOUT_MAX_MS_CONFIG, "3000",
-          CommonClientConfigs.RECONNECT_BACKOFF_MS_CONFIG, "25",
-          CommonClientConfigs.RECONNECT_BACKOFF_MAX_MS_CONFIG, "250",
-          CommonClientConfigs.RETRY_BACKOFF_MS_CONFIG, "20",
-          CommonClientConfigs.RETRY_BACKOFF_MAX_MS_CONFIG, "100",
-          CommonClientConfigs.METADATA_MAX_AGE_CONFIG, "5000",
-          CommonClientConfigs.ENABLE_METRICS_PUSH_CONFIG, "false");
+          CommonClientConfigs.REQUEST_TIMEOUT_MS_CONFIG,
+          scaleMillis(2000),
+          CommonClientConfigs.SOCKET_CONNECTION_SETUP_TIMEOUT_MS_CONFIG,
+          scaleMillis(1000),
+          CommonClientConfigs.SOCKET_CONNECTION_SETUP_TIMEOUT_MAX_MS_CONFIG,
+          scaleMillis(3000),
+          CommonClientConfigs.RECONNECT_BACKOFF_MS_CONFIG,
+          scaleMillis(25),
+          CommonClientConfigs.RECONNECT_BACKOFF_MAX_MS_CONFIG,
+          scaleMillis(250),
+          CommonClientConfigs.RETRY_BACKOFF_MS_CONFIG,
+          scaleMillis(20),
+          CommonClientConfigs.RETRY_BACKOFF_MAX_MS_CONFIG,
+          scaleMillis(100),
+          CommonClientConfigs.METADATA_MAX_AGE_CONFIG,
+          scaleMillis(5000),
+          CommonClientConfigs.METRIC_REPORTER_CLASSES_CONFIG,
+          "",
+          CommonClientConfigs.ENABLE_METRICS_PUSH_CONFIG,
+          "false");
 
   private static final Map<String, Object> PRODUCER_DEFAULTS =
       Map.of(
@@ -45,18 +56,27 @@ public final class KafkaOptions {
 
   private static final Map<String, Object> CONSUMER_DEFAULTS =
       Map.of(
-          ConsumerConfig.KEY_DESERIALIZER_CLASS_CONFIG, ByteArrayDeserializer.class,
-          ConsumerConfig.VALUE_DESERIALIZER_CLASS_CONFIG, ByteArrayDeserializer.class,
-          ConsumerConfig.ENABLE_AUTO_COMMIT_CONFIG, "false",
-          ConsumerConfig.ALLOW_AUTO_CREATE_TOPICS_CONFIG, "false",
-          ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "earliest",
-          ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG, "250",
-          ConsumerConfig.MAX_POLL_RECORDS_CONFIG, "5000",
+          ConsumerConfig.KEY_DESERIALIZER_CLASS_CONFIG,
+          ByteArrayDeserializer.class,
+          ConsumerConfig.VALUE_DESERIALIZER_CLASS_CONFIG,
+          ByteArrayDeserializer.class,
+          ConsumerConfig.ENABLE_AUTO_COMMIT_CONFIG,
+          "false",
+          ConsumerConfig.ALLOW_AUTO_CREATE_TOPICS_CONFIG,
+          "false",
+          ConsumerConfig.AUTO_OFFSET_RESET_CONFIG,
+          "earliest",
+          ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG,
+          scaleMillis(250),
+          ConsumerConfig.MAX_POLL_RECORDS_CONFIG,
+          "5000",
           // Brokers must allow this in group.min.session.timeout.ms.
-          ConsumerConfig.SESSION_TIMEOUT_MS_CONFIG, "2000",
-          ConsumerConfig.HEARTBEAT_INTERVAL_MS_CONFIG, "200",
+          ConsumerConfig.SESSION_TIMEOUT_MS_CONFIG,
+          scaleMillis(2000),
+          ConsumerConfig.HEARTBEAT_INTERVAL_MS_CONFIG,
+          scaleMillis(200),
           ConsumerConfig.PARTITION_ASSIGNMENT_STRATEGY_CONFIG,
-              CooperativeStickyAssignor.class.getName());
+          CooperativeStickyAssignor.class.getName());
 
   @Option(
       names = "--kafka-bootstrap",
@@ -98,6 +118,10 @@ public final class KafkaOptions {
   /** Group members add {@code group.id}; the session timeout and assignor are already set. */
   public Properties createConsumerProperties(String clientId) {
     return createProperties(clientId, CONSUMER_DEFAULTS);
+  }
+
+  private static String scaleMillis(long millis) {
+    return Long.toString(Timeouts.scaleMillis(millis).toMillis());
   }
 
   private Properties createProperties(String clientId, Map<String, Object> defaults) {

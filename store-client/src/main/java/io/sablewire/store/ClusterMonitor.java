@@ -4,6 +4,7 @@ import com.google.common.base.Stopwatch;
 import com.google.common.base.Ticker;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.net.HostAndPort;
+import io.sablewire.runtime.Timeouts;
 import io.sablewire.store.proto.StoreRpc.Report;
 import io.sablewire.store.proto.StoreRpc.Site;
 import java.time.Duration;
@@ -25,15 +26,15 @@ import org.jspecify.annotations.Nullable;
 /** Merges the reports that the roots push into one view of all edge nodes. Thread-safe. */
 public final class ClusterMonitor implements AutoCloseable {
   /** A node that has been silent for this long counts as unreachable. */
-  public static final Duration UNREACHABLE_TIMEOUT = Duration.ofMillis(1500);
+  public static final Duration UNREACHABLE_TIMEOUT = Timeouts.scaleMillis(1500);
 
   /** Reads leave a root that is silent for this long, or this far behind another root. */
-  private static final Duration FAILOVER_TIMEOUT = Duration.ofMillis(300);
+  private static final Duration FAILOVER_TIMEOUT = Timeouts.scaleMillis(300);
 
   /** How long status waits for the descendants of a lost node, which still answer, to reattach. */
   private static final Duration REATTACH_TIMEOUT = Duration.ofSeconds(1);
 
-  private static final long MAINTENANCE_PERIOD_MILLIS = 100;
+  private static final long MAINTENANCE_PERIOD_MILLIS = Timeouts.scaleMillis(100).toMillis();
   private static final Comparator<Site> SITE_PRECEDENCE =
       Comparator.comparing(Site::getIsReachable).thenComparingLong(Site::getPosition);
 

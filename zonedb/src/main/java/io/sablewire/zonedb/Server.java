@@ -3,11 +3,12 @@ package io.sablewire.zonedb;
 import com.google.common.net.HostAndPort;
 import java.net.ConnectException;
 import java.sql.Connection;
+import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.sql.Statement;
 import java.time.Duration;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.PGProperty;
 import org.postgresql.ds.PGSimpleDataSource;
@@ -18,6 +19,10 @@ import org.slf4j.LoggerFactory;
 final class Server implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Server.class);
   private static final Duration PROBE_INTERVAL = Duration.ofMillis(100);
+
+  /** While a primary answers. Two such intervals are shorter than any promotion. */
+  private static final Duration STABLE_PROBE_INTERVAL = Duration.ofMillis(400);
+
   private static final SessionProfile PROBE_PROFILE =
       new SessionProfile("probe", 1, Duration.ofSeconds(2), Map.of());
   private static final String PROBE_QUERY =
@@ -43,17 +48,21 @@ final class Server implements AutoCloseable {
   private final Thread prober;
   private volatile @Nullable Role role;
   private volatile @Nullable SQLException lastError;
+  private volatile long lastProbeNanos;
   private volatile boolean isClosed;
 
-  /** Creates a server whose probe thread calls {@code listener} when its role changes. */
-  Server(DatabaseUrl url, HostAndPort address, Runnable listener) {
+  /**
+   * Creates a server whose probe thread calls {@code listener} when its role changes, and probes
+   * less often while {@code isShardStable} is true.
+   */
+  Server(DatabaseUrl url, HostAndPort address, Runnable listener, BooleanSupplier isShardStable) {
     this.url = url;
     this.address = address;
     prober =
         Thread.ofPlatform()
             .daemon()
             .name("database-probe-" + address)
-            .unstarted(() -> runProbes(listener));
+            .unstarted(() -> runProbes(listener, isShardStable));
   }
 
   void startProbing() {
@@ -67,6 +76,15 @@ final class Server implements AutoCloseable {
   /** Returns the role in the last probe, or null if the server did not answer it. */
   @Nullable Role getRole() {
     return role;
+  }
+
+  /** Returns whether this server has just answered as a primary. */
+  boolean isResponsivePrimary() {
+    Role current = role;
+    return current != null
+        && current.isPrimary()
+        && System.nanoTime() - lastProbeNanos
+            < STABLE_PROBE_INTERVAL.plus(PROBE_INTERVAL).toNanos();
   }
 
   /** Returns whether the last probe was refused because the server is stopped or restarting. */
@@ -89,19 +107,19 @@ final class Server implements AutoCloseable {
     source.setPrepareThreshold(1);
   }
 
-  private void runProbes(Runnable listener) {
+  private void runProbes(Runnable listener, BooleanSupplier isShardStable) {
     PGSimpleDataSource source = new PGSimpleDataSource();
     configureDataSource(source, PROBE_PROFILE);
     try {
       while (!isClosed) {
         try (Connection connection = source.getConnection();
-            Statement statement = connection.createStatement()) {
+            PreparedStatement statement = connection.prepareStatement(PROBE_QUERY)) {
           while (!isClosed) {
-            try (ResultSet row = statement.executeQuery(PROBE_QUERY)) {
+            try (ResultSet row = statement.executeQuery()) {
               row.next();
               updateRole(new Role(row.getInt(1)), null, listener);
             }
-            Thread.sleep(PROBE_INTERVAL);
+            Thread.sleep(isShardStable.getAsBoolean() ? STABLE_PROBE_INTERVAL : PROBE_INTERVAL);
           }
         } catch (SQLException e) {
           updateRole(null, e, listener);
@@ -115,6 +133,7 @@ final class Server implements AutoCloseable {
 
   private void updateRole(@Nullable Role next, @Nullable SQLException error, Runnable listener) {
     String previous = toString();
+    lastProbeNanos = System.nanoTime();
     role = next;
     lastError = error;
     if (!previous.equals(toString())) {

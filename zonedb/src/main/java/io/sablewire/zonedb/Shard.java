@@ -34,7 +34,10 @@ public final class Shard implements AutoCloseable {
 
   Shard(int index, DatabaseUrl url) {
     this.index = index;
-    servers = url.servers().stream().map(host -> new Server(url, host, this::updateRoles)).toList();
+    servers =
+        url.servers().stream()
+            .map(host -> new Server(url, host, this::updateRoles, this::isStable))
+            .toList();
     servers.forEach(Server::startProbing);
   }
 
@@ -102,6 +105,10 @@ public final class Shard implements AutoCloseable {
   private SQLException createUnavailableException(@Nullable SQLException cause) {
     return new SQLTransientConnectionException(
         "No connection to database shard=%d: %s".formatted(index, servers), "08001", cause);
+  }
+
+  private boolean isStable() {
+    return servers.stream().anyMatch(Server::isResponsivePrimary);
   }
 
   private synchronized void updateRoles() {

@@ -31,6 +31,8 @@ record EtcdDriver(NodeContext context) implements RoleDriver {
     ClusterLayout layout = context.layout();
     int factor = context.computeTimeoutFactor();
     List<String> command = new ArrayList<>();
+    // Idle threads of the Go scheduler spin after each wake-up, and etcd has almost no load.
+    command.addAll(List.of("env", "GOMAXPROCS=1"));
     command.add(Installation.findFailoverTools().resolve("usr/bin/etcd").toString());
     command.add("--name=" + context.node().name());
     command.add("--data-dir=" + context.getDataDirectory());

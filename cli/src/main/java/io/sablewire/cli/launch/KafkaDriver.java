@@ -159,7 +159,6 @@ public record KafkaDriver(NodeContext context) implements RoleDriver {
 
   private Map<String, Object> createProperties() throws IOException {
     NodeSpec node = context.node();
-    boolean isSmall = context.layout().small();
     int replicaCount = Math.min(3, context.layout().findNodes(Role.LOG).size());
     String listeners =
         "CLIENT://"
@@ -187,7 +186,13 @@ public record KafkaDriver(NodeContext context) implements RoleDriver {
     properties.put("offsets.topic.replication.factor", replicaCount);
     properties.put("offsets.topic.num.partitions", 1);
     properties.put("replica.fetch.max.bytes", KafkaTopics.MAX_RECORD_BYTES);
-    properties.put("num.replica.fetchers", isSmall ? 1 : 2);
+    boolean needsFewThreads = context.layout().small() || context.isOversubscribed();
+    properties.put("num.replica.fetchers", needsFewThreads ? 1 : 2);
+    if (needsFewThreads) {
+      properties.put("num.network.threads", 1);
+      properties.put("num.io.threads", 3);
+      properties.put("group.coordinator.threads", 1);
+    }
     properties.put("log.cleaner.dedupe.buffer.size", 8 << 20);
     // Per partition, so that all partitions together fill about a quarter of the disk.
     long diskBytes = Files.getFileStore(context.getDirectory()).getTotalSpace();
@@ -208,10 +213,10 @@ public record KafkaDriver(NodeContext context) implements RoleDriver {
     // A single broker has no replacement, so fencing it quickly gains nothing.
     int factor = findControllers().size() == 1 ? 4 : context.computeTimeoutFactor();
     properties.put("broker.session.timeout.ms", 1500 * factor);
-    properties.put("broker.heartbeat.interval.ms", 200);
+    properties.put("broker.heartbeat.interval.ms", 200 * factor);
     properties.put("replica.lag.time.max.ms", 2000 * factor);
-    properties.put("replica.fetch.wait.max.ms", 250);
-    properties.put("replica.fetch.backoff.ms", 50);
+    properties.put("replica.fetch.wait.max.ms", 250 * factor);
+    properties.put("replica.fetch.backoff.ms", 50 * factor);
     properties.put("replica.socket.timeout.ms", 1500 * factor);
     properties.put("controller.quorum.fetch.timeout.ms", 1000 * factor);
     properties.put("controller.quorum.request.timeout.ms", 1000 * factor);

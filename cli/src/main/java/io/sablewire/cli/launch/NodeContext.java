@@ -1,6 +1,7 @@
 package io.sablewire.cli.launch;
 
 import com.sun.management.OperatingSystemMXBean;
+import io.sablewire.runtime.Timeouts;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
@@ -82,10 +83,14 @@ public record NodeContext(ClusterLayout layout, NodeSpec node, Path clusterDirec
     return layout.small() || (node.relay() && countHostNodes() > 32);
   }
 
+  /** Returns whether the machine has fewer than one core for two nodes. */
+  boolean isOversubscribed() {
+    return Runtime.getRuntime().availableProcessors() * 2L < Math.min(countHostNodes(), 16);
+  }
+
   /** Returns the factor for failure timeouts: processes that share a core stall for longer. */
   int computeTimeoutFactor() {
-    long serverCount = Math.min(countHostNodes(), 16);
-    return Runtime.getRuntime().availableProcessors() * 2L >= serverCount ? 1 : 3;
+    return isOversubscribed() ? 3 : 1;
   }
 
   List<String> createJavaCommand(String mainClass, long maxHeapMegabytes) throws IOException {
@@ -102,13 +107,14 @@ public record NodeContext(ClusterLayout layout, NodeSpec node, Path clusterDirec
     options.add("-Xmx" + Math.min(maxHeapMegabytes, heapLimit) + "m");
     options.add(isCompact ? "-Xms32m" : "-Xms" + Math.min(maxHeapMegabytes, 512) + "m");
     options.add("-XX:+PerfDisableSharedMem");
+    options.add("-D" + Timeouts.FACTOR_PROPERTY + "=" + computeTimeoutFactor());
     if (overrides.stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
       options.addAll(hasSpareCores ? LOW_PAUSE_OPTIONS : List.of("-XX:+UseSerialGC"));
     }
     if (isCompact) {
       options.add("-XX:ActiveProcessorCount=2");
     }
-    if (isCompact || computeTimeoutFactor() > 1) {
+    if (isCompact || isOversubscribed()) {
       options.add("-XX:TieredStopAtLevel=1");
     }
     options.addAll(overrides);

@@ -132,7 +132,9 @@ public record NodeProcess(NodeContext context) {
       if (Instant.now().isAfter(deadline)) {
         return false;
       }
-      Thread.sleep(POLL_INTERVAL.multipliedBy(Math.max(4, context.countHostNodes() / 4)));
+      long intervalCount =
+          Math.max(4L * context.computeTimeoutFactor(), context.countHostNodes() / 4);
+      Thread.sleep(POLL_INTERVAL.multipliedBy(intervalCount));
     }
     return true;
   }

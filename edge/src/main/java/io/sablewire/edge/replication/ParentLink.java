@@ -8,6 +8,7 @@ import io.grpc.ManagedChannel;
 import io.grpc.stub.ClientCallStreamObserver;
 import io.grpc.stub.ClientResponseObserver;
 import io.sablewire.edge.replica.LogCursor;
+import io.sablewire.runtime.Timeouts;
 import io.sablewire.store.format.Frames;
 import io.sablewire.store.proto.ReplicationGrpc;
 import io.sablewire.store.proto.ReplicationRpc.ChildMessage;
@@ -26,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One subscription to a parent: frames come down it, and reports go up. */
 final class ParentLink implements ClientResponseObserver<ChildMessage, ParentMessage> {
-  private static final Duration SILENCE_TIMEOUT = Duration.ofMillis(1200);
+  private static final Duration SILENCE_TIMEOUT = Timeouts.scaleMillis(1200);
   private static final Duration FIRST_MESSAGE_TIMEOUT = Duration.ofSeconds(3);
   private static final int MAX_QUEUED_MESSAGES = 16;
 

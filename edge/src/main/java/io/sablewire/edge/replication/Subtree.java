@@ -1,6 +1,7 @@
 package io.sablewire.edge.replication;
 
 import com.google.common.cache.CacheBuilder;
+import io.sablewire.runtime.Timeouts;
 import io.sablewire.store.ClusterMonitor;
 import io.sablewire.store.proto.StoreRpc.Report;
 import io.sablewire.store.proto.StoreRpc.Site;
@@ -24,7 +25,7 @@ import org.slf4j.LoggerFactory;
  * heartbeats list the sites. Thread-safe.
  */
 public final class Subtree {
-  static final Duration HEARTBEAT_PERIOD = Duration.ofMillis(100);
+  static final Duration HEARTBEAT_PERIOD = Timeouts.scaleMillis(100);
 
   private static final Logger LOG = LoggerFactory.getLogger(Subtree.class);
   private static final long MIN_REPORT_INTERVAL_NANOS = Duration.ofMillis(2).toNanos();

@@ -2,6 +2,7 @@ package io.sablewire.edge.replication;
 
 import com.google.common.net.HostAndPort;
 import io.sablewire.edge.replica.LogCursor;
+import io.sablewire.runtime.Timeouts;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -10,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /** Where a node gets the edge log from: Kafka for a root, a parent for any other node. */
 public interface Upstream extends AutoCloseable {
   /** The longest time that {@link #poll} waits for frames. */
-  Duration POLL_TIMEOUT = Duration.ofMillis(100);
+  Duration POLL_TIMEOUT = Timeouts.scaleMillis(100);
 
   /**
    * The outcome of a poll.
