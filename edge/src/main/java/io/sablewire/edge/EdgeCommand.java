@@ -40,7 +40,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
 /** Runs an edge node: a replica of the store, a relay for other nodes, and a DNS server. */
-@Command(name = "edge", description = "Run an edge node in the foreground.")
+@Command(name = "edge", description = "Runs an edge node in the foreground.")
 public final class EdgeCommand implements Callable<Integer> {
   @Mixin NodeOptions nodeOptions;
   @Mixin KafkaOptions kafka;

@@ -52,6 +52,32 @@ final class ClientCommandsTest {
   }
 
   @Test
+  void resolvesTargetWithoutDotAgainstZone() throws IOException {
+    runCommand("records", "set", domain, "@", "mx", "1 @", "2 mail", "3 mail.other.test")
+        .requireOutput();
+
+    assertThat(runJson("records", "list", domain).path("records"))
+        .map(JsonNode::asText)
+        .containsExactly("1 " + domain + ".", "2 mail." + domain + ".", "3 mail.other.test.");
+  }
+
+  @Test
+  void refusesUnquotedTextWithSpaces() {
+    assertFailure(
+        runCommand("records", "set", domain, "@", "TXT", "v=spf1 -all"), 1, "double quotes");
+  }
+
+  @Test
+  void printsImportWarnings() throws IOException {
+    Path file =
+        Files.writeString(directory.resolve("in.zone"), "www." + domain + " 60 A 192.0.2.1\n");
+
+    assertThat(runCommand("zones", "import", domain, file.toString()).errors())
+        .startsWith("warning: line 1: ");
+    assertFailure(runCommand("zones", "import", domain, file + ".missing"), 1, "No such file");
+  }
+
+  @Test
   void settingValuesAreTyped() throws IOException {
     runCommand(
             "settings",

@@ -279,7 +279,7 @@ final class HttpTransport implements AutoCloseable {
                       url,
                       request.path(),
                       mayHaveDuplicate ? "outcome unknown" : "nothing changed",
-                      cause),
+                      cause == null ? null : cause.getMessage()),
               cause));
     }
 

@@ -72,7 +72,7 @@ record Printer(PrintWriter output, boolean printsJson) {
     }
   }
 
-  private static String formatValue(JsonNode value) {
+  static String formatValue(JsonNode value) {
     if (value.isArray()) {
       return value.valueStream().map(Printer::formatValue).collect(Collectors.joining(", "));
     }

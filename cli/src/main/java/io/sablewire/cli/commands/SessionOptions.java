@@ -114,6 +114,10 @@ final class SessionOptions {
       throw new UsageException("--url needs --token-file or %s", TOKEN_VARIABLE);
     }
     for (String url : urls) {
+      if (!url.matches("https?://[^/]+/?")) {
+        throw new UsageException(
+            "--url %s must have the form https://HOST:PORT or http://HOST:PORT", url);
+      }
       URI uri = URI.create(url);
       if ("http".equals(uri.getScheme())
           && uri.getHost() != null

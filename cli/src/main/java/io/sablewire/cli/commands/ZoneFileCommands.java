@@ -3,12 +3,14 @@ package io.sablewire.cli.commands;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.io.CountingInputStream;
 import java.io.FileDescriptor;
+import java.io.FileInputStream;
 import java.io.FileOutputStream;
 import java.io.FilterInputStream;
 import java.io.FilterOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -54,10 +56,11 @@ final class ZoneFileCommands {
     private void importFile(Session session) throws IOException {
       String zoneId = session.findZone(zone).getId();
       boolean isStandardInput = file.toString().equals(STANDARD_STREAM);
-      long totalBytes = isStandardInput ? 0 : Files.size(file);
+      long totalBytes = isStandardInput ? 0 : file.toFile().length();
       JsonNode reply;
       try (CountingInputStream input =
-              new CountingInputStream(isStandardInput ? System.in : Files.newInputStream(file));
+              new CountingInputStream(
+                  isStandardInput ? System.in : new FileInputStream(file.toFile()));
           ProgressBar progressBar = session.progressBar()) {
         InputStream reportingInput =
             new FilterInputStream(input) {
@@ -70,16 +73,30 @@ final class ZoneFileCommands {
         reply = session.client().importZoneFile(zoneId, reportingInput, importsApex);
       }
       if (!session.printer().printsJson()) {
-        reply
-            .path("skipped")
-            .forEach(
-                skipped ->
-                    session
-                        .errors()
-                        .println("skipped: " + (skipped.isTextual() ? skipped.asText() : skipped)));
-        session.printer().output().printf("Imported %s records%n", reply.path("record_count"));
+        printReport(session, reply);
       }
       session.reportWrite(zoneId, reply, wait);
+    }
+
+    private static void printReport(Session session, JsonNode reply) {
+      PrintWriter errors = session.errors();
+      for (JsonNode skipped : reply.path("skipped")) {
+        errors.printf(
+            "skipped: line %s: %s%n",
+            skipped.path("line"),
+            Printer.formatValue(skipped.path("reason")).replace("?apex=import", "--apex"));
+      }
+      for (JsonNode warning : reply.path("warnings")) {
+        errors.printf(
+            "warning: line %s: %s%n",
+            warning.path("line"), Printer.formatValue(warning.path("message")));
+      }
+      session
+          .printer()
+          .output()
+          .printf(
+              "Imported %s records with %s warnings%n",
+              reply.path("record_count"), reply.path("warning_count"));
     }
   }
 
@@ -125,7 +142,7 @@ final class ZoneFileCommands {
     private static void downloadFile(Session session, String zoneId, Path destination)
         throws IOException {
       try (OutputStream output =
-          new FilterOutputStream(Files.newOutputStream(destination)) {
+          new FilterOutputStream(new FileOutputStream(destination.toFile())) {
             private long byteCount;
 
             @Override

@@ -60,6 +60,14 @@ public final class RdataCodec {
     if (!TEXT_TYPES.contains(type) && tokens.contains("@")) {
       throw createError(type, text, "'@' is not allowed; use a fully qualified name", null);
     }
+    // Clients join the strings of a record, so that v=spf1 -all would be read as v=spf1-all.
+    if (isStringList(type)
+        && tokens.size() > 1
+        && !tokens.getFirst().equals(GENERIC_MARKER)
+        && !tokens.stream().allMatch(token -> token.startsWith("\""))) {
+      throw createError(
+          type, text, "unquoted spaces would be lost; put the text in double quotes", null);
+    }
     return parse(type, tokens, Name.root);
   }
 

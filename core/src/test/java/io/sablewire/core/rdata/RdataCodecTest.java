@@ -25,7 +25,7 @@ class RdataCodecTest {
           AAAA    | ::ffff:192.0.2.1                 | ::ffff:c000:201
           CNAME   | WWW.Example.com                  | www.example.com.
           MX      | 10   Mail.example.com.           | 10 mail.example.com.
-          TXT     | "a; b" c                         | "a; b" "c"
+          TXT     | "a; b"  "c"                      | "a; b" "c"
           TXT     | "é"                              | "\\195\\169"
           TXT     | "\\é \\"x\\" \\\\"               | "\\195\\169 \\"x\\" \\\\"
           TXT     | ""                               | ""
@@ -63,6 +63,7 @@ class RdataCodecTest {
           CNAME   | bücher.example.       | xn--
           CNAME   | @                     | fully qualified
           TXT     | v=DMARC1; p=none      | double quotes
+          TXT     | v=spf1 -all           | unquoted spaces
           TXT     | "open                 | not closed
           TXT     | ''                    | no data
           TXT     | \\# 0                 | no data

@@ -217,7 +217,8 @@ class DnsUpdateTest {
 
   @Test
   void streamsSignedTransferToOwnAccountOnly() throws Exception {
-    String largestRecord = String.join(" ", Collections.nCopies(253, "x".repeat(255)));
+    String largestRecord =
+        String.join(" ", Collections.nCopies(253, "\\\"" + "x".repeat(255) + "\\\""));
     OPERATOR.patchRRsets(zone, formatRRset("a.~", "TXT", largestRecord)).expectStatus(200);
     OPERATOR.patchRRsets(zone, ZoneApiTest.formatManyRRsets("host", 10_000)).expectStatus(200);
 
