@@ -106,12 +106,15 @@ final class BuildWorker implements Node.Task {
               batches.add(built.batch());
             }
           }
+          queue.appendOrder.addBatches(batches);
         });
     for (int i = 0; i < tasks.size(); i++) {
       reportOutcome(tasks.get(i).getRequest(), outcomes.get(i));
     }
     if (!batches.isEmpty()) {
+      queue.appendOrder.awaitParents(batches);
       pool.appender().appendBatches(queue, batches);
+      queue.appendOrder.removeBatches(batches);
     }
   }
 

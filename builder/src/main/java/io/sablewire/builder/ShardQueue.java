@@ -15,6 +15,7 @@ final class ShardQueue {
   /** How often idle workers look for retries that have become due. */
   private static final Duration RETRY_POLL_INTERVAL = Duration.ofMillis(25);
 
+  final AppendOrder appendOrder = new AppendOrder();
   private final WorkQueue queue;
   private final ReentrantLock lock = new ReentrantLock();
   private final Condition targetedReady = lock.newCondition();
