@@ -32,7 +32,7 @@ final class BuilderOptions {
       names = "--sweep-threads",
       paramLabel = "N",
       description = "Threads that scan oversized zones. Default: ${DEFAULT-VALUE}.")
-  int sweepThreadCount = Math.clamp(CORE_COUNT / 4, 1, 6);
+  int sweepThreadCount = Math.clamp(CORE_COUNT / 4, 1, 8);
 
   @Option(
       names = "--sweep-threshold",

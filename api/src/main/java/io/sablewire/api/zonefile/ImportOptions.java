@@ -9,7 +9,7 @@ public final class ImportOptions {
       names = "--import-threads",
       paramLabel = "COUNT",
       description =
-          "Threads that parse zone files. Default: a quarter of the cores, at most 4, and at most"
+          "Threads that parse zone files. Default: a quarter of the cores, at most 8, and at most"
               + " one for each 256 MiB of heap.")
   int threadCount =
       Math.clamp(
@@ -17,7 +17,7 @@ public final class ImportOptions {
               Runtime.getRuntime().availableProcessors() / 4,
               Runtime.getRuntime().maxMemory() >> 28),
           1,
-          4);
+          8);
 
   @Option(
       names = "--spill-space-mib",

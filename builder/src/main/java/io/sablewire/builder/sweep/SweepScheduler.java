@@ -6,6 +6,7 @@ import io.sablewire.builder.BuildScheduler;
 import io.sablewire.builder.BuilderMetrics;
 import io.sablewire.builder.TransientErrors;
 import io.sablewire.core.model.DnsName;
+import io.sablewire.core.queue.SweepWindow;
 import io.sablewire.core.store.DomainState;
 import io.sablewire.core.store.Sweep;
 import io.sablewire.runtime.Backoff;
@@ -105,7 +106,7 @@ public final class SweepScheduler {
             new SweepPacer(store::getLoad, options.maxKeysPerSecond()),
             scheduler,
             options.scanThreads(),
-            3 * options.rangeRows());
+            (SweepWindow.MAX_BATCHES_WHEN_IDLE + 1) * options.rangeRows());
     this.positions = positions;
   }
 

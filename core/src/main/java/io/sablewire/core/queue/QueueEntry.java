@@ -13,13 +13,13 @@ import org.jspecify.annotations.Nullable;
 
 /** The queued, running and unconfirmed work of one domain. */
 final class QueueEntry {
-  private static final int MAX_UNCONFIRMED_BATCHES = 8;
+  private static final int MAX_UNCONFIRMED_BATCHES = 16;
   private static final int MAX_RANGE_SKIPS = 4;
-  private static final int MAX_UNCONFIRMED_SWEEP_BATCHES = 2;
 
   /** A batch that merged more events than this marks a burst, in which waiting merges more. */
   private static final int MAX_EVENTS_BEFORE_PIPELINING = 8;
 
+  private final SweepWindow sweepWindow;
   final DnsName domain;
   final int partition;
   // Invariant: each batch's parent is the one before it.
@@ -44,7 +44,8 @@ final class QueueEntry {
 
   record Unconfirmed(EdgeBatch batch, Work work) {}
 
-  QueueEntry(DnsName domain, int partition) {
+  QueueEntry(DnsName domain, int partition, SweepWindow sweepWindow) {
+    this.sweepWindow = sweepWindow;
     this.domain = domain;
     this.partition = partition;
   }
@@ -90,7 +91,7 @@ final class QueueEntry {
 
   private boolean canAddSweepBatch() {
     return unconfirmed.stream().filter(batch -> !batch.work().ranges.isEmpty()).count()
-        < MAX_UNCONFIRMED_SWEEP_BATCHES;
+        < sweepWindow.getMaxBatches();
   }
 
   /** Moves queued work to running. Edits go ahead of a sweep's ranges, a few times in a row. */

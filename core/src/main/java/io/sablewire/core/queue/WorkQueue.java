@@ -47,6 +47,7 @@ public final class WorkQueue {
   private final BuildPlanner planner;
   private final int stepKeys;
   private final LongSupplier nanoClock;
+  private final SweepWindow sweepWindow;
   private final Map<DnsName, QueueEntry> entries = new HashMap<>();
   // Batches that another batch's confirmation showed to be accepted, until their own arrives.
   private final Set<Long> acceptedBatchIds = new HashSet<>();
@@ -59,6 +60,7 @@ public final class WorkQueue {
     this.planner = planner;
     this.stepKeys = limits.stepKeys();
     this.nanoClock = nanoClock;
+    this.sweepWindow = new SweepWindow(nanoClock);
     for (Lane lane : Lane.values()) {
       readyEntries.put(lane, new LinkedHashSet<>());
     }
@@ -66,6 +68,7 @@ public final class WorkQueue {
 
   /** The first planning pass: classifies an event and merges it into its domain's entry. */
   public void addEvent(Change change, int partition, long offset) {
+    sweepWindow.recordEvent();
     QueueEntry entry = getEntry(change.domain(), partition);
     for (Work work : entry.listWork()) {
       if (work.hintedVersions.remove(change.version())) {
@@ -145,7 +148,7 @@ public final class WorkQueue {
   }
 
   private QueueEntry getEntry(DnsName domain, int partition) {
-    return entries.computeIfAbsent(domain, _ -> new QueueEntry(domain, partition));
+    return entries.computeIfAbsent(domain, _ -> new QueueEntry(domain, partition, sweepWindow));
   }
 
   private void addWork(QueueEntry entry, Work work) {
@@ -356,10 +359,6 @@ public final class WorkQueue {
       }
     }
     return offsets;
-  }
-
-  public boolean contains(DnsName domain) {
-    return entries.containsKey(domain);
   }
 
   public int getDomainCount() {

@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.Iterables;
 import io.sablewire.core.build.BuildLimits;
 import io.sablewire.core.build.BuildOutcome;
+import io.sablewire.core.build.SweepRange;
 import io.sablewire.core.keys.EdgeKeys;
+import io.sablewire.core.keys.KeyRange;
+import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.Change;
 import io.sablewire.core.model.DnsName;
 import io.sablewire.core.model.DomainVersion;
@@ -16,7 +19,9 @@ import io.sablewire.core.plan.ScopeKind;
 import io.sablewire.core.store.DomainState;
 import io.sablewire.core.store.EdgeBatch;
 import io.sablewire.core.store.Failure;
+import io.sablewire.core.store.Mutation;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -154,6 +159,58 @@ class WorkQueueTest {
     EdgeBatch batch = completeBuild(task, 5);
     queue.confirmBatch(batch, batch.state());
     assertThat(queue.getDomainCount()).isZero();
+  }
+
+  @Test
+  void narrowsSweepWindowWhileEventsArrive() {
+    addRanges(20);
+    addEdit(1);
+    completeBuild(startBuild(Lane.EDITS), 1);
+    assertThat(completeRangeBuilds(100)).isEqualTo(SweepWindow.MAX_BATCHES_BESIDE_EVENTS);
+
+    nanos.addAndGet(SweepWindow.IDLE_DELAY.toNanos());
+    addRanges(1);
+    assertThat(completeRangeBuilds(200))
+        .isEqualTo(SweepWindow.MAX_BATCHES_WHEN_IDLE - SweepWindow.MAX_BATCHES_BESIDE_EVENTS);
+  }
+
+  @Test
+  void addsRangeToEverySecondBuildWhenEditsLeaveNoGap() {
+    addRanges(20);
+    int rangeCount = 0;
+    for (long version = 1; version <= 10; version++) {
+      addEdit(version);
+      BuildTask task = startBuild(Lane.EDITS);
+      rangeCount += task.getRequest().ranges().size();
+      EdgeBatch batch = completeBuild(task, version);
+      queue.confirmBatch(batch, batch.state());
+    }
+    assertThat(rangeCount).isEqualTo(5);
+  }
+
+  private void addRanges(int count) {
+    SweepRange range =
+        new SweepRange(
+            ZONE_ID,
+            1,
+            1,
+            ZONE_ID,
+            new DomainVersion(1, 1),
+            new KeyRange(Bytes.EMPTY, NameKey.UPPER_BOUND),
+            Collections.nCopies(BuildLimits.DEFAULT.stepKeys(), new Mutation.Delete(Bytes.EMPTY)),
+            0);
+    for (int i = 0; i < count; i++) {
+      var _ = queue.addRange(DOMAIN, PARTITION, range);
+    }
+  }
+
+  /** Builds ranges, without confirming them, until the window is full. Returns their count. */
+  private int completeRangeBuilds(long firstVersion) {
+    int count = 0;
+    while (queue.isReady(Lane.BULK)) {
+      completeBuild(startBuild(Lane.BULK), firstVersion + count++);
+    }
+    return count;
   }
 
   private void addEdit(long version) {
