@@ -18,7 +18,7 @@ import org.xbill.DNS.Section;
 
 /** Waits until seeded zones are served. */
 public final class SeedChecker {
-  private static final int MAX_QUERY_COUNT = 1_000_000;
+  private static final int MAX_QUERY_COUNT = 200_000;
   private static final int BATCH_SIZE = 128;
   private static final long RESEND_NANOS = Duration.ofMillis(50).toNanos();
 
@@ -27,8 +27,8 @@ public final class SeedChecker {
   private SeedChecker() {}
 
   /**
-   * Queries the last name of each zone on each node, or an even sample of those pairs past a
-   * million. Throws IllegalStateException if one batch is not served within {@code timeout}.
+   * Queries the last name of each zone on each node, or an even sample of those pairs past 200,000.
+   * Throws IllegalStateException if one batch is not served within {@code timeout}.
    */
   public static void waitUntilServed(
       IntFunction<SeededZone> zones, int zoneCount, List<InetSocketAddress> nodes, Duration timeout)

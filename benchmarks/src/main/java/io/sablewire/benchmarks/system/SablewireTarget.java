@@ -31,6 +31,10 @@ import org.xbill.DNS.TSIG;
 public final class SablewireTarget implements Target {
   private static final Duration BUILD_TIMEOUT = Duration.ofHours(2);
   private static final Duration BACKFILL_POLL_INTERVAL = Duration.ofMillis(250);
+
+  /** More zones are copied into the database and backfilled, which is faster. */
+  private static final int MAX_API_SEEDED_ZONES = 100_000;
+
   private static final int EVENT_LOOP_COUNT =
       Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 8);
 
@@ -85,13 +89,19 @@ public final class SablewireTarget implements Target {
   }
 
   @Override
-  public void seedDataset() throws InterruptedException {
+  public void seedDataset() throws IOException, InterruptedException {
     dataset
         .streamZones()
         .limit(Dataset.ACCOUNT_COUNT)
         .forEach(zone -> accounts.add(zone.account()));
-    if (!dataset.streamZones().allMatch(zoneIds::containsZone)) {
+    if (dataset.streamZones().allMatch(zoneIds::containsZone)) {
+      return;
+    }
+    if (dataset.zoneCount() <= MAX_API_SEEDED_ZONES) {
       new ApiSeeder(client, zoneIds).seedZones(dataset);
+    } else {
+      copyDatasetToDatabase();
+      backfillStore();
     }
   }
 
