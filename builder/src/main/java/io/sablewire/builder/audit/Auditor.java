@@ -27,7 +27,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.Semaphore;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -109,7 +108,7 @@ public final class Auditor implements Node.Task, AuditListener {
     while (true) {
       Thread.sleep(interval);
       for (Shard shard : scan.getDatabase().getShards()) {
-        auditShard(shard);
+        runOrSkip(() -> auditShard(shard));
       }
       OrphanScanner orphans = new OrphanScanner(scan, this::readPaced, this, (_, _) -> {});
       runOrSkip(orphans::scanDomainKeys);
@@ -121,7 +120,7 @@ public final class Auditor implements Node.Task, AuditListener {
   /** Starts at a random domain and wraps around, so that restarts leave no domain unaudited. */
   private void auditShard(Shard shard) throws InterruptedException {
     String start =
-        readWithRetries(shard, snapshot -> snapshot.sampleDomains(1)).stream()
+        scan.readSnapshot(shard, snapshot -> snapshot.sampleDomains(1)).stream()
             .map(domain -> domain.name().toString())
             .findFirst()
             .orElse("");
@@ -135,7 +134,7 @@ public final class Auditor implements Node.Task, AuditListener {
     while (true) {
       String after = cursor;
       List<DnsName> page =
-          readWithRetries(shard, snapshot -> snapshot.listDomains(after, GROUP_DOMAINS)).stream()
+          scan.readSnapshot(shard, snapshot -> snapshot.listDomains(after, GROUP_DOMAINS)).stream()
               .map(PostgresSnapshot.ListedDomain::name)
               .takeWhile(isInRange)
               .toList();
@@ -148,20 +147,12 @@ public final class Auditor implements Node.Task, AuditListener {
     }
   }
 
-  private <T> T readWithRetries(Shard shard, Function<PostgresSnapshot, T> reader)
-      throws InterruptedException {
-    while (true) {
-      try {
-        return scan.readSnapshot(shard, reader);
-      } catch (RuntimeException e) {
-        LOG.warn("The auditor cannot list shard={}; retrying: {}", shard.getIndex(), e.toString());
-        Thread.sleep(RETRY_INTERVAL);
-      }
-    }
+  private interface Step {
+    void run() throws InterruptedException;
   }
 
   /** The next pass covers what a failure skips, so no domain can stop the auditor. */
-  private static void runOrSkip(Runnable step) throws InterruptedException {
+  private static void runOrSkip(Step step) throws InterruptedException {
     try {
       step.run();
     } catch (RuntimeException e) {

@@ -9,19 +9,27 @@ import io.sablewire.core.audit.RangeComparer;
 import io.sablewire.core.build.StoreReader;
 import io.sablewire.core.keys.KeyRange;
 import io.sablewire.core.model.Zone;
+import io.sablewire.runtime.Backoff;
 import io.sablewire.zonedb.Shard;
 import io.sablewire.zonedb.ZoneDatabase;
 import io.sablewire.zonedb.snapshot.PostgresSnapshot;
+import io.sablewire.zonedb.snapshot.SnapshotException;
 import io.sablewire.zonedb.snapshot.SnapshotSource;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** The database reads of an audit: long listings made of short snapshots. Thread-safe. */
+/**
+ * The database reads of an audit: long listings made of short snapshots. A reader runs again after
+ * a transient error, so it must have no side effects. Thread-safe.
+ */
 public final class DatabaseScan {
   private static final int PAGE_ZONES = 4096;
+  private static final int MAX_READ_ATTEMPTS = 6;
 
   private final ZoneDatabase database;
   private final SnapshotSource snapshots;
@@ -43,14 +51,40 @@ public final class DatabaseScan {
 
   /** Applies {@code reader} to a snapshot that may lag. */
   public <T> T readSnapshot(Shard shard, Function<PostgresSnapshot, T> reader) {
-    try (PostgresSnapshot snapshot = scanOpener.apply(shard)) {
-      return reader.apply(snapshot);
-    }
+    return readWithRetries(() -> scanOpener.apply(shard), reader);
   }
 
   public <T> T readPrimary(Shard shard, Function<PostgresSnapshot, T> reader) {
-    try (PostgresSnapshot snapshot = snapshots.openOnPrimary(shard)) {
-      return reader.apply(snapshot);
+    return readWithRetries(() -> snapshots.openOnPrimary(shard), reader);
+  }
+
+  private static <T> T readWithRetries(
+      Supplier<PostgresSnapshot> opener, Function<PostgresSnapshot, T> reader) {
+    return retryRead(
+        () -> {
+          try (PostgresSnapshot snapshot = opener.get()) {
+            return reader.apply(snapshot);
+          }
+        });
+  }
+
+  /** Repeats {@code read} after a transient error, up to {@link #MAX_READ_ATTEMPTS} in all. */
+  public static <T> T retryRead(Supplier<T> read) {
+    Backoff backoff = new Backoff(Duration.ofMillis(100), Duration.ofSeconds(2));
+    for (int attempt = 1; ; attempt++) {
+      try {
+        return read.get();
+      } catch (SnapshotException e) {
+        if (!e.isTransient() || attempt == MAX_READ_ATTEMPTS) {
+          throw e;
+        }
+        try {
+          backoff.sleep();
+        } catch (InterruptedException _) {
+          Thread.currentThread().interrupt();
+          throw e;
+        }
+      }
     }
   }
 

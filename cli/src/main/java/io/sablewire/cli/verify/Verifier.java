@@ -29,7 +29,6 @@ import org.jspecify.annotations.Nullable;
  * Compares every edge node of a cluster with a full rebuild from its database. It writes nothing.
  */
 public final class Verifier {
-  private static final int MAX_CONNECT_ATTEMPTS = 6;
   private static final Duration READ_TIMEOUT = Duration.ofMinutes(2);
 
   /**
@@ -69,7 +68,9 @@ public final class Verifier {
       SnapshotSource snapshots =
           new SnapshotSource("verify", options.threadCount() + 1, READ_TIMEOUT);
       Map<Shard, String> walPositions =
-          Maps.toMap(database.getShards(), shard -> awaitWalPosition(snapshots, shard));
+          Maps.toMap(
+              database.getShards(),
+              shard -> DatabaseScan.retryRead(() -> snapshots.readWalPosition(shard)));
       DatabaseScan scan =
           new DatabaseScan(
               database,
@@ -86,19 +87,6 @@ public final class Verifier {
       throw e;
     } finally {
       nodes.values().forEach(StoreClient::close);
-    }
-  }
-
-  /** Retries the first read, which also opens the connections and is slow on a busy machine. */
-  private static String awaitWalPosition(SnapshotSource snapshots, Shard shard) {
-    for (int attempt = 1; ; attempt++) {
-      try {
-        return snapshots.readWalPosition(shard);
-      } catch (SnapshotException e) {
-        if (!e.isTransient() || attempt == MAX_CONNECT_ATTEMPTS) {
-          throw e;
-        }
-      }
     }
   }
 

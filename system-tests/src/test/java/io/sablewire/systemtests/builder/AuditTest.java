@@ -166,22 +166,26 @@ class AuditTest {
     }
     assertThat(fixture.verifyCluster(Duration.ZERO).changingCount()).isEqualTo(3000);
 
-    // The auditor builds absent domains too, and can finish before the backfill's first sample.
+    // The auditor builds absent domains too, and can finish before the backfill's 2 s recheck.
     startBuilder(Duration.ofHours(1));
-    awaitCondition()
-        .until(
-            () -> fixture.cluster.readMetric("sablewire_backfill_domains_total", "builder-1") > 0);
-    assertThat(waitUntilIdentical().domainCount()).isEqualTo(domainCount + 3000);
-    assertThat(fixture.queryAddresses(new TestZone("", "loaded-2999.test"), "www"))
-        .containsExactly(ADDRESS);
-    assertThat(
-            fixture
-                .cluster
-                .sendAdminRequest("builder-1", new ApiRequest("POST", "/v1/backfill", null))
-                .status())
-        .isEqualTo(202);
-    fixture.cluster.stopNode("builder-1");
-    startBuilder(Duration.ofSeconds(1));
+    try {
+      awaitCondition()
+          .until(
+              () ->
+                  fixture.cluster.readMetric("sablewire_backfill_domains_total", "builder-1") > 0);
+      assertThat(waitUntilIdentical().domainCount()).isEqualTo(domainCount + 3000);
+      assertThat(fixture.queryAddresses(new TestZone("", "loaded-2999.test"), "www"))
+          .containsExactly(ADDRESS);
+      assertThat(
+              fixture
+                  .cluster
+                  .sendAdminRequest("builder-1", new ApiRequest("POST", "/v1/backfill", null))
+                  .status())
+          .isEqualTo(202);
+    } finally {
+      fixture.cluster.stopNode("builder-1");
+      startBuilder(Duration.ofSeconds(1));
+    }
   }
 
   private static void startBuilder(Duration auditInterval) throws Exception {
