@@ -20,7 +20,7 @@ final class BatchAppender {
   private static final int MUTATION_OVERHEAD_BYTES = 100;
 
   private final EdgeLogWriter log;
-  private final MonotonicStore store;
+  private final StateReadCombiner store;
   private final BuilderMetrics metrics;
   private final Consumer<DomainState> stateListener;
   private final Semaphore unconfirmedBytes = new Semaphore(MAX_UNCONFIRMED_BYTES);
@@ -32,7 +32,7 @@ final class BatchAppender {
       BuilderMetrics metrics,
       Consumer<DomainState> stateListener) {
     this.log = log;
-    this.store = store;
+    this.store = new StateReadCombiner(store::readStates);
     this.metrics = metrics;
     this.stateListener = stateListener;
   }
@@ -58,10 +58,10 @@ final class BatchAppender {
                   .whenComplete((_, _) -> metrics.confirmStage.recordSince(appendedNanos));
             })
         .handle(
-            (result, error) -> {
+            (states, error) -> {
               unconfirmedBytes.release(permits);
               if (error == null) {
-                confirmBatches(shard, batches, result.states());
+                confirmBatches(shard, batches, states);
               } else {
                 LOG.warn(
                     "The outcome of {} batches is unknown; building them again: {}",
