@@ -46,36 +46,42 @@ final class BuildWorker implements Node.Task {
   public void run() throws InterruptedException {
     while (true) {
       List<BuildTask> tasks = queue.takeBuilds(pool.isBulk());
-      long startNanos = System.nanoTime();
-      tasks.forEach(
-          task ->
-              task.getQueuedNanos()
-                  .ifPresent(
-                      queuedNanos ->
-                          pool.metrics().queueStage.recordNanos(startNanos - queuedNanos)));
-      List<BuildOutcome> outcomes;
-      try {
-        outcomes = buildDomains(tasks);
-        pool.metrics().buildStage.recordSince(startNanos);
-        backoff.reset();
-      } catch (RuntimeException e) {
-        if (TransientErrors.isTransient(e)) {
-          LOG.warn("Cannot build {} domains; retrying: {}", tasks.size(), e.toString());
-          queue.run(locked -> tasks.forEach(task -> locked.retryBuild(task, Duration.ZERO)));
-          backoff.sleep();
-          continue;
-        }
-        // Building each domain alone finds the one that causes the error.
-        outcomes =
-            Collections.nCopies(
-                tasks.size(),
-                tasks.size() == 1 ? new BuildOutcome.Failed(e) : new BuildOutcome.NeedsIsolation());
+      try (WorkerSnapshot snapshot = new WorkerSnapshot()) {
+        runBuilds(tasks, snapshot);
       }
-      completeBuilds(tasks, outcomes);
     }
   }
 
-  private List<BuildOutcome> buildDomains(List<BuildTask> tasks) {
+  private void runBuilds(List<BuildTask> tasks, WorkerSnapshot snapshot)
+      throws InterruptedException {
+    long startNanos = System.nanoTime();
+    for (BuildTask task : tasks) {
+      task.getQueuedNanos()
+          .ifPresent(
+              queuedNanos -> pool.metrics().queueStage.recordNanos(startNanos - queuedNanos));
+    }
+    List<BuildOutcome> outcomes;
+    try {
+      outcomes = buildDomains(tasks, snapshot);
+      pool.metrics().buildStage.recordSince(startNanos);
+      backoff.reset();
+    } catch (RuntimeException e) {
+      if (TransientErrors.isTransient(e)) {
+        LOG.warn("Cannot build {} domains; retrying: {}", tasks.size(), e.toString());
+        queue.run(locked -> tasks.forEach(task -> locked.retryBuild(task, Duration.ZERO)));
+        backoff.sleep();
+        return;
+      }
+      // Building each domain alone finds the one that causes the error.
+      outcomes =
+          Collections.nCopies(
+              tasks.size(),
+              tasks.size() == 1 ? new BuildOutcome.Failed(e) : new BuildOutcome.NeedsIsolation());
+    }
+    completeBuilds(tasks, outcomes);
+  }
+
+  private List<BuildOutcome> buildDomains(List<BuildTask> tasks, WorkerSnapshot snapshot) {
     // A failing domain is always alone in its group.
     String failure = tasks.getFirst().getFailureToRecord();
     if (failure != null) {
@@ -90,9 +96,11 @@ final class BuildWorker implements Node.Task {
             tasks.stream().map(BuildTask::getRequest).toList(),
             pool.store().getPosition(),
             () ->
-                readsStandby
-                    ? pool.snapshots().openPreferringStandby(shard)
-                    : pool.snapshots().openOnPrimary(shard));
+                snapshot.openSnapshot(
+                    () ->
+                        readsStandby
+                            ? pool.snapshots().openPreferringStandby(shard)
+                            : pool.snapshots().openOnPrimary(shard)));
   }
 
   private void completeBuilds(List<BuildTask> tasks, List<BuildOutcome> outcomes)

@@ -44,7 +44,7 @@ public final class BuilderMetrics {
     laggingReads =
         createCounter(
             "sablewire_builder_lagging_reads_total",
-            "Builds repeated on the primary because of a standby's version.");
+            "Builds repeated on the primary because their snapshot may have been stale.");
     unmatchedEvents =
         createCounter(
             "sablewire_builder_unmatched_events_total",

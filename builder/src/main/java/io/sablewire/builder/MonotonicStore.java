@@ -6,6 +6,7 @@ import io.sablewire.store.StoreClient;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 
 /**
  * Reads the store at or after every position that this builder has seen, whichever root answers.
@@ -26,10 +27,19 @@ final class MonotonicStore implements StoreReader {
 
   @Override
   public Result read(Query query) {
-    long startNanos = System.nanoTime();
-    Result result = recordPosition(client.read(query));
-    metrics.storeReadStage.recordSince(startNanos);
-    return result;
+    return startRead(query).get();
+  }
+
+  /** The stage's histogram holds the time that a worker waits for the result. */
+  @Override
+  public Supplier<Result> startRead(Query query) {
+    Supplier<Result> pending = client.startRead(query);
+    return () -> {
+      long startNanos = System.nanoTime();
+      Result result = recordPosition(pending.get());
+      metrics.storeReadStage.recordSince(startNanos);
+      return result;
+    };
   }
 
   CompletableFuture<Result> readStates(long minPosition, List<DnsName> domains) {

@@ -32,6 +32,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,7 +62,13 @@ public final class StoreClient implements StoreReader, AutoCloseable {
 
   @Override
   public Result read(Query query) {
-    return decodeResult(getResult(sendRead(query)));
+    return startRead(query).get();
+  }
+
+  @Override
+  public Supplier<Result> startRead(Query query) {
+    CompletableFuture<ReadReply> reply = sendRead(query);
+    return () -> decodeResult(getResult(reply));
   }
 
   public CompletableFuture<Result> readAsync(Query query) {

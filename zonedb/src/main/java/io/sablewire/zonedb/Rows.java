@@ -9,6 +9,7 @@ import io.sablewire.core.model.RRset;
 import io.sablewire.core.model.Zone;
 import io.sablewire.core.model.ZoneSettings;
 import io.sablewire.core.model.ZoneStatus;
+import io.sablewire.core.model.ZoneTraits;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.Arrays;
@@ -36,6 +37,11 @@ public final class Rows {
   /** Reads {@code version, history_token}. */
   public static DomainVersion readVersion(ResultSet row) throws SQLException {
     return new DomainVersion(row.getLong("version"), row.getLong("history_token"));
+  }
+
+  /** Reads {@code has_wildcard, has_delegation, has_dname} as the first three columns. */
+  public static ZoneTraits readTraits(ResultSet row) throws SQLException {
+    return new ZoneTraits(row.getBoolean(1), row.getBoolean(2), row.getBoolean(3));
   }
 
   /** Reads {@code name_key}. */

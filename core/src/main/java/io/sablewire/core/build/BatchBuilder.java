@@ -31,7 +31,8 @@ public final class BatchBuilder {
    *
    * @param minPosition an edge-log position that includes every batch that this builder has
    *     confirmed or built on
-   * @param snapshots opens a new database snapshot, which this method closes
+   * @param snapshots opens a new database snapshot. The caller closes it at the next call or after
+   *     this method, so that a batch need not wait for the end of the transaction.
    */
   public List<BuildOutcome> buildDomains(
       List<BuildRequest> requests, long minPosition, Supplier<? extends ZoneSnapshot> snapshots) {

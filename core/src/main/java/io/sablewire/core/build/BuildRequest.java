@@ -6,13 +6,16 @@ import io.sablewire.core.store.EdgeBatch;
 import io.sablewire.core.store.Failure;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The merged work of one domain.
  *
  * @param eventVersion the highest version among the events; 0 without events
- * @param expectedScopes the first planning pass, by zone id. It only chooses keys to read ahead.
+ * @param expectedVersion a guess of the store's version of the domain, which lets the database be
+ *     read beside the store; empty if the store must be read first
+ * @param expectedScopes the first planning pass, by zone id. It only chooses what to read ahead.
  * @param repairScopes what the auditor asks to recompute, by zone id
  * @param ranges scanned ranges of open sweeps, in order for each zone
  * @param unconfirmedBatches this builder's appended batches whose outcome is unknown, oldest first.
@@ -22,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 public record BuildRequest(
     DnsName domain,
     long eventVersion,
+    OptionalLong expectedVersion,
     Map<Long, BuildScope> expectedScopes,
     Map<Long, BuildScope> repairScopes,
     List<SweepRange> ranges,
@@ -29,6 +33,7 @@ public record BuildRequest(
     @Nullable Failure sweepFailure) {
   /** Returns a request to bring {@code domain} to at least {@code eventVersion}. */
   public static BuildRequest of(DnsName domain, long eventVersion) {
-    return new BuildRequest(domain, eventVersion, Map.of(), Map.of(), List.of(), List.of(), null);
+    return new BuildRequest(
+        domain, eventVersion, OptionalLong.empty(), Map.of(), Map.of(), List.of(), List.of(), null);
   }
 }

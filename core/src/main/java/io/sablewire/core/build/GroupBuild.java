@@ -2,6 +2,7 @@ package io.sablewire.core.build;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
 import io.sablewire.core.keys.EdgeKeys;
 import io.sablewire.core.keys.KeyRange;
@@ -18,6 +19,7 @@ import io.sablewire.core.store.EdgeBatch;
 import io.sablewire.core.store.Failure;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -61,14 +63,28 @@ final class GroupBuild {
   }
 
   List<BuildOutcome> run(Supplier<? extends ZoneSnapshot> snapshots) {
-    // The store is read first, so that a database snapshot that is older than it means lag or a
-    // fork.
-    List<DomainState> states = readStates();
-    try (ZoneSnapshot snapshot = snapshots.get()) {
-      planDomains(snapshot, states);
-      buildWholeZones(snapshot);
-      readTargetedRows(snapshot);
+    Supplier<List<DomainState>> states = Suppliers.memoize(startStateRead()::get);
+    // Only a snapshot that is opened after the store was read can prove a fork.
+    boolean isOrdered = requests.stream().anyMatch(request -> request.expectedVersion().isEmpty());
+    List<ZoneSnapshot.ChangeQuery> queries = new ArrayList<>();
+    Map<Long, BuildScope> expectedScopes = new HashMap<>();
+    for (int i = 0; i < requests.size(); i++) {
+      BuildRequest request = requests.get(i);
+      long afterVersion =
+          isOrdered
+              ? states.get().get(i).version().number()
+              : request.expectedVersion().orElseThrow();
+      for (SweepRange range : request.ranges()) {
+        afterVersion = Math.min(afterVersion, range.scanVersion().number());
+      }
+      queries.add(new ZoneSnapshot.ChangeQuery(request.domain(), afterVersion));
+      expectedScopes.putAll(request.expectedScopes());
     }
+    ZoneSnapshot snapshot = snapshots.get();
+    List<ZoneSnapshot.DomainRow> rows = snapshot.readDomains(queries, expectedScopes);
+    planDomains(snapshot, isOrdered && snapshot.isPrimary(), queries, rows, states.get());
+    buildWholeZones(snapshot);
+    readTargetedRows(snapshot);
     stored.readMissing(
         listZones(_ -> true).stream().flatMap(task -> task.zone().listKeys().stream()).toList());
     for (var entry : List.copyOf(builds.entrySet())) {
@@ -79,15 +95,19 @@ final class GroupBuild {
     return Arrays.stream(outcomes).map(Objects::requireNonNull).toList();
   }
 
-  private List<DomainState> readStates() {
+  private Supplier<List<DomainState>> startStateRead() {
     List<Bytes> keys = new ArrayList<>();
     for (BuildRequest request : requests) {
       keys.add(EdgeKeys.getDomainKey(request.domain()));
       request.expectedScopes().forEach((zoneId, scope) -> addReadAheadKeys(zoneId, scope, keys));
     }
-    List<DomainState> states =
-        new ArrayList<>(
-            stored.read(Lists.transform(requests, BuildRequest::domain), keys, List.of()).states());
+    Supplier<StoreReader.Result> pending =
+        stored.startRead(Lists.transform(requests, BuildRequest::domain), keys, List.of());
+    return () -> applyUnconfirmedStates(pending.get().states());
+  }
+
+  private List<DomainState> applyUnconfirmedStates(List<DomainState> storedStates) {
+    List<DomainState> states = new ArrayList<>(storedStates);
     for (int i = 0; i < requests.size(); i++) {
       List<EdgeBatch> unconfirmed = requests.get(i).unconfirmedBatches();
       if (!unconfirmed.isEmpty()) {
@@ -112,16 +132,13 @@ final class GroupBuild {
     }
   }
 
-  private void planDomains(ZoneSnapshot snapshot, List<DomainState> states) {
-    List<ZoneSnapshot.ChangeQuery> queries = new ArrayList<>();
-    for (int i = 0; i < requests.size(); i++) {
-      long afterVersion = states.get(i).version().number();
-      for (SweepRange range : requests.get(i).ranges()) {
-        afterVersion = Math.min(afterVersion, range.scanVersion().number());
-      }
-      queries.add(new ZoneSnapshot.ChangeQuery(requests.get(i).domain(), afterVersion));
-    }
-    List<ZoneSnapshot.DomainRow> rows = snapshot.readDomains(queries);
+  /** {@code isCurrent} tells whether the snapshot holds every commit that {@code states} cover. */
+  private void planDomains(
+      ZoneSnapshot snapshot,
+      boolean isCurrent,
+      List<ZoneSnapshot.ChangeQuery> queries,
+      List<ZoneSnapshot.DomainRow> rows,
+      List<DomainState> states) {
     long nameCount = 0;
     for (int i = 0; i < requests.size(); i++) {
       BuildRequest request = requests.get(i);
@@ -135,10 +152,10 @@ final class GroupBuild {
               row,
               new ChangeHistory(snapshot, row, queries.get(i).afterVersion()));
       // A standby above the known versions may show a commit that a failover would lose.
-      // A failure flag stands for events of unknown versions, so only the primary can clear it.
-      if (!snapshot.isPrimary()
-          && (state.failure() != null
-              || row.version().number()
+      // A failure flag stands for events of unknown versions, so only a current snapshot clears it.
+      if ((!isCurrent && state.failure() != null)
+          || (!snapshot.isPrimary()
+              && row.version().number()
                   != Math.max(state.version().number(), request.eventVersion()))) {
         setOutcome(i, new BuildOutcome.Lagging());
       } else if (nameCount > limits.maxNames()) {
@@ -150,7 +167,7 @@ final class GroupBuild {
       } else {
         setOutcome(
             i,
-            snapshot.isPrimary()
+            isCurrent
                 ? DomainBuild.flagFailure(state, describeFork(state), batchIds)
                 : new BuildOutcome.Lagging());
       }

@@ -7,11 +7,17 @@ import io.sablewire.core.model.DnsName;
 import io.sablewire.core.store.DomainState;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 
 /** Reads the edge store. Implementations block, and throw if no node can answer. */
 public interface StoreReader {
   /** Reads everything in {@code query} from one snapshot at or after its {@code minPosition}. */
   Result read(Query query);
+
+  /** Starts {@link #read}. The returned supplier waits for its result, and is called once. */
+  default Supplier<Result> startRead(Query query) {
+    return () -> read(query);
+  }
 
   /** Domain states, keys and ranges to read together. */
   record Query(long minPosition, List<DnsName> domains, List<Bytes> keys, List<RangeQuery> ranges) {

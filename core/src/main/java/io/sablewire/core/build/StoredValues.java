@@ -8,6 +8,7 @@ import io.sablewire.core.store.Mutation;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The edge values that a group of builds diffs against: the store's, then unconfirmed batches'. */
@@ -30,7 +31,17 @@ final class StoredValues {
    */
   StoreReader.Result read(
       List<DnsName> domains, List<Bytes> keys, List<StoreReader.RangeQuery> ranges) {
-    StoreReader.Result result = store.read(new StoreReader.Query(position, domains, keys, ranges));
+    return startRead(domains, keys, ranges).get();
+  }
+
+  Supplier<StoreReader.Result> startRead(
+      List<DnsName> domains, List<Bytes> keys, List<StoreReader.RangeQuery> ranges) {
+    Supplier<StoreReader.Result> pending =
+        store.startRead(new StoreReader.Query(position, domains, keys, ranges));
+    return () -> recordResult(keys, pending.get());
+  }
+
+  private StoreReader.Result recordResult(List<Bytes> keys, StoreReader.Result result) {
     position = result.position();
     keys.forEach(key -> values.put(key, result.values().get(key)));
     for (BuildRequest request : requests) {

@@ -9,8 +9,10 @@ import io.sablewire.core.model.NameKey;
 import io.sablewire.core.model.NameRecords;
 import io.sablewire.core.model.Zone;
 import io.sablewire.core.model.ZoneTraits;
+import io.sablewire.core.plan.BuildScope;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /**
@@ -20,8 +22,17 @@ import java.util.Optional;
 public interface ZoneSnapshot extends AutoCloseable {
   boolean isPrimary();
 
-  /** Reads domains. One that does not exist has {@link DomainVersion#INITIAL} and no zones. */
-  List<DomainRow> readDomains(List<ChangeQuery> queries);
+  /**
+   * Reads domains. One that does not exist has {@link DomainVersion#INITIAL} and no zones.
+   *
+   * @param expectedScopes scopes, by zone id, whose rows may be read in the same round trip. They
+   *     change no result.
+   */
+  List<DomainRow> readDomains(List<ChangeQuery> queries, Map<Long, BuildScope> expectedScopes);
+
+  default List<DomainRow> readDomains(List<ChangeQuery> queries) {
+    return readDomains(queries, Map.of());
+  }
 
   /** Reads one domain without its changes. */
   default DomainRow readDomain(DnsName domain) {

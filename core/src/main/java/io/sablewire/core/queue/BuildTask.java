@@ -29,6 +29,7 @@ public final class BuildTask {
         new BuildRequest(
             entry.domain,
             work.eventVersion,
+            guessStoredVersion(),
             Map.copyOf(work.expectedScopes),
             Map.copyOf(work.repairScopes),
             work.ranges.stream().map(Work.QueuedRange::range).toList(),
@@ -36,11 +37,21 @@ public final class BuildTask {
             entry.sweepFailure);
   }
 
+  private OptionalLong guessStoredVersion() {
+    if (needsPrimary || work.eventCount == 0) {
+      return OptionalLong.empty();
+    }
+    return OptionalLong.of(
+        entry.unconfirmed.isEmpty()
+            ? Math.max(0, work.eventVersion - work.eventCount)
+            : entry.unconfirmed.getLast().batch().state().version().number());
+  }
+
   public BuildRequest getRequest() {
     return request;
   }
 
-  /** Returns whether the work is a repair, or a standby was already found lagging for it. */
+  /** Returns whether the work is a repair, or a snapshot was already found lagging for it. */
   public boolean needsPrimary() {
     return needsPrimary;
   }

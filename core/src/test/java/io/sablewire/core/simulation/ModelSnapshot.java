@@ -14,6 +14,7 @@ import io.sablewire.core.model.NameRecords;
 import io.sablewire.core.model.Zone;
 import io.sablewire.core.model.ZoneSettings;
 import io.sablewire.core.model.ZoneTraits;
+import io.sablewire.core.plan.BuildScope;
 import io.sablewire.core.simulation.DomainImage.ZoneImage;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -64,7 +65,8 @@ final class ModelSnapshot implements ZoneSnapshot {
   }
 
   @Override
-  public List<DomainRow> readDomains(List<ChangeQuery> queries) {
+  public List<DomainRow> readDomains(
+      List<ChangeQuery> queries, Map<Long, BuildScope> expectedScopes) {
     beforeRead.run();
     List<DomainRow> rows = new ArrayList<>();
     for (ChangeQuery query : queries) {

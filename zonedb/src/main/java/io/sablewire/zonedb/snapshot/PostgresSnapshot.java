@@ -9,12 +9,12 @@ import io.sablewire.core.keys.KeyRange;
 import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.Change;
 import io.sablewire.core.model.DnsName;
-import io.sablewire.core.model.DomainVersion;
 import io.sablewire.core.model.NameKey;
 import io.sablewire.core.model.NameRecords;
 import io.sablewire.core.model.RRset;
-import io.sablewire.core.model.Zone;
 import io.sablewire.core.model.ZoneTraits;
+import io.sablewire.core.plan.BuildScope;
+import io.sablewire.zonedb.Pipeline;
 import io.sablewire.zonedb.Rows;
 import io.sablewire.zonedb.bulk.SegmentStore;
 import java.sql.Connection;
@@ -23,9 +23,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.HashMap;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -39,13 +37,13 @@ import org.slf4j.LoggerFactory;
  */
 public final class PostgresSnapshot implements ZoneSnapshot {
   private static final Logger LOG = LoggerFactory.getLogger(PostgresSnapshot.class);
-  private static final String READ_DOMAINS_AND_CHANGES =
-      SnapshotSql.READ_DOMAINS + ";" + SnapshotSql.READ_CHANGES;
 
   private final Connection connection;
   private final SegmentStore segments;
   private final boolean isPrimary;
   private final Map<Long, Long> importedRowCounts = new HashMap<>();
+
+  private ReadAhead readAhead = new ReadAhead();
 
   /** A domain and its version number. */
   public record ListedDomain(DnsName name, long version) {}
@@ -72,53 +70,21 @@ public final class PostgresSnapshot implements ZoneSnapshot {
   }
 
   @Override
-  public List<DomainRow> readDomains(List<ChangeQuery> queries) {
-    String[] names =
-        queries.stream().map(query -> query.domain().toString()).toArray(String[]::new);
-    long[] versions = queries.stream().mapToLong(ChangeQuery::afterVersion).toArray();
-    return executeQuery(
-        READ_DOMAINS_AND_CHANGES,
-        rows -> {
-          List<DomainRow> domains = decodeDomains(queries, rows);
-          checkState(rows.getStatement().getMoreResults(), "The result of READ_CHANGES is missing");
-          ResultSet changes = rows.getStatement().getResultSet();
-          boolean hasAllChanges = true;
-          while (changes.next()) {
-            DomainRow domain = domains.get(changes.getInt(1) - 1);
-            domain.changes().add(Rows.readChange(changes, domain.domain()));
-            hasAllChanges =
-                changes.getRow() < SnapshotSql.MAX_DOMAIN_CHANGES
-                    && changes.getLong("total_bytes") < SnapshotSql.MAX_CHANGE_BYTES;
-          }
-          return hasAllChanges ? domains.stream().map(DomainRow::withAllChanges).toList() : domains;
-        },
-        names,
-        names,
-        versions);
-  }
-
-  private List<DomainRow> decodeDomains(List<ChangeQuery> queries, ResultSet rows)
-      throws SQLException {
-    List<DomainRow> domains = new ArrayList<>(queries.size());
-    boolean hasRow = rows.next();
-    for (ChangeQuery query : queries) {
-      DomainVersion version = DomainVersion.INITIAL;
-      long acceptedToken = 0;
-      List<Zone> zones = new ArrayList<>(1);
-      for (; hasRow && rows.getInt(1) == domains.size() + 1; hasRow = rows.next()) {
-        version = Rows.readVersion(rows);
-        acceptedToken = rows.getLong("accepted_token");
-        if (rows.getString("status") != null) {
-          zones.add(Rows.readZone(rows, query.domain()));
-          importedRowCounts.put(zones.getLast().generation(), rows.getLong("imported_rrset_count"));
-        }
-      }
-      zones.sort(Comparator.comparingLong(Zone::id));
-      domains.add(
-          new DomainRow(query.domain(), version, acceptedToken, zones, new ArrayList<>(), false));
-    }
-    checkState(!hasRow, "READ_DOMAINS returned rows out of order");
-    return domains;
+  public List<DomainRow> readDomains(
+      List<ChangeQuery> queries, Map<Long, BuildScope> expectedScopes) {
+    Pipeline pipeline = new Pipeline();
+    DomainDecoder decoder = new DomainDecoder(queries, pipeline);
+    ReadAhead expectedRows = new ReadAhead();
+    expectedRows.addQueries(pipeline, expectedScopes);
+    return runStep(
+        () -> {
+          pipeline.execute(connection);
+          List<DomainRow> domains = decoder.listDomains();
+          domains.forEach(domain -> domain.zones().forEach(expectedRows::addZone));
+          importedRowCounts.putAll(decoder.importedRowCounts);
+          readAhead = expectedRows;
+          return domains;
+        });
   }
 
   @Override
@@ -135,6 +101,10 @@ public final class PostgresSnapshot implements ZoneSnapshot {
     int nameCount = queries.stream().mapToInt(query -> query.names().size()).sum();
     if (nameCount == 0) {
       return queries.stream().map(_ -> List.<NameRecords>of()).toList();
+    }
+    List<List<NameRecords>> knownRows = readAhead.findNames(queries, maxBytes);
+    if (knownRows != null) {
+      return runStep(() -> segments.completeNames(queries, knownRows, maxBytes));
     }
     long[] generations = new long[nameCount];
     byte[][] keys = new byte[nameCount][];
@@ -213,19 +183,24 @@ public final class PostgresSnapshot implements ZoneSnapshot {
   }
 
   private List<ZoneTraits> probeTraits(List<Long> generations, Set<NameKey> excludedNames) {
-    if (generations.isEmpty()) {
-      return List.of();
-    }
-    Iterator<Long> generationIterator = generations.iterator();
-    return queryRows(
-        SnapshotSql.PROBE_TRAITS,
-        row ->
-            segments.completeTraits(
-                generationIterator.next(),
-                new ZoneTraits(row.getBoolean(1), row.getBoolean(2), row.getBoolean(3)),
-                excludedNames),
-        toLongArray(generations),
-        toByteArrays(excludedNames, name -> name.bytes().array()));
+    List<ZoneTraits> knownTraits =
+        excludedNames.isEmpty() ? readAhead.findTraits(generations) : null;
+    List<ZoneTraits> traits =
+        knownTraits != null
+            ? knownTraits
+            : queryRows(
+                SnapshotSql.PROBE_TRAITS,
+                Rows::readTraits,
+                toLongArray(generations),
+                toByteArrays(excludedNames, name -> name.bytes().array()));
+    return runStep(
+        () -> {
+          for (int i = 0; i < traits.size(); i++) {
+            traits.set(
+                i, segments.completeTraits(generations.get(i), traits.get(i), excludedNames));
+          }
+          return traits;
+        });
   }
 
   @Override

@@ -44,18 +44,27 @@ final class SnapshotSql {
       WHERE total_bytes - row_bytes < %d"""
           .formatted(MAX_DOMAIN_CHANGES, MAX_CHANGE_BYTES);
 
+  private static final String GENERATIONS = "?::bigint[]";
+
+  /** The generations of an array of zone ids, with null for an unknown id. */
+  private static final String ZONE_GENERATIONS =
+      "ARRAY(SELECT (SELECT generation FROM zones WHERE id = z.id) FROM unnest(?::bigint[]) z(id))";
+
   /** Includes the first row that exceeds the byte limit, so that the caller can tell. */
-  static final String READ_NAMES =
+  private static final String NAMES_TEMPLATE =
       """
       SELECT ordinal, type, ttl, rdata FROM (
         SELECT q.ordinal, r.*,
           sum(octet_length(rdata)) OVER (ROWS UNBOUNDED PRECEDING)
             - octet_length(rdata) AS preceding_bytes
-        FROM unnest(?::bigint[], ?::bytea[]) WITH ORDINALITY q(generation, name_key, ordinal)
+        FROM unnest(%s, ?::bytea[]) WITH ORDINALITY q(generation, name_key, ordinal)
         CROSS JOIN LATERAL (
           SELECT type, ttl, rdata FROM rrsets
           WHERE generation = q.generation AND name_key = q.name_key OFFSET 0) r) page
       WHERE preceding_bytes <= ?""";
+
+  static final String READ_NAMES = NAMES_TEMPLATE.replace("%s", GENERATIONS);
+  static final String READ_ZONE_NAMES = NAMES_TEMPLATE.replace("%s", ZONE_GENERATIONS);
 
   static final String READ_RANGES =
       """
@@ -71,7 +80,7 @@ final class SnapshotSql {
       LIMIT %d"""
           .formatted(MAX_INLINE_RDATA_BYTES, MAX_RANGE_ROWS);
 
-  static final String PROBE_TRAITS =
+  private static final String TRAITS_TEMPLATE =
       """
       SELECT
         EXISTS (SELECT FROM rrsets WHERE generation = q.generation
@@ -81,7 +90,10 @@ final class SnapshotSql {
           AND name_key <> ALL (excluded_keys) ORDER BY length(name_key) OFFSET 0),
         EXISTS (SELECT FROM rrsets WHERE generation = q.generation AND type = 39
           AND name_key <> ALL (excluded_keys) ORDER BY length(name_key) OFFSET 0)
-      FROM unnest(?::bigint[]) q(generation), (SELECT ?::bytea[]) e(excluded_keys)""";
+      FROM unnest(%s) q(generation), (SELECT ?::bytea[]) e(excluded_keys)""";
+
+  static final String PROBE_TRAITS = TRAITS_TEMPLATE.replace("%s", GENERATIONS);
+  static final String PROBE_ZONE_TRAITS = TRAITS_TEMPLATE.replace("%s", ZONE_GENERATIONS);
 
   static final String FIND_SPLIT_KEY =
       """

@@ -20,6 +20,8 @@ import io.sablewire.core.model.NameRecords;
 import io.sablewire.core.model.RRset;
 import io.sablewire.core.model.Zone;
 import io.sablewire.core.model.ZoneTraits;
+import io.sablewire.core.plan.BuildScope;
+import io.sablewire.core.plan.ScopeKind;
 import io.sablewire.zonedb.Shard;
 import io.sablewire.zonedb.TestPostgres;
 import io.sablewire.zonedb.ZoneDatabase;
@@ -32,6 +34,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterAll;
@@ -142,6 +145,40 @@ class PostgresSnapshotTest {
       executeSql(shard, "DELETE FROM rrsets WHERE generation = 1");
       assertThat(snapshot.readNames(queries, 60_036))
           .containsExactly(List.of(large, apex), List.of());
+    }
+  }
+
+  @Test
+  void answersExpectedReadsWithoutAnotherRoundTrip() throws Exception {
+    executeSql(
+        shard,
+        """
+        INSERT INTO domains VALUES ('ahead.test.', 0, 1, 1, 0);
+        INSERT INTO zones (id, domain, account, status, generation, version)
+        VALUES (50, 'ahead.test.', 'x', 'active', 500, 1)""");
+    NameRecords wildcard = createName(parseName("*"), 10, 20);
+    NameRecords unexpected = createName(parseName("unexpected"), 10);
+    insertNames(500, List.of(wildcard, unexpected));
+    List<NameKey> names = List.of(parseName("absent"), wildcard.name());
+    List<NameQuery> expectedQueries = List.of(new NameQuery(500, names));
+    List<NameQuery> unexpectedQueries = List.of(new NameQuery(500, List.of(unexpected.name())));
+    BuildScope scope = new BuildScope(ScopeKind.NAMES_AND_METADATA, Set.copyOf(names));
+
+    try (PostgresSnapshot snapshot = SOURCE.openOnPrimary(shard)) {
+      snapshot.readDomains(
+          List.of(new ChangeQuery(DnsName.parse("ahead.test"), 0)), Map.of(50L, scope, 51L, scope));
+      assertThat(snapshot.readNames(unexpectedQueries, 999)).containsExactly(List.of(unexpected));
+      assertThatThrownBy(() -> snapshot.readNames(expectedQueries, 20))
+          .isInstanceOf(ReadLimitException.class);
+      // A statement in this transaction now fails.
+      assertThatThrownBy(() -> snapshot.listDomains("", -1)).isInstanceOf(SnapshotException.class);
+
+      assertThat(snapshot.readNames(expectedQueries, 999)).containsExactly(List.of(wildcard));
+      assertThat(snapshot.probeTraits(List.of(500L)))
+          .containsExactly(new ZoneTraits(true, false, false));
+    } finally {
+      executeSql(
+          shard, "DELETE FROM zones WHERE id = 50; DELETE FROM domains WHERE name = 'ahead.test.'");
     }
   }
 

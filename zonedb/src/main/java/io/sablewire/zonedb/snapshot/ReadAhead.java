@@ -1,0 +1,123 @@
+package io.sablewire.zonedb.snapshot;
+
+import static io.sablewire.zonedb.Pipeline.toByteArrays;
+import static io.sablewire.zonedb.Pipeline.toLongs;
+import static java.util.Objects.requireNonNull;
+
+import io.sablewire.core.build.ZoneSnapshot.NameQuery;
+import io.sablewire.core.model.NameKey;
+import io.sablewire.core.model.NameRecords;
+import io.sablewire.core.model.RRset;
+import io.sablewire.core.model.Zone;
+import io.sablewire.core.model.ZoneTraits;
+import io.sablewire.core.plan.BuildScope;
+import io.sablewire.core.plan.ScopeKind;
+import io.sablewire.zonedb.Pipeline;
+import io.sablewire.zonedb.Rows;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The {@code rrsets} rows that a build is expected to need, read in the round trip of its domains.
+ * They belong to the same snapshot, so a wrong expectation costs only the round trip that it would
+ * have saved.
+ */
+final class ReadAhead {
+  private static final long MAX_RDATA_BYTES = 4 << 20;
+
+  private record ZoneName(long zoneId, NameKey name, List<RRset> rrsets) {}
+
+  private final Map<Long, Map<NameKey, List<RRset>>> namesByZoneId = new HashMap<>();
+  private final Map<Long, ZoneTraits> traitsByZoneId = new HashMap<>();
+  private final Map<Long, Long> zoneIdsByGeneration = new HashMap<>();
+  private long rdataBytes;
+
+  /** Adds the reads for {@code expectedScopes}, by zone id, to {@code pipeline}. */
+  void addQueries(Pipeline pipeline, Map<Long, BuildScope> expectedScopes) {
+    List<ZoneName> names = new ArrayList<>();
+    List<Long> probedZoneIds = new ArrayList<>();
+    expectedScopes.forEach(
+        (zoneId, scope) -> {
+          if (!scope.kind().includes(ScopeKind.FULL)) {
+            namesByZoneId.put(zoneId, new HashMap<>());
+            scope.names().forEach(name -> addName(zoneId, name, names));
+            if (scope.kind().includes(ScopeKind.APEX_AND_METADATA)) {
+              addName(zoneId, NameKey.APEX, names);
+            }
+            if (scope.kind().includes(ScopeKind.NAMES_AND_METADATA)) {
+              probedZoneIds.add(zoneId);
+            }
+          }
+        });
+    if (!names.isEmpty()) {
+      pipeline.addQuery(
+          SnapshotSql.READ_ZONE_NAMES,
+          row -> {
+            RRset rrset = Rows.readRRset(row);
+            rdataBytes += rrset.encodedRdata().length();
+            names.get(row.getInt(1) - 1).rrsets().add(rrset);
+          },
+          toLongs(names, ZoneName::zoneId),
+          toByteArrays(names, name -> name.name().bytes().array()),
+          MAX_RDATA_BYTES);
+    }
+    if (!probedZoneIds.isEmpty()) {
+      pipeline.addQuery(
+          SnapshotSql.PROBE_ZONE_TRAITS,
+          row -> traitsByZoneId.put(probedZoneIds.get(row.getRow() - 1), Rows.readTraits(row)),
+          toLongs(probedZoneIds, zoneId -> zoneId),
+          new byte[0][]);
+    }
+  }
+
+  private void addName(long zoneId, NameKey name, List<ZoneName> names) {
+    List<RRset> rrsets = new ArrayList<>(1);
+    if (requireNonNull(namesByZoneId.get(zoneId)).putIfAbsent(name, rrsets) == null) {
+      names.add(new ZoneName(zoneId, name, rrsets));
+    }
+  }
+
+  void addZone(Zone zone) {
+    zoneIdsByGeneration.put(zone.generation(), zone.id());
+  }
+
+  /** Returns the queried names that have rows, or null unless all of them were read. */
+  @Nullable List<List<NameRecords>> findNames(List<NameQuery> queries, long maxBytes) {
+    if (rdataBytes > Math.min(MAX_RDATA_BYTES, maxBytes)) {
+      return null;
+    }
+    List<List<NameRecords>> results = new ArrayList<>(queries.size());
+    for (NameQuery query : queries) {
+      Map<NameKey, List<RRset>> known =
+          namesByZoneId.getOrDefault(zoneIdsByGeneration.get(query.generation()), Map.of());
+      List<NameRecords> found = new ArrayList<>(query.names().size());
+      for (NameKey name : query.names()) {
+        List<RRset> rrsets = known.get(name);
+        if (rrsets == null) {
+          return null;
+        }
+        if (!rrsets.isEmpty()) {
+          found.add(new NameRecords(name, rrsets));
+        }
+      }
+      results.add(found);
+    }
+    return results;
+  }
+
+  /** Returns the traits of each generation's rows, or null unless all of them were probed. */
+  @Nullable List<ZoneTraits> findTraits(List<Long> generations) {
+    List<ZoneTraits> results = new ArrayList<>(generations.size());
+    for (long generation : generations) {
+      ZoneTraits traits = traitsByZoneId.get(zoneIdsByGeneration.get(generation));
+      if (traits == null) {
+        return null;
+      }
+      results.add(traits);
+    }
+    return results;
+  }
+}
