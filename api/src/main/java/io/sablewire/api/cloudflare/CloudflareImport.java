@@ -61,7 +61,7 @@ record CloudflareImport(ZoneWriter writer, ZoneFileRoutes zoneFiles) {
                 }
               });
         };
-    ZoneTarget target = new ZoneTarget(zone.id(), request.getPrincipal().account());
+    ZoneTarget target = request.createZoneTarget(zone.id());
     writer
         .submit(new WriteRequest.EditNames(target, additions.keySet(), rdataBytes, editor))
         .join();

@@ -8,7 +8,6 @@ import io.sablewire.api.http.ApiRequest;
 import io.sablewire.api.http.ApiResponse;
 import io.sablewire.api.http.JsonInput;
 import io.sablewire.api.http.Routes;
-import io.sablewire.api.write.ZoneTarget;
 import io.sablewire.api.write.ZoneWriter;
 import io.sablewire.core.model.DnsName;
 import io.sablewire.core.model.NameKey;
@@ -174,10 +173,7 @@ final class CloudflareRecords {
         }
       }
       try {
-        writer
-            .submit(
-                edits.createRequest(new ZoneTarget(zone.id(), request.getPrincipal().account())))
-            .join();
+        writer.submit(edits.createRequest(request.createZoneTarget(zone.id()))).join();
         return results;
       } catch (CompletionException e) {
         if (!(e.getCause() instanceof RecordEdits.StaleRecordException)) {

@@ -211,7 +211,7 @@ final class CloudflareZones {
   }
 
   private ZoneTarget readTarget(ApiRequest request) throws SQLException {
-    return new ZoneTarget(readZone(zones, request).zone().id(), request.getPrincipal().account());
+    return request.createZoneTarget(readZone(zones, request).zone().id());
   }
 
   private static Predicate<ZoneRow> matchDomain(DnsName domain) {

@@ -1,6 +1,7 @@
 package io.sablewire.api.dnsupdate;
 
 import com.google.common.base.Throwables;
+import com.google.common.base.Ticker;
 import io.sablewire.api.http.BlockingExecutor;
 import io.sablewire.api.write.WriteException;
 import io.sablewire.api.write.WriteResult;
@@ -10,12 +11,14 @@ import io.sablewire.api.zonefile.ZoneSpool;
 import io.sablewire.api.zonefile.ZoneSpooler;
 import io.sablewire.core.model.DnsName;
 import io.sablewire.core.model.Zone;
+import io.sablewire.runtime.dns.DnsExchange;
 import io.sablewire.zonedb.query.ZoneQueries;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.xbill.DNS.DClass;
 import org.xbill.DNS.Message;
@@ -31,6 +34,9 @@ public final class DnsOperations {
   private static final int MAX_UNSIGNED_QUERIES = 32;
   private static final int MAX_TRANSFERS = 8;
   private static final Duration TRANSFER_GRACE_PERIOD = Duration.ofSeconds(30);
+
+  /** By then a UDP client has retransmitted or left. It is longer than a database failover. */
+  private static final Duration CLIENT_TIMEOUT = Duration.ofSeconds(5);
 
   private final ZoneWriter writer;
   private final ZoneSpooler spooler;
@@ -88,26 +94,37 @@ public final class DnsOperations {
   private CompletableFuture<@Nullable Void> executeUpdate(DnsRequest request) {
     String account = request.requireSigner().account();
     DynamicUpdate update = new DynamicUpdate(request.message());
-    return submitUpdate(account, update)
+    BooleanSupplier isAbandoned = createAbandonmentCheck(request.exchange(), Ticker.systemTicker());
+    return submitUpdate(account, update, isAbandoned)
         .exceptionallyCompose(
             failure -> {
               // The cached zone id may belong to a zone that was deleted and created again.
               if (Throwables.getRootCause(failure) instanceof WriteException e
                   && e.getReason() == WriteException.Reason.NOT_FOUND) {
                 locator.evictZoneId(account, update.getDomain());
-                return submitUpdate(account, update);
+                return submitUpdate(account, update, isAbandoned);
               }
               return CompletableFuture.failedFuture(failure);
             })
         .thenAccept(_ -> request.sendResponse(Responses.createResponse(request.message())));
   }
 
-  private CompletableFuture<WriteResult> submitUpdate(String account, DynamicUpdate update) {
+  /** A UDP client cannot signal that it has left, and a TCP client may have only half-closed. */
+  static BooleanSupplier createAbandonmentCheck(DnsExchange exchange, Ticker ticker) {
+    long deadlineNanos = ticker.read() + CLIENT_TIMEOUT.toNanos();
+    return () ->
+        ticker.read() - deadlineNanos > 0 && (!exchange.isTcp() || exchange.isInputClosed());
+  }
+
+  private CompletableFuture<WriteResult> submitUpdate(
+      String account, DynamicUpdate update, BooleanSupplier isAbandoned) {
     return locator
         .findZoneId(account, update.getDomain())
         .thenApply(zoneId -> zoneId.orElseThrow(() -> createNotAuthError(update.getDomain())))
         .thenCompose(
-            zoneId -> writer.submit(update.createRequest(new ZoneTarget(zoneId, account))));
+            zoneId ->
+                writer.submit(
+                    update.createRequest(new ZoneTarget(zoneId, account, null, isAbandoned))));
   }
 
   private @Nullable Void transferZone(DnsRequest request, String account)

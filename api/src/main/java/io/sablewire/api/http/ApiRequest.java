@@ -66,11 +66,16 @@ public final class ApiRequest {
     return zoneId;
   }
 
+  /** Returns the target of an unconditional write, which is dropped if the client disconnects. */
+  public ZoneTarget createZoneTarget(long zoneId) {
+    return new ZoneTarget(zoneId, principal.account(), null, context.response()::closed);
+  }
+
   /** Returns the zone in the path, with the client's account and {@code If-Match} as conditions. */
   public ZoneTarget getZoneTarget() {
     String header = context.request().getHeader(HttpHeaders.IF_MATCH);
     if (header == null || header.equals("*")) {
-      return new ZoneTarget(getZoneId(), principal.account(), null, context.response()::closed);
+      return createZoneTarget(getZoneId());
     }
     Long version = Longs.tryParse(CharMatcher.is('"').trimFrom(header));
     if (version == null || version < 0) {

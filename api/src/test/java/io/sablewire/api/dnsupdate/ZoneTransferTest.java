@@ -23,7 +23,7 @@ import org.xbill.DNS.Type;
 
 class ZoneTransferTest {
   /** A client whose socket never accepts a message. */
-  private static final class StalledExchange implements DnsExchange {
+  static class StalledExchange implements DnsExchange {
     @Override
     public boolean isTcp() {
       return true;

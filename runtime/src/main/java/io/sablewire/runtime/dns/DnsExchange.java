@@ -10,6 +10,11 @@ public interface DnsExchange {
 
   InetSocketAddress getRemoteAddress();
 
+  /** Returns whether a TCP client has closed its side, although it may still read the reply. */
+  default boolean isInputClosed() {
+    return false;
+  }
+
   /**
    * Sends a copy of the first {@code length} bytes of {@code message}. A UDP reply is dropped if
    * the socket's send queue is full.

@@ -47,7 +47,8 @@ final class TcpConnection extends SimpleChannelInboundHandler<ByteBuf> implement
   private final Queue<byte[]> pendingRequests = new ArrayDeque<>();
   private boolean isHandlerRunning;
   private boolean isDispatching;
-  private boolean isInputClosed;
+  // Also read by handlers, on other threads.
+  private volatile boolean isInputClosed;
   private int unwrittenMessageCount;
 
   private TcpConnection(Channel channel, DnsHandler handler, TcpConnectionLimiter limiter) {
@@ -113,6 +114,11 @@ final class TcpConnection extends SimpleChannelInboundHandler<ByteBuf> implement
   @Override
   public InetSocketAddress getRemoteAddress() {
     return remoteAddress;
+  }
+
+  @Override
+  public boolean isInputClosed() {
+    return isInputClosed || !channel.isActive();
   }
 
   @Override
