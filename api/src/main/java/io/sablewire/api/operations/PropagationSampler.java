@@ -1,13 +1,18 @@
 package io.sablewire.api.operations;
 
+import com.google.common.base.Ticker;
 import com.google.common.collect.EvictingQueue;
 import com.google.common.math.Quantiles;
+import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.sablewire.api.write.BacklogLimiter;
+import io.sablewire.api.write.WriteException;
 import io.sablewire.api.write.WriteRequest;
 import io.sablewire.api.write.WriteResult;
 import io.sablewire.api.write.ZoneWriter;
 import io.sablewire.core.model.Change;
 import io.sablewire.runtime.LatencyHistogram;
+import io.sablewire.runtime.Timeouts;
 import io.sablewire.store.StoreClient;
 import java.time.Duration;
 import java.util.List;
@@ -19,10 +24,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Measures, for a sample of this node's edits and zone updates, the time from submission until
- * every reachable edge node serves the change. Thread-safe.
+ * every reachable edge node serves the change. The same samples drive the {@link BacklogLimiter}.
+ * Thread-safe.
  */
 public final class PropagationSampler implements ZoneWriter {
-  private static final Duration SAMPLE_INTERVAL = Duration.ofMillis(50);
+  private static final Duration SAMPLE_INTERVAL = Timeouts.scaleMillis(50);
   private static final Duration WINDOW = Duration.ofMinutes(1);
   private static final int MAX_SAMPLES = (int) WINDOW.dividedBy(SAMPLE_INTERVAL);
 
@@ -43,6 +49,7 @@ public final class PropagationSampler implements ZoneWriter {
   private final ZoneWriter delegate;
   private final StoreClient store;
   private final LatencyHistogram.Stage histogram;
+  private final BacklogLimiter backlog = new BacklogLimiter(Ticker.systemTicker());
   private final AtomicLong nextSampleNanos = new AtomicLong(System.nanoTime());
   // Guarded by this.
   private final Queue<Sample> samples = EvictingQueue.create(MAX_SAMPLES);
@@ -56,15 +63,35 @@ public final class PropagationSampler implements ZoneWriter {
                 "sablewire_propagation_seconds",
                 "Time from the submission of a sampled write until all reachable edge nodes serve it")
             .getStage("total");
+    GaugeWithCallback.builder()
+        .name("sablewire_write_backlog_events")
+        .help("Estimated events that this node has saved and no root edge node has applied")
+        .callback(callback -> callback.call(backlog.getEventCount()))
+        .register(metrics);
   }
 
   @Override
   public CompletableFuture<WriteResult> submit(WriteRequest request) {
-    long startNanos = System.nanoTime();
-    CompletableFuture<WriteResult> result = delegate.submit(request);
-    if (isTargeted(request) && claimSample(startNanos)) {
-      var _ = result.thenAccept(saved -> measureChange(saved.change(), startNanos));
+    if (!isTargeted(request)) {
+      return delegate.submit(request);
     }
+    if (!backlog.isAdmitted(request)) {
+      return CompletableFuture.failedFuture(
+          new WriteException(
+              WriteException.Reason.OVERLOADED,
+              "This account saves changes faster than they reach the edge; retry after a second"));
+    }
+    long startNanos = System.nanoTime();
+    boolean isSample = claimSample(startNanos);
+    CompletableFuture<WriteResult> result = delegate.submit(request);
+    var _ =
+        result.thenAccept(
+            saved -> {
+              backlog.recordSaved(request);
+              if (isSample) {
+                measureChange(saved.change(), startNanos);
+              }
+            });
     return result;
   }
 
@@ -104,9 +131,16 @@ public final class PropagationSampler implements ZoneWriter {
   }
 
   private void measureChange(Change change, long startNanos) {
+    BacklogLimiter.Group group = backlog.closeGroup();
+    long version = change.version().number();
     var _ =
         store
-            .awaitVersion(change.domain(), change.version().number(), TIMEOUT)
+            .awaitVersion(change.domain(), version, TIMEOUT)
+            .whenComplete(
+                (result, error) ->
+                    backlog.releaseGroup(
+                        group,
+                        error == null && result.states().getFirst().version().number() >= version))
             .thenCompose(
                 result ->
                     switch (result.states().getFirst().getProgress(change)) {

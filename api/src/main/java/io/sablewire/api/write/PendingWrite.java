@@ -23,7 +23,18 @@ final class PendingWrite {
   private static final int NAME_OVERHEAD_BYTES = 256;
 
   /** The writes of one account to one zone id or domain name. They execute in order. */
-  record Flow(String account, Object target) {}
+  record Flow(String account, Object target) {
+    static Flow of(WriteRequest request) {
+      return switch (request) {
+        case ZoneWrite write ->
+            new Flow(
+                Objects.requireNonNullElse(write.target().account(), OPERATOR),
+                write.target().zoneId());
+        case CreateZone create -> new Flow(create.account(), create.domain());
+        case AcceptHistory accept -> new Flow(OPERATOR, accept.domain());
+      };
+    }
+  }
 
   /** An amount of work: one event for each name or, if there is none, for the request. */
   record Cost(long eventCount, long byteCount) {
@@ -56,15 +67,7 @@ final class PendingWrite {
 
   PendingWrite(WriteRequest request) {
     this.request = request;
-    flow =
-        switch (request) {
-          case ZoneWrite write ->
-              new Flow(
-                  Objects.requireNonNullElse(write.target().account(), OPERATOR),
-                  write.target().zoneId());
-          case CreateZone create -> new Flow(create.account(), create.domain());
-          case AcceptHistory accept -> new Flow(OPERATOR, accept.domain());
-        };
+    flow = Flow.of(request);
     long nameCount = RequestExecutor.getNames(request).size();
     cost =
         new Cost(

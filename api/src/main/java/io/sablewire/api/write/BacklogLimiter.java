@@ -1,0 +1,95 @@
+package io.sablewire.api.write;
+
+import com.google.common.base.Ticker;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import com.google.common.collect.Multisets;
+import com.google.common.primitives.Longs;
+import io.sablewire.api.write.PendingWrite.Flow;
+import java.time.Duration;
+
+/**
+ * Bounds the events that this node has saved and the edge store has not applied. One sampled change
+ * stands for the group of events saved since the previous sample. While the store applies nothing,
+ * every write is admitted, because the change log exists to bridge such outages. Thread-safe. See
+ * journal/overload.md.
+ */
+public final class BacklogLimiter {
+  private static final long SECOND_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final long SLOW_GROUP_NANOS = Duration.ofMillis(1500).toNanos();
+  private static final long LAG_MEMORY_NANOS = Duration.ofSeconds(3).toNanos();
+
+  /** The limit is what the store applies in this time at its recent best. One account gets half. */
+  private static final int LIMIT_SECONDS = 8;
+
+  private static final long MIN_EVENT_LIMIT = 20_000;
+
+  /** Saved events by account, which count as applied when the group's sample is. */
+  public record Group(Multiset<String> events, long savedNanos) {}
+
+  private final Ticker ticker;
+  private final long startNanos;
+  private final Multiset<String> backlog = HashMultiset.create();
+  // A ring, whose newest element is that of currentSecond.
+  private final long[] appliedCountsBySecond = new long[LIMIT_SECONDS];
+  private Multiset<String> ungroupedEvents = HashMultiset.create();
+  private long currentSecond;
+  private volatile long lagEndNanos;
+
+  public BacklogLimiter(Ticker ticker) {
+    this.ticker = ticker;
+    startNanos = ticker.read();
+    lagEndNanos = startNanos;
+  }
+
+  /** Returns false if the store lags and the account of {@code request} is a cause. */
+  public boolean isAdmitted(WriteRequest request) {
+    if (ticker.read() - lagEndNanos >= 0) {
+      return true;
+    }
+    synchronized (this) {
+      long limit = Math.max(MIN_EVENT_LIMIT, LIMIT_SECONDS * Longs.max(appliedCountsBySecond));
+      long accountEventCount = backlog.count(Flow.of(request).account());
+      return accountEventCount < limit - backlog.size()
+          || accountEventCount * backlog.elementSet().size() < backlog.size();
+    }
+  }
+
+  public void recordSaved(WriteRequest request) {
+    String account = Flow.of(request).account();
+    int eventCount = Math.max(1, RequestExecutor.getNames(request).size());
+    synchronized (this) {
+      backlog.add(account, eventCount);
+      ungroupedEvents.add(account, eventCount);
+    }
+  }
+
+  /** Returns the events saved since the last call. The caller must release the group. */
+  public synchronized Group closeGroup() {
+    Group group = new Group(ungroupedEvents, ticker.read());
+    ungroupedEvents = HashMultiset.create();
+    return group;
+  }
+
+  /** {@code isApplied} is false if the sample failed or timed out. */
+  public synchronized void releaseGroup(Group group, boolean isApplied) {
+    Multisets.removeOccurrences(backlog, group.events());
+    if (!isApplied) {
+      return;
+    }
+    long nowNanos = ticker.read();
+    long second = (nowNanos - startNanos) / SECOND_NANOS;
+    currentSecond = Math.max(currentSecond, second - LIMIT_SECONDS);
+    while (currentSecond < second) {
+      appliedCountsBySecond[Math.floorMod(++currentSecond, LIMIT_SECONDS)] = 0;
+    }
+    appliedCountsBySecond[Math.floorMod(second, LIMIT_SECONDS)] += group.events().size();
+    if (nowNanos - group.savedNanos() > SLOW_GROUP_NANOS) {
+      lagEndNanos = nowNanos + LAG_MEMORY_NANOS;
+    }
+  }
+
+  public synchronized int getEventCount() {
+    return backlog.size();
+  }
+}

@@ -1,0 +1,106 @@
+package io.sablewire.api.write;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.base.Ticker;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.function.IntFunction;
+import org.junit.jupiter.api.Test;
+
+/** The limiter in front of simulated first-in, first-out builders, in steps of 50 ms. */
+class BacklogLimiterTest {
+  private static final int STEPS_PER_SECOND = 20;
+
+  private final Deque<BacklogLimiter.Group> groups = new ArrayDeque<>();
+  private final Multiset<String> refusals = HashMultiset.create();
+  private long nowNanos;
+  private long maxDelayNanos;
+  private long appliedCount;
+  private final BacklogLimiter limiter =
+      new BacklogLimiter(
+          new Ticker() {
+            @Override
+            public long read() {
+              return nowNanos;
+            }
+          });
+
+  @Test
+  void boundsTheDelayAndRefusesOnlyTheAccountThatCausesIt() {
+    simulateLoad(60, 20_000, 5000, _ -> "product");
+    assertThat(maxDelayNanos).isLessThan(MILLISECONDS.toNanos(8000));
+    assertThat(appliedCount).isGreaterThan(59 * 5000);
+    assertThat(refusals.elementSet()).containsExactly("product");
+
+    simulateLoad(5, 1000, 5000, _ -> "product");
+    refusals.clear();
+    simulateLoad(5, 4000, 5000, _ -> "product");
+    assertThat(refusals).isEmpty();
+  }
+
+  @Test
+  void boundsTheDelayThatManyEqualAccountsCause() {
+    simulateLoad(120, 10_000, 5000, index -> "account-" + index % 100);
+    assertThat(maxDelayNanos).isLessThan(MILLISECONDS.toNanos(10_000));
+    assertThat(refusals).doesNotContain("customer");
+  }
+
+  @Test
+  void admitsTwentyBurstsAtOnce() {
+    simulateLoad(1, 200_000, 50_000, _ -> "product");
+    simulateLoad(5, 1000, 50_000, _ -> "product");
+    assertThat(refusals).isEmpty();
+  }
+
+  @Test
+  void admitsWritesWhileNoBuilderRuns() {
+    simulateLoad(5, 10_000, 20_000, _ -> "product");
+    simulateLoad(25, 10_000, 0, _ -> "product");
+    assertThat(refusals).isEmpty();
+    groups.forEach(group -> limiter.releaseGroup(group, false));
+    assertThat(limiter.getEventCount()).isZero();
+  }
+
+  @Test
+  void admitsTheBacklogOfAFailover() {
+    simulateLoad(5, 10_000, 20_000, _ -> "product");
+    simulateLoad(3, 10_000, 0, _ -> "product");
+    simulateLoad(10, 10_000, 20_000, _ -> "product");
+    assertThat(refusals).isEmpty();
+  }
+
+  /** Rates are per second. A customer adds one write in each step. */
+  private void simulateLoad(
+      int seconds, int offeredRate, int buildRate, IntFunction<String> accounts) {
+    long buildBudget = 0;
+    for (int step = 0; step < seconds * STEPS_PER_SECOND; step++) {
+      nowNanos += MILLISECONDS.toNanos(1000 / STEPS_PER_SECOND);
+      for (int index = 0; index < offeredRate / STEPS_PER_SECOND; index++) {
+        submitWrite(accounts.apply(index));
+      }
+      submitWrite("customer");
+      groups.addLast(limiter.closeGroup());
+      buildBudget += buildRate / STEPS_PER_SECOND;
+      while (!groups.isEmpty() && groups.getFirst().events().size() <= buildBudget) {
+        BacklogLimiter.Group group = groups.removeFirst();
+        buildBudget -= group.events().size();
+        appliedCount += group.events().size();
+        maxDelayNanos = Math.max(maxDelayNanos, nowNanos - group.savedNanos());
+        limiter.releaseGroup(group, true);
+      }
+    }
+  }
+
+  private void submitWrite(String account) {
+    WriteRequest request = new WriteRequest.Rebuild(new ZoneTarget(1, account));
+    if (limiter.isAdmitted(request)) {
+      limiter.recordSaved(request);
+    } else {
+      refusals.add(account);
+    }
+  }
+}
