@@ -14,7 +14,6 @@ import org.jspecify.annotations.Nullable;
 /** The queued, running and unconfirmed work of one domain. */
 final class QueueEntry {
   private static final int MAX_UNCONFIRMED_BATCHES = 16;
-  private static final int MAX_RANGE_SKIPS = 4;
 
   /** A batch that merged more events than this marks a burst, in which waiting merges more. */
   private static final int MAX_EVENTS_BEFORE_PIPELINING = 8;
@@ -39,7 +38,7 @@ final class QueueEntry {
   long accountedBytes;
   boolean needsIsolation;
   boolean needsPrimary;
-  int rangeSkipCount;
+  boolean hasSkippedRanges;
   boolean isRemoved;
 
   record Unconfirmed(EdgeBatch batch, Work work) {}
@@ -94,15 +93,12 @@ final class QueueEntry {
         < sweepWindow.getMaxBatches();
   }
 
-  /** Moves queued work to running. Edits go ahead of a sweep's ranges, a few times in a row. */
+  /** Moves queued work to running. Edits go ahead of a sweep's ranges, but not twice in a row. */
   Work startWork(int stepKeys) {
     Work work = requireNonNull(queued);
-    boolean isSweepIdle = unconfirmed.stream().allMatch(batch -> batch.work().ranges.isEmpty());
-    boolean takesRanges =
-        canAddSweepBatch()
-            && (work.eventCount == 0 || rangeSkipCount >= (isSweepIdle ? 1 : MAX_RANGE_SKIPS));
+    boolean takesRanges = canAddSweepBatch() && (work.eventCount == 0 || hasSkippedRanges);
     queued = work.splitRanges(takesRanges ? stepKeys : 0);
-    rangeSkipCount = !takesRanges && queued != null && canAddSweepBatch() ? rangeSkipCount + 1 : 0;
+    hasSkippedRanges = !takesRanges && queued != null && canAddSweepBatch();
     running = work;
     return work;
   }
