@@ -25,6 +25,7 @@ import java.util.stream.Stream;
 final class GiantScenarios {
   private static final int FLIP_RATE = 20;
   private static final int PARALLEL_IMPORT_COUNT = 8;
+  private static final int SECONDS_BEFORE_FAULT = 5;
   private static final Duration FAULT_DURATION = Duration.ofSeconds(5);
 
   private GiantScenarios() {}
@@ -34,9 +35,10 @@ final class GiantScenarios {
     run.startMeasurement();
     timeImport(run, giant, run.options.victims);
     if (run.target instanceof SablewireTarget sablewire) {
-      run.report.addMetric(
-          "keys_written",
-          findMaximum(fetchBuilds(sablewire, giant.zone()).limit(1), "keys_written"));
+      for (String field : List.of("keys_written", "rows_read")) {
+        run.report.addMetric(
+            field, findMaximum(fetchBuilds(sablewire, giant.zone()).limit(1), field));
+      }
     }
     run.endMeasurement();
     giant.checkRevisionServed(run);
@@ -96,7 +98,10 @@ final class GiantScenarios {
   static void injectFaults(BenchRun run, SeededZone zone, List<String> victims)
       throws IOException, InterruptedException {
     for (String victim : victims) {
-      Thread.sleep(FAULT_DURATION);
+      Thread.sleep(run.options.getDuration(SECONDS_BEFORE_FAULT));
+      run.report.addMetric(
+          "rows_read_before_" + victim + "_fault",
+          findMaximum(fetchBuilds(run.getSablewire(), zone).limit(1), "rows_read"));
       new FaultInjector(run, zone).injectFault(victim, FAULT_DURATION);
     }
   }
