@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Lists;
+import io.sablewire.changelog.ChangeLogProducer;
+import io.sablewire.cli.client.ApiRequest;
 import io.sablewire.cli.client.RRsetEdit;
 import io.sablewire.cli.launch.Commands;
 import io.sablewire.core.model.Bytes;
@@ -14,6 +16,7 @@ import io.sablewire.core.model.Setting;
 import io.sablewire.core.store.DomainState;
 import io.sablewire.core.store.Sweep;
 import io.sablewire.systemtests.builder.BuilderFixture.TestZone;
+import io.sablewire.systemtests.harness.TestCluster;
 import io.sablewire.zonedb.SessionProfile;
 import io.sablewire.zonedb.Shard;
 import java.sql.Connection;
@@ -28,6 +31,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -216,6 +220,15 @@ class BuilderTest {
     assertThat(
             fixture.api.getChangeStatus(zone.id(), importVersion, 0).join().get("status").asText())
         .isEqualTo("delayed");
+    fixture.waitUntilInSync(
+        zone, fixture.api.updateSettings(zone.id(), Map.of("min_ttl", 1000)).join());
+    JsonNode status =
+        fixture.api.fetchJson(ApiRequest.get("/v1/zones/" + zone.id())).join().get("build");
+    assertThat(status.get("state").asText()).isEqualTo("delayed");
+    assertThat(status.get("reason").asText()).contains("import");
+    assertThat(status.get("progress").asDouble()).isStrictlyBetween(0.0, 1.0);
+    awaitCondition()
+        .until(() -> fixture.cluster.readMetric("sablewire_builder_delayed_domains", owner) == 1);
 
     fixture.cluster.killNode(owner);
     Sweep interrupted = fixture.readState(zone).sweeps().getFirst();
@@ -235,6 +248,36 @@ class BuilderTest {
         .satisfies(
             build ->
                 assertThat(build.get("rows_read").asInt()).isBetween(hostCount - 1, hostCount));
+  }
+
+  @Test
+  void advancesMoreSweepsThanThreadsBeforeAnyOfThemCloses() throws Exception {
+    List<TestZone> zones =
+        Stream.generate(TestCluster::createDomainName)
+            .filter(domain -> ChangeLogProducer.getPartition(DnsName.parse(domain)) == 0)
+            .limit(4)
+            .map(domain -> fixture.createZone(domain, "first", "active"))
+            .toList();
+    List<Long> versions = new ArrayList<>();
+    // The sweeps open together, however long the imports take.
+    fixture.cluster.pauseNode("edge-1");
+    try {
+      for (TestZone zone : zones) {
+        versions.add(fixture.importHosts(zone, 1500, OLD_ADDRESS));
+      }
+    } finally {
+      fixture.cluster.resumeNode("edge-1");
+    }
+
+    awaitCondition()
+        .until(
+            () ->
+                zones.stream()
+                    .map(zone -> fixture.readState(zone).sweeps())
+                    .allMatch(sweeps -> sweeps.size() == 1 && sweeps.getFirst().getProgress() > 0));
+    for (int i = 0; i < zones.size(); i++) {
+      assertBuild(zones.get(i), versions.get(i), "full", 1500, 1500 + 2);
+    }
   }
 
   @Test
