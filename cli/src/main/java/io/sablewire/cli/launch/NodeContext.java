@@ -39,6 +39,17 @@ public record NodeContext(ClusterLayout layout, NodeSpec node, Path clusterDirec
           "-XX:ParallelGCThreads=4",
           "-XX:+UseTransparentHugePages");
 
+  /**
+   * The heap grows only when live data needs it, and freed native memory is returned. A fixed young
+   * generation lets a sweep's ranges die in it. See journal/garbage-collector.md.
+   */
+  private static final List<String> BUILDER_MEMORY_OPTIONS =
+      List.of(
+          "-Xmn192m",
+          "-XX:GCTimeRatio=2",
+          "-XX:MinHeapFreeRatio=10",
+          "-XX:TrimNativeHeapInterval=2000");
+
   public Path getDirectory() {
     return clusterDirectory.resolve("nodes").resolve(node.name());
   }
@@ -110,6 +121,9 @@ public record NodeContext(ClusterLayout layout, NodeSpec node, Path clusterDirec
     options.add("-D" + Timeouts.FACTOR_PROPERTY + "=" + computeTimeoutFactor());
     if (overrides.stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
       options.addAll(hasSpareCores ? LOW_PAUSE_OPTIONS : List.of("-XX:+UseSerialGC"));
+    }
+    if (hasSpareCores && node.role() == Role.BUILDER) {
+      options.addAll(BUILDER_MEMORY_OPTIONS);
     }
     if (isCompact) {
       options.add("-XX:ActiveProcessorCount=2");
