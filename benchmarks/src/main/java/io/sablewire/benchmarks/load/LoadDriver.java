@@ -9,11 +9,14 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /**
@@ -63,8 +66,11 @@ public final class LoadDriver implements AutoCloseable {
   private ChangeStream startStream(String name, double rate, long changeCount, Workload workload) {
     SplittableRandom arrivals = new SplittableRandom(Randomness.hash(seed, streams.size()));
     RandomGenerator selections = arrivals.split();
-    int timedInterval =
-        (int) Math.max(1, Math.ceil(rate * settings.nodes().size() / MAX_CONFIRMATIONS_PER_SECOND));
+    double maxTimedRate =
+        Math.min(
+            changeCount == 0 ? settings.maxTimedRate() : rate,
+            (double) MAX_CONFIRMATIONS_PER_SECOND / settings.nodes().size());
+    int timedInterval = (int) Math.max(1, Math.ceil(rate / maxTimedRate));
     ChangeStream stream =
         new ChangeStream(
             name,
@@ -99,30 +105,41 @@ public final class LoadDriver implements AutoCloseable {
       recordRefusal(stream, scheduledNanos, isTimed, "backlog exceeds " + MAX_OUTSTANDING_CHANGES);
       return;
     }
-    history.appendWrite(
-        ordinal ->
-            writer
-                .writeValue(history.register, history.getValue(ordinal))
-                .exceptionally(failure -> new Outcome(failure.toString(), true))
-                .thenAccept(
-                    outcome -> {
-                      history.recordOutcome(ordinal, outcome);
-                      if (!outcome.isSaved()) {
-                        recordRefusal(
-                            stream,
-                            scheduledNanos,
-                            isTimed,
-                            history.register + ": " + outcome.refusal());
-                        return;
-                      }
-                      boolean isLastReply =
-                          stream.recordReply(scheduledNanos, System.nanoTime() - scheduledNanos);
-                      if (isTimed || isLastReply) {
-                        timeVisibility(stream, history, ordinal, scheduledNanos);
-                      } else {
-                        outstandingCount.decrementAndGet();
-                      }
-                    }));
+    history.appendWrite(ordinal -> sendChange(stream, history, ordinal, scheduledNanos, isTimed));
+  }
+
+  private CompletableFuture<Void> sendChange(
+      ChangeStream stream,
+      RegisterHistory history,
+      int ordinal,
+      long scheduledNanos,
+      boolean isTimed) {
+    CompletableFuture<Outcome> reply =
+        writer
+            .writeValue(history.register, history.getValue(ordinal))
+            .exceptionally(failure -> new Outcome(failure.toString(), true));
+    Supplier<CompletableFuture<Long>> watcher =
+        () -> tracker.watchChange(history, ordinal, scheduledNanos, settings.nodes().size());
+    // A change can be visible before its reply, but it counts only if that reply says it is saved.
+    Optional<CompletableFuture<Long>> visibility =
+        isTimed ? Optional.of(watcher.get()) : Optional.empty();
+    return reply.thenAccept(
+        outcome -> {
+          history.recordOutcome(ordinal, outcome);
+          if (!outcome.isSaved()) {
+            visibility.ifPresent(watch -> watch.cancel(false));
+            recordRefusal(
+                stream, scheduledNanos, isTimed, history.register + ": " + outcome.refusal());
+            return;
+          }
+          boolean isLastReply =
+              stream.recordReply(scheduledNanos, System.nanoTime() - scheduledNanos);
+          if (isTimed || isLastReply) {
+            recordVisibility(stream, history, scheduledNanos, visibility.orElseGet(watcher));
+          } else {
+            outstandingCount.decrementAndGet();
+          }
+        });
   }
 
   private void recordRefusal(
@@ -135,20 +152,20 @@ public final class LoadDriver implements AutoCloseable {
     outstandingCount.decrementAndGet();
   }
 
-  private void timeVisibility(
-      ChangeStream stream, RegisterHistory history, int ordinal, long scheduledNanos) {
-    tracker.watchChange(
-        history,
-        ordinal,
-        scheduledNanos,
-        settings.nodes().size(),
-        latencyNanos -> {
-          if (latencyNanos == LatencySeries.INFINITE) {
-            findings.add(Kind.VISIBILITY_TIMEOUT, history.register.toString());
-          }
-          stream.getVisibility().addSample(scheduledNanos, latencyNanos);
-          outstandingCount.decrementAndGet();
-        });
+  private void recordVisibility(
+      ChangeStream stream,
+      RegisterHistory history,
+      long scheduledNanos,
+      CompletableFuture<Long> visibility) {
+    var _ =
+        visibility.thenAccept(
+            latencyNanos -> {
+              if (latencyNanos == LatencySeries.INFINITE) {
+                findings.add(Kind.VISIBILITY_TIMEOUT, history.register.toString());
+              }
+              stream.getVisibility().addSample(scheduledNanos, latencyNanos);
+              outstandingCount.decrementAndGet();
+            });
   }
 
   /** Stops all streams and waits until each change is visible, refused or timed out. */
@@ -174,17 +191,20 @@ public final class LoadDriver implements AutoCloseable {
       waitUntilOutstandingAtMost(READ_BACK_WINDOW / requiredNodeCount);
       outstandingCount.incrementAndGet();
       registerCount++;
-      tracker.watchChange(
-          history,
-          history.isOrdered() ? history.getSavedOrdinal() : 1,
-          System.nanoTime(),
-          requiredNodeCount,
-          latencyNanos -> {
-            if (latencyNanos == LatencySeries.INFINITE) {
-              findings.add(Kind.LOST_CHANGE, history.register.toString());
-            }
-            outstandingCount.decrementAndGet();
-          });
+      var _ =
+          tracker
+              .watchChange(
+                  history,
+                  history.isOrdered() ? history.getSavedOrdinal() : 1,
+                  System.nanoTime(),
+                  requiredNodeCount)
+              .thenAccept(
+                  latencyNanos -> {
+                    if (latencyNanos == LatencySeries.INFINITE) {
+                      findings.add(Kind.LOST_CHANGE, history.register.toString());
+                    }
+                    outstandingCount.decrementAndGet();
+                  });
     }
     waitUntilOutstandingAtMost(0);
     return registerCount;

@@ -13,15 +13,15 @@ import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.LongConsumer;
 import org.xbill.DNS.Message;
 import org.xbill.DNS.Rcode;
 import org.xbill.DNS.Section;
 
 /**
- * Polls DNS servers until each saved change is visible on every node that answers, and checks every
+ * Polls DNS servers until each change is visible on every node that answers, and checks every
  * answer. A reported time is never earlier than the true one. One thread owns all state.
  */
 final class VisibilityTracker implements AutoCloseable {
@@ -40,13 +40,13 @@ final class VisibilityTracker implements AutoCloseable {
   private static final int MAX_POLLS_PER_ITERATION = 32;
   private static final int MAX_RECHECK_CANDIDATES = 100_000;
 
-  /** A saved write that is awaited on {@code requiredNodeCount} nodes. */
+  /** A write that is awaited on {@code requiredNodeCount} nodes. */
   private static final class Watch {
     final RegisterHistory history;
     final int ordinal;
     final long startNanos;
     final int requiredNodeCount;
-    final LongConsumer callback;
+    final CompletableFuture<Long> latencyNanos = new CompletableFuture<>();
     final Query query;
     final BitSet confirmedNodes = new BitSet();
     long visibleNanos;
@@ -54,17 +54,11 @@ final class VisibilityTracker implements AutoCloseable {
     int nextNodeIndex;
     boolean isComplete;
 
-    Watch(
-        RegisterHistory history,
-        int ordinal,
-        long startNanos,
-        int requiredNodeCount,
-        LongConsumer callback) {
+    Watch(RegisterHistory history, int ordinal, long startNanos, int requiredNodeCount) {
       this.history = history;
       this.ordinal = ordinal;
       this.startNanos = startNanos;
       this.requiredNodeCount = requiredNodeCount;
-      this.callback = callback;
       query = Query.create(history.register);
       visibleNanos = startNanos;
     }
@@ -106,18 +100,16 @@ final class VisibilityTracker implements AutoCloseable {
   }
 
   /**
-   * Calls {@code callback} with the nanoseconds from {@code startNanos} until {@code
-   * requiredNodeCount} nodes, or all that answer, serve {@code ordinal} or a later one; or with
-   * {@link LatencySeries#INFINITE}. Thread-safe.
+   * Returns the nanoseconds from {@code startNanos} until {@code requiredNodeCount} nodes, or all
+   * that answer, serve {@code ordinal} or a later one; or {@link LatencySeries#INFINITE}.
+   * Cancelling the future stops the polling. Thread-safe.
    */
-  void watchChange(
-      RegisterHistory history,
-      int ordinal,
-      long startNanos,
-      int requiredNodeCount,
-      LongConsumer callback) {
-    newWatches.add(new Watch(history, ordinal, startNanos, requiredNodeCount, callback));
+  CompletableFuture<Long> watchChange(
+      RegisterHistory history, int ordinal, long startNanos, int requiredNodeCount) {
+    Watch watch = new Watch(history, ordinal, startNanos, requiredNodeCount);
+    newWatches.add(watch);
     LockSupport.unpark(thread);
+    return watch.latencyNanos;
   }
 
   long getQueryCount() {
@@ -192,7 +184,7 @@ final class VisibilityTracker implements AutoCloseable {
       return;
     }
     long ageNanos = nowNanos - watch.startNanos;
-    if (ageNanos > settings.visibilityTimeout().toNanos()) {
+    if (watch.latencyNanos.isCancelled() || ageNanos > settings.visibilityTimeout().toNanos()) {
       completeWatch(watch, LatencySeries.INFINITE);
       return;
     }
@@ -286,7 +278,7 @@ final class VisibilityTracker implements AutoCloseable {
   private void completeWatch(Watch watch, long latencyNanos) {
     watch.isComplete = true;
     pendingCount--;
-    watch.callback.accept(latencyNanos);
+    watch.latencyNanos.complete(latencyNanos);
   }
 
   @Override

@@ -7,17 +7,11 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 
 /** What the nodes did between two snapshots: stage histograms, counters, CPU time and peak RSS. */
 public final class ClusterUsage {
-  private static final Pattern SECONDS_BUCKET =
-      Pattern.compile("sablewire_(\\w+)_seconds_bucket\\{(.*?),?le=\"([^\"]+)\"\\}");
-  private static final Pattern LABEL_NAME_OR_QUOTE = Pattern.compile("\\w+=|\"");
   private static final long MEBIBYTE = 1 << 20;
 
   private record NodeUsage(
@@ -36,48 +30,21 @@ public final class ClusterUsage {
             .toList();
   }
 
-  /** Prints each stage's percentiles, summed over nodes, as the upper bounds of their buckets. */
-  public void printStages(PrintWriter output) {
-    Map<String, NavigableMap<Double, Double>> histograms = new TreeMap<>();
-    for (NodeSnapshot increase : increases) {
-      increase
-          .samples()
-          .forEach(
-              (key, count) -> {
-                Matcher matcher = SECONDS_BUCKET.matcher(key);
-                if (matcher.matches()) {
-                  String stage =
-                      matcher.group(1)
-                          + " "
-                          + LABEL_NAME_OR_QUOTE.matcher(matcher.group(2)).replaceAll("");
-                  histograms
-                      .computeIfAbsent(stage, _ -> new TreeMap<>())
-                      .merge(NodeSnapshot.parseNumber(matcher.group(3)), count, Double::sum);
-                }
-              });
-    }
-    histograms.forEach(
-        (stage, buckets) -> {
-          double count = buckets.lastEntry().getValue();
-          if (count > 0) {
+  /** Prints each stage's mean and percentiles over all nodes, and adds them to {@code report}. */
+  public void reportStages(Report report, PrintWriter output) {
+    Map<String, StageSummary> stages =
+        StageSummary.summarizeStages(increases.stream().map(NodeSnapshot::samples).toList());
+    report.addDetail("stages", stages);
+    stages.forEach(
+        (stage, summary) ->
             output.printf(
                 Locale.ROOT,
-                "stage %-44s count=%-8.0f p50<=%-8.2f p99<=%.2f ms%n",
+                "stage %-32s count=%-8d mean=%-8.2f p50=%-8.2f p99=%.2f ms%n",
                 stage,
-                count,
-                findBoundMillis(buckets, 0.5 * count),
-                findBoundMillis(buckets, 0.99 * count));
-          }
-        });
-  }
-
-  private static double findBoundMillis(NavigableMap<Double, Double> buckets, double rank) {
-    return 1000
-        * buckets.entrySet().stream()
-            .filter(bucket -> bucket.getValue() >= rank)
-            .findFirst()
-            .orElseThrow()
-            .getKey();
+                summary.count(),
+                summary.meanMs(),
+                summary.p50Ms(),
+                summary.p99Ms()));
   }
 
   public void addToReport(Report report, double seconds) {

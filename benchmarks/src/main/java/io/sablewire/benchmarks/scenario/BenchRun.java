@@ -48,6 +48,7 @@ public final class BenchRun implements AutoCloseable {
   private final long createdNanos = System.nanoTime();
   private long measurementStartNanos;
   private double startCpuSeconds;
+  private double startStealSeconds;
   private Map<String, NodeSnapshot> startSnapshots = Map.of();
 
   public BenchRun(
@@ -96,6 +97,7 @@ public final class BenchRun implements AutoCloseable {
         new ProbeSettings(
             target.getDnsAddresses(),
             Duration.ofNanos(1000L * options.pollIntervalMicros),
+            options.maxTimedRate,
             Duration.ofSeconds(options.visibilityTimeoutSeconds),
             target.isFreshData(),
             options.subtractsNetworkDelay);
@@ -126,6 +128,7 @@ public final class BenchRun implements AutoCloseable {
     startSnapshots = captureSnapshots();
     logProgress("measuring");
     startCpuSeconds = NodeProcesses.getCpuSeconds(ProcessHandle.current());
+    startStealSeconds = NodeProcesses.getStealSeconds();
     measurementStartNanos = System.nanoTime();
     return measurementStartNanos;
   }
@@ -147,8 +150,10 @@ public final class BenchRun implements AutoCloseable {
     report.addMetric(
         "generator_cores",
         (NodeProcesses.getCpuSeconds(ProcessHandle.current()) - startCpuSeconds) / drainedSeconds);
+    report.addMetric(
+        "steal_cores", (NodeProcesses.getStealSeconds() - startStealSeconds) / drainedSeconds);
     ClusterUsage usage = new ClusterUsage(startSnapshots, captureSnapshots());
-    usage.printStages(log);
+    usage.reportStages(report, log);
     usage.addToReport(report, drainedSeconds);
     for (LoadDriver driver : drivers) {
       driver

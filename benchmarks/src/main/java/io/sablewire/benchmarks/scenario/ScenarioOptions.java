@@ -98,6 +98,13 @@ public final class ScenarioOptions {
   int pollIntervalMicros = 500;
 
   @Option(
+      names = "--timed-rate",
+      converter = CountConverter.class,
+      description =
+          "Most changes per second of one stream that are timed. Polling for more loads the edge nodes. Default: ${DEFAULT-VALUE}.")
+  int maxTimedRate = 250;
+
+  @Option(
       names = "--subtract-network-delay",
       description = "Subtracts half of each edge node's lowest round trip from its latency.")
   boolean subtractsNetworkDelay;

@@ -1,10 +1,12 @@
 package io.sablewire.benchmarks.system;
 
 import com.google.common.base.Splitter;
+import com.google.common.collect.Iterables;
 import io.sablewire.cli.demo.ClusterController;
 import io.sablewire.cli.launch.Role;
 import io.sablewire.cli.local.ClusterFile.NodeEntry;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -44,6 +46,18 @@ public final class NodeProcesses {
           / CLOCK_TICKS_PER_SECOND;
     } catch (IOException _) {
       return 0;
+    }
+  }
+
+  /** Returns how long this virtual machine's CPUs have waited for the host's, in total. */
+  public static double getStealSeconds() {
+    try {
+      // The first line sums all CPUs. Steal time is its eighth number.
+      String stat = Files.readString(Path.of("/proc/stat"));
+      return Long.parseLong(Iterables.get(Splitter.on(' ').omitEmptyStrings().split(stat), 8))
+          / CLOCK_TICKS_PER_SECOND;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 

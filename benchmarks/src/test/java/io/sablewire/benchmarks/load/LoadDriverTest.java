@@ -83,9 +83,26 @@ final class LoadDriverTest {
   }
 
   @Test
-  void countsRefusedChangesAsInfinite() throws IOException {
+  void observesChangeBeforeItsReply() throws IOException {
     startDriver(
-        LONG_TIMEOUT, (_, _) -> CompletableFuture.completedFuture(new Outcome("429", false)));
+        LONG_TIMEOUT,
+        (name, value) ->
+            writeToAllEdges(name, value)
+                .thenApplyAsync(outcome -> outcome, createDelayedExecutor(1000)));
+    Summary visibility = runChanges(newNames);
+    Summary replies =
+        driver.getStreams().getFirst().getReplies().summarize(Window.since(startNanos));
+    assertThat(visibility.count()).isEqualTo(CHANGE_COUNT);
+    assertThat(visibility.p50Ms()).isLessThan(replies.p50Ms());
+  }
+
+  @Test
+  void countsRefusedChangesAsInfiniteEvenIfVisible() throws IOException {
+    startDriver(
+        LONG_TIMEOUT,
+        (name, value) ->
+            writeToAllEdges(name, value)
+                .thenApplyAsync(_ -> new Outcome("503", true), createDelayedExecutor(100)));
     assertThat(runChanges(newNames).p50Ms()).isInfinite();
     assertThat(findings.getCounts()).isEqualTo(Map.of(Kind.REFUSED_CHANGE, (long) CHANGE_COUNT));
   }
@@ -157,6 +174,7 @@ final class LoadDriverTest {
         new ProbeSettings(
             edges.stream().map(FakeEdge::getAddress).toList(),
             Duration.ofMillis(1),
+            250,
             visibilityTimeout,
             true,
             false);
