@@ -6,7 +6,7 @@ set -euo pipefail
 home_directory=$(dirname "$(dirname "$(readlink -f "$0")")")
 tools_directory=${SABLEWIRE_TOOLS:-$home_directory/dist/tools}
 packages=(etcd-server patroni python3-click python3-colorama python3-dateutil python3-dnspython python3-etcd
-  python3-pkg-resources python3-psutil python3-psycopg2 python3-six python3-urllib3 python3-yaml)
+  python3-idna python3-pkg-resources python3-psutil python3-psycopg2 python3-six python3-urllib3 python3-yaml)
 
 if [[ ! -d $tools_directory ]]; then
   if ! command -v apt-get >/dev/null || [[ ! -x /usr/bin/python3 ]]; then

@@ -13,6 +13,7 @@ import io.sablewire.edge.replication.EdgeMetrics;
 import io.sablewire.edge.replication.KafkaUpstream;
 import io.sablewire.edge.replication.NodeStatus;
 import io.sablewire.edge.replication.ParentUpstream;
+import io.sablewire.edge.replication.PriorityLog;
 import io.sablewire.edge.replication.ReplicationService;
 import io.sablewire.edge.replication.Replicator;
 import io.sablewire.edge.replication.Subtree;
@@ -73,11 +74,12 @@ public final class EdgeCommand implements Callable<Integer> {
             store,
             metrics);
     Subtree subtree = new Subtree(status, options.maxChildCount, metrics);
+    PriorityLog priorityLog = new PriorityLog();
     Upstream upstream =
         node.closeOnShutdown(
             kafka.isConfigured()
                 ? connectToKafka(node, transport, status, subtree, metrics)
-                : new ParentUpstream(options.parents, transport, status, subtree, metrics));
+                : new ParentUpstream(options.parents, transport, frames, status, subtree, metrics));
     CheckpointSource checkpoints =
         new CheckpointSource(
             directory.resolve("checkpoints"), store, options.checkpointMegabytesPerSecond << 20);
@@ -88,14 +90,16 @@ public final class EdgeCommand implements Callable<Integer> {
             nodeOptions.getTlsFiles(),
             List.of(
                 new StoreService(store, subtree),
-                new ReplicationService(status, subtree, frames, upstream, checkpoints)));
+                new ReplicationService(
+                    status, subtree, frames, priorityLog, upstream, checkpoints)));
     CheckpointInstaller installer =
         new CheckpointInstaller(directory.resolve("download"), store, transport);
     node.startThread("heartbeat", subtree::runHeartbeats);
     node.startThread("checkpoint-expiry", checkpoints::runExpiry);
     node.startThread(
         "replication",
-        new Replicator(upstream, status, frames, subtree, installer, metrics)::runReplication);
+        new Replicator(upstream, status, frames, priorityLog, subtree, installer, metrics)
+            ::runReplication);
     node.closeOnShutdown(server::shutdownNow);
   }
 

@@ -13,6 +13,8 @@ import picocli.CommandLine.Option;
 
 /** The flags of an edge node. */
 final class EdgeOptions {
+  private static final int CORE_COUNT = Runtime.getRuntime().availableProcessors();
+
   @Option(
       names = "--data-directory",
       required = true,
@@ -48,8 +50,7 @@ final class EdgeOptions {
       split = ",",
       paramLabel = "HOST:PORT",
       converter = AddressConverter.class,
-      description =
-          "Store addresses of roots or relays. The node attaches to or below one of them.")
+      description = "Store addresses of roots or relays. Through them the node finds its parent.")
   List<HostAndPort> parents = new ArrayList<>();
 
   @Option(
@@ -64,7 +65,7 @@ final class EdgeOptions {
       names = "--max-children",
       paramLabel = "COUNT",
       description = "Nodes that may stream from this one. Default: ${DEFAULT-VALUE}.")
-  int maxChildCount = Math.min(16, 4 * Runtime.getRuntime().availableProcessors());
+  int maxChildCount = Math.min(16, 8 * CORE_COUNT);
 
   @Option(
       names = "--cache-megabytes",
@@ -76,13 +77,13 @@ final class EdgeOptions {
       names = "--frame-retention-megabytes",
       paramLabel = "MIB",
       description = "Disk space for frames that children have missed. Default: ${DEFAULT-VALUE}.")
-  long frameRetentionMegabytes = 512;
+  long frameRetentionMegabytes = 2048;
 
   @Option(
       names = "--checkpoint-megabytes-per-second",
       paramLabel = "MIB",
       description = "Total rate of checkpoint uploads. Default: ${DEFAULT-VALUE}.")
-  long checkpointMegabytesPerSecond = 500;
+  long checkpointMegabytesPerSecond = Math.min(500, 24 * CORE_COUNT);
 
   @Option(
       names = "--digest-interval-seconds",

@@ -34,6 +34,9 @@ public final class ClusterMonitor implements AutoCloseable {
   /** How long status waits for the descendants of a lost node, which still answer, to reattach. */
   private static final Duration REATTACH_TIMEOUT = Duration.ofSeconds(1);
 
+  /** A relay that falls further behind is too slow to set the pace of bulk writes. */
+  private static final Duration MAX_PACED_APPLY_LAG = Duration.ofSeconds(2);
+
   private static final long MAINTENANCE_PERIOD_MILLIS = Timeouts.scaleMillis(100).toMillis();
   private static final Comparator<Site> SITE_PRECEDENCE =
       Comparator.comparing(Site::getIsReachable).thenComparingLong(Site::getPosition);
@@ -48,6 +51,8 @@ public final class ClusterMonitor implements AutoCloseable {
   // The fields below are guarded by lock.
   private int preferredIndex;
   private int knownCount;
+  // A node that changes parents is in both their counts until the previous one drops it.
+  private int duplicateCount;
   private int expectedServingCount;
   // Runs while more than one of the expected nodes is missing.
   private final Stopwatch reattachTime = Stopwatch.createUnstarted();
@@ -117,30 +122,39 @@ public final class ClusterMonitor implements AutoCloseable {
                     .count();
       }
     }
-    // A node that has changed parents is counted twice until its previous parent drops it.
     return new SyncStatus(
         getClusterPosition() >= position,
-        (int) Math.min(inSyncCount, knownCount),
+        (int) Math.max(0, Math.min(inSyncCount - duplicateCount, knownCount)),
         knownCount,
         Math.max(0, knownCount - countServingNodes()));
   }
 
   private int countServingNodes() {
     return roots.stream()
-        .mapToInt(root -> root.report == null ? 0 : root.report.getServingCount())
-        .sum();
+            .mapToInt(root -> root.report == null ? 0 : root.report.getServingCount())
+            .sum()
+        - duplicateCount;
   }
 
   private void updateMembership() {
     Set<String> names = new HashSet<>();
+    Set<String> answeringNames = new HashSet<>();
+    int listedServingCount = 0;
     for (RootConnection root : roots) {
-      root.sites.forEach(site -> names.add(site.getName()));
+      listedServingCount += root.report == null ? 0 : root.listedServingCount;
+      for (Site site : root.sites) {
+        names.add(site.getName());
+        if (root.report != null && isAnswering(site)) {
+          answeringNames.add(site.getName());
+        }
+      }
       if (root.sites.isEmpty() && !isKnownAddress(root.address.toString())) {
         names.add(root.address.toString());
       }
     }
     knownCount = names.size();
-    int servingCount = Math.min(countServingNodes(), knownCount);
+    duplicateCount = Math.max(0, listedServingCount - answeringNames.size());
+    int servingCount = countServingNodes();
     if (servingCount >= expectedServingCount - 1
         || reattachTime.elapsed().compareTo(REATTACH_TIMEOUT) > 0) {
       expectedServingCount = servingCount;
@@ -178,16 +192,20 @@ public final class ClusterMonitor implements AutoCloseable {
   StoreLoad getLoad() {
     List<Site> sites = listSites().stream().filter(ClusterMonitor::isAnswering).toList();
     List<Site> rootSites = sites.stream().filter(site -> site.getParent().isEmpty()).toList();
-    List<Duration> relayDelays =
-        sites.stream()
-            .filter(site -> !site.getParent().isEmpty())
-            .map(site -> Duration.ofMillis(site.getQueueDelayMillis()))
-            .sorted(Comparator.reverseOrder())
-            .toList();
+    long[] lagMillis = sites.stream().mapToLong(Site::getLagMillis).sorted().toArray();
+    long[] applyLagMillis = sites.stream().mapToLong(Site::getApplyLagMillis).sorted().toArray();
+    int lastIndex = sites.size() - 1;
     return new StoreLoad(
         Duration.ofMillis(rootSites.stream().mapToLong(Site::getLagMillis).max().orElse(0)),
-        Duration.ofMillis(sites.stream().mapToLong(Site::getLagMillis).max().orElse(0)),
-        relayDelays.stream().skip(relayDelays.size() / 10).findFirst(),
+        Duration.ofMillis(
+            sites.isEmpty()
+                ? 0
+                : Math.max(lagMillis[lastIndex / 2], applyLagMillis[lastIndex * 9 / 10])),
+        sites.stream()
+            .filter(site -> !site.getParent().isEmpty())
+            .map(site -> Duration.ofMillis(site.getApplyLagMillis()))
+            .filter(lag -> lag.compareTo(MAX_PACED_APPLY_LAG) <= 0)
+            .max(Comparator.naturalOrder()),
         rootSites.stream().mapToLong(Site::getCompactionDebtBytes).max().orElse(0));
   }
 

@@ -31,6 +31,9 @@ final class RootConnection {
   /** The last site list, which outlives the connection. */
   List<Site> sites = List.of();
 
+  /** The serving count of the report that had {@link #sites}. */
+  int listedServingCount;
+
   /** Whether the first connection attempt is still open. */
   boolean isStarting = true;
 
@@ -134,6 +137,7 @@ final class RootConnection {
             lastActivityNanos = System.nanoTime();
             if (newReport.getSitesCount() > 0) {
               sites = newReport.getSitesList();
+              listedServingCount = newReport.getServingCount();
               onMembershipChange.run();
             }
           });

@@ -6,11 +6,13 @@ import java.util.Optional;
 /**
  * The inputs for pacing bulk writes, over the nodes that are reachable and serving.
  *
- * @param relayQueueDelay the 90th percentile over the nodes below the roots, if there are any
+ * @param commonSiteLag the median lag, or the 90th percentile of the apply lag if that is higher
+ * @param relayApplyLag the largest apply lag below the roots, if there are such nodes. Link delays
+ *     and nodes that have fallen far behind are omitted: those nodes get priority batches
  * @param compactionDebtBytes the largest amount of pending compaction on a root
  */
 public record StoreLoad(
     Duration maxRootLag,
-    Duration maxSiteLag,
-    Optional<Duration> relayQueueDelay,
+    Duration commonSiteLag,
+    Optional<Duration> relayApplyLag,
     long compactionDebtBytes) {}

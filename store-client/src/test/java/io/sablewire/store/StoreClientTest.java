@@ -48,7 +48,7 @@ final class StoreClientTest {
     final AtomicInteger answerCount = new AtomicInteger();
     volatile long position = 10;
     volatile long childPosition = 10;
-    volatile int servingCount = 2;
+    volatile List<String> adoptedChildren = List.of();
     volatile boolean isFrozen;
 
     FakeRoot(String name) {
@@ -94,14 +94,17 @@ final class StoreClientTest {
 
     private void sendReport(StreamObserver<Report> responses) {
       Site site = Site.newBuilder().setIsReachable(true).setIsServing(true).build();
+      List<Site> adoptedSites =
+          Lists.transform(adoptedChildren, child -> site.toBuilder().setName(child).build());
       if (!isFrozen) {
         responses.onNext(
             Report.newBuilder()
                 .setPosition(position)
                 .setSubtreePosition(Math.min(position, childPosition))
-                .setServingCount(servingCount)
+                .setServingCount(2 + adoptedSites.size())
                 .addSites(site.toBuilder().setName(name).setPosition(position))
                 .addSites(site.toBuilder().setName(name + "-child").setPosition(childPosition))
+                .addAllSites(adoptedSites)
                 .build());
       }
     }
@@ -161,7 +164,7 @@ final class StoreClientTest {
     while (client.listSites().stream().allMatch(Site::getIsReachable)) {
       Thread.onSpinWait();
     }
-    roots.get(0).servingCount = 3;
+    roots.get(0).adoptedChildren = List.of("root-2-child");
     assertThat(status.join()).isEqualTo(new SyncStatus(true, 3, 4, 1));
   }
 

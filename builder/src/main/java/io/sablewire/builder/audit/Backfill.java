@@ -1,6 +1,7 @@
 package io.sablewire.builder.audit;
 
 import com.google.common.collect.Lists;
+import com.google.common.util.concurrent.UncheckedExecutionException;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.sablewire.builder.BuildScheduler;
 import io.sablewire.builder.BuilderMetrics;
@@ -9,16 +10,19 @@ import io.sablewire.core.build.StoreReader;
 import io.sablewire.core.store.DomainState;
 import io.sablewire.runtime.Node;
 import io.sablewire.store.StoreClient;
+import io.sablewire.zonedb.Shard;
 import io.sablewire.zonedb.snapshot.PostgresSnapshot.ListedDomain;
 import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.Deque;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiPredicate;
@@ -40,7 +44,7 @@ final class Backfill implements Node.Task {
   private static final int TYPICAL_DOMAIN_KEYS = 16;
 
   /** Enough to keep the bulk workers busy; other bulk work waits behind these. */
-  private static final int MAX_QUEUED_BUILDS = 4096;
+  private static final int MAX_QUEUED_BUILDS = 8192;
 
   private final DatabaseScan scan;
   private final StoreClient store;
@@ -126,24 +130,30 @@ final class Backfill implements Node.Task {
     isRunning = true;
     Set<Integer> partitions = scheduler.getOwnedPartitions();
     LOG.info("Starting a backfill of partitions={}", partitions);
-    Semaphore permits = new Semaphore(MAX_QUEUED_BUILDS);
-    // The shards take turns, because each has its own workers.
-    Deque<Iterator<List<ListedDomain>>> listings = new ArrayDeque<>();
-    scan.getDatabase()
-        .getShards()
-        .forEach(shard -> listings.add(scan.listDomains(shard, "", PAGE_DOMAINS).iterator()));
-    while (!listings.isEmpty()) {
-      Iterator<List<ListedDomain>> pages = listings.removeFirst();
-      if (pages.hasNext()) {
-        buildPage(pages.next(), permits);
-        listings.addLast(pages);
+    Semaphore permits = new Semaphore(MAX_QUEUED_BUILDS, true);
+    // Listing a page takes three round trips, and each shard has its own workers.
+    List<Callable<Boolean>> tasks =
+        Lists.transform(scan.getDatabase().getShards(), shard -> () -> buildShard(shard, permits));
+    try (ExecutorService executor =
+        Executors.newThreadPerTaskExecutor(Thread.ofPlatform().name("backfill-", 0).factory())) {
+      for (Future<Boolean> result : executor.invokeAll(tasks)) {
+        result.get();
       }
+    } catch (ExecutionException e) {
+      throw new UncheckedExecutionException(e.getCause());
     }
     permits.acquire(MAX_QUEUED_BUILDS);
     LOG.info("Finished the backfill of partitions={}", partitions);
     if (!partitions.containsAll(scheduler.getOwnedPartitions())) {
       requestPass();
     }
+  }
+
+  private boolean buildShard(Shard shard, Semaphore permits) throws InterruptedException {
+    for (List<ListedDomain> page : scan.listDomains(shard, "", PAGE_DOMAINS)) {
+      buildPage(page, permits);
+    }
+    return true;
   }
 
   private void buildPage(List<ListedDomain> page, Semaphore permits) throws InterruptedException {

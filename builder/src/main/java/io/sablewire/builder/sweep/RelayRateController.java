@@ -9,6 +9,8 @@ import java.time.Duration;
  */
 final class RelayRateController {
   static final Duration PERIOD = Duration.ofMillis(500);
+
+  /** Also the minimum, which limits how much one slow relay can slow the others. */
   static final long INITIAL_KEYS_PER_SECOND = 100_000;
 
   private static final Duration TARGET_QUEUE_DELAY = Duration.ofMillis(40);
@@ -41,7 +43,7 @@ final class RelayRateController {
                 INCREASE_FACTOR * keysPerSecond,
                 Math.max(INITIAL_KEYS_PER_SECOND, 1.5 * achievedRate));
       }
-      keysPerSecond = Math.max(keysPerSecond, SweepPacer.MIN_KEYS_PER_SECOND);
+      keysPerSecond = Math.max(keysPerSecond, INITIAL_KEYS_PER_SECOND);
       periodStartNanos = nowNanos;
       periodKeyCount = 0;
       sampleCount = 0;

@@ -11,9 +11,9 @@ import java.util.function.Supplier;
  */
 public final class SweepPacer {
   private static final Duration MAX_ROOT_LAG = Duration.ofMillis(50);
-  private static final Duration MAX_SITE_LAG = Duration.ofMillis(700);
+  private static final Duration MAX_COMMON_SITE_LAG = Duration.ofMillis(700);
   private static final long MAX_COMPACTION_DEBT_BYTES = 16L << 30;
-  static final int MIN_KEYS_PER_SECOND = 10_000;
+  private static final int MIN_KEYS_PER_SECOND = 10_000;
   private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
 
   private final Supplier<StoreLoad> loads;
@@ -44,7 +44,7 @@ public final class SweepPacer {
     long keysPerSecond =
         loads
             .get()
-            .relayQueueDelay()
+            .relayApplyLag()
             .map(
                 delay ->
                     Math.min(
@@ -56,7 +56,7 @@ public final class SweepPacer {
   private boolean isStoreBusy() {
     StoreLoad load = loads.get();
     return load.maxRootLag().compareTo(MAX_ROOT_LAG) > 0
-        || load.maxSiteLag().compareTo(MAX_SITE_LAG) > 0
+        || load.commonSiteLag().compareTo(MAX_COMMON_SITE_LAG) > 0
         || load.compactionDebtBytes() > MAX_COMPACTION_DEBT_BYTES;
   }
 }

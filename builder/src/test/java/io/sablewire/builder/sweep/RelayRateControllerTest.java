@@ -46,7 +46,7 @@ class RelayRateControllerTest {
   void keepsTheMinimumRateBesideAStalledRelay() {
     assertThat(
             controller.recordKeys(1, Duration.ofMinutes(1), RelayRateController.PERIOD.toNanos()))
-        .isEqualTo(SweepPacer.MIN_KEYS_PER_SECOND);
+        .isEqualTo(RelayRateController.INITIAL_KEYS_PER_SECOND);
   }
 
   @Test

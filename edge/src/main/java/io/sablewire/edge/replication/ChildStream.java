@@ -10,6 +10,8 @@ import io.sablewire.store.proto.ReplicationRpc.ChildMessage;
 import io.sablewire.store.proto.ReplicationRpc.ParentMessage;
 import io.sablewire.store.proto.ReplicationRpc.Subscription;
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,83 +21,153 @@ import org.jspecify.annotations.Nullable;
 final class ChildStream implements StreamObserver<ChildMessage> {
   private static final int MAX_MESSAGE_BYTES = 128 << 10;
 
+  /** Frames are coalesced so that all children together get 1,000 messages a second per core. */
+  private static final Duration INTERVAL_PER_CHILD =
+      Duration.ofMillis(1).dividedBy(Runtime.getRuntime().availableProcessors());
+
+  private static final Duration LAGGING_POLL_INTERVAL = Duration.ofMillis(10);
+
   private final ServerStream<ParentMessage> stream;
   private final NodeStatus status;
   private final Subtree subtree;
   private final FrameCache frames;
-  private Subtree.@Nullable Child child;
+  private final PriorityLog priorityLog;
+  private volatile ChildMessage lastMessage = ChildMessage.getDefaultInstance();
+  private @Nullable Sender sender;
 
   ChildStream(
-      ServerStream<ParentMessage> stream, NodeStatus status, Subtree subtree, FrameCache frames) {
+      ServerStream<ParentMessage> stream,
+      NodeStatus status,
+      Subtree subtree,
+      FrameCache frames,
+      PriorityLog priorityLog) {
     this.stream = stream;
     this.status = status;
     this.subtree = subtree;
     this.frames = frames;
+    this.priorityLog = priorityLog;
   }
 
   @Override
   public void onNext(ChildMessage message) {
-    if (child == null && message.hasSubscription()) {
+    lastMessage = message;
+    if (sender == null && message.hasSubscription()) {
       startStreaming(message.getSubscription());
     }
-    if (child != null) {
-      subtree.recordReport(child, message.getReport());
+    if (sender != null) {
+      sender.window.recordReport(
+          message.getReceivedPosition(), message.getReport().getPosition(), System.nanoTime());
+      subtree.recordReport(sender.child, message.getReport(), message.getDetourMicros());
     }
   }
 
   private void startStreaming(Subscription subscription) {
     String name = subscription.getName();
-    Subtree.Child newChild =
+    Subtree.Child child =
         new Subtree.Child(name, () -> closeStream("the parent dropped the child"));
-    if (!status.isEligibleParent(name) || !subtree.tryAddChild(newChild)) {
+    if (!status.isEligibleParent(name)
+        || !subtree.tryAddChild(child, subscription.getMaxSlotCostMicros())) {
       closeStream("the parent is full or not eligible");
       return;
     }
-    child = newChild;
-    Thread.ofPlatform()
-        .name("child-" + name)
-        .daemon()
-        .start(
-            () -> {
-              try {
-                closeStream(sendFrames(subscription));
-              } catch (InterruptedException e) {
-                closeStream("the parent is stopping");
-              } finally {
-                subtree.removeChild(newChild);
-              }
-            });
+    sender = new Sender(child, subscription);
+    Thread.ofPlatform().name("child-" + name).daemon().start(sender);
   }
 
-  /** Streams until that is impossible, and returns the reason. */
-  private String sendFrames(Subscription subscription) throws InterruptedException {
-    long position = subscription.getPosition();
-    boolean isChecksumPending = position > 0;
-    Duration timeout = Duration.ZERO;
-    while (status.store.isReady()) {
-      long endPosition = Math.max(frames.awaitFrames(position, timeout), status.getPosition());
-      if (isChecksumPending && endPosition >= position) {
-        isChecksumPending = false;
-        byte[] frame = frames.findFrame(position);
-        if (frame != null && Frames.getChecksum(frame) != subscription.getFrameChecksum()) {
-          return "the nodes have different edge logs at position=" + position;
-        }
-      }
-      ParentMessage.Builder message = ParentMessage.newBuilder().setFirstPosition(position + 1);
-      for (int size = 0; position < endPosition && size < MAX_MESSAGE_BYTES; position++) {
-        byte[] frame = frames.findFrame(position + 1);
-        if (frame == null) {
-          return "the parent does not retain the frame after position=" + position;
-        }
-        message.addFrames(UnsafeByteOperations.unsafeWrap(frame));
-        size += frame.length;
-      }
-      if (!stream.sendMessage(message.setHeartbeat(status.createHeartbeat()).build())) {
-        return "the stream is closed";
-      }
-      timeout = position < endPosition ? Duration.ZERO : Subtree.HEARTBEAT_PERIOD;
+  private final class Sender implements Runnable {
+    final Subtree.Child child;
+    final SendWindow window;
+
+    private final Subscription subscription;
+    // The last positions whose frame, and whose priority batches, were sent.
+    private long position;
+    private long priorityPosition;
+
+    Sender(Subtree.Child child, Subscription subscription) {
+      this.child = child;
+      this.subscription = subscription;
+      position = subscription.getPosition();
+      window =
+          new SendWindow(Duration.of(2L * subscription.getLinkDelayMicros(), ChronoUnit.MICROS));
     }
-    return "the parent stopped serving";
+
+    @Override
+    public void run() {
+      try {
+        closeStream(sendMessages());
+      } catch (InterruptedException e) {
+        closeStream("the parent is stopping");
+      } finally {
+        subtree.removeChild(child);
+      }
+    }
+
+    /** Streams until that is impossible, and returns the reason. */
+    private String sendMessages() throws InterruptedException {
+      boolean isChecksumPending = position > 0;
+      long heartbeatDueNanos = System.nanoTime();
+      while (status.store.isReady()) {
+        boolean isLagging = lastMessage.getIsLagging();
+        Duration timeout =
+            isLagging ? Duration.ZERO : Duration.ofNanos(heartbeatDueNanos - System.nanoTime());
+        long endPosition = Math.max(frames.awaitFrames(position, timeout), status.getPosition());
+        if (isChecksumPending && endPosition >= position) {
+          isChecksumPending = false;
+          byte[] frame = frames.findFrame(position);
+          if (frame != null && Frames.getChecksum(frame) != subscription.getFrameChecksum()) {
+            return "the nodes have different edge logs at position=" + position;
+          }
+        }
+        ParentMessage.Builder message = ParentMessage.newBuilder().setFirstPosition(position + 1);
+        int byteCount = 0;
+        while (position < endPosition
+            && byteCount < MAX_MESSAGE_BYTES
+            && window.hasRoom(isLagging)) {
+          byte[] frame = frames.findFrame(position + 1);
+          if (frame == null) {
+            return "the parent does not retain the frame after position=" + position;
+          }
+          message.addFrames(UnsafeByteOperations.unsafeWrap(frame));
+          window.recordFrame(++position, frame.length);
+          byteCount += frame.length;
+        }
+        if (isLagging && !isChecksumPending) {
+          byteCount += addPriorityFrames(message);
+        }
+        if (byteCount > 0 || System.nanoTime() - heartbeatDueNanos >= 0) {
+          message.setHeartbeat(status.createHeartbeat()).setIsDisplaced(child.isDisplaced);
+          if (!stream.sendMessage(message.build())) {
+            return "the stream is closed";
+          }
+          heartbeatDueNanos = System.nanoTime() + Subtree.HEARTBEAT_PERIOD.toNanos();
+        }
+        if (byteCount < MAX_MESSAGE_BYTES) {
+          Thread.sleep(
+              isLagging || position < endPosition
+                  ? LAGGING_POLL_INTERVAL
+                  : INTERVAL_PER_CHILD.multipliedBy(subtree.getChildCount() - 1L));
+        }
+      }
+      return "the parent stopped serving";
+    }
+
+    /** Returns the number of bytes that it added. */
+    private int addPriorityFrames(ParentMessage.Builder message) {
+      priorityPosition = Math.max(priorityPosition, lastMessage.getReport().getPosition());
+      int byteCount = 0;
+      Map.Entry<Long, byte[]> record;
+      while (byteCount < MAX_MESSAGE_BYTES
+          && (record = priorityLog.findNextRecord(priorityPosition)) != null) {
+        priorityPosition = record.getKey();
+        byte[] frame = Frames.encodeFrame(record.getValue());
+        message
+            .addPriorityFramesBuilder()
+            .setPosition(priorityPosition)
+            .setFrame(UnsafeByteOperations.unsafeWrap(frame));
+        byteCount += frame.length;
+      }
+      return byteCount;
+    }
   }
 
   private void closeStream(String reason) {
@@ -110,8 +182,8 @@ final class ChildStream implements StreamObserver<ChildMessage> {
   @Override
   public void onCompleted() {
     stream.closeStream(Status.OK);
-    if (child != null) {
-      subtree.removeChild(child);
+    if (sender != null) {
+      subtree.removeChild(sender.child);
     }
   }
 }

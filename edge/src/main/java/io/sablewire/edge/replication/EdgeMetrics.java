@@ -18,6 +18,7 @@ public final class EdgeMetrics {
 
   private final PrometheusRegistry registry;
   private final Counter keysWritten;
+  private final Counter priorityBatches;
   private final LatencyHistogram.Stage applyTime;
 
   public EdgeMetrics(PrometheusRegistry registry) {
@@ -25,6 +26,7 @@ public final class EdgeMetrics {
     keysWritten = addCounter("keys_written", "Puts, deletes and range deletes of edge keys.");
     batches =
         addCounter("batches", "Batches by outcome: accepted, rejected, malformed.", "outcome");
+    priorityBatches = addCounter("priority_batches", "Batches applied ahead of their frames.");
     parentConnections = addCounter("parent_connections", "Subscriptions to a parent.");
     installedCheckpoints = addCounter("checkpoints_installed", "Checkpoints installed from peers.");
     quarantines = addCounter("quarantines", "Replicas discarded as corrupt or divergent.");
@@ -52,10 +54,19 @@ public final class EdgeMetrics {
         .register(registry);
   }
 
+  void recordPriorityBatches(AppliedFrame applied) {
+    priorityBatches.inc(applied.acceptedCount());
+    recordAcceptedBatches(applied);
+  }
+
+  private void recordAcceptedBatches(AppliedFrame applied) {
+    keysWritten.inc(applied.keyCount());
+    batches.labelValues("accepted").inc(applied.acceptedCount());
+  }
+
   void recordFrame(AppliedFrame frame, long startNanos) {
     applyTime.recordSince(startNanos);
-    keysWritten.inc(frame.keyCount());
-    batches.labelValues("accepted").inc(frame.acceptedCount());
+    recordAcceptedBatches(frame);
     batches.labelValues("rejected").inc(frame.rejectedCount());
     batches.labelValues("malformed").inc(frame.malformedCount());
   }

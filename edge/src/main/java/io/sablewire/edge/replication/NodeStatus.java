@@ -18,8 +18,11 @@ import org.jspecify.annotations.Nullable;
 
 /** This node's identity, lag and path in the relay tree. Thread-safe. */
 public final class NodeStatus {
-  /** Children look for another parent when theirs lags, or has no upstream, for this long. */
-  private static final Duration DEGRADED_TIMEOUT = Duration.ofSeconds(1);
+  /** Children look for another parent when theirs receives frames this late, or has no upstream. */
+  private static final Duration DEGRADED_TIMEOUT = Duration.ofMillis(600);
+
+  /** A node asks for priority batches at this lag. */
+  private static final Duration LAGGING_THRESHOLD = Duration.ofMillis(100);
 
   final String name;
   final EdgeStore store;
@@ -31,7 +34,9 @@ public final class NodeStatus {
   private final HostAndPort address;
   private final boolean isRoot;
   private final AtomicLongMap<String> buildsByScope = AtomicLongMap.create();
+  private final LagTracker receiptTracker = new LagTracker(Ticker.systemTicker());
   private volatile @Nullable Heartbeat parentHeartbeat;
+  private volatile int pathDelayMicros;
   private volatile Duration queueDelay = Duration.ZERO;
   private volatile long detachNanos = System.nanoTime();
 
@@ -45,7 +50,11 @@ public final class NodeStatus {
     metrics.addGauge(
         "lag_seconds",
         "Age of the oldest known record that is not applied, or time without a parent.",
-        () -> getLag().toMillis() / 1e3);
+        () -> getLag(getPosition()).toMillis() / 1e3);
+    metrics.addGauge(
+        "path_delay_seconds",
+        "Link and forwarding delays from the root.",
+        () -> pathDelayMicros / 1e6);
     metrics.addGauge("tree_depth", "Number of ancestors.", () -> getAncestors().size());
     metrics.addGauge(
         "compaction_debt_bytes", "Pending compaction.", store::estimateCompactionDebtBytes);
@@ -60,10 +69,19 @@ public final class NodeStatus {
   }
 
   /** {@code newQueueDelay} is how long the heartbeat waited behind earlier frames. */
-  void recordParentHeartbeat(Heartbeat heartbeat, Duration newQueueDelay) {
+  void recordParentHeartbeat(Heartbeat heartbeat, int linkDelayMicros, Duration newQueueDelay) {
+    pathDelayMicros = heartbeat.getPathDelayMicros() + linkDelayMicros + Candidate.HOP_DELAY_MICROS;
     queueDelay = newQueueDelay;
     parentHeartbeat = heartbeat;
     lagTracker.recordHead(heartbeat.getHeadPosition());
+  }
+
+  void recordReceivedPosition(long position) {
+    receiptTracker.recordHead(position);
+  }
+
+  int getPathDelayMicros() {
+    return pathDelayMicros;
   }
 
   void recordBuilds(Multiset<ScopeKind> scopes) {
@@ -77,13 +95,15 @@ public final class NodeStatus {
     }
   }
 
-  boolean isParentDegraded() {
+  private boolean isDegraded() {
     Heartbeat heartbeat = parentHeartbeat;
-    return heartbeat != null && heartbeat.getIsDegraded();
+    long forwardedPosition = Math.max(getPosition(), receiptTracker.getHeadPosition());
+    return (heartbeat != null && heartbeat.getIsDegraded())
+        || getLag(forwardedPosition).compareTo(DEGRADED_TIMEOUT) > 0;
   }
 
-  boolean isDegraded() {
-    return isParentDegraded() || getLag().compareTo(DEGRADED_TIMEOUT) > 0;
+  boolean isLagging() {
+    return store.isReady() && getLag(getPosition()).compareTo(LAGGING_THRESHOLD) > 0;
   }
 
   /** Returns whether the node {@code childName} may stream from this one without a cycle. */
@@ -98,8 +118,8 @@ public final class NodeStatus {
     return isRoot || parentHeartbeat != null;
   }
 
-  private Duration getLag() {
-    Duration lag = lagTracker.getLag(getPosition());
+  private Duration getLag(long position) {
+    Duration lag = lagTracker.getLag(position);
     return hasUpstream()
         ? lag.plus(queueDelay)
         : Comparators.max(lag, Duration.ofNanos(System.nanoTime() - detachNanos));
@@ -117,17 +137,20 @@ public final class NodeStatus {
         .addPath(name)
         .setSendNanos(System.nanoTime())
         .setIsDegraded(isDegraded())
+        .setPathDelayMicros(pathDelayMicros)
         .build();
   }
 
-  Site createSite() {
-    long lagMillis = getLag().toMillis();
+  Site createSite(boolean hasFreeSlot) {
+    long position = getPosition();
     return Site.newBuilder()
         .setName(name)
         .setAddress(address.toString())
-        .setPosition(getPosition())
-        .setLagMillis(lagMillis)
-        .setQueueDelayMillis(lagMillis)
+        .setPosition(position)
+        .setLagMillis(getLag(position).toMillis())
+        .setApplyLagMillis(receiptTracker.getLag(position).toMillis())
+        .setPathDelayMicros(pathDelayMicros)
+        .setHasFreeSlot(hasFreeSlot)
         .setIsReachable(true)
         .setIsServing(store.isReady())
         .setCompactionDebtBytes(store.estimateCompactionDebtBytes())

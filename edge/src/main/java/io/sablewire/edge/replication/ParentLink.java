@@ -2,75 +2,97 @@ package io.sablewire.edge.replication;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.net.HostAndPort;
 import com.google.protobuf.ByteString;
 import io.grpc.ManagedChannel;
 import io.grpc.stub.ClientCallStreamObserver;
 import io.grpc.stub.ClientResponseObserver;
 import io.sablewire.edge.replica.LogCursor;
+import io.sablewire.edge.replica.PriorityBatches;
 import io.sablewire.runtime.Timeouts;
+import io.sablewire.store.format.FormatException;
 import io.sablewire.store.format.Frames;
 import io.sablewire.store.proto.ReplicationGrpc;
 import io.sablewire.store.proto.ReplicationRpc.ChildMessage;
+import io.sablewire.store.proto.ReplicationRpc.Heartbeat;
 import io.sablewire.store.proto.ReplicationRpc.ParentMessage;
+import io.sablewire.store.proto.ReplicationRpc.PriorityFrame;
 import io.sablewire.store.proto.ReplicationRpc.Subscription;
 import io.sablewire.store.proto.StoreRpc.Report;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Optional;
-import java.util.concurrent.ArrayBlockingQueue;
-import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** One subscription to a parent: frames come down it, and reports go up. */
+/**
+ * One subscription to a parent: frames come down it into the inbox, on an event loop, and reports
+ * go up. Thread-safe.
+ */
 final class ParentLink implements ClientResponseObserver<ChildMessage, ParentMessage> {
+  private static final Logger LOG = LoggerFactory.getLogger(ParentLink.class);
   private static final Duration SILENCE_TIMEOUT = Timeouts.scaleMillis(1200);
   private static final Duration FIRST_MESSAGE_TIMEOUT = Duration.ofSeconds(3);
-  private static final int MAX_QUEUED_MESSAGES = 16;
 
-  final HostAndPort address;
+  /** A report costs the parent as much as a message of frames, and only status waits for it. */
+  private static final Duration MIN_REPORT_INTERVAL = Duration.ofMillis(20);
+
+  final Candidate parent;
   final ManagedChannel channel;
 
+  private final FrameInbox inbox;
   private final NodeStatus status;
   private final Subscription subscription;
   private final Subtree.Watcher watcher;
-  private final QueueDelayMeter queueDelay = new QueueDelayMeter();
-  // Flow control bounds the messages; an empty element marks the end of the stream.
-  private final BlockingQueue<Optional<ParentMessage>> messages =
-      new ArrayBlockingQueue<>(MAX_QUEUED_MESSAGES + 1);
+  private final QueueDelayMeter queueDelayMeter = new QueueDelayMeter();
   private @Nullable ClientCallStreamObserver<ChildMessage> requests;
-  private volatile String endReason = "the stream ended";
   private boolean isSubscribed;
+  // Written on the event loop.
+  private volatile LogCursor cursor;
+  private volatile int detourMicros = Subtree.NO_SLOT;
+  // The fields below are guarded by this.
+  private ParentMessage lastMessage = ParentMessage.getDefaultInstance();
+  private Duration queueDelay = Duration.ZERO;
+  private int linkDelayMicros;
+  private long firstMessageNanos;
   private long deadlineNanos = System.nanoTime() + FIRST_MESSAGE_TIMEOUT.toNanos();
-  private LogCursor cursor;
+  private @Nullable String failure;
+  // Whether this link sets the node's path and lag.
+  private boolean isPrimary;
 
   ParentLink(
-      ParentSelector.Candidate parent, LogCursor cursor, NodeStatus status, Subtree subtree) {
-    this.address = parent.address();
-    this.channel = parent.channel();
-    this.cursor = cursor;
+      Candidate parent,
+      ManagedChannel channel,
+      FrameInbox inbox,
+      NodeStatus status,
+      Subtree subtree) {
+    this.parent = parent;
+    this.channel = channel;
+    this.inbox = inbox;
     this.status = status;
-    subscription = createSubscription(status, cursor);
+    cursor = inbox.getEnd();
+    linkDelayMicros = parent.linkDelayMicros();
+    subscription =
+        Subscription.newBuilder()
+            .setName(status.name)
+            .setPosition(cursor.position())
+            .setFrameChecksum(cursor.frameChecksum())
+            .setLinkDelayMicros(linkDelayMicros)
+            .setMaxSlotCostMicros(parent.reply().getSlotCostMicros())
+            .build();
     var _ = ReplicationGrpc.newStub(channel).replicate(this);
-    watcher = subtree.addWatcher(this::sendReport);
+    watcher = subtree.addWatcher(this::sendReport, MIN_REPORT_INTERVAL);
     watcher.requestPosition(Long.MAX_VALUE);
-  }
-
-  static Subscription createSubscription(NodeStatus status, LogCursor cursor) {
-    return Subscription.newBuilder()
-        .setName(status.name)
-        .setPosition(cursor.position())
-        .setFrameChecksum(cursor.frameChecksum())
-        .build();
   }
 
   /** Runs under the subtree's lock. A report that does not fit is superseded by the next. */
   private void sendReport(Report report) {
     ClientCallStreamObserver<ChildMessage> stream = requireNonNull(requests);
-    ChildMessage.Builder message = ChildMessage.newBuilder().setReport(report);
+    ChildMessage.Builder message =
+        ChildMessage.newBuilder()
+            .setReport(report)
+            .setReceivedPosition(cursor.position())
+            .setIsLagging(status.isLagging())
+            .setDetourMicros(detourMicros);
     if (!isSubscribed) {
       isSubscribed = true;
       stream.onNext(message.setSubscription(subscription).build());
@@ -79,77 +101,123 @@ final class ParentLink implements ClientResponseObserver<ChildMessage, ParentMes
     }
   }
 
-  /**
-   * Returns the frames that have arrived after {@code expectedCursor}.
-   *
-   * @throws IOException if the link must be replaced
-   */
-  List<byte[]> receiveFrames(LogCursor expectedCursor) throws IOException, InterruptedException {
-    if (!cursor.equals(expectedCursor)) {
-      throw new IOException("the replica moved to position=" + expectedCursor.position());
-    }
-    List<byte[]> frames = new ArrayList<>();
-    Optional<ParentMessage> message =
-        messages.poll(Upstream.POLL_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS);
-    if (message == null && System.nanoTime() - deadlineNanos > 0) {
-      throw new IOException("no message for " + SILENCE_TIMEOUT);
-    }
-    int messageCount = 0;
-    while (message != null) {
-      addFrames(message.orElseThrow(() -> new IOException(endReason)), frames);
-      messageCount++;
-      message = messages.poll();
-    }
-    if (messageCount > 0) {
-      deadlineNanos = System.nanoTime() + SILENCE_TIMEOUT.toNanos();
-      requireNonNull(requests).request(messageCount);
-    }
-    return frames;
+  synchronized void makePrimary() {
+    isPrimary = true;
+    updateStatus();
   }
 
-  private void addFrames(ParentMessage message, List<byte[]> frames) throws IOException {
-    if (message.getHeartbeat().getPathList().contains(status.name)) {
-      throw new IOException("cycle in path=" + message.getHeartbeat().getPathList());
-    }
-    if (message.getFirstPosition() != cursor.position() + 1) {
-      throw new IOException("unexpected firstPosition=" + message.getFirstPosition());
-    }
-    status.recordParentHeartbeat(
-        message.getHeartbeat(),
-        queueDelay.measureDelay(message.getHeartbeat().getSendNanos(), System.nanoTime()));
-    for (ByteString bytes : message.getFramesList()) {
-      byte[] frame = bytes.toByteArray();
-      if (!Frames.isIntact(frame)) {
-        throw new IOException("wrong checksum after position=" + cursor.position());
-      }
-      frames.add(frame);
-      cursor = cursor.advance(frame);
-    }
+  synchronized void updateLinkDelay(Candidate probedParent) {
+    linkDelayMicros = probedParent.linkDelayMicros();
+    updateStatus();
+  }
+
+  /** Tells the parent how much delay the best other parent would add. */
+  void setDetourMicros(long micros) {
+    detourMicros = Math.clamp(micros, 0, Subtree.NO_SLOT);
+  }
+
+  /** Returns why the link must be closed, or null while it works. */
+  synchronized @Nullable String findFailure() {
+    return failure == null && System.nanoTime() - deadlineNanos > 0
+        ? "no message for " + SILENCE_TIMEOUT
+        : failure;
+  }
+
+  synchronized boolean needsReplacement() {
+    return lastMessage.getIsDisplaced() || lastMessage.getHeartbeat().getIsDegraded();
+  }
+
+  synchronized boolean hasStreamedFor(Duration duration) {
+    return lastMessage.hasHeartbeat() && System.nanoTime() - firstMessageNanos > duration.toNanos();
   }
 
   @Override
   public void beforeStart(ClientCallStreamObserver<ChildMessage> requestStream) {
     requests = requestStream;
-    requestStream.disableAutoRequestWithInitial(MAX_QUEUED_MESSAGES);
   }
 
   @Override
-  public void onNext(ParentMessage message) {
-    messages.add(Optional.of(message));
+  public synchronized void onNext(ParentMessage message) {
+    if (failure != null) {
+      return;
+    }
+    try {
+      recordHeartbeat(message);
+      addFrames(message);
+    } catch (IOException | FormatException e) {
+      markFailed(String.valueOf(e.getMessage()));
+    }
+  }
+
+  private void recordHeartbeat(ParentMessage message) throws IOException {
+    Heartbeat heartbeat = message.getHeartbeat();
+    if (heartbeat.getPathList().contains(status.name)) {
+      throw new IOException("cycle in path=" + heartbeat.getPathList());
+    }
+    long nowNanos = System.nanoTime();
+    if (!lastMessage.hasHeartbeat()) {
+      firstMessageNanos = nowNanos;
+    }
+    lastMessage = message;
+    deadlineNanos = nowNanos + SILENCE_TIMEOUT.toNanos();
+    queueDelay = queueDelayMeter.measureDelay(heartbeat.getSendNanos(), nowNanos);
+    updateStatus();
+  }
+
+  private void updateStatus() {
+    if (isPrimary && lastMessage.hasHeartbeat()) {
+      status.recordParentHeartbeat(lastMessage.getHeartbeat(), linkDelayMicros, queueDelay);
+    }
+  }
+
+  private void addFrames(ParentMessage message) throws IOException {
+    if (message.getFirstPosition() != cursor.position() + 1) {
+      throw new IOException("unexpected firstPosition=" + message.getFirstPosition());
+    }
+    for (PriorityFrame frame : message.getPriorityFramesList()) {
+      inbox.offerPriorityBatches(
+          new PriorityBatches(
+              frame.getPosition(),
+              Frames.decodeFrame(frame.getFrame().toByteArray()).getBatchesList()));
+    }
+    LogCursor next = cursor;
+    for (ByteString bytes : message.getFramesList()) {
+      byte[] frame = bytes.toByteArray();
+      if (!Frames.isIntact(frame)) {
+        throw new IOException("wrong checksum after position=" + next.position());
+      }
+      if (!inbox.offerFrame(next, frame)) {
+        throw new IOException("the inbox is full at position=" + next.position());
+      }
+      next = next.advance(frame);
+    }
+    cursor = next;
+    status.recordReceivedPosition(next.position());
   }
 
   @Override
   public void onError(Throwable error) {
-    endReason = String.valueOf(error.getMessage());
-    onCompleted();
+    markFailed(String.valueOf(error.getMessage()));
   }
 
   @Override
   public void onCompleted() {
-    messages.add(Optional.empty());
+    markFailed("the stream ended");
   }
 
-  void close() {
+  private synchronized void markFailed(String reason) {
+    if (failure == null) {
+      failure = reason;
+    }
+    inbox.wakeReader();
+  }
+
+  void close(String reason) {
+    LOG.info("Leaving parent address={}: {}", parent.address(), reason);
+    synchronized (this) {
+      isPrimary = false;
+      markFailed(reason);
+    }
     watcher.close();
     channel.shutdownNow();
   }

@@ -1,158 +1,267 @@
 package io.sablewire.edge.replication;
 
+import static java.util.Comparator.comparing;
+import static java.util.Comparator.comparingLong;
+
+import com.google.common.collect.Lists;
 import com.google.common.net.HostAndPort;
-import io.grpc.ManagedChannel;
-import io.sablewire.edge.rpc.Calls;
-import io.sablewire.store.StoreTransport;
-import io.sablewire.store.proto.ReplicationGrpc;
-import io.sablewire.store.proto.ReplicationRpc.ProbeReply;
-import io.sablewire.store.proto.ReplicationRpc.Subscription;
+import io.sablewire.store.proto.ReplicationRpc.ProbeReply.Vacancy;
+import io.sablewire.store.proto.ReplicationRpc.ProbeRequest;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
- * Finds a parent. It probes the configured addresses, descends level by level through nodes that
- * are full, and takes the first suitable reply, which comes from the nearest node of that level.
+ * Finds the parent with the lowest delay from a root. The configured nodes and the roots list their
+ * descendants that have a free slot. Those whose delay is like this node's own are probed first,
+ * because they are likely to be near it. Thread-safe.
  */
 final class ParentSelector {
-  private static final Logger LOG = LoggerFactory.getLogger(ParentSelector.class);
-  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(3);
-  private static final long MIN_LEVEL_GRACE_NANOS = Duration.ofMillis(250).toNanos();
-  private static final int MAX_PROBES_PER_LEVEL = 64;
+  static final Duration PROBE_TIMEOUT = Duration.ofSeconds(3);
 
-  /** A probed node. Whoever receives one from {@link #selectParent} shuts its channel down. */
-  record Candidate(HostAndPort address, ManagedChannel channel, ProbeReply reply) {
-    boolean isAvailable() {
-      return reply.getIsEligible() && reply.getHasCapacity();
-    }
+  /** A move must gain this much, so that measurement noise moves no node. */
+  static final int MIN_GAIN_MICROS = 8000;
 
-    boolean isIdeal() {
-      return isAvailable() && reply.getHasFrames() && !reply.getIsDegraded();
-    }
+  private static final long MIN_ROUND_GRACE_NANOS = Duration.ofMillis(250).toNanos();
+  private static final int URGENT_ROUND_SIZE = 4;
+  private static final int MAX_VACANCY_PROBES = 16;
+  private static final int FALLBACK_COUNT = 4;
+
+  /** A search ends at a candidate within this delay of the direct path from a root. */
+  private static final int ACCEPTED_DETOUR_MICROS = 20_000;
+
+  /** Spreads nodes that search at once over the vacancies. */
+  private static final int JITTER_MICROS = 10_000;
+
+  private static final Comparator<Candidate> PREFERENCE =
+      comparing((Candidate candidate) -> !candidate.reply().getHasFrames())
+          .thenComparing(candidate -> candidate.reply().getIsDegraded())
+          .thenComparingLong(Candidate::getCostMicros);
+
+  interface Prober {
+    CompletableFuture<Candidate> probeNode(
+        HostAndPort address, ProbeRequest request, boolean isUrgent);
   }
 
-  private final List<HostAndPort> seeds;
-  private final StoreTransport transport;
-  private volatile List<HostAndPort> rootAddresses = List.of();
+  /**
+   * The outcome of a search.
+   *
+   * @param best the preferred available node other than the parent. If it lacks the frames, it is
+   *     the source for a checkpoint
+   * @param parent the parent as it was probed again, in a search that is not urgent
+   */
+  record Selection(@Nullable Candidate best, @Nullable Candidate parent) {}
 
-  ParentSelector(List<HostAndPort> seeds, StoreTransport transport) {
+  private final List<HostAndPort> seeds;
+  private final Prober prober;
+  private volatile List<HostAndPort> rootAddresses = List.of();
+  // The best candidates of the last search. Trying them first avoids round trips to the roots.
+  private volatile List<HostAndPort> fallbackAddresses = List.of();
+
+  ParentSelector(List<HostAndPort> seeds, Prober prober) {
     this.seeds = List.copyOf(seeds);
-    this.transport = transport;
+    this.prober = prober;
   }
 
   List<HostAndPort> listRootAddresses() {
     return rootAddresses;
   }
 
-  /** Returns an ideal candidate, or else one that is degraded or lacks the frames, or else null. */
-  @Nullable Candidate selectParent(Subscription subscription, @Nullable HostAndPort excluded)
+  /**
+   * Searches for a parent.
+   *
+   * @param parent the current parent, or the one that has just failed
+   * @param isUrgent whether to probe in parallel and take the first ideal candidate
+   * @param descendants the addresses of this node and its descendants
+   */
+  Selection selectParent(
+      ProbeRequest request,
+      @Nullable Candidate parent,
+      boolean isUrgent,
+      Set<HostAndPort> descendants)
       throws InterruptedException {
-    List<ManagedChannel> channels = new ArrayList<>();
-    Set<HostAndPort> visited = new HashSet<>();
-    if (excluded != null) {
-      visited.add(excluded);
+    return new Search(request, parent, isUrgent, descendants).run();
+  }
+
+  private final class Search {
+    private final ProbeRequest request;
+    private final @Nullable HostAndPort parentAddress;
+    private final String parentName;
+    private final boolean isUrgent;
+    private final Set<HostAndPort> visited;
+    private final List<Candidate> replies = new ArrayList<>();
+
+    Search(
+        ProbeRequest request,
+        @Nullable Candidate parent,
+        boolean isUrgent,
+        Set<HostAndPort> descendants) {
+      this.request = request;
+      this.isUrgent = isUrgent;
+      parentAddress = parent == null ? null : parent.address();
+      parentName = parent == null ? "" : parent.reply().getName();
+      visited = new HashSet<>(descendants);
     }
-    List<Candidate> available = new ArrayList<>();
-    try {
-      List<HostAndPort> level = seeds;
-      do {
-        List<HostAndPort> nextLevel = new ArrayList<>();
-        List<HostAndPort> addresses =
-            level.stream().filter(visited::add).limit(MAX_PROBES_PER_LEVEL).toList();
-        for (Candidate candidate : probeLevel(addresses, subscription, channels)) {
-          if (candidate.isAvailable()) {
-            available.add(candidate);
-          } else if (candidate.reply().getIsEligible()) {
-            nextLevel.addAll(parseAddresses(candidate.reply().getChildAddressesList()));
-          }
+
+    Selection run() throws InterruptedException {
+      ProbeRequest listingRequest = request.toBuilder().setListsVacancies(true).build();
+      if (isUrgent) {
+        probeRound(fallbackAddresses, request);
+      }
+      if (!isFinished()) {
+        probeRound(seeds, listingRequest);
+      }
+      if (!isFinished()) {
+        probeRound(rootAddresses, listingRequest);
+      }
+      if (!isUrgent && parentAddress != null) {
+        probeRound(List.of(parentAddress), request);
+      }
+      // Each probe costs both nodes a TLS handshake, which delays their frames.
+      for (List<HostAndPort> round :
+          Lists.partition(listVacancies(), isUrgent ? URGENT_ROUND_SIZE : 1)) {
+        if (isFinished() || hasNearCandidates()) {
+          break;
         }
-        Collections.shuffle(nextLevel);
-        nextLevel.addAll(0, rootAddresses);
-        level = nextLevel;
-      } while (available.stream().allMatch(candidate -> candidate.reply().getIsDegraded())
-          && !visited.containsAll(level));
-      Candidate best =
-          available.stream()
-              .min(
-                  Comparator.comparing((Candidate candidate) -> !candidate.reply().getHasFrames())
-                      .thenComparing(candidate -> candidate.reply().getIsDegraded()))
-              .orElse(null);
-      if (best != null) {
-        channels.remove(best.channel());
+        probeRound(round, request);
       }
-      return best;
-    } finally {
-      channels.forEach(ManagedChannel::shutdownNow);
+      return createSelection();
     }
-  }
 
-  /** Returns replies in order of arrival, up to the first ideal one. */
-  private List<Candidate> probeLevel(
-      List<HostAndPort> addresses, Subscription subscription, List<ManagedChannel> channels)
-      throws InterruptedException {
-    BlockingQueue<Optional<Candidate>> replies = new ArrayBlockingQueue<>(MAX_PROBES_PER_LEVEL);
-    long startNanos = System.nanoTime();
-    for (HostAndPort address : addresses) {
-      ManagedChannel channel = transport.openChannel(address);
-      channels.add(channel);
-      var _ =
-          Calls.toCompletableFuture(
-                  ReplicationGrpc.newFutureStub(channel)
-                      .withDeadlineAfter(PROBE_TIMEOUT)
-                      .probe(subscription))
-              .whenComplete(
-                  (reply, error) -> {
-                    if (error != null && !channel.isShutdown()) {
-                      LOG.info("Cannot probe address={}: {}", address, error.getMessage());
-                    }
-                    replies.add(
-                        Optional.ofNullable(reply)
-                            .map(_ -> new Candidate(address, channel, reply)));
-                  });
+    /** A descendant of a failed parent may not have noticed the failure yet. */
+    private boolean isSafe(Candidate candidate) {
+      return candidate.isIdeal() && !candidate.dependsOn(parentName);
     }
-    List<Candidate> candidates = new ArrayList<>();
-    long deadlineNanos = startNanos + PROBE_TIMEOUT.toNanos();
-    for (int i = 0; i < addresses.size(); i++) {
-      Optional<Candidate> reply =
-          replies.poll(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
-      if (reply == null) {
-        break;
+
+    private boolean isFinished() {
+      return isUrgent && replies.stream().anyMatch(this::isSafe);
+    }
+
+    /** Returns whether there are two near relays, or only one if it is a source or a fallback. */
+    private boolean hasNearCandidates() {
+      long maxDelayMicros = getDirectDelayMicros() + ACCEPTED_DETOUR_MICROS;
+      List<Candidate> near =
+          listAvailable().stream()
+              .filter(candidate -> candidate.linkDelayMicros() <= ACCEPTED_DETOUR_MICROS)
+              .filter(candidate -> candidate.getCostMicros() <= maxDelayMicros)
+              .filter(candidate -> !candidate.reply().getIsDegraded())
+              .toList();
+      return near.stream().filter(candidate -> !candidate.dependsOn(parentName)).count() >= 2
+          || near.size() >= FALLBACK_COUNT;
+    }
+
+    private long getDirectDelayMicros() {
+      return replies.stream().mapToLong(Candidate::getPathDelayMicros).min().orElse(0);
+    }
+
+    private List<HostAndPort> listVacancies() {
+      long directDelayMicros = getDirectDelayMicros();
+      Map<HostAndPort, Long> distances = new HashMap<>();
+      for (Candidate candidate : replies) {
+        for (Vacancy vacancy : candidate.reply().getVacanciesList()) {
+          distances.put(
+              HostAndPort.fromString(vacancy.getAddress()),
+              Math.abs(vacancy.getPathDelayMicros() - directDelayMicros)
+                  + ThreadLocalRandom.current().nextInt(JITTER_MICROS));
+        }
       }
-      if (reply.isEmpty()) {
-        continue;
+      distances.keySet().removeAll(visited);
+      return distances.entrySet().stream()
+          .sorted(Map.Entry.comparingByValue())
+          .limit(MAX_VACANCY_PROBES)
+          .map(Map.Entry::getKey)
+          .toList();
+    }
+
+    private List<Candidate> listAvailable() {
+      return replies.stream()
+          .filter(candidate -> candidate.isAvailable() && !isParent(candidate))
+          .sorted(PREFERENCE)
+          .toList();
+    }
+
+    private boolean isParent(Candidate candidate) {
+      return candidate.address().equals(parentAddress);
+    }
+
+    private Selection createSelection() {
+      List<Candidate> available = listAvailable();
+      if (!isUrgent) {
+        fallbackAddresses =
+            available.stream()
+                .sorted(comparing(candidate -> candidate.dependsOn(parentName)))
+                .limit(FALLBACK_COUNT)
+                .map(Candidate::address)
+                .toList();
       }
-      Candidate candidate = reply.get();
-      candidates.add(candidate);
-      if (candidate.reply().getRootAddressesCount() > 0) {
-        rootAddresses = parseAddresses(candidate.reply().getRootAddressesList());
+      Optional<Candidate> best =
+          isFinished()
+              ? available.stream().filter(this::isSafe).findFirst()
+              : available.stream().findFirst();
+      if (best.isPresent() && !best.get().reply().getHasFrames()) {
+        // The nearest node uploads the checkpoint, and one with few children if there is a choice.
+        best =
+            available.stream()
+                .min(
+                    comparingLong(
+                        candidate ->
+                            candidate.linkDelayMicros()
+                                + (long) Candidate.HOP_DELAY_MICROS
+                                    * Math.min(candidate.reply().getChildCount(), 2)));
       }
-      if (candidate.isIdeal()) {
-        break;
+      return new Selection(
+          best.orElse(null), replies.stream().filter(this::isParent).findAny().orElse(null));
+    }
+
+    private void probeRound(List<HostAndPort> addresses, ProbeRequest roundRequest)
+        throws InterruptedException {
+      List<HostAndPort> unvisited = addresses.stream().filter(visited::add).toList();
+      BlockingQueue<Optional<Candidate>> results = new ArrayBlockingQueue<>(unvisited.size() + 1);
+      long startNanos = System.nanoTime();
+      for (HostAndPort address : unvisited) {
+        var _ =
+            prober
+                .probeNode(address, roundRequest, isUrgent)
+                .whenComplete((candidate, _) -> results.add(Optional.ofNullable(candidate)));
       }
+      long deadlineNanos = startNanos + PROBE_TIMEOUT.toNanos();
+      for (int i = 0; i < unvisited.size() && !isFinished(); i++) {
+        Optional<Candidate> result =
+            results.poll(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+        if (result == null) {
+          return;
+        }
+        if (result.isPresent()) {
+          addReply(result.get());
+          // A frozen node must not delay the search by a whole probe timeout.
+          long nowNanos = System.nanoTime();
+          deadlineNanos =
+              Math.min(
+                  deadlineNanos, nowNanos + Math.max(MIN_ROUND_GRACE_NANOS, nowNanos - startNanos));
+        }
+      }
+    }
+
+    private void addReply(Candidate candidate) {
       if (candidate.reply().getIsEligible()) {
-        // A frozen node must not delay the descent by a whole probe timeout.
-        long nowNanos = System.nanoTime();
-        deadlineNanos =
-            Math.min(
-                deadlineNanos, nowNanos + Math.max(MIN_LEVEL_GRACE_NANOS, nowNanos - startNanos));
+        replies.add(candidate);
+      }
+      if (candidate.reply().getRootAddressesCount() > 0) {
+        rootAddresses =
+            candidate.reply().getRootAddressesList().stream().map(HostAndPort::fromString).toList();
       }
     }
-    return candidates;
-  }
-
-  private static List<HostAndPort> parseAddresses(List<String> addresses) {
-    return addresses.stream().map(HostAndPort::fromString).toList();
   }
 }

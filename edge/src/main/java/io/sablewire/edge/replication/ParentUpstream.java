@@ -1,49 +1,71 @@
 package io.sablewire.edge.replication;
 
+import static java.util.stream.Collectors.toSet;
+
 import com.google.common.net.HostAndPort;
 import io.grpc.Status;
+import io.sablewire.edge.replica.FrameCache;
 import io.sablewire.edge.replica.LogCursor;
+import io.sablewire.edge.replication.ParentSelector.Selection;
 import io.sablewire.edge.rpc.Calls;
 import io.sablewire.runtime.Backoff;
 import io.sablewire.store.StoreTransport;
 import io.sablewire.store.proto.ReplicationGrpc;
 import io.sablewire.store.proto.ReplicationRpc.BarrierReply;
 import io.sablewire.store.proto.ReplicationRpc.BarrierRequest;
-import java.io.IOException;
+import io.sablewire.store.proto.ReplicationRpc.ProbeRequest;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The upstream of a node below the roots. It replaces a parent that dies, freezes or lags. */
+/**
+ * The upstream of a node below the roots. It replaces a parent that dies, freezes, lags or needs
+ * the slot, and moves when another parent is nearer to the roots.
+ */
 public final class ParentUpstream implements Upstream {
   private static final Logger LOG = LoggerFactory.getLogger(ParentUpstream.class);
   private static final Duration BARRIER_TIMEOUT = Duration.ofSeconds(10);
 
+  /** A move keeps both links this long, so that the roots never miss the node's status. */
+  private static final Duration LINK_OVERLAP = Duration.ofMillis(500);
+
+  private record Search(FutureTask<Selection> task, boolean isUrgent, long position) {}
+
+  private final StoreTransport transport;
   private final ParentSelector selector;
+  private final FrameInbox inbox;
   private final NodeStatus status;
   private final Subtree subtree;
   private final EdgeMetrics metrics;
-  private final Backoff backoff = new Backoff(Duration.ofMillis(20), Duration.ofSeconds(1));
+  private final Backoff retryBackoff = new Backoff(Duration.ofMillis(20), Duration.ofSeconds(1));
+  private final Backoff replacementBackoff =
+      new Backoff(Duration.ofMillis(20), Duration.ofSeconds(10));
+  private final Backoff reviewBackoff = new Backoff(Duration.ofSeconds(4), Duration.ofMinutes(10));
   private volatile @Nullable ParentLink link;
-  // Runs in the background, so that a degraded parent keeps streaming until it is replaced.
-  private @Nullable FutureTask<ParentSelector.@Nullable Candidate> selection;
-  private long selectionPosition;
-  private @Nullable HostAndPort failedParent;
+  // The link that will replace link. It is null whenever link is.
+  private @Nullable ParentLink nextLink;
+  // Runs in the background, so that the parent keeps streaming until it is replaced.
+  private @Nullable Search search;
+  private @Nullable Candidate failedParent;
+  private long reviewDueNanos;
+  private int reviewedPathDelayMicros;
 
   public ParentUpstream(
       List<HostAndPort> seeds,
       StoreTransport transport,
+      FrameCache frameCache,
       NodeStatus status,
       Subtree subtree,
       EdgeMetrics metrics) {
-    selector = new ParentSelector(seeds, transport);
+    this.transport = transport;
+    selector = new ParentSelector(seeds, new ParentProber(transport));
+    inbox = new FrameInbox(frameCache);
     this.status = status;
     this.subtree = subtree;
     this.metrics = metrics;
@@ -51,84 +73,167 @@ public final class ParentUpstream implements Upstream {
 
   @Override
   public Poll poll(LogCursor cursor) throws InterruptedException {
-    if (selection == null && (link == null || status.isParentDegraded())) {
-      startSelection(cursor);
+    if (inbox.resetIfMoved(cursor)) {
+      closeLinks("the replica moved to position=" + cursor.position());
     }
-    ParentSelector.Candidate candidate = pollSelection();
-    if (candidate != null) {
-      if (link == null ? candidate.reply().getHasFrames() : candidate.isIdeal()) {
-        disconnectParent("a parent that is not degraded is available");
-        LOG.info(
-            "Subscribing to parent={} at position={}",
-            candidate.reply().getName(),
-            cursor.position());
-        link = new ParentLink(candidate, cursor, status, subtree);
-        metrics.parentConnections.inc();
-      } else {
-        candidate.channel().shutdownNow();
-        if (link == null && selectionPosition == cursor.position()) {
-          return new Poll(List.of(), candidate.address());
-        }
+    maintainLinks();
+    if (search != null && search.task().isDone()) {
+      HostAndPort checkpointSource = finishSearch(search, cursor);
+      if (checkpointSource != null) {
+        return new Poll(List.of(), checkpointSource);
       }
     }
-    return link == null ? Poll.EMPTY : receiveFrames(link, cursor);
+    startSearchIfDue();
+    return inbox.poll(POLL_TIMEOUT);
   }
 
-  private Poll receiveFrames(ParentLink current, LogCursor cursor) throws InterruptedException {
-    try {
-      List<byte[]> frames = current.receiveFrames(cursor);
-      if (!frames.isEmpty() && !status.isParentDegraded()) {
-        backoff.reset();
-      }
-      return new Poll(frames, null);
-    } catch (IOException e) {
-      failedParent = current.address;
-      disconnectParent(String.valueOf(e.getMessage()));
-      return Poll.EMPTY;
+  private void maintainLinks() {
+    String failure = nextLink == null ? null : nextLink.findFailure();
+    if (nextLink != null && failure != null) {
+      nextLink.close(failure);
+      nextLink = null;
     }
-  }
-
-  private void startSelection(LogCursor cursor) {
-    Duration delay = backoff.computeNextDelay();
     ParentLink current = link;
-    HostAndPort excluded = current != null ? current.address : failedParent;
+    failure = current == null ? null : current.findFailure();
+    if (current != null && failure != null) {
+      failedParent = current.parent;
+      replaceLink(failure);
+    } else if (nextLink != null && nextLink.hasStreamedFor(LINK_OVERLAP)) {
+      replaceLink("moving to parent=" + nextLink.parent.reply().getName());
+    }
+  }
+
+  /** Closes the link, and continues with the next link if there is one. */
+  private void replaceLink(String reason) {
+    ParentLink current = link;
+    if (current != null) {
+      current.close(reason);
+    }
+    link = nextLink;
+    if (nextLink == null) {
+      status.markDetached();
+    } else {
+      nextLink.makePrimary();
+      reviewedPathDelayMicros = nextLink.parent.getPathDelayMicros();
+      failedParent = null;
+      reviewBackoff.reset();
+      scheduleReview();
+    }
+    nextLink = null;
+  }
+
+  private void closeLinks(String reason) {
+    while (link != null) {
+      replaceLink(reason);
+    }
+  }
+
+  private void scheduleReview() {
+    reviewDueNanos = System.nanoTime() + reviewBackoff.computeNextDelay().toNanos();
+  }
+
+  private void startSearchIfDue() {
+    ParentLink current = link;
+    if (nextLink != null) {
+      return;
+    }
+    if (current == null || current.needsReplacement()) {
+      if (search == null || !search.isUrgent() || (current == null && failedParent != null)) {
+        Backoff backoff = current == null ? retryBackoff : replacementBackoff;
+        startSearch(true, backoff.computeNextDelay());
+      }
+    } else if (current.hasStreamedFor(LINK_OVERLAP)) {
+      retryBackoff.reset();
+      replacementBackoff.reset();
+      if (status.getPathDelayMicros()
+          > reviewedPathDelayMicros + 2 * ParentSelector.MIN_GAIN_MICROS) {
+        // An ancestor has moved.
+        reviewedPathDelayMicros = status.getPathDelayMicros();
+        reviewBackoff.reset();
+        scheduleReview();
+      }
+      if (search == null && status.store.isReady() && System.nanoTime() - reviewDueNanos > 0) {
+        startSearch(false, Duration.ZERO);
+      }
+    }
+  }
+
+  private void startSearch(boolean isUrgent, Duration delay) {
+    cancelSearch();
+    ParentLink current = link;
+    Candidate parent = current != null ? current.parent : failedParent;
     failedParent = null;
-    selectionPosition = cursor.position();
-    selection =
+    long position = inbox.getEnd().position();
+    ProbeRequest request =
+        ProbeRequest.newBuilder().setName(status.name).setPosition(position).build();
+    Set<HostAndPort> descendants =
+        subtree.listSites().stream()
+            .map(site -> HostAndPort.fromString(site.getAddress()))
+            .collect(toSet());
+    FutureTask<Selection> task =
         new FutureTask<>(
             () -> {
               Thread.sleep(delay);
-              return selector.selectParent(ParentLink.createSubscription(status, cursor), excluded);
+              return selector.selectParent(request, parent, isUrgent, descendants);
             });
-    Thread.ofPlatform().name("parent-selection").daemon().start(selection);
+    search = new Search(task, isUrgent, position);
+    Thread.ofPlatform()
+        .name("parent-selection")
+        .daemon()
+        .start(
+            () -> {
+              task.run();
+              inbox.wakeReader();
+            });
   }
 
-  private ParentSelector.@Nullable Candidate pollSelection() throws InterruptedException {
-    if (selection == null || (link != null && !selection.isDone())) {
-      return null;
-    }
-    try {
-      ParentSelector.Candidate candidate =
-          selection.get(POLL_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS);
-      selection = null;
-      return candidate;
-    } catch (TimeoutException e) {
-      return null;
-    } catch (ExecutionException e) {
-      LOG.warn("Cannot select a parent", e);
-      selection = null;
-      return null;
+  private void cancelSearch() {
+    if (search != null) {
+      search.task().cancel(true);
+      search = null;
     }
   }
 
-  private void disconnectParent(String reason) {
+  /** Subscribes to the selected node if that is a gain, or returns a source for a checkpoint. */
+  private @Nullable HostAndPort finishSearch(Search finished, LogCursor cursor) {
+    search = null;
+    scheduleReview();
+    if (finished.task().state() == Future.State.FAILED) {
+      LOG.warn("Cannot select a parent", finished.task().exceptionNow());
+      return null;
+    }
+    Selection selection = finished.task().resultNow();
+    Candidate best = selection.best();
     ParentLink current = link;
-    if (current != null) {
-      LOG.info("Leaving parent address={}: {}", current.address, reason);
-      link = null;
-      current.close();
-      status.markDetached();
+    if (best == null) {
+      return null;
+    } else if (current == null && !best.reply().getHasFrames()) {
+      return finished.position() == cursor.position() ? best.address() : null;
+    } else if (current == null) {
+      subscribe(best);
+      replaceLink("the node has no parent");
+    } else if (best.isIdeal()) {
+      if (selection.parent() != null) {
+        current.updateLinkDelay(selection.parent());
+      }
+      long detourMicros = best.getCostMicros() - status.getPathDelayMicros();
+      current.setDetourMicros(detourMicros);
+      if (current.needsReplacement() || detourMicros < -ParentSelector.MIN_GAIN_MICROS) {
+        subscribe(best);
+      }
     }
+    return null;
+  }
+
+  private void subscribe(Candidate parent) {
+    LOG.info(
+        "Subscribing to parent={} at position={}: pathDelayMicros={}",
+        parent.reply().getName(),
+        inbox.getEnd().position(),
+        parent.getPathDelayMicros());
+    nextLink =
+        new ParentLink(parent, transport.openChannel(parent.address()), inbox, status, subtree);
+    metrics.parentConnections.inc();
   }
 
   @Override
@@ -152,9 +257,7 @@ public final class ParentUpstream implements Upstream {
 
   @Override
   public void close() {
-    if (selection != null) {
-      selection.cancel(true);
-    }
-    disconnectParent("the node is stopping");
+    cancelSearch();
+    closeLinks("the node is stopping");
   }
 }

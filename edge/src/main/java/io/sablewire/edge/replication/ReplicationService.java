@@ -6,6 +6,7 @@ import io.grpc.stub.StreamObserver;
 import io.sablewire.edge.replica.FrameCache;
 import io.sablewire.edge.rpc.Calls;
 import io.sablewire.edge.rpc.ServerStream;
+import io.sablewire.store.ClusterMonitor;
 import io.sablewire.store.proto.ReplicationGrpc.ReplicationImplBase;
 import io.sablewire.store.proto.ReplicationRpc.BarrierReply;
 import io.sablewire.store.proto.ReplicationRpc.BarrierRequest;
@@ -14,16 +15,25 @@ import io.sablewire.store.proto.ReplicationRpc.CheckpointRequest;
 import io.sablewire.store.proto.ReplicationRpc.ChildMessage;
 import io.sablewire.store.proto.ReplicationRpc.FileChunk;
 import io.sablewire.store.proto.ReplicationRpc.FileRequest;
+import io.sablewire.store.proto.ReplicationRpc.Heartbeat;
 import io.sablewire.store.proto.ReplicationRpc.ParentMessage;
 import io.sablewire.store.proto.ReplicationRpc.ProbeReply;
-import io.sablewire.store.proto.ReplicationRpc.Subscription;
+import io.sablewire.store.proto.ReplicationRpc.ProbeReply.Vacancy;
+import io.sablewire.store.proto.ReplicationRpc.ProbeRequest;
+import io.sablewire.store.proto.StoreRpc.Site;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** What a node offers to its children and to nodes that bootstrap. */
 public final class ReplicationService extends ReplicationImplBase {
+  private static final int MAX_LISTED_VACANCIES = 256;
+
   private final NodeStatus status;
   private final Subtree subtree;
   private final FrameCache frames;
+  private final PriorityLog priorityLog;
   private final Upstream upstream;
   private final CheckpointSource checkpoints;
 
@@ -31,42 +41,65 @@ public final class ReplicationService extends ReplicationImplBase {
       NodeStatus status,
       Subtree subtree,
       FrameCache frames,
+      PriorityLog priorityLog,
       Upstream upstream,
       CheckpointSource checkpoints) {
     this.status = status;
     this.subtree = subtree;
     this.frames = frames;
+    this.priorityLog = priorityLog;
     this.upstream = upstream;
     this.checkpoints = checkpoints;
   }
 
   @Override
-  public void probe(Subscription request, StreamObserver<ProbeReply> responses) {
+  public void probe(ProbeRequest request, StreamObserver<ProbeReply> responses) {
     Calls.sendReply(responses, () -> CompletableFuture.completedFuture(createProbeReply(request)));
   }
 
-  private ProbeReply createProbeReply(Subscription request) {
+  private ProbeReply createProbeReply(ProbeRequest request) {
+    if (request.getName().isEmpty()) {
+      return ProbeReply.getDefaultInstance();
+    }
     long position = status.getPosition();
     boolean prefersCheckpoint =
         request.getPosition() == 0 && position > KafkaUpstream.MAX_REPLAY_RECORDS;
+    Heartbeat heartbeat = status.createHeartbeat();
     return ProbeReply.newBuilder()
         .setName(status.name)
-        .setPosition(position)
+        .addAllPath(heartbeat.getPathList())
+        .setPathDelayMicros(heartbeat.getPathDelayMicros())
+        .setIsDegraded(heartbeat.getIsDegraded())
         .setIsEligible(status.isEligibleParent(request.getName()))
-        .setIsDegraded(status.isDegraded())
-        .setHasCapacity(subtree.hasCapacity(request.getName()))
+        .setSlotCostMicros(subtree.getSlotCostMicros(request.getName()))
         .setHasFrames(
             !prefersCheckpoint
                 && (request.getPosition() >= position
                     || frames.findFrame(request.getPosition() + 1) != null))
-        .addAllChildAddresses(subtree.listChildAddresses())
+        .setChildCount(subtree.getChildCount())
         .addAllRootAddresses(Lists.transform(upstream.listRootAddresses(), HostAndPort::toString))
+        .addAllVacancies(request.getListsVacancies() ? listVacancies() : List.of())
         .build();
+  }
+
+  private List<Vacancy> listVacancies() {
+    List<Site> sites = new ArrayList<>(subtree.listSites());
+    Collections.shuffle(sites);
+    return sites.stream()
+        .filter(site -> ClusterMonitor.isAnswering(site) && site.getHasFreeSlot())
+        .limit(MAX_LISTED_VACANCIES)
+        .map(
+            site ->
+                Vacancy.newBuilder()
+                    .setAddress(site.getAddress())
+                    .setPathDelayMicros(site.getPathDelayMicros())
+                    .build())
+        .toList();
   }
 
   @Override
   public StreamObserver<ChildMessage> replicate(StreamObserver<ParentMessage> responses) {
-    return new ChildStream(new ServerStream<>(responses), status, subtree, frames);
+    return new ChildStream(new ServerStream<>(responses), status, subtree, frames, priorityLog);
   }
 
   @Override

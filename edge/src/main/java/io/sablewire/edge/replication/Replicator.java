@@ -5,6 +5,7 @@ import io.sablewire.edge.replica.AppliedFrame;
 import io.sablewire.edge.replica.EdgeStore;
 import io.sablewire.edge.replica.FrameCache;
 import io.sablewire.edge.replica.LogCursor;
+import io.sablewire.edge.replica.PriorityBatches;
 import io.sablewire.edge.replica.ReplicaException;
 import io.sablewire.runtime.Backoff;
 import java.time.Duration;
@@ -22,6 +23,7 @@ public final class Replicator {
   private final NodeStatus status;
   private final EdgeStore store;
   private final FrameCache frameCache;
+  private final PriorityLog priorityLog;
   private final Subtree subtree;
   private final CheckpointInstaller installer;
   private final DigestChecker digestChecker;
@@ -35,6 +37,7 @@ public final class Replicator {
       Upstream upstream,
       NodeStatus status,
       FrameCache frameCache,
+      PriorityLog priorityLog,
       Subtree subtree,
       CheckpointInstaller installer,
       EdgeMetrics metrics) {
@@ -42,6 +45,7 @@ public final class Replicator {
     this.status = status;
     this.store = status.store;
     this.frameCache = frameCache;
+    this.priorityLog = priorityLog;
     this.subtree = subtree;
     this.installer = installer;
     this.metrics = metrics;
@@ -71,6 +75,12 @@ public final class Replicator {
       installCheckpoint(poll.checkpointSource());
       return;
     }
+    for (PriorityBatches batches : poll.priorityBatches()) {
+      priorityLog.recordBatches(batches.position(), batches.batches());
+      if (batches.position() > cursor.position()) {
+        metrics.recordPriorityBatches(store.applyPriorityBatches(batches));
+      }
+    }
     if (!poll.frames().isEmpty()) {
       // Frames are committed, so children get them before this node has applied them.
       frameCache.appendFrames(cursor.position(), poll.frames());
@@ -94,6 +104,7 @@ public final class Replicator {
   private void handleAppliedFrame(AppliedFrame applied) {
     subtree.publishChange();
     metrics.recordFrame(applied, applyStartNanos);
+    priorityLog.recordBatches(status.getPosition(), applied.acceptedBatches());
     applyStartNanos = System.nanoTime();
     status.recordBuilds(applied.newBuilds());
     digestChecker.handleRecord(applied.record());

@@ -1,6 +1,7 @@
 package io.sablewire.edge.replication;
 
 import com.google.common.cache.CacheBuilder;
+import com.google.common.math.IntMath;
 import io.sablewire.runtime.Timeouts;
 import io.sablewire.store.ClusterMonitor;
 import io.sablewire.store.proto.StoreRpc.Report;
@@ -8,9 +9,11 @@ import io.sablewire.store.proto.StoreRpc.Site;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -27,17 +30,24 @@ import org.slf4j.LoggerFactory;
 public final class Subtree {
   static final Duration HEARTBEAT_PERIOD = Timeouts.scaleMillis(100);
 
+  /** The slot cost of a node that accepts no further child. */
+  static final int NO_SLOT = Integer.MAX_VALUE;
+
   private static final Logger LOG = LoggerFactory.getLogger(Subtree.class);
-  private static final long MIN_REPORT_INTERVAL_NANOS = Duration.ofMillis(2).toNanos();
+  private static final Duration MIN_CLIENT_REPORT_INTERVAL = Duration.ofMillis(2);
   private static final Duration LOST_SITE_RETENTION = Duration.ofHours(24);
   private static final int MAX_REMEMBERED_SITES = 10_000;
 
   /** A connected child. */
   static final class Child {
+    /** Whether another node has its slot, so that it should move. */
+    volatile boolean isDisplaced;
+
     private final String name;
     private final Runnable disconnect;
     private Report report = Report.newBuilder().setSubtreePosition(Long.MAX_VALUE).build();
     private List<Site> sites = List.of();
+    private int detourMicros = NO_SLOT;
     private long lastReportNanos = System.nanoTime();
 
     Child(String name, Runnable disconnect) {
@@ -49,12 +59,15 @@ public final class Subtree {
   /** A receiver of reports. */
   public final class Watcher implements AutoCloseable {
     private final Consumer<Report> sink;
+    private final long minIntervalNanos;
     private long requestedPosition;
     private Report lastReport = Report.getDefaultInstance();
-    private long lastReportNanos = System.nanoTime() - MIN_REPORT_INTERVAL_NANOS;
+    private long lastReportNanos;
+    private boolean isReportScheduled;
 
-    private Watcher(Consumer<Report> sink) {
+    private Watcher(Consumer<Report> sink, Duration minInterval) {
       this.sink = sink;
+      minIntervalNanos = minInterval.toNanos();
     }
 
     /** Asks for a report on each advance of the subtree up to {@code position}. */
@@ -100,33 +113,65 @@ public final class Subtree {
           .maximumSize(MAX_REMEMBERED_SITES)
           .<String, Site>build()
           .asMap();
-  private boolean isPublishScheduled;
+  private volatile int childCount;
 
   public Subtree(NodeStatus status, int maxChildCount, EdgeMetrics metrics) {
     this.status = status;
     this.maxChildCount = maxChildCount;
-    metrics.addGauge(
-        "children", "Nodes that stream from this one.", () -> listChildAddresses().size());
+    metrics.addGauge("children", "Nodes that stream from this one.", () -> childCount);
   }
 
   /** Adds a watcher and sends its first report. {@code sink} must not block. */
-  public synchronized Watcher addWatcher(Consumer<Report> sink) {
-    Watcher watcher = new Watcher(sink);
+  public Watcher addWatcher(Consumer<Report> sink) {
+    return addWatcher(sink, MIN_CLIENT_REPORT_INTERVAL);
+  }
+
+  synchronized Watcher addWatcher(Consumer<Report> sink, Duration minInterval) {
+    Watcher watcher = new Watcher(sink, minInterval);
     watchers.add(watcher);
     watcher.sendReport(addSites(createReport()));
     return watcher;
   }
 
-  synchronized boolean hasCapacity(String childName) {
-    return children.size() < maxChildCount || children.containsKey(childName);
+  int getChildCount() {
+    return childCount;
   }
 
-  /** Adds {@code child} in place of any of the same name, unless this node is full. */
-  synchronized boolean tryAddChild(Child child) {
-    if (!hasCapacity(child.name)) {
+  /**
+   * Returns 0 if the node {@code childName} can have a free slot, or else the cost of a used one.
+   */
+  synchronized int getSlotCostMicros(String childName) {
+    Child existing = children.get(childName);
+    if (hasFreeSlot() || (existing != null && !existing.isDisplaced)) {
+      return 0;
+    }
+    return findDisplaceableChild()
+        .map(child -> IntMath.saturatedAdd(child.detourMicros, ParentSelector.MIN_GAIN_MICROS))
+        .orElse(NO_SLOT);
+  }
+
+  private boolean hasFreeSlot() {
+    return children.values().stream().filter(child -> !child.isDisplaced).count() < maxChildCount;
+  }
+
+  /** Returns the child that loses least by moving, unless too many have not moved yet. */
+  private Optional<Child> findDisplaceableChild() {
+    return children.values().stream()
+        .filter(child -> !child.isDisplaced && children.size() < 2 * maxChildCount)
+        .min(Comparator.comparingInt(child -> child.detourMicros));
+  }
+
+  /** Adds {@code child} in place of any of the same name, unless its slot would cost too much. */
+  synchronized boolean tryAddChild(Child child, int maxSlotCostMicros) {
+    int slotCostMicros = getSlotCostMicros(child.name);
+    if (slotCostMicros == NO_SLOT || slotCostMicros > maxSlotCostMicros) {
       return false;
     }
+    if (slotCostMicros > 0) {
+      findDisplaceableChild().orElseThrow().isDisplaced = true;
+    }
     Child previous = children.put(child.name, child);
+    childCount = children.size();
     if (previous != null) {
       previous.disconnect.run();
     }
@@ -135,10 +180,12 @@ public final class Subtree {
 
   synchronized void removeChild(Child child) {
     children.remove(child.name, child);
+    childCount = children.size();
     publishChange();
   }
 
-  synchronized void recordReport(Child child, Report report) {
+  synchronized void recordReport(Child child, Report report, int detourMicros) {
+    child.detourMicros = Math.max(0, detourMicros);
     child.report = report;
     child.lastReportNanos = System.nanoTime();
     if (report.getSitesCount() > 0) {
@@ -151,13 +198,6 @@ public final class Subtree {
     publishChange();
   }
 
-  synchronized List<String> listChildAddresses() {
-    return children.values().stream()
-        .filter(child -> !child.sites.isEmpty())
-        .map(child -> child.sites.getFirst().getAddress())
-        .toList();
-  }
-
   /** Reports a change of position or of serving nodes to the watchers that need it. */
   synchronized void publishChange() {
     Report report = createReport();
@@ -165,19 +205,20 @@ public final class Subtree {
       if (!watcher.needsReport(report)) {
         continue;
       }
-      long delayNanos = watcher.lastReportNanos + MIN_REPORT_INTERVAL_NANOS - System.nanoTime();
+      long delayNanos = watcher.lastReportNanos + watcher.minIntervalNanos - System.nanoTime();
       if (delayNanos <= 0) {
         boolean hasSameCount = report.getServingCount() == watcher.lastReport.getServingCount();
         watcher.sendReport(hasSameCount ? report : addSites(report));
-      } else if (!isPublishScheduled) {
-        isPublishScheduled = true;
-        var _ = timer.schedule(this::publishDelayedChange, delayNanos, TimeUnit.NANOSECONDS);
+      } else if (!watcher.isReportScheduled) {
+        watcher.isReportScheduled = true;
+        var _ =
+            timer.schedule(() -> publishDelayedChange(watcher), delayNanos, TimeUnit.NANOSECONDS);
       }
     }
   }
 
-  private synchronized void publishDelayedChange() {
-    isPublishScheduled = false;
+  private synchronized void publishDelayedChange(Watcher watcher) {
+    watcher.isReportScheduled = false;
     publishChange();
   }
 
@@ -195,7 +236,7 @@ public final class Subtree {
           > ClusterMonitor.UNREACHABLE_TIMEOUT.toNanos()) {
         LOG.info(
             "Dropping child={}: no report for {}", child.name, ClusterMonitor.UNREACHABLE_TIMEOUT);
-        children.remove(child.name);
+        removeChild(child);
         child.disconnect.run();
       }
     }
@@ -227,7 +268,7 @@ public final class Subtree {
   /** Lists this node, its descendants and, on a root, the descendants that it has lost. */
   synchronized Collection<Site> listSites() {
     Map<String, Site> sites = new LinkedHashMap<>();
-    sites.put(status.name, status.createSite());
+    sites.put(status.name, status.createSite(hasFreeSlot()));
     for (Child child : children.values()) {
       child.sites.forEach(site -> sites.putIfAbsent(site.getName(), site));
     }

@@ -2,6 +2,7 @@ package io.sablewire.edge.replication;
 
 import com.google.common.net.HostAndPort;
 import io.sablewire.edge.replica.LogCursor;
+import io.sablewire.edge.replica.PriorityBatches;
 import io.sablewire.runtime.Timeouts;
 import java.time.Duration;
 import java.util.List;
@@ -17,10 +18,18 @@ public interface Upstream extends AutoCloseable {
    * The outcome of a poll.
    *
    * @param frames the intact frames that follow the cursor; possibly none
+   * @param priorityBatches batches to apply before {@code frames}, in the order of their positions
    * @param checkpointSource a node to bootstrap from, because the next frame is not retained
    */
-  record Poll(List<byte[]> frames, @Nullable HostAndPort checkpointSource) {
+  record Poll(
+      List<byte[]> frames,
+      List<PriorityBatches> priorityBatches,
+      @Nullable HostAndPort checkpointSource) {
     static final Poll EMPTY = new Poll(List.of(), null);
+
+    Poll(List<byte[]> frames, @Nullable HostAndPort checkpointSource) {
+      this(frames, List.of(), checkpointSource);
+    }
   }
 
   /** Returns what follows {@code cursor}. Only the replication thread calls it. */

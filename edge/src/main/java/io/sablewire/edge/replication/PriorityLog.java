@@ -1,0 +1,75 @@
+package io.sablewire.edge.replication;
+
+import static java.util.stream.Collectors.toSet;
+
+import com.google.protobuf.ByteString;
+import io.sablewire.store.proto.LogFormat.Batch;
+import io.sablewire.store.proto.LogFormat.LogRecord;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The small accepted batches of recent positions, which a lagging child gets ahead of the frames
+ * (journal/priority-lane.md). Anything omitted only waits for its frame. Thread-safe.
+ */
+public final class PriorityLog {
+  private static final int MAX_BATCH_WRITES = 64;
+  private static final int MAX_BATCH_BYTES = 16 << 10;
+  private static final int MAX_POSITION_BYTES = 64 << 10;
+
+  /** More new domains than this at one position are a backfill. */
+  private static final int MAX_NEW_DOMAINS = 8;
+
+  private static final long MAX_BYTES = 8 << 20;
+
+  // Encoded LogRecord messages by position.
+  private final NavigableMap<Long, byte[]> records = new TreeMap<>();
+  private long byteCount;
+
+  /** Records the small ones of the batches that were accepted at {@code position}. */
+  void recordBatches(long position, List<Batch> acceptedBatches) {
+    boolean isBackfill =
+        acceptedBatches.stream().filter(PriorityLog::isNewDomain).count() > MAX_NEW_DOMAINS;
+    Set<ByteString> bulkDomains =
+        acceptedBatches.stream()
+            .filter(
+                batch ->
+                    (isBackfill && isNewDomain(batch))
+                        || batch.getWritesCount() > MAX_BATCH_WRITES
+                        || batch.getSerializedSize() > MAX_BATCH_BYTES)
+            .map(batch -> batch.getState().getDomain())
+            .collect(toSet());
+    LogRecord.Builder builder = LogRecord.newBuilder();
+    for (Batch batch : acceptedBatches) {
+      if (!bulkDomains.contains(batch.getState().getDomain())) {
+        builder.addBatches(batch);
+      }
+    }
+    LogRecord record = builder.build();
+    if (record.getBatchesCount() > 0 && record.getSerializedSize() <= MAX_POSITION_BYTES) {
+      addRecord(position, record.toByteArray());
+    }
+  }
+
+  private static boolean isNewDomain(Batch batch) {
+    return batch.getParentBatchId() == 0;
+  }
+
+  private synchronized void addRecord(long position, byte[] record) {
+    if (records.putIfAbsent(position, record) == null) {
+      byteCount += record.length;
+    }
+    while (byteCount > MAX_BYTES) {
+      byteCount -= records.pollFirstEntry().getValue().length;
+    }
+  }
+
+  /** Returns the first position after {@code position}, with its encoded {@link LogRecord}. */
+  synchronized Map.@Nullable Entry<Long, byte[]> findNextRecord(long position) {
+    return records.higherEntry(position);
+  }
+}
