@@ -1,6 +1,7 @@
 package io.sablewire.cli.deploy;
 
 import com.google.common.net.InetAddresses;
+import io.sablewire.cli.launch.ClusterLayout;
 import io.sablewire.cli.launch.NodeContext;
 import io.sablewire.cli.launch.NodeSpec;
 import io.sablewire.cli.launch.PrivateFiles;
@@ -24,7 +25,7 @@ import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x509.BasicConstraints;
 import org.bouncycastle.asn1.x509.Extension;
 import org.bouncycastle.asn1.x509.GeneralName;
-import org.bouncycastle.asn1.x509.GeneralNames;
+import org.bouncycastle.asn1.x509.GeneralNamesBuilder;
 import org.bouncycastle.asn1.x509.KeyUsage;
 import org.bouncycastle.cert.X509CertificateHolder;
 import org.bouncycastle.cert.X509v3CertificateBuilder;
@@ -73,13 +74,16 @@ record CertificateAuthority(String filePrefix, PrivateKey key, X509CertificateHo
     KeyPair keys = generateKeyPair();
     int nameType =
         InetAddresses.isInetAddress(node.host()) ? GeneralName.iPAddress : GeneralName.dNSName;
+    GeneralNamesBuilder names =
+        new GeneralNamesBuilder().addName(new GeneralName(nameType, node.host()));
+    if (node.host().equals(ClusterLayout.LOOPBACK_HOST)) {
+      // Patroni connects to a server on this address by this name.
+      names.addName(new GeneralName(GeneralName.dNSName, "localhost"));
+    }
     X500Name subject = new X500Name("CN=" + node.name());
     X509v3CertificateBuilder builder =
         createBuilder(certificate.getSubject(), subject, keys.getPublic(), NODE_VALIDITY)
-            .addExtension(
-                Extension.subjectAlternativeName,
-                false,
-                new GeneralNames(new GeneralName(nameType, node.host())))
+            .addExtension(Extension.subjectAlternativeName, false, names.build())
             .addExtension(
                 Extension.authorityKeyIdentifier,
                 false,

@@ -1,14 +1,18 @@
 package io.sablewire.cli.deploy;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sablewire.cli.SablewireCommand;
 import io.sablewire.cli.launch.ClusterLayout;
 import io.sablewire.cli.launch.NodeProcess;
 import io.sablewire.cli.local.ClusterFile;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -55,6 +59,21 @@ class GenerateCommandTest {
           .isNotEmpty()
           .allSatisfy(file -> assertThat(file).content().doesNotContain(token));
     }
+  }
+
+  @Test
+  void certifiesLoopbackHostAsLocalhostForPatroni() throws Exception {
+    runGenerate(HOSTS.replace(" a\n", " 127.0.0.1\n"), "--small");
+
+    String pem = Files.readString(output.resolve("hosts/127.0.0.1/nodes/database-1/identity.pem"));
+    byte[] encoded = pem.substring(pem.indexOf("-----BEGIN CERTIFICATE")).getBytes(UTF_8);
+    X509Certificate certificate =
+        (X509Certificate)
+            CertificateFactory.getInstance("X.509")
+                .generateCertificate(new ByteArrayInputStream(encoded));
+    assertThat(certificate.getSubjectAlternativeNames())
+        .map(name -> name.get(1).toString())
+        .containsExactly("127.0.0.1", "localhost");
   }
 
   @Test
