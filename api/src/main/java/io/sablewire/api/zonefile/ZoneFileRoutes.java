@@ -1,5 +1,6 @@
 package io.sablewire.api.zonefile;
 
+import com.google.common.primitives.Bytes;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.sablewire.api.auth.Principal;
 import io.sablewire.api.http.ApiException;
@@ -25,7 +26,10 @@ import io.vertx.core.Future;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpMethod;
 import io.vertx.ext.web.RoutingContext;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.SequenceInputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -35,6 +39,7 @@ import java.util.concurrent.Callable;
 public final class ZoneFileRoutes implements RouteGroup {
   private static final String PATH = "/v1/zones/:id/zonefile";
   private static final int MAX_WAITING_COUNT = 256;
+  private static final int LINE_BREAK_SEARCH_BYTES = 64 << 10;
   private static final int MAX_RUNNING_EXPORT_COUNT = 8;
 
   /** A running import may buffer about 32 MiB, outside the parser threads. */
@@ -103,6 +108,12 @@ public final class ZoneFileRoutes implements RouteGroup {
     boolean importsApex =
         Boolean.TRUE.equals(request.getQueryParameter("apex", ZoneFileRoutes::parseApexMode));
     ZoneTarget target = request.getZoneTarget();
+    boolean isForm =
+        context
+            .request()
+            .headers()
+            .contains(
+                HttpHeaders.CONTENT_TYPE, HttpHeaders.APPLICATION_X_WWW_FORM_URLENCODED, true);
     UploadStream body = new UploadStream(context);
     runTask(
             request,
@@ -110,9 +121,29 @@ public final class ZoneFileRoutes implements RouteGroup {
               ZoneRow row = ZoneAccess.readZone(zones, request);
               return importSlots.runTransfer(
                   request.getPrincipal(),
-                  () -> importer.importZoneFile(target, row.zone().domain(), body, importsApex));
+                  () ->
+                      importer.importZoneFile(
+                          target,
+                          row.zone().domain(),
+                          isForm ? requireLineBreaks(body) : body,
+                          importsApex));
             })
         .onSuccess(result -> request.sendResponse(ApiResponse.ok(result)));
+  }
+
+  /**
+   * {@code curl -d @FILE} removes line breaks, so the first comment would hide all later records.
+   */
+  private static InputStream requireLineBreaks(InputStream body) throws IOException {
+    byte[] start = body.readNBytes(LINE_BREAK_SEARCH_BYTES);
+    if (Bytes.contains(start, (byte) ';')
+        && !Bytes.contains(start, (byte) '\n')
+        && !Bytes.contains(start, (byte) '\r')) {
+      throw new ZoneFileException(
+          1,
+          "the file has a comment but no line break; use curl -T instead of -d, or send text/dns");
+    }
+    return new SequenceInputStream(new ByteArrayInputStream(start), body);
   }
 
   private static boolean parseApexMode(String mode) {

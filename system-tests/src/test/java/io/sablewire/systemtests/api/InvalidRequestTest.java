@@ -5,11 +5,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sablewire.systemtests.api.RawClient.TestZone;
+import io.sablewire.systemtests.harness.CommandResult;
 import io.sablewire.systemtests.harness.TestCluster;
 import java.io.ByteArrayInputStream;
 import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpRequest.BodyPublishers;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -112,6 +114,32 @@ class InvalidRequestTest {
     OPERATOR
         .send(method, path.replace("ID", zone.id()), body)
         .expectProblem(status, expectedDetail);
+  }
+
+  @Test
+  void refusesZoneFileWhoseLineBreaksCurlRemoved() throws Exception {
+    String file = "; exported\nwww 60 A 192.0.2.1\n";
+
+    assertThat(uploadWithCurl("--data", file)).contains("no line break");
+    assertThat(uploadWithCurl("--data-binary", file)).contains("\"record_count\":1");
+  }
+
+  private static String uploadWithCurl(String dataFlag, String file) throws Exception {
+    String url = OPERATOR.url() + OPERATOR.createZone().getPath() + "/zonefile";
+    return CommandResult.runProgram(
+            List.of(
+                "curl",
+                "-sS",
+                "--noproxy",
+                "*",
+                "-XPUT",
+                "--oauth2-bearer",
+                OPERATOR.token(),
+                dataFlag,
+                "@-",
+                url),
+            file)
+        .requireOutput();
   }
 
   @Test
