@@ -1,7 +1,7 @@
 package io.sablewire.runtime;
 
 import java.io.IOException;
-import java.io.Reader;
+import java.io.StringReader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
@@ -134,8 +134,8 @@ public final class KafkaOptions {
     properties.put(CommonClientConfigs.BOOTSTRAP_SERVERS_CONFIG, bootstrapServers);
     properties.put(CommonClientConfigs.CLIENT_ID_CONFIG, clientId);
     if (configFile != null) {
-      try (Reader reader = Files.newBufferedReader(configFile)) {
-        properties.load(reader);
+      try {
+        properties.load(new StringReader(Files.readString(configFile).replace("\uFEFF", "")));
       } catch (IOException e) {
         throw new UsageException("Cannot read --kafka-config=%s: %s", configFile, e);
       }
