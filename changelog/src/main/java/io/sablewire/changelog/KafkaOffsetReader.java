@@ -6,6 +6,7 @@ import com.google.common.collect.Maps;
 import io.sablewire.runtime.KafkaOptions;
 import io.sablewire.runtime.KafkaTopics;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
@@ -14,12 +15,14 @@ import java.util.stream.IntStream;
 import org.apache.kafka.clients.CommonClientConfigs;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ListOffsetsResult;
+import org.apache.kafka.clients.admin.MemberDescription;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.GroupIdNotFoundException;
 
-/** Reads the change log's end offsets and the builders' committed offsets from Kafka. */
+/** Reads the change log's end offsets and the builders' offsets and partitions from Kafka. */
 public final class KafkaOffsetReader implements LogOffsets.Reader, AutoCloseable {
   private static final List<TopicPartition> PARTITIONS =
       IntStream.range(0, KafkaTopics.CHANGE_PARTITION_COUNT)
@@ -55,6 +58,28 @@ public final class KafkaOffsetReader implements LogOffsets.Reader, AutoCloseable
     } catch (ExecutionException e) {
       throw new KafkaException("Cannot read the offsets of the change log: " + e.getCause(), e);
     }
+  }
+
+  /** Returns the client id of the builder that consumes each assigned partition. */
+  public Map<Integer, String> readOwners() throws InterruptedException {
+    Map<Integer, String> owners = new HashMap<>();
+    String groupId = ChangeLogProducer.CONSUMER_GROUP;
+    try {
+      for (var group : admin.describeConsumerGroups(List.of(groupId)).all().get().values()) {
+        for (MemberDescription member : group.members()) {
+          member
+              .assignment()
+              .topicPartitions()
+              .forEach(assigned -> owners.put(assigned.partition(), member.clientId()));
+        }
+      }
+    } catch (ExecutionException e) {
+      if (!(e.getCause() instanceof GroupIdNotFoundException)) {
+        throw new KafkaException(
+            "Cannot describe group=%s: %s".formatted(groupId, e.getCause()), e);
+      }
+    }
+    return owners;
   }
 
   @Override

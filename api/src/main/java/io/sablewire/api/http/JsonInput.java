@@ -123,11 +123,7 @@ public final class JsonInput {
   /** Returns the value of an optional boolean member, which defaults to false. */
   public boolean isMemberTrue(String name) {
     JsonInput member = findMember(name);
-    if (member == null) {
-      return false;
-    }
-    member.requireType(member.node.isBoolean(), "true or false");
-    return member.node.booleanValue();
+    return member != null && member.getBoolean();
   }
 
   /** Returns an integer from 0 to 2^31 - 1. */

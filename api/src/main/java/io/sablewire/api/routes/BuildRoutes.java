@@ -1,5 +1,6 @@
 package io.sablewire.api.routes;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.google.common.primitives.Longs;
 import io.sablewire.api.http.ApiException;
 import io.sablewire.api.http.ApiRequest;
@@ -12,7 +13,6 @@ import io.sablewire.api.write.WriteRequest;
 import io.sablewire.api.write.ZoneWriter;
 import io.sablewire.core.build.StoreReader;
 import io.sablewire.core.model.DnsName;
-import io.sablewire.core.plan.ScopeKind;
 import io.sablewire.core.store.BuildRecord;
 import io.sablewire.core.store.DomainState;
 import io.sablewire.core.store.Failure;
@@ -23,32 +23,14 @@ import io.vertx.core.http.HttpMethod;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 
 /** Change status, build history and recovery from a forked history. */
 public final class BuildRoutes implements RouteGroup {
   private static final int MAX_WAIT_MILLIS = 600_000;
   private static final int MAX_WAITING_REQUESTS = 20_000;
 
-  private record BuildBody(
-      ScopeKind scope,
-      String reason,
-      long fromVersion,
-      long toVersion,
-      long eventCount,
-      long rowsRead,
-      long keysWritten) {
-    static BuildBody from(BuildRecord build) {
-      return new BuildBody(
-          build.scope(),
-          build.reason(),
-          build.fromVersion(),
-          build.toVersion(),
-          build.eventCount(),
-          build.rowsRead(),
-          build.keysWritten());
-    }
-  }
+  private record BuildsBody(
+      @JsonIgnoreProperties({"zone_id", "sequence"}) List<BuildRecord> builds) {}
 
   private final ZoneWriter writer;
   private final ZoneQueries zones;
@@ -101,7 +83,7 @@ public final class BuildRoutes implements RouteGroup {
   private ApiResponse listBuilds(ApiRequest request) throws SQLException {
     long zoneId = ZoneAccess.readZoneOrTombstone(zones, request).zone().id();
     List<BuildRecord> builds = store.listBuilds(0, zoneId, request.getLimit()).join();
-    return ApiResponse.ok(Map.of("builds", builds.stream().map(BuildBody::from).toList()));
+    return ApiResponse.ok(new BuildsBody(builds));
   }
 
   private ApiResponse acceptHistory(ApiRequest request) {

@@ -11,13 +11,13 @@ import io.sablewire.api.status.StatusReader;
 import io.sablewire.api.write.WriteRequest;
 import io.sablewire.api.write.ZoneWriter;
 import io.sablewire.core.model.DnsName;
+import io.sablewire.core.model.Labels;
 import io.sablewire.core.store.BuildState;
 import io.sablewire.zonedb.query.ZoneQueries;
 import io.sablewire.zonedb.query.ZoneRow;
 import io.vertx.core.http.HttpMethod;
 import java.sql.SQLException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletionStage;
@@ -149,9 +149,7 @@ public final class ZoneRoutes implements RouteGroup {
   }
 
   private static BuildState parseBuildState(String text) {
-    return Arrays.stream(BuildState.values())
-        .filter(state -> state.toString().equals(text))
-        .findAny()
+    return Labels.findConstant(BuildState.class, text)
         .orElseThrow(
             () -> new IllegalArgumentException("expected one of " + List.of(BuildState.values())));
   }

@@ -31,17 +31,8 @@ public final class ExplainCommand {
   }
 
   @Command(name = "settings", description = "Explains 'settings set'.")
-  int explainSettings(
-      @Mixin SessionOptions options,
-      @Parameters(index = "0", paramLabel = "ZONE", description = Session.ZONE_DESCRIPTION)
-          String zone,
-      @Parameters(
-              index = "1..*",
-              arity = "1..*",
-              paramLabel = "NAME=VALUE",
-              description = SettingsCommand.ASSIGNMENT_DESCRIPTION)
-          Map<String, String> assignments) {
-    return explainZoneChange(options, zone, SettingsCommand.parseAssignments(assignments));
+  int explainSettings(@Mixin SessionOptions options, @Mixin SettingArguments settings) {
+    return explainZoneChange(options, settings.zone, settings.createBody());
   }
 
   @Command(name = "status", description = "Explains 'zones set-status'.")
