@@ -29,27 +29,6 @@ public record NodeContext(ClusterLayout layout, NodeSpec node, Path clusterDirec
 
   static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
 
-  /**
-   * Less CPU and memory than ZGC, whose heap gets no huge pages. See journal/garbage-collector.md.
-   */
-  private static final List<String> LOW_PAUSE_OPTIONS =
-      List.of(
-          "-XX:+UseG1GC",
-          "-XX:MaxGCPauseMillis=5",
-          "-XX:ParallelGCThreads=4",
-          "-XX:+UseTransparentHugePages");
-
-  /**
-   * The heap grows only when live data needs it, and freed native memory is returned. A fixed young
-   * generation lets a sweep's ranges die in it. See journal/garbage-collector.md.
-   */
-  private static final List<String> BUILDER_MEMORY_OPTIONS =
-      List.of(
-          "-Xmn192m",
-          "-XX:GCTimeRatio=2",
-          "-XX:MinHeapFreeRatio=10",
-          "-XX:TrimNativeHeapInterval=2000");
-
   public Path getDirectory() {
     return clusterDirectory.resolve("nodes").resolve(node.name());
   }
@@ -113,17 +92,15 @@ public record NodeContext(ClusterLayout layout, NodeSpec node, Path clusterDirec
     boolean isCompact = isCompact();
     boolean hasSpareCores = !isCompact && Runtime.getRuntime().availableProcessors() >= 4;
     long heapLimit = isCompact ? 512 : Math.max(512, computeMemoryShareMegabytes() / 2);
+    long maxHeap = Math.min(maxHeapMegabytes, heapLimit);
     List<String> options = new ArrayList<>();
     options.add("-Djava.io.tmpdir=" + temporaryDirectory);
-    options.add("-Xmx" + Math.min(maxHeapMegabytes, heapLimit) + "m");
-    options.add(isCompact ? "-Xms32m" : "-Xms" + Math.min(maxHeapMegabytes, 512) + "m");
+    options.add("-Xmx" + maxHeap + "m");
+    options.add(isCompact ? "-Xms32m" : "-Xms" + maxHeap / 2 + "m");
     options.add("-XX:+PerfDisableSharedMem");
     options.add("-D" + Timeouts.FACTOR_PROPERTY + "=" + computeTimeoutFactor());
     if (overrides.stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
-      options.addAll(hasSpareCores ? LOW_PAUSE_OPTIONS : List.of("-XX:+UseSerialGC"));
-    }
-    if (hasSpareCores && node.role() == Role.BUILDER) {
-      options.addAll(BUILDER_MEMORY_OPTIONS);
+      options.addAll(CollectorOptions.selectOptions(hasSpareCores, maxHeap));
     }
     if (isCompact) {
       options.add("-XX:ActiveProcessorCount=2");

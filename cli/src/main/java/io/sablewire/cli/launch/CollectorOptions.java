@@ -1,0 +1,27 @@
+package io.sablewire.cli.launch;
+
+import java.util.List;
+
+/**
+ * Chooses a node's garbage collector. A change passes through eight JVMs, so their pauses add up in
+ * its p99. See journal/garbage-collector.md.
+ */
+final class CollectorOptions {
+  private CollectorOptions() {}
+
+  static List<String> selectOptions(boolean hasSpareCores, long maxHeapMegabytes) {
+    if (!hasSpareCores) {
+      return List.of("-XX:+UseSerialGC");
+    }
+    // Oracle's builds lack Shenandoah. ZGC needs more CPU and memory.
+    boolean hasShenandoah = !System.getProperty("java.vendor").startsWith("Oracle");
+    return List.of(
+        hasShenandoah ? "-XX:+UseShenandoahGC" : "-XX:+UseZGC",
+        // The heap grows beyond this only when live data or a peak needs it.
+        "-XX:SoftMaxHeapSize=" + maxHeapMegabytes / 2 + "m",
+        "-XX:ParallelGCThreads=2",
+        "-XX:ConcGCThreads=2",
+        "-XX:+UseTransparentHugePages",
+        "-XX:TrimNativeHeapInterval=2000");
+  }
+}
