@@ -9,7 +9,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.SplittableRandom;
@@ -33,6 +35,12 @@ final class VisibilityTracker implements AutoCloseable {
    */
   private static final int AGE_PER_INTERVAL = 32;
 
+  /**
+   * A node is not polled for a change again until it answers or this time passes. Otherwise polls
+   * fill the socket buffer of a node that falls behind, and their wait counts as latency.
+   */
+  private static final long RESEND_NANOS = Duration.ofMillis(50).toNanos();
+
   private static final long SILENCE_NANOS = Duration.ofSeconds(2).toNanos();
   private static final long RECHECK_INTERVAL_NANOS = Duration.ofMillis(2).toNanos();
   private static final long LOOP_PARK_NANOS = 50_000;
@@ -49,6 +57,8 @@ final class VisibilityTracker implements AutoCloseable {
     final CompletableFuture<Long> latencyNanos = new CompletableFuture<>();
     final Query query;
     final BitSet confirmedNodes = new BitSet();
+    // The send time of the poll that each node has not answered.
+    final Map<Integer, Long> unansweredPolls = new HashMap<>();
     long visibleNanos;
     long nextPollNanos = System.nanoTime();
     int nextNodeIndex;
@@ -192,7 +202,7 @@ final class VisibilityTracker implements AutoCloseable {
     if (watch.confirmedNodes.isEmpty() && (!hasRemoteNodes || watch.requiredNodeCount == 1)) {
       // While any one node lacks the change, so does the slowest: one query per interval suffices.
       watch.nextNodeIndex = (watch.nextNodeIndex + 1) % nodes.size();
-      socket.sendQuery(watch.query, watch.nextNodeIndex, watch);
+      sendPoll(watch, watch.nextNodeIndex);
     } else {
       queryCount = queryUnconfirmedNodes(watch);
     }
@@ -209,11 +219,21 @@ final class VisibilityTracker implements AutoCloseable {
     int queryCount = 0;
     for (int i = 0; i < nodes.size(); i++) {
       if (!watch.confirmedNodes.get(i) && !silentNodes.get(i)) {
-        socket.sendQuery(watch.query, i, watch);
+        sendPoll(watch, i);
         queryCount++;
       }
     }
     return queryCount;
+  }
+
+  private void sendPoll(Watch watch, int nodeIndex) throws IOException {
+    long nowNanos = System.nanoTime();
+    Long sentNanos = watch.unansweredPolls.get(nodeIndex);
+    // A distant node needs several polls in flight to keep the interval.
+    if (hasRemoteNodes || sentNanos == null || nowNanos - sentNanos > RESEND_NANOS) {
+      watch.unansweredPolls.put(nodeIndex, nowNanos);
+      socket.sendQuery(watch.query, nodeIndex, watch);
+    }
   }
 
   private void handleResponse(SentQuery<Watch> sent, Message response, long receivedNanos)
@@ -228,6 +248,7 @@ final class VisibilityTracker implements AutoCloseable {
     silentNodes.clear(nodeIndex);
 
     Watch watch = sent.context();
+    watch.unansweredPolls.remove(nodeIndex);
     RegisterHistory history = watch.history;
     int ordinal = history.decodeOrdinal(response, settings.isFreshData());
     if (ordinal == RegisterHistory.WRONG_ANSWER) {
