@@ -67,8 +67,7 @@ final class BuilderOptions {
   int maxQueueMib = (int) Math.min(192, Runtime.getRuntime().maxMemory() >> 22);
 
   // Standby reads take the builds' load off the primary, but a standby that has not replayed a
-  // commit
-  // costs a second build. Use them when the primary's CPU is the limit. See
+  // commit costs a second build. Use them when the primary's CPU is the limit. See
   // journal/targeted-reads.md.
   @Option(
       names = "--targeted-reads",
@@ -77,8 +76,7 @@ final class BuilderOptions {
   ReadSource targetedReads = ReadSource.PRIMARY;
 
   // Gains nothing in service: it is the reference that benchmarks compare targeted builds with, and
-  // a
-  // fallback if a planner rule is ever in doubt. See journal/targeting-and-merging.md.
+  // a fallback if a planner rule is ever in doubt. See journal/targeting-and-merging.md.
   @Option(names = "--always-full", description = "Build every change in full.")
   boolean isAlwaysFull;
 

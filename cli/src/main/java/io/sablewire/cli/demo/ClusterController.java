@@ -1,8 +1,7 @@
 package io.sablewire.cli.demo;
 
-import com.google.common.io.MoreFiles;
-import com.google.common.io.RecursiveDeleteOption;
 import io.sablewire.cli.SablewireCommand;
+import io.sablewire.cli.launch.PrivateFiles;
 import io.sablewire.cli.local.ClusterFile;
 import io.sablewire.runtime.UsageException;
 import java.io.IOException;
@@ -114,7 +113,7 @@ public final class ClusterController implements AutoCloseable {
     runLocal("down");
     if (deletesDirectory) {
       try {
-        MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
+        PrivateFiles.deleteRecursively(directory);
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }

@@ -7,8 +7,8 @@ import com.google.common.primitives.Ints;
 import io.sablewire.cli.launch.ClusterLayout;
 import io.sablewire.cli.launch.NodeSpec;
 import io.sablewire.cli.launch.Role;
+import io.sablewire.core.model.Labels;
 import io.sablewire.runtime.UsageException;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -57,9 +57,7 @@ final class HostList {
   }
 
   private static Role parseRole(String name) {
-    return Arrays.stream(Role.values())
-        .filter(role -> role.toString().equals(name))
-        .findFirst()
+    return Labels.findConstant(Role.class, name)
         .orElseThrow(
             () ->
                 new UsageException(

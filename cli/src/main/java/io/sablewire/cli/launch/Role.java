@@ -2,8 +2,8 @@ package io.sablewire.cli.launch;
 
 import com.fasterxml.jackson.annotation.JsonValue;
 import com.google.common.collect.ImmutableList;
+import io.sablewire.core.model.Labels;
 import java.util.List;
-import java.util.Locale;
 
 /** What a process does, and the names of the ports on which it listens. */
 public enum Role {
@@ -35,6 +35,6 @@ public enum Role {
   @JsonValue
   @Override
   public String toString() {
-    return name().toLowerCase(Locale.ROOT);
+    return Labels.getLabel(this);
   }
 }

@@ -25,7 +25,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The upstream of a node below the roots. It replaces a parent that dies, freezes, lags or needs
+ * The upstream of a node below the roots. It replaces a parent that fails, freezes, lags or needs
  * the slot, and moves when another parent is nearer to the roots.
  */
 public final class ParentUpstream implements Upstream {

@@ -44,7 +44,7 @@ class AuthenticationTest {
   @Test
   void hidesZoneFromOtherAccountsOnEveryEndpoint() {
     TestZone zone = OPERATOR.createZone();
-    RawClient stranger = OPERATOR.createCustomer("stranger");
+    RawClient otherAccount = OPERATOR.createCustomer("other-account");
     String patch = "{'rrsets':[%s]}".formatted(formatRRset(zone.name(), "A", "192.0.2.1"));
     int checkedCount = 0;
 
@@ -53,14 +53,16 @@ class AuthenticationTest {
       if (template.startsWith("/v1/zones/{id}")) {
         String path = template.replace("{id}", zone.id()).replace("{version}", "1");
         String body = path.endsWith("rrsets") || path.endsWith("explain") ? patch : "{}";
-        stranger.send(endpoint.get("method").asText(), path, body).expectProblem(404, "not exist");
+        otherAccount
+            .send(endpoint.get("method").asText(), path, body)
+            .expectProblem(404, "not exist");
         checkedCount++;
       }
     }
 
     assertThat(checkedCount).isGreaterThanOrEqualTo(11);
-    assertThat(stranger.readPages("/v1/zones?name=" + zone.name(), "zones")).isEmpty();
-    assertThat(stranger.readPages("/v1/zones?limit=10", "zones")).isEmpty();
+    assertThat(otherAccount.readPages("/v1/zones?name=" + zone.name(), "zones")).isEmpty();
+    assertThat(otherAccount.readPages("/v1/zones?limit=10", "zones")).isEmpty();
     assertThat(OPERATOR.getVersion(zone)).isEqualTo(1);
   }
 

@@ -133,12 +133,13 @@ class DnsUpdateTest {
   @Test
   void refusesMissingWrongForeignAndRevokedKeys() throws Exception {
     String commands = "zone ~;del www.~";
-    UpdateTarget stranger = UpdateTarget.create();
-    String wrongSecret = target.formatKey().replace(target.secret(), stranger.secret());
+    UpdateTarget otherAccount = UpdateTarget.create();
+    String wrongSecret = target.formatKey().replace(target.secret(), otherAccount.secret());
     String wrongAlgorithm = target.formatKey().replace("sha256", "md5");
 
     assertThat(target.runNsupdate(commands).toString()).contains("REFUSED");
-    assertThat(target.runNsupdate(commands, stranger.formatKey()).toString()).contains("NOTAUTH");
+    assertThat(target.runNsupdate(commands, otherAccount.formatKey()).toString())
+        .contains("NOTAUTH");
     assertThat(target.runNsupdate(commands, wrongSecret).toString()).contains("BADSIG");
     assertThat(target.runNsupdate(commands, wrongAlgorithm).toString()).contains("BADKEY");
     OPERATOR

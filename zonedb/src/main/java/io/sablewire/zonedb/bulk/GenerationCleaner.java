@@ -1,6 +1,7 @@
 package io.sablewire.zonedb.bulk;
 
 import io.sablewire.core.model.Bytes;
+import io.sablewire.zonedb.Pipeline;
 import io.sablewire.zonedb.SessionProfile;
 import io.sablewire.zonedb.Shard;
 import java.sql.Connection;
@@ -97,12 +98,11 @@ public final class GenerationCleaner {
         }
         emptied.add(generation);
       }
-      try (PreparedStatement statement =
-          connection.prepareStatement(
-              "DELETE FROM detached_generations WHERE generation = ANY (?)")) {
-        statement.setObject(1, emptied.toArray(Long[]::new));
-        statement.executeUpdate();
-      }
+      new Pipeline()
+          .addCommand(
+              "DELETE FROM detached_generations WHERE generation = ANY (?)",
+              Pipeline.toLongs(emptied, generation -> generation))
+          .execute(connection);
       connection.commit();
       connection.setAutoCommit(true);
       if (!generations.isEmpty()) {
@@ -119,9 +119,9 @@ public final class GenerationCleaner {
   }
 
   private List<Retired> lockGenerations(Connection connection) throws SQLException {
-    try (PreparedStatement statement =
-        connection.prepareStatement(
-            """
+    return Pipeline.queryRows(
+        connection,
+        """
             WITH locked AS (
               SELECT generation, zone_id, state FROM detached_generations
               WHERE state = 'retired' OR updated_at < now() - ? * interval '1 millisecond'
@@ -131,17 +131,10 @@ public final class GenerationCleaner {
               WHERE generation = ANY (ARRAY(SELECT generation FROM locked WHERE state <> 'retired')))
             SELECT generation, zone_id, (SELECT deleted FROM zones WHERE id = zone_id)
             FROM locked ORDER BY generation
-            """)) {
-      statement.setLong(1, importExpiry.toMillis());
-      statement.setInt(2, MAX_GENERATIONS_PER_BATCH);
-      List<Retired> generations = new ArrayList<>();
-      try (ResultSet row = statement.executeQuery()) {
-        while (row.next()) {
-          generations.add(new Retired(row.getLong(1), row.getLong(2), row.getBoolean(3)));
-        }
-      }
-      return generations;
-    }
+            """,
+        row -> new Retired(row.getLong(1), row.getLong(2), row.getBoolean(3)),
+        importExpiry.toMillis(),
+        MAX_GENERATIONS_PER_BATCH);
   }
 
   /** A table and the position of the last full batch in it. No rows remain before that position. */

@@ -224,16 +224,15 @@ public final class SegmentStore {
   }
 
   private List<SegmentRow> querySegments(String sql, Object... parameters) throws SQLException {
-    List<SegmentRow> segments = new ArrayList<>();
-    Pipeline.RowHandler handler =
+    return Pipeline.queryRows(
+        connection,
+        sql,
         row -> {
           byte[] names = row.getBytes(2);
-          segments.add(
-              new SegmentRow(
-                  Bytes.wrap(row.getBytes(1)), names == null ? null : Bytes.wrap(names)));
-        };
-    new Pipeline().addQuery(sql, handler, parameters).execute(connection);
-    return segments;
+          return new SegmentRow(
+              Bytes.wrap(row.getBytes(1)), names == null ? null : Bytes.wrap(names));
+        },
+        parameters);
   }
 
   /** Reads ranges of any generations. {@code rowReader} reads the same from {@code rrsets}. */
