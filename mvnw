@@ -19,7 +19,8 @@ if [[ ! -x $maven_home/bin/mvn ]]; then
   download_directory=$(mktemp -d -p "$cache_directory")
   (
     cd "$download_directory"
-    mvn -B -q "-Duser.home=$HOME" org.apache.maven.plugins:maven-dependency-plugin:3.11.0:copy \
+    MAVEN_OPTS="${MAVEN_OPTS:-} --sun-misc-unsafe-memory-access=allow" \
+      mvn -B -q "-Duser.home=$HOME" org.apache.maven.plugins:maven-dependency-plugin:3.11.0:copy \
       -Dartifact="org.apache.maven:apache-maven:$version:zip:bin" -DoutputDirectory=.
     "$JAVA_HOME/bin/jar" xf "apache-maven-$version-bin.zip"
     chmod +x "apache-maven-$version/bin/mvn"

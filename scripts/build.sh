@@ -27,7 +27,7 @@ if [[ ! -d $library_directory ]]; then
   flock 9
 fi
 if [[ ! -d $library_directory ]]; then
-  echo "Building Sablewire..." >&2
+  echo "Building Sablewire; the first build downloads its libraries and takes a few minutes..." >&2
   remove_unused_builds
   # A copy of the sources keeps stale classes and concurrent Maven runs out of the result.
   work_directory=$(mktemp -d)

@@ -4,7 +4,12 @@
 set -euo pipefail
 
 home_directory=$(dirname "$(dirname "$(readlink -f "$0")")")
-tools_directory=${SABLEWIRE_TOOLS:-$home_directory/dist/tools}
+tools_directory=$home_directory/dist/tools
+# A release below /opt is read-only for the user that runs it.
+if [[ ! -d $tools_directory && ! -w $home_directory ]]; then
+  tools_directory=${XDG_CACHE_HOME:-$HOME/.cache}/sablewire/tools
+fi
+tools_directory=${SABLEWIRE_TOOLS:-$tools_directory}
 packages=(etcd-server patroni python3-click python3-colorama python3-dateutil python3-dnspython python3-etcd
   python3-idna python3-pkg-resources python3-psutil python3-psycopg2 python3-six python3-urllib3 python3-yaml)
 

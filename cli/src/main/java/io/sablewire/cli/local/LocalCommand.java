@@ -5,7 +5,11 @@ import io.sablewire.cli.launch.Role;
 import io.sablewire.cli.local.ClusterFile.NodeEntry;
 import io.sablewire.cli.local.ClusterStatus.NodeStatus;
 import java.io.PrintWriter;
+import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -16,6 +20,8 @@ import picocli.CommandLine.Spec;
 /** {@code sablewire local}. */
 @Command(name = "local", description = "Runs a cluster on this machine, one process per node.")
 public final class LocalCommand {
+  private static final int MAX_PRINTED_ADDRESSES = 3;
+
   @Spec CommandSpec spec;
 
   @Command(name = "up", description = "Creates or reopens a cluster; returns when it is ready.")
@@ -23,12 +29,12 @@ public final class LocalCommand {
     ClusterFile file = directory.openCluster().startAll(size);
     getOutput()
         .printf(
-            "%d nodes are ready.%nAPI: %s%nDNS: %s%nAddresses and the operator token: %s%n",
+            "%d nodes are ready.%nAPI: %s%nOperations page: %s/operations%nDNS: %s%nRFC 2136: %s%nAddresses and the operator token: %s%n",
             file.nodes().size(),
             String.join(" ", file.apiUrls()),
-            String.join(
-                " ",
-                file.findNodes(Role.EDGE).stream().limit(3).map(NodeEntry::dnsAddress).toList()),
+            file.apiUrls().getFirst(),
+            joinAddresses(file.findNodes(Role.EDGE), NodeEntry::dnsAddress),
+            joinAddresses(file.findNodes(Role.API), NodeEntry::dnsUpdateAddress),
             directory.getDirectory().resolve(ClusterFile.FILE_NAME));
   }
 
@@ -80,6 +86,14 @@ public final class LocalCommand {
               status.databasePrimaries().contains(node.name()) ? "primary" : "");
     }
     getOutput().printf("log leader: %s, builder: %s%n", status.logLeader(), status.builder());
+  }
+
+  private static String joinAddresses(
+      List<NodeEntry> nodes, Function<NodeEntry, @Nullable String> address) {
+    return nodes.stream()
+        .limit(MAX_PRINTED_ADDRESSES)
+        .map(address)
+        .collect(Collectors.joining(" "));
   }
 
   private PrintWriter getOutput() {
