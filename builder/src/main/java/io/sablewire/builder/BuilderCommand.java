@@ -18,6 +18,7 @@ import io.sablewire.zonedb.ZoneDatabase;
 import io.sablewire.zonedb.snapshot.SnapshotSource;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -80,6 +81,7 @@ public final class BuilderCommand implements Callable<Integer> {
     BatchBuilder builder =
         new BatchBuilder(
             options.getPlanner(), options.getLimits(), store, () -> BATCH_IDS.nextLong() | 1);
+    List<BuildWorker.Pool> pools = new ArrayList<>();
     for (boolean isBulk : List.of(false, true)) {
       String poolName = isBulk ? "bulk-build" : "build";
       int workerCount = isBulk ? options.bulkWorkerCount : options.workerCount;
@@ -92,6 +94,7 @@ public final class BuilderCommand implements Callable<Integer> {
               new SnapshotSource(poolName, workerCount, READ_TIMEOUT),
               new BatchAppender(log, store, metrics, sweeps::scheduleSweeps),
               metrics);
+      pools.add(pool);
       for (Shard shard : database.getShards()) {
         for (int i = 1; i <= workerCount; i++) {
           node.startThread(
@@ -110,6 +113,7 @@ public final class BuilderCommand implements Callable<Integer> {
     Auditor.startThreads(node, database, client, scheduler, metrics, auditOptions);
     node.startThread(
         "open-work", new OpenWorkPoller(client, log, scheduler, sweeps::scheduleSweeps, metrics));
+    new WarmUp(kafkaOptions, name, database, pools.getFirst(), log).runRounds();
     ChangeConsumer consumer =
         new ChangeConsumer(
             kafkaOptions.createConsumerProperties(name),
@@ -117,7 +121,7 @@ public final class BuilderCommand implements Callable<Integer> {
             scheduler,
             metrics,
             (long) options.maxQueueMib << 20);
-    node.addReadinessCheck("change-log-group", consumer::hasJoined);
+    node.addReadinessCheck("change-log-group", consumer::isReady);
     node.startThread("change-consumer", consumer);
   }
 }

@@ -17,11 +17,13 @@ import java.util.Properties;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntSupplier;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.KafkaException;
@@ -46,11 +48,13 @@ final class ChangeConsumer implements Node.Task, ConsumerRebalanceListener {
   private final BuilderMetrics metrics;
   private final long maxQueueBytes;
   private final RecordRelay relay = new RecordRelay();
+  private final SlowStart slowStart = new SlowStart();
   // The offset after the last consumed record, by partition.
   private final Map<Integer, Long> consumedOffsets = new HashMap<>();
   private final Map<Integer, Long> committedOffsets = new HashMap<>();
   private volatile Map<Integer, Long> lagByPartition = Map.of();
-  private volatile boolean hasJoined;
+  private boolean hasJoined;
+  private volatile boolean isReady;
 
   ChangeConsumer(
       Properties properties,
@@ -59,6 +63,9 @@ final class ChangeConsumer implements Node.Task, ConsumerRebalanceListener {
       BuilderMetrics metrics,
       long maxQueueBytes) {
     properties.put(ConsumerConfig.GROUP_ID_CONFIG, ChangeLogProducer.CONSUMER_GROUP);
+    properties.put(
+        ConsumerConfig.PARTITION_ASSIGNMENT_STRATEGY_CONFIG, SlowStartAssignor.class.getName());
+    properties.put(SlowStartAssignor.LIMIT_CONFIG, (IntSupplier) slowStart::getPartitionLimit);
     this.consumer = new KafkaConsumer<>(properties);
     this.producer = producer;
     this.scheduler = scheduler;
@@ -71,8 +78,9 @@ final class ChangeConsumer implements Node.Task, ConsumerRebalanceListener {
         "partition");
   }
 
-  boolean hasJoined() {
-    return hasJoined;
+  /** Returns whether this builder has joined the group and accepts a full share of partitions. */
+  boolean isReady() {
+    return isReady;
   }
 
   @Override
@@ -87,7 +95,13 @@ final class ChangeConsumer implements Node.Task, ConsumerRebalanceListener {
           } else {
             consumer.resume(consumer.paused());
           }
-          queueRecords(consumer.poll(POLL_TIMEOUT));
+          ConsumerRecords<byte[], byte[]> records = consumer.poll(POLL_TIMEOUT);
+          queueRecords(records);
+          if (hasJoined
+              && slowStart.recordPoll(
+                  records.count(), scheduler.getOwnedPartitions().size(), System.nanoTime())) {
+            consumer.enforceRebalance("The partition limit rose");
+          }
           if (System.nanoTime() - commitAtNanos >= 0) {
             commitOffsets();
             commitAtNanos = System.nanoTime() + COMMIT_INTERVAL.toNanos();
@@ -176,6 +190,7 @@ final class ChangeConsumer implements Node.Task, ConsumerRebalanceListener {
   public void onPartitionsAssigned(Collection<TopicPartition> partitions) {
     scheduler.addPartitions(getIndexes(partitions));
     hasJoined = true;
+    isReady |= slowStart.isFinished();
     LOG.info("Owning partitions={}", new TreeSet<>(scheduler.getOwnedPartitions()));
   }
 

@@ -1,7 +1,9 @@
 package io.sablewire.changelog;
 
+import static com.google.common.collect.ImmutableList.toImmutableList;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Maps;
 import io.sablewire.runtime.KafkaOptions;
 import io.sablewire.runtime.KafkaTopics;
@@ -24,10 +26,10 @@ import org.apache.kafka.common.errors.GroupIdNotFoundException;
 
 /** Reads the change log's end offsets and the builders' offsets and partitions from Kafka. */
 public final class KafkaOffsetReader implements LogOffsets.Reader, AutoCloseable {
-  private static final List<TopicPartition> PARTITIONS =
+  public static final ImmutableList<TopicPartition> PARTITIONS =
       IntStream.range(0, KafkaTopics.CHANGE_PARTITION_COUNT)
           .mapToObj(index -> new TopicPartition(KafkaTopics.CHANGES, index))
-          .toList();
+          .collect(toImmutableList());
 
   private final Admin admin;
 

@@ -8,7 +8,6 @@ import java.util.Map;
 import java.util.Properties;
 import org.apache.kafka.clients.CommonClientConfigs;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
-import org.apache.kafka.clients.consumer.CooperativeStickyAssignor;
 import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
@@ -74,9 +73,7 @@ public final class KafkaOptions {
           ConsumerConfig.SESSION_TIMEOUT_MS_CONFIG,
           scaleMillis(2000),
           ConsumerConfig.HEARTBEAT_INTERVAL_MS_CONFIG,
-          scaleMillis(200),
-          ConsumerConfig.PARTITION_ASSIGNMENT_STRATEGY_CONFIG,
-          CooperativeStickyAssignor.class.getName());
+          scaleMillis(200));
 
   @Option(
       names = "--kafka-bootstrap",
@@ -115,7 +112,7 @@ public final class KafkaOptions {
     return createProperties(clientId, PRODUCER_DEFAULTS);
   }
 
-  /** Group members add {@code group.id}; the session timeout and assignor are already set. */
+  /** Group members add {@code group.id}; the session timeout is already set. */
   public Properties createConsumerProperties(String clientId) {
     return createProperties(clientId, CONSUMER_DEFAULTS);
   }

@@ -21,8 +21,6 @@ final class LoadScenarios {
   static final int STEADY_RATE = 920;
 
   private static final double SETTINGS_FRACTION = 120.0 / STEADY_RATE;
-  // A restarted node takes work shortly before it is seen to be ready.
-  private static final Duration REJOIN_LEAD = Duration.ofSeconds(2);
   private static final int THROUGHPUT_RATE = 10_000;
   private static final int BURST_ZONE_RECORD_COUNT = 100;
   private static final List<String> ALL_ROLES =
@@ -86,10 +84,11 @@ final class LoadScenarios {
     Duration duration = run.options.getDuration(10);
     Map<String, Window> faultWindows = new LinkedHashMap<>();
     for (String victim : run.options.victims.isEmpty() ? ALL_ROLES : run.options.victims) {
-      faultWindows.put(victim, injector.injectFault(victim, duration));
-      long readyNanos = System.nanoTime();
+      Window downtime = injector.injectFault(victim, duration);
+      faultWindows.put(victim, downtime);
       Thread.sleep(duration);
-      faultWindows.put(victim + "_rejoin", Window.since(readyNanos - REJOIN_LEAD.toNanos()));
+      // A restarted node takes work before it reports that it is ready.
+      faultWindows.put(victim + "_rejoin", Window.since(downtime.endNanos()));
     }
     run.reportStreams(List.of(stream), run.endMeasurement());
     faultWindows.forEach(
