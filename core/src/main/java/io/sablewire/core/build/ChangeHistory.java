@@ -63,8 +63,10 @@ public final class ChangeHistory {
         if (lastVersion >= row.version().number()) {
           return endOfData();
         }
-        // Without this condition, each domain whose changes were pruned costs a round trip.
-        if (!page.hasNext() && !(row.hasAllChanges() && lastVersion >= firstPageAfter)) {
+        // If the first page holds all later changes, a read would cost each domain whose changes
+        // were
+        // pruned a round trip.
+        if (!page.hasNext() && !(row.hasAllChanges() && afterVersion >= firstPageAfter)) {
           page =
               snapshot
                   .readChanges(new ZoneSnapshot.ChangeQuery(row.domain(), lastVersion))
