@@ -15,7 +15,32 @@ G1 ran with `MaxGCPauseMillis=5`, four threads and huge pages. All figures are f
 | The same: peak RSS of API, builder and edge, MiB (first run) | 2,635, 1,508, 1,619 | 1,966, 1,339, 1,018 |
 
 The halved median of the first row did not repeat; other work had ended between those two runs. Latency is the same
-within the spread, and G1 needs less memory, so it is the default.
+within the spread, and G1 needs less memory, so it became the default.
 
 Both collectors show a stall of about 200 ms in some runs, which decides p99 in a window of 20 s. It delays the API's
 replies too, so it is not in the builder. The disk that all nodes share is the suspect; this was not confirmed.
+
+## Counting the pauses
+
+End-to-end latency was too noisy to choose a collector, so we summed the safepoint logs of all ten JVMs instead. Eight of
+them are on every change's path. The cluster had 12 cores of a busy machine; one run each.
+
+| Total pause time (longest), ms | `steady --rate 600`, about 26 s | `headline --records 6M --rate 460`, about 65 s |
+| --- | --- | --- |
+| G1, `MaxGCPauseMillis=5` | 1,051 (41) | Not run |
+| G1 with a fixed young generation of 384 MiB, 192 on builders | 400 (57) | 2,656 (103) |
+| Shenandoah, generational | 51 (14) | Not run |
+| **Shenandoah**, soft limit at half of the heap | Not run | 622 (23) |
+
+- G1 missed its 5 ms goal, so it shrank the young generation to about 20 MiB. Each broker then paused once a second for 8
+  to 12 ms, and some JVM was stopped for 4% of the time. That is inside every p99.
+- We expected a large young generation to give equally short pauses, less often. They became rarer and much longer.
+- Almost half of Shenandoah's remaining time is spent reaching the safepoint, on cores that were saturated. It had no
+  degenerated or full collection. A builder's peak RSS was 827 MiB.
+- It costs CPU: the JVMs used 8.4 cores against 7.8 in the two headline runs, and the rewrite took 31 s against 27.
+  The headline p99 was 159 against 219 ms, which one run each does not establish.
+
+Shenandoah is the default. Its heap is ordinary memory, so it gets huge pages, and it keeps compressed pointers. The live
+data is 30 to 60 MiB, so generations would gain little.
+
+The 200 ms episodes of these two runs were the second of the burst, when the cores were saturated, and not the disk.
