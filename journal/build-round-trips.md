@@ -21,6 +21,10 @@ The store used to be read first because only then does a database below the stor
 that finds itself behind now reports lag, as a standby does, and the retry reads in order. The simulation's store answers
 an overlapping read last, which is the worst order.
 
+The first version had a bug. When the guess was too high, the change history stopped after one page, saw a gap, and fell
+back to a full build: the right bytes at the wrong cost. The random-history test caught it by the reported scope, but only
+the simulation had been run before the commit.
+
 ## Result
 
 `bench steady --rate 350` on 12 cores of a busy machine, from the builder's histograms, whose buckets are a factor of 1.41
@@ -29,7 +33,7 @@ apart. The three changes were measured together.
 | p50, ms | Before, four runs | After, six runs |
 | --- | --- | --- |
 | Build | 2.0 to 4.0 | 1.0 to 1.4 |
-| Of that, waiting for the store | about 1 | under 0.13 |
+| Of that, waiting for the store | Not recorded; 0.6 on a machine of its own | under 0.13 |
 
 The machine was less busy in the later runs. A machine of its own gave 1.7 ms before the change, so the gain there is at
 most about 1 ms.
