@@ -28,8 +28,11 @@ record ApplicationDriver(NodeContext context) implements RoleDriver {
     }
     Path authority =
         context.layout().tls() ? context.resolveFile(NodeContext.AUTHORITY_FILE) : null;
-    try (HttpClient client = TlsClients.createHttpClientBuilder(authority).build()) {
-      return NodeContext.isHttpOk(
+    try (HttpClient client =
+        TlsClients.createHttpClientBuilder(authority)
+            .connectTimeout(context.computeProbeTimeout())
+            .build()) {
+      return context.isHttpOk(
           client, context.layout().formatUrl(context.node(), "admin") + "/ready");
     }
   }

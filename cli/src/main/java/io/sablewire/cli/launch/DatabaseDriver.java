@@ -161,7 +161,7 @@ public record DatabaseDriver(NodeContext context) implements RoleDriver {
     Properties properties = new Properties();
     properties.put("user", USER);
     properties.put("password", context.readSecret(Secret.DATABASE_PASSWORD));
-    String timeoutSeconds = String.valueOf(NodeContext.PROBE_TIMEOUT.toSeconds());
+    String timeoutSeconds = String.valueOf(context.computeProbeTimeout().toSeconds());
     properties.put("connectTimeout", timeoutSeconds);
     properties.put("socketTimeout", timeoutSeconds);
     properties.put("sslmode", context.layout().tls() ? "verify-full" : "disable");

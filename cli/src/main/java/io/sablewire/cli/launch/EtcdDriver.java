@@ -123,7 +123,7 @@ record EtcdDriver(NodeContext context) implements RoleDriver {
     HttpResponse<String> response =
         client.send(
             HttpRequest.newBuilder(uri)
-                .timeout(NodeContext.PROBE_TIMEOUT)
+                .timeout(context.computeProbeTimeout())
                 .POST(HttpRequest.BodyPublishers.ofString(body.encode()))
                 .build(),
             HttpResponse.BodyHandlers.ofString());
@@ -144,13 +144,14 @@ record EtcdDriver(NodeContext context) implements RoleDriver {
   }
 
   private boolean isHealthy(HttpClient client, NodeSpec member) throws InterruptedException {
-    return NodeContext.isHttpOk(client, context.layout().formatUrl(member, "client") + "/health");
+    return context.isHttpOk(client, context.layout().formatUrl(member, "client") + "/health");
   }
 
   private HttpClient createClient() {
     return TlsClients.createHttpClientBuilder(
             context.layout().tls() ? resolveTlsFile(context, NodeContext.AUTHORITY_FILE) : null,
             resolveTlsFile(context, NodeContext.IDENTITY_FILE))
+        .connectTimeout(context.computeProbeTimeout())
         .build();
   }
 

@@ -46,9 +46,6 @@ public record KafkaDriver(NodeContext context) implements RoleDriver {
               context.resolveFile(NodeContext.AUTHORITY_FILE),
               context.readSecret(Secret.KAFKA_PASSWORD)));
     }
-    if (context.computeTimeoutFactor() > 1) {
-      properties.put("request.timeout.ms", 2000 * context.computeTimeoutFactor());
-    }
     return context.writeProperties("kafka-client.properties", properties.entrySet());
   }
 
@@ -122,7 +119,10 @@ public record KafkaDriver(NodeContext context) implements RoleDriver {
                 ClusterLayout.joinAddresses(brokers, "client"),
                 context.resolveFile("kafka-client.properties"))
             .createAdminProperties("launcher");
-    properties.put("default.api.timeout.ms", properties.get("request.timeout.ms"));
+    String timeoutMillis = Long.toString(context.computeProbeTimeout().toMillis());
+    for (String name : List.of("request", "default.api", "socket.connection.setup")) {
+      properties.put(name + ".timeout.ms", timeoutMillis);
+    }
     return Admin.create(properties);
   }
 

@@ -27,8 +27,6 @@ public record NodeContext(ClusterLayout layout, NodeSpec node, Path clusterDirec
   /** etcd has its own authority, because it admits every client with a valid certificate. */
   public static final String COORDINATOR_PREFIX = "coordinator-";
 
-  static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
-
   public Path getDirectory() {
     return clusterDirectory.resolve("nodes").resolve(node.name());
   }
@@ -83,6 +81,13 @@ public record NodeContext(ClusterLayout layout, NodeSpec node, Path clusterDirec
     return isOversubscribed() ? 3 : 1;
   }
 
+  /**
+   * On shared cores, a probe's timeout must also cover the class loading of the probing process.
+   */
+  Duration computeProbeTimeout() {
+    return Duration.ofSeconds(isOversubscribed() ? 15 : 2);
+  }
+
   List<String> createJavaCommand(String mainClass, long maxHeapMegabytes) throws IOException {
     // Native libraries are extracted there, and a killed process leaves them behind.
     Path temporaryDirectory = resolveFile("tmp");
@@ -121,9 +126,10 @@ public record NodeContext(ClusterLayout layout, NodeSpec node, Path clusterDirec
     }
   }
 
-  static boolean isHttpOk(HttpClient client, String url) throws InterruptedException {
+  boolean isHttpOk(HttpClient client, String url) throws InterruptedException {
     try {
-      HttpRequest request = HttpRequest.newBuilder(URI.create(url)).timeout(PROBE_TIMEOUT).build();
+      HttpRequest request =
+          HttpRequest.newBuilder(URI.create(url)).timeout(computeProbeTimeout()).build();
       return client.send(request, BodyHandlers.discarding()).statusCode() == 200;
     } catch (IOException e) {
       return false;
