@@ -17,7 +17,9 @@ import java.time.Duration;
 public final class BacklogLimiter {
   private static final long SECOND_NANOS = Duration.ofSeconds(1).toNanos();
   private static final long SLOW_GROUP_NANOS = Duration.ofMillis(1500).toNanos();
-  private static final long LAG_MEMORY_NANOS = Duration.ofSeconds(3).toNanos();
+
+  /** Longer than the gaps between the large batches of an overloaded builder. */
+  private static final long LAG_MEMORY_NANOS = Duration.ofSeconds(10).toNanos();
 
   /** The limit is what the store applies in this time at its recent best. One account gets half. */
   private static final int LIMIT_SECONDS = 8;
