@@ -120,9 +120,10 @@ public record KafkaDriver(NodeContext context) implements RoleDriver {
                 context.resolveFile("kafka-client.properties"))
             .createAdminProperties("launcher");
     String timeoutMillis = Long.toString(context.computeProbeTimeout().toMillis());
-    for (String name : List.of("request", "default.api", "socket.connection.setup")) {
-      properties.put(name + ".timeout.ms", timeoutMillis);
-    }
+    properties.put("request.timeout.ms", timeoutMillis);
+    properties.put("default.api.timeout.ms", timeoutMillis);
+    properties.put("socket.connection.setup.timeout.ms", timeoutMillis);
+    properties.put("socket.connection.setup.timeout.max.ms", timeoutMillis);
     return Admin.create(properties);
   }
 
