@@ -7,6 +7,7 @@ import com.google.common.collect.Multisets;
 import com.google.common.primitives.Longs;
 import io.sablewire.api.write.PendingWrite.Flow;
 import java.time.Duration;
+import java.util.Arrays;
 
 /**
  * Bounds the events that this node has saved and the edge store has not applied. One sampled change
@@ -21,8 +22,11 @@ public final class BacklogLimiter {
   /** Longer than the gaps between the large batches of an overloaded builder. */
   private static final long LAG_MEMORY_NANOS = Duration.ofSeconds(10).toNanos();
 
-  /** The limit is what the store applies in this time at its recent best. One account gets half. */
+  /** The limit is what the store applies in this time. One account gets half. */
   private static final int LIMIT_SECONDS = 8;
+
+  /** For this long after a lag begins, the recent seconds may include idle time or a failover. */
+  private static final long LAG_ONSET_NANOS = Duration.ofSeconds(4).toNanos();
 
   private static final long MIN_EVENT_LIMIT = 20_000;
 
@@ -36,6 +40,7 @@ public final class BacklogLimiter {
   private final long[] appliedCountsBySecond = new long[LIMIT_SECONDS];
   private Multiset<String> ungroupedEvents = HashMultiset.create();
   private long currentSecond;
+  private long lagStartNanos;
   private volatile long lagEndNanos;
 
   public BacklogLimiter(Ticker ticker) {
@@ -50,11 +55,18 @@ public final class BacklogLimiter {
       return true;
     }
     synchronized (this) {
-      long limit = Math.max(MIN_EVENT_LIMIT, LIMIT_SECONDS * Longs.max(appliedCountsBySecond));
+      long limit = Math.max(MIN_EVENT_LIMIT, estimateCapacity());
       long accountEventCount = backlog.count(Flow.of(request).account());
       return accountEventCount < limit - backlog.size()
           || accountEventCount * backlog.elementSet().size() < backlog.size();
     }
+  }
+
+  /** The best second is an overestimate, because batches are large, so it serves only at first. */
+  private long estimateCapacity() {
+    return ticker.read() - lagStartNanos < LAG_ONSET_NANOS
+        ? LIMIT_SECONDS * Longs.max(appliedCountsBySecond)
+        : Arrays.stream(appliedCountsBySecond).sum();
   }
 
   public void recordSaved(WriteRequest request) {
@@ -87,6 +99,9 @@ public final class BacklogLimiter {
     }
     appliedCountsBySecond[Math.floorMod(second, LIMIT_SECONDS)] += group.events().size();
     if (nowNanos - group.savedNanos() > SLOW_GROUP_NANOS) {
+      if (nowNanos - lagEndNanos >= 0) {
+        lagStartNanos = nowNanos;
+      }
       lagEndNanos = nowNanos + LAG_MEMORY_NANOS;
     }
   }

@@ -20,6 +20,7 @@ class BacklogLimiterTest {
   private long nowNanos;
   private long maxDelayNanos;
   private long appliedCount;
+  private int batchSteps = 1;
   private final BacklogLimiter limiter =
       new BacklogLimiter(
           new Ticker() {
@@ -47,6 +48,15 @@ class BacklogLimiterTest {
     simulateLoad(120, 10_000, 5000, index -> "account-" + index % 100);
     assertThat(maxDelayNanos).isLessThan(MILLISECONDS.toNanos(10_000));
     assertThat(refusals).doesNotContain("customer");
+  }
+
+  @Test
+  void boundsTheDelayOfBuildersThatApplyLargeBatches() {
+    batchSteps = 3 * STEPS_PER_SECOND;
+    simulateLoad(60, 20_000, 5000, _ -> "product");
+    maxDelayNanos = 0;
+    simulateLoad(60, 20_000, 5000, _ -> "product");
+    assertThat(maxDelayNanos).isLessThan(MILLISECONDS.toNanos(10_000));
   }
 
   @Test
@@ -84,7 +94,7 @@ class BacklogLimiterTest {
       }
       submitWrite("customer");
       groups.addLast(limiter.closeGroup());
-      buildBudget += buildRate / STEPS_PER_SECOND;
+      buildBudget += step % batchSteps == 0 ? batchSteps * buildRate / STEPS_PER_SECOND : 0;
       while (!groups.isEmpty() && groups.getFirst().events().size() <= buildBudget) {
         BacklogLimiter.Group group = groups.removeFirst();
         buildBudget -= group.events().size();
