@@ -31,7 +31,44 @@ The writer's delay limit stays for the case in which the database is the bottlen
 tested only against a simulated server (`OverloadTest`), as has its silence during a burst and a
 failover.
 
+## Builders that fall behind
+
+Admission ended at the change log, so the backlog in front of the builders had no bound.
+
+The report that led here was a false alarm: a p99 of 30 s with 10,000 writes/s offered by the
+checker. Repeated on four cores, the checker recorded 21,910 timeouts and a p99 of 32 s, while the API
+node averaged 163 ms to a reply and 516 ms to visibility. The queue was inside the checker.
+
+The real fault needs builders that are slower than the API. In a `--small` cluster on a busy machine,
+the builder shared one core with five busy loops. For 40 s, 32 connections of one account sent edits
+of 40 names to 600 zones and obeyed `Retry-After`; another account made 3 edits a second. Times are
+from sending until `in_sync`, for the second account, which was never refused. One run each.
+
+| Version | Zones built before the load | Heavy requests saved / refused | p50 | p99 |
+| --- | --- | --- | --- | --- |
+| No limit | No | 37,370 / 0 | 83 s | 106 s |
+| Limit of 8 times the best second, lifted 3 s after the last slow sample | No | 11,546 / 889 | 7.0 s | 16 s |
+| Lifted after 10 s | No | 7,363 / 1,056 | 8.7 s | 32 s |
+| The same | Yes | 7,688 / 1,056 | 7.3 s | 18 s |
+| The sum of the last 8 s, once the lag has lasted 4 s | Yes | 5,201 / 1,088 | 5.2 s | 14 s; 3 s in the last 10 s |
+
+A refusal took 3 ms at the median. The longer memory showed no gain by itself: in that run the first
+seconds decided the p99. The best second was a poor estimate, because an overloaded builder applies
+hundreds of domains at once and then nothing for seconds.
+
+| Signal | Why not |
+| --- | --- |
+| The consumer group's lag | One slow domain holds back its partition's offset, and offsets name no account |
+| Delay alone | A failover would refuse writes that the builders then clear in a second |
+| Waiting for every write | One store read for each write. `BacklogLimiter` uses the 20 samples a second that were already taken |
+
 ## Limits
 
-RFC 2136 updates and the Cloudflare adapter do not drop abandoned writes, and RFC 2136 has no
-event-loop shedding. A load too high even to accept and refuse is not handled.
+The backlog limit starts with the first slow sample that is applied. Until then a slow builder looks
+like a stopped one, and writes must be accepted while builders are stopped. A sudden load of several
+times their capacity can therefore exceed 10 s once, as above.
+
+Zone creations, imports and rebuilds are outside that limit, and all requests with the operator token
+count as one account. RFC 2136 has no event-loop shedding: the queue in front of its parser is bounded
+by the socket buffer and by one request for each TCP connection. Its dropping of abandoned updates has
+unit tests only. A load too high even to accept and refuse is not handled.

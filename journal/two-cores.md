@@ -36,9 +36,12 @@ or the 300 ms and 1.5 s after which a root counts as silent. `Timeouts` now scal
 | The same without hints and with one worker for each pool | 4,259 | 18,502 | 94 s |
 | Idle cuts, and all nodes at autogroup nice 10 | 3,516 | 48,985 | 156 s |
 
-The load lasts until the first fault has ended, so a request can exceed 3 minutes only if that fault,
-two restarts of an edge node, takes about as long. The spread between runs is larger than most
-differences, and only the first step was kept.
+The load lasts until the first fault has ended, so a request can exceed 3 minutes only if that fault
+takes about as long. It took 75 to 150 s, mostly in `local status`, which needs 4 s of CPU time and
+shares the checker's tenth of the machine. Its probes now wait 15 s on such machines instead of 2 s;
+that gain was not measured alone. No run in this table had a violation other than ISOLATION, not even
+the first, so the failure itself was not reproduced here. The spread between runs is larger than
+most differences, and only the first step was kept.
 
 Without faults, for 40 s:
 
@@ -50,7 +53,7 @@ Without faults, for 40 s:
 | The checker on two other cores | 2,346 | 7,800 |
 | Builders and edge nodes at nice 6 and 4, and a third of the propagation samples | 3,191 | 4,213 |
 
-The last gain was not kept: it slows the restart of an edge node, which decides the test. The lower
+The last gain was not kept: it would slow the restart of an edge node, and so lengthen the fault. The lower
 sampling rate was kept.
 
 ## Wrong guesses
@@ -65,4 +68,6 @@ sampling rate was kept.
 
 ## What remains
 
-Two such cores are still saturated by this load, and edits take tens of seconds to be saved.
+With all changes, the test's flags gave 13,353 saved writes, 3,157 timed-out attempts and a saved p99
+of 23 s. A run of 120 s without faults had no failover. Two such cores are still saturated by this
+load: the checker measured a p99 of 23 s beside a rebuild in that run.

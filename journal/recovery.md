@@ -1,0 +1,61 @@
+# Recovery time
+
+## A builder's return
+
+At 10,000 changes/s, the worst second after a builder's restart had a p99 of 5.3 s, more than its
+failure had cost. The log showed that the rebalance took 0.1 s. The rest was the cold JVM, which
+got half of the partitions at once.
+
+`bench fault --victims builder --rate 1000 --zones 1000 --warmup 30`, with one API node, broker,
+database and edge node and two builders. The cluster and the generator shared four cores of a busy
+machine, with data in memory. One run each, unless two are listed.
+
+| Version | Worst one-second p99 after the restart | Seconds with a p99 above 2 s |
+| --- | --- | --- |
+| Before | 6.9 s | 6 |
+| Slow start: 1, 2, 4, then 8 partitions, 2 s apart | 4.3 s; 6.5 s under a profiler | 4; 5 |
+| Slow start and warm-up | 1.9 s | 0 |
+
+The warm-up was not measured alone. It cannot replace the slow start, because it neither appends
+batches nor confirms them.
+
+The guess that one partition is light enough for a cold builder was wrong. The profile showed about
+a second of CPU time in class loading, linking and database logins before the first batch, whatever
+the load. `WarmUp` now spends that on live edits whose batches it discards.
+
+The cost: under load, a builder is ready up to 8 s later for the warm-up and about 9 s later for the
+steps, during which the others carry its share. Without load it is about 1 s. With no other builder,
+both are skipped. When all builders start under load, the first one holds most partitions for some seconds.
+
+## Class archives
+
+CPU time of an edge node from its start until it is ready, with C1, on two cores:
+
+| Option | CPU time | Creation |
+| --- | --- | --- |
+| None | 3.8 s, twice | |
+| One CDS archive for all roles, 14,850 list entries | 2.1 and 2.3 s | 19 s and 120 MiB for each build |
+| JDK 25's AOT cache, trained on the same start | 1.9 s | 16 s for each role and build |
+
+Neither was adopted. Both need a training run against a running cluster for each build, and a class
+path of jars only. They shorten the time in which a node serves nothing, which its peers cover.
+The AOT cache's method profiles were not measured under load.
+
+## A paused broker
+
+`bench fault --pause --rate 100 --duration 6` on the same cores, pausing each of three brokers twice.
+Worst one-second p99 of each pause, in seconds:
+
+| Clients' `request.timeout.ms` | Pauses | Mean |
+| --- | --- | --- |
+| 2,000 | 2.7, 1.8, 4.2, 4.2, 1.6, 4.2 | 3.1 |
+| 1,000 | 3.9, 4.2, 1.5, 3.3, 3.1, 2.5 | 3.1 |
+
+Three times 4.2 s looked like two client timeouts in a row, but halving the timeout gained nothing,
+so it stays. The slow cases may be those in which the broker is also the active controller, whose
+election precedes a new session timeout of 1.5 s. That was not confirmed.
+
+## Not solved
+
+A paused database primary still costs about 4 s. A cold API node has no warm-up, and refuses some
+requests with 429 if it gets a full load at once.
