@@ -1,5 +1,7 @@
 package io.sablewire.edge.replica;
 
+import org.rocksdb.Env;
+import org.rocksdb.Priority;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
@@ -21,6 +23,8 @@ public final class RocksSettings {
 
   static {
     RocksLibrary.loadLibrary();
+    // Compaction yields to queries and frames. If it falls far behind, RocksDB stalls the writes.
+    Env.getDefault().lowerThreadPoolCPUPriority(Priority.LOW);
   }
 
   final DBOptions database;

@@ -59,6 +59,7 @@ final class DigestChecker {
         .start(
             () -> {
               try (snapshot) {
+                ThreadPriority.lowerCurrentThread();
                 status.digest = snapshot.computeDigest(request);
                 metrics.digests.inc();
                 started.digest().complete(status.digest);

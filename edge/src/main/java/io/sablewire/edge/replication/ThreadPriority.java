@@ -1,0 +1,34 @@
+package io.sablewire.edge.replication;
+
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.invoke.MethodHandle;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Sets the nice value of a thread, because the JVM ignores {@link Thread#setPriority} on Linux. */
+final class ThreadPriority {
+  private static final Logger LOG = LoggerFactory.getLogger(ThreadPriority.class);
+  private static final int BACKGROUND_NICE_VALUE = 15;
+
+  @SuppressWarnings("restricted")
+  private static final MethodHandle SET_PRIORITY =
+      Linker.nativeLinker()
+          .downcallHandle(
+              Linker.nativeLinker().defaultLookup().findOrThrow("setpriority"),
+              FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT));
+
+  private ThreadPriority() {}
+
+  /** Lets the calling platform thread run mainly when no other needs its core. */
+  static void lowerCurrentThread() {
+    try {
+      // On Linux, PRIO_PROCESS (0) with who=0 names the calling thread.
+      var _ = (int) SET_PRIORITY.invokeExact(0, 0, BACKGROUND_NICE_VALUE);
+    } catch (Throwable e) {
+      LOG.warn("Cannot lower the priority of thread={}", Thread.currentThread().getName(), e);
+    }
+  }
+}
