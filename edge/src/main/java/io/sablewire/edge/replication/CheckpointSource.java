@@ -1,5 +1,6 @@
 package io.sablewire.edge.replication;
 
+import java.util.function.BooleanSupplier;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.io.MoreFiles;
@@ -37,6 +38,7 @@ public final class CheckpointSource {
   private static final Logger LOG = LoggerFactory.getLogger(CheckpointSource.class);
   private static final int CHUNK_BYTES = 256 << 10;
   private static final int MAX_TRANSFERS = 128;
+  private static final int LAGGING_RATE_DIVISOR = 8;
 
   /** Nodes that join within this time share a checkpoint, and so one memtable flush. */
   private static final Duration REUSE_PERIOD = Duration.ofSeconds(5);
@@ -46,6 +48,7 @@ public final class CheckpointSource {
 
   private final Path directory;
   private final EdgeStore store;
+  private final BooleanSupplier isLagging;
   private final RateLimiter bytesLimiter;
   private final Semaphore transfers = new Semaphore(MAX_TRANSFERS);
   private final Executor creator =
@@ -55,7 +58,9 @@ public final class CheckpointSource {
   private @Nullable CheckpointManifest newest;
   private long newestNanos;
 
-  public CheckpointSource(Path directory, EdgeStore store, long bytesPerSecond) {
+  /** Uploads slow down while {@code isLagging}, because they compete with frames. */
+  public CheckpointSource(Path directory, EdgeStore store, long bytesPerSecond, BooleanSupplier isLagging) {
+    this.isLagging = isLagging;
     this.directory = directory;
     this.store = store;
     bytesLimiter = RateLimiter.create((double) bytesPerSecond);
@@ -122,7 +127,7 @@ public final class CheckpointSource {
       byte[] buffer = new byte[CHUNK_BYTES];
       int length;
       while ((length = input.readNBytes(buffer, 0, buffer.length)) > 0) {
-        bytesLimiter.acquire(length);
+        bytesLimiter.acquire(isLagging.getAsBoolean() ? LAGGING_RATE_DIVISOR * length : length);
         lastUseNanos.replace(id, System.nanoTime());
         ByteString data = ByteString.copyFrom(buffer, 0, length);
         if (!stream.sendMessage(

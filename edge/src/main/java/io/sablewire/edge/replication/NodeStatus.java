@@ -102,8 +102,9 @@ public final class NodeStatus {
         || getLag(forwardedPosition).compareTo(DEGRADED_TIMEOUT) > 0;
   }
 
-  boolean isLagging() {
-    return store.isReady() && getLag(getPosition()).compareTo(LAGGING_THRESHOLD) > 0;
+  /** Returns whether the replica is noticeably behind the log. */
+  public boolean isLagging() {
+    return getLag(getPosition()).compareTo(LAGGING_THRESHOLD) > 0;
   }
 
   /** Returns whether the node {@code childName} may stream from this one without a cycle. */

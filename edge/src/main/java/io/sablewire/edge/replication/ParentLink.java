@@ -91,7 +91,7 @@ final class ParentLink implements ClientResponseObserver<ChildMessage, ParentMes
         ChildMessage.newBuilder()
             .setReport(report)
             .setReceivedPosition(cursor.position())
-            .setIsLagging(status.isLagging())
+            .setIsLagging(status.store.isReady() && status.isLagging())
             .setDetourMicros(detourMicros);
     if (!isSubscribed) {
       isSubscribed = true;

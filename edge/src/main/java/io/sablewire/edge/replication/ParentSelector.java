@@ -1,5 +1,6 @@
 package io.sablewire.edge.replication;
 
+import java.util.Collections;
 import static java.util.Comparator.comparing;
 import static java.util.Comparator.comparingLong;
 
@@ -140,16 +141,21 @@ final class ParentSelector {
       return createSelection();
     }
 
-    /** A descendant of a failed parent may not have noticed the failure yet. */
+    /**
+     * A descendant of a failed parent may not have noticed the failure yet, and of the nodes that
+     * displace a child at once, all but one are refused.
+     */
     private boolean isSafe(Candidate candidate) {
-      return candidate.isIdeal() && !candidate.dependsOn(parentName);
+      return candidate.isIdeal()
+          && !candidate.dependsOn(parentName)
+          && candidate.reply().getSlotCostMicros() == 0;
     }
 
     private boolean isFinished() {
       return isUrgent && replies.stream().anyMatch(this::isSafe);
     }
 
-    /** Returns whether there are two near relays, or only one if it is a source or a fallback. */
+    /** Returns whether enough near relays have replied to fill the list of fallbacks. */
     private boolean hasNearCandidates() {
       long maxDelayMicros = getDirectDelayMicros() + ACCEPTED_DETOUR_MICROS;
       List<Candidate> near =
@@ -211,18 +217,22 @@ final class ParentSelector {
               ? available.stream().filter(this::isSafe).findFirst()
               : available.stream().findFirst();
       if (best.isPresent() && !best.get().reply().getHasFrames()) {
-        // The nearest node uploads the checkpoint, and one with few children if there is a choice.
-        best =
-            available.stream()
-                .min(
-                    comparingLong(
-                        candidate ->
-                            candidate.linkDelayMicros()
-                                + (long) Candidate.HOP_DELAY_MICROS
-                                    * Math.min(candidate.reply().getChildCount(), 2)));
+        best = selectCheckpointSource(available);
+        // The source will have the frames after its checkpoint.
+        fallbackAddresses = best.map(Candidate::address).stream().toList();
       }
       return new Selection(
           best.orElse(null), replies.stream().filter(this::isParent).findAny().orElse(null));
+    }
+
+    /** Chooses at random among the nearest nodes, because many may bootstrap at once. */
+    private static Optional<Candidate> selectCheckpointSource(List<Candidate> available) {
+      int lowestDelayMicros =
+          available.stream().mapToInt(Candidate::linkDelayMicros).min().orElseThrow();
+      List<Candidate> nearest = new ArrayList<>(available);
+      nearest.removeIf(node -> node.linkDelayMicros() > lowestDelayMicros + MIN_GAIN_MICROS);
+      Collections.shuffle(nearest);
+      return nearest.stream().min(comparing(node -> node.reply().getChildCount() > 0));
     }
 
     private void probeRound(List<HostAndPort> addresses, ProbeRequest roundRequest)

@@ -88,7 +88,7 @@ public final class Replicator {
       store.applyFrames(poll.frames(), this::handleAppliedFrame);
       backoff.reset();
     }
-    if (barrier != null && barrier.checkPassed(store.getCursor().position())) {
+    if (barrier != null && barrier.checkReady(store.getCursor().position(), status.isLagging())) {
       barrier = null;
       store.startServing();
       subtree.publishChange();

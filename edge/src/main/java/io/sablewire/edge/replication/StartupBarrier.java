@@ -19,16 +19,29 @@ final class StartupBarrier {
 
   private static final int MAX_RENEWALS = 4;
 
+  /** After the barrier, a node that lags waits at most this long to become current. */
+  private static final Duration MAX_LAG_WAIT = Duration.ofSeconds(5);
+
   private final Supplier<CompletableFuture<Long>> appendBarrier;
   private final LongSupplier nanoClock;
   private @Nullable CompletableFuture<Long> barrier;
   private long requestPosition;
   private long requestNanos;
   private int renewalCount;
+  private @Nullable Long passedNanos;
 
   StartupBarrier(Supplier<CompletableFuture<Long>> appendBarrier, LongSupplier nanoClock) {
     this.appendBarrier = appendBarrier;
     this.nanoClock = nanoClock;
+  }
+
+  /** Returns whether a replica at {@code position} should start to serve. */
+  boolean checkReady(long position, boolean isLagging) {
+    if (passedNanos == null && checkPassed(position)) {
+      passedNanos = nanoClock.getAsLong();
+    }
+    return passedNanos != null
+        && (!isLagging || nanoClock.getAsLong() - passedNanos > MAX_LAG_WAIT.toNanos());
   }
 
   /** Returns whether a replica at {@code position} may serve, and requests a barrier if needed. */

@@ -64,7 +64,7 @@ final class CheckpointTransferTest {
     EdgeBatch batch = TestBatches.createBatch("a.test", 1, TestBatches.createPuts(1, 1000, 1000));
     source.applyFrames(Frames.encodeFrames(StoreCodec.encodeRecord(batch), 1), _ -> {});
     CheckpointSource checkpoints =
-        new CheckpointSource(directory.resolve("checkpoints"), source, 1L << 30);
+        new CheckpointSource(directory.resolve("checkpoints"), source, 1L << 30, () -> false);
     ReplicationImplBase service =
         new ReplicationImplBase() {
           @Override

@@ -38,6 +38,16 @@ final class StartupBarrierTest {
   }
 
   @Test
+  void delaysALaggingNodeForABoundedTime() {
+    assertThat(barrier.checkReady(0, false)).isFalse();
+    requests.getLast().complete(20L);
+    assertThat(barrier.checkReady(20, true)).isFalse();
+    assertThat(barrier.checkReady(20, false)).isTrue();
+    nowNanos += Duration.ofMinutes(1).toNanos();
+    assertThat(barrier.checkReady(20, true)).isTrue();
+  }
+
+  @Test
   void renewsTheBarrierAfterALongCatchUp() {
     assertThat(barrier.checkPassed(0)).isFalse();
     requests.getLast().complete(20L);
