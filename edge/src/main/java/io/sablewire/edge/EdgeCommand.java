@@ -82,7 +82,10 @@ public final class EdgeCommand implements Callable<Integer> {
                 : new ParentUpstream(options.parents, transport, frames, status, subtree, metrics));
     CheckpointSource checkpoints =
         new CheckpointSource(
-            directory.resolve("checkpoints"), store, options.checkpointMegabytesPerSecond << 20, status::isLagging);
+            directory.resolve("checkpoints"),
+            store,
+            options.checkpointMegabytesPerSecond << 20,
+            status::isLagging);
 
     Server server =
         transport.startServer(

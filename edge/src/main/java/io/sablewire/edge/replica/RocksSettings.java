@@ -1,7 +1,5 @@
 package io.sablewire.edge.replica;
 
-import org.rocksdb.Env;
-import org.rocksdb.Priority;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
@@ -10,9 +8,11 @@ import org.rocksdb.CompactionOptionsFIFO;
 import org.rocksdb.CompactionStyle;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
+import org.rocksdb.Env;
 import org.rocksdb.HyperClockCache;
 import org.rocksdb.IndexType;
 import org.rocksdb.Options;
+import org.rocksdb.Priority;
 import org.rocksdb.WriteOptions;
 
 /** The RocksDB options of a node, derived from one memory budget. They live as long as it does. */

@@ -1,6 +1,5 @@
 package io.sablewire.edge.replication;
 
-import java.util.function.BooleanSupplier;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.io.MoreFiles;
@@ -28,6 +27,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
+import java.util.function.BooleanSupplier;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -59,7 +59,8 @@ public final class CheckpointSource {
   private long newestNanos;
 
   /** Uploads slow down while {@code isLagging}, because they compete with frames. */
-  public CheckpointSource(Path directory, EdgeStore store, long bytesPerSecond, BooleanSupplier isLagging) {
+  public CheckpointSource(
+      Path directory, EdgeStore store, long bytesPerSecond, BooleanSupplier isLagging) {
     this.isLagging = isLagging;
     this.directory = directory;
     this.store = store;

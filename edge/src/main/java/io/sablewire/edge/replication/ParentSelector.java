@@ -1,8 +1,6 @@
 package io.sablewire.edge.replication;
 
-import java.util.Collections;
 import static java.util.Comparator.comparing;
-import static java.util.Comparator.comparingLong;
 
 import com.google.common.collect.Lists;
 import com.google.common.net.HostAndPort;
@@ -10,6 +8,7 @@ import io.sablewire.store.proto.ReplicationRpc.ProbeReply.Vacancy;
 import io.sablewire.store.proto.ReplicationRpc.ProbeRequest;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;

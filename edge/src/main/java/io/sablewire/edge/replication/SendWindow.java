@@ -41,7 +41,8 @@ final class SendWindow {
   synchronized void recordReport(long receivedPosition, long appliedPosition, long nowNanos) {
     receivedBytes = getFloorValue(sentBytesByPosition, receivedPosition, receivedBytes);
     appliedBytes = getFloorValue(sentBytesByPosition, appliedPosition, appliedBytes);
-    sentBytesByPosition.headMap(appliedPosition).clear();
+    // A child that also streams from another parent can apply frames that are still in flight.
+    sentBytesByPosition.headMap(Math.min(receivedPosition, appliedPosition)).clear();
     receivedBytesByNanos.put(nowNanos, receivedBytes);
     Long oldestNanos = receivedBytesByNanos.floorKey(nowNanos - horizonNanos);
     if (oldestNanos != null) {

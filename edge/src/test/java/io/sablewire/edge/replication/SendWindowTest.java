@@ -39,6 +39,18 @@ final class SendWindowTest {
   }
 
   @Test
+  void reopensAfterTheChildAppliedFramesThatWereInFlight() {
+    SendWindow window = new SendWindow(Duration.ZERO);
+    long position = 0;
+    while (window.hasRoom(true)) {
+      window.recordFrame(++position, FRAME_BYTES);
+    }
+    window.recordReport(0, position + 10, 0);
+    window.recordReport(position, position + 10, 1);
+    assertThat(window.hasRoom(true)).isTrue();
+  }
+
+  @Test
   void boundsWhatAChildHasReceivedAndNotApplied() {
     SendWindow window = new SendWindow(Duration.ZERO);
     long position = 0;
