@@ -70,5 +70,5 @@ times their capacity can therefore exceed 10 s once, as above.
 
 Zone creations, imports and rebuilds are outside that limit, and all requests with the operator token
 count as one account. RFC 2136 has no event-loop shedding: the queue in front of its parser is bounded
-by the socket buffer and by one request for each TCP connection. Its dropping of abandoned updates has
-unit tests only. A load too high even to accept and refuse is not handled.
+by the socket buffer and by one request for each TCP connection. It was not
+measured under overload. A load too high even to accept and refuse is not handled.
