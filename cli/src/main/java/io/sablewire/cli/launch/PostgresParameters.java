@@ -35,7 +35,9 @@ final class PostgresParameters {
     parameters.put("max_wal_size", isSmall ? "512MB" : "2GB");
     parameters.put("checkpoint_timeout", "15min");
     parameters.put("autovacuum_naptime", "10s");
-    parameters.put("autovacuum_vacuum_cost_limit", 2000);
+    // After a checkpoint, vacuum logs every page that it marks, and commits wait behind that WAL.
+    // This limit allows about 20 MB/s. See journal/giant-zones.md.
+    parameters.put("autovacuum_vacuum_cost_limit", 200);
     parameters.put("log_checkpoints", "off");
     // A client on a failed machine must not keep its row locks.
     parameters.put("tcp_keepalives_idle", 2 * factor);
