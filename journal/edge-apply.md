@@ -26,11 +26,27 @@ values. Backfill: 250 zones of 16 keys per frame, in random order.
   helps only when frames are queued, which is when throughput matters. What remains is the memtable
   insert; in a backfill, two thirds of that is the skip-list search.
 - Not tried: building the `WriteBatch` bytes in Java (JNI puts were 19% before the lookahead, and are
-  now off the apply thread when it is behind), and SST ingestion.
+  now off the apply thread when it is behind).
 
 End to end, one generator thread wrote 20 million keys through one broker to four nodes at 550,000
 keys/s on the busy machine, and 10 million through three brokers at 479,000 keys/s on an idle one,
 with only eight batches outstanding.
+
+## SST ingestion
+
+A throwaway loop wrote 2M sorted 23-byte keys into an empty RocksDB with the replica's memtable and filter settings, on
+a real disk of a busy machine; two rounds. Times include building the batch or file. "Edit" puts one key of the range
+into the memtable first, as edits to the zone do, which forces a flush.
+
+| Method | 4,096 keys: keys/s | p50, ms | 65,536 keys: keys/s | p50, ms |
+| --- | --- | --- | --- | --- |
+| **`WriteBatch`** | 1,790,000; 1,230,000 | 2.2; 2.6 | 1,440,000; 890,000 | 45; 86 |
+| Ingestion | 750,000; 530,000 | 5.3; 7.0 | 2,460,000; 1,850,000 | 27; 35 |
+| Ingestion after an edit | 440,000; 380,000 | 9.1; 10.2 | 1,760,000; 1,860,000 | 37; 36 |
+
+At a range's size, ingestion is 2.3 to 4 times slower, because each file is synced and recorded in the manifest. It wins
+by about 2 only with batches that would hold up the zone's edits for 30 ms. An ingested file would also be durable ahead of
+the cursor in the memtable. It is not used.
 
 ## Small reads
 

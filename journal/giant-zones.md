@@ -4,7 +4,7 @@ These runs looked for what
 breaks at 60M and 100M. Each is one run on an otherwise idle 32-core AMD EPYC machine with 125 GiB,
 on a fresh default cluster, so the JVMs were cold. Names are in random order.
 
-## Time and memory
+## The first runs
 
 | Records | Commit | Upload | Until visible | Records/s | Nothing differs | Everything differs | Builder peak RSS |
 | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -25,7 +25,7 @@ Commands: `bench full-build --records N`, and `bench zone-file --records 100M --
 - API nodes peaked at 2.6 GiB and edge nodes at 2.2 GiB. The cluster's directory held 23 GB after two
   imports of 60M, and after one of 100M.
 
-## The bottleneck
+### Their bottleneck
 
 The sweep, not the upload, keeps imports below the goal of 450,000 records a second: it wrote about
 420,000 keys a second at 60M and 390,000 at 100M. In the 100M run, averaged over upload and sweep,
@@ -44,8 +44,50 @@ to the edge log's latency or the pacer and not to CPU; we did not separate the t
 
 The bursts and the rebuilds were read back through DNS, without `verify`.
 
-## The headline at full size has no result
+## After widening the sweep window
 
-`bench headline --zones 1M --records 60M` was tried twice. The first attempt reused a cluster directory with another base
-port and did not start. The second, on f355b34, was stopped after 830 s and its output was lost. The phases measured
-separately add up to about 790 s, and the host was busy, so the limit was probably too short; a stall is not ruled out.
+Commit 31ba3ca with added timing logs. `verify` was clean after every run, and each unchanged build wrote 2 keys.
+
+| Records | Upload | Until visible | Records/s | Nothing differs | Everything differs | Builder peak RSS | `verify` |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 6M | 9.9 s | 22.5 s | 266,000 | 3.4 s | 9.3 s | 887 MiB | 5 s |
+| 20M | 12.9 s | 41.9 s | 477,000 | 9.4 s | 26.8 s | 895 MiB | 17 s |
+| 60M | 37.7 s | 117.4 s | 511,000 | 27.3 s | 73.5 s | 888 MiB | 27 s |
+| 100M | 60.7 s | 193.3 s | 517,000 | not run | not run | 882 MiB | 39 s |
+
+Ten times the records took 8.0 times as long unchanged and 7.9 times rewritten; the small runs include JIT warm-up. In the
+100M run (`zone-file --victims builder --duration 60`) the builder was killed after 45.9M rows. The other one finished 72 s
+later, and the committed ranges hold 100,000,000 rows in all, so none was committed twice.
+
+| Change | Gain |
+| --- | --- |
+| Eight ranges in flight ([sweep-pipelining.md](sweep-pipelining.md)) | First sweep of 60M: 142 s to 80 s, with the other changes of this table |
+| Eight parser threads, not four, and the change of collector | Upload of 60M: 76 s to 38 s; not separated |
+| Eight scan threads, not six | Unchanged 60M: 30.1 s to 27.3 s, within the spread |
+| A builder heap limit of 640 MiB (not kept) | Peak RSS 1,282 to 1,159 MiB. Native memory tracking accounted for 890 of 1,070 MiB; we took the rest for memory that malloc retained |
+| G1 that grows the heap only for live data, and `TrimNativeHeapInterval` | 753 MiB in the full-size headline |
+| Shenandoah with a soft limit, which replaced that for its pauses | 882 to 895 MiB; 968 in the full-size headline |
+
+## The headline at full size
+
+The first attempt, on f355b34, was stopped after 830 s without output. No later run hung: set-up alone was that slow.
+Seeding 1M zones through the API took 166 s on 32 cores and 697 s on six. By copy and backfill it takes 44 to 77 s on 32.
+
+| Commit | Rewrite | All changes, p50 | Headline p99 | Maximum | `verify` |
+| --- | --- | --- | --- | --- | --- |
+| f4e784e | 164 s | 25 ms | 596 ms | 967 ms | clean |
+| 31ba3ca, `--timed-rate 1000` | 176 s | 25 ms | 684 ms | 2,198 ms | not run |
+
+We suspected write-back, RocksDB and garbage collection. Both runs had a process that timed `fdatasync` every 20 ms, and
+safepoint logs. During the rewrite the slowest flush took 200 ms and the longest pause 26 ms, and neither fell in the worst
+seconds. The first run's RocksDB logs had no write stall, and the second's slowest apply took 50 ms. There were two other causes.
+
+**The generator measured its own queue.** It sent 30,000 polls a second without waiting for answers, from one socket, so to
+one DNS thread of each node. When that thread fell behind, its 4 MiB socket buffer filled, and latency stayed near 600 ms for
+seconds. In the second run the old polling was used during the upload, where a query's round trip reached 802 ms. With one poll
+of a change in flight, during the rewrite, it reached 53 ms.
+
+**Commits stalled for 1 to 2 s,** in both runs about 28 s into the upload and 8 s into the rewrite. In the first run, which logged
+checkpoints, each stall came a few seconds after one began. With checksums, vacuum logs a full image of every page that it
+marks after a checkpoint, and unlike imports it is not paced by the standbys. Vacuuming 100,000 segments wrote 132 MB of WAL:
+at 98 MB/s with our `autovacuum_vacuum_cost_limit` of 2,000, on busy cores, and at 19 MB/s with 200, which is now used.

@@ -18,12 +18,39 @@ make the sweep faster and the edits slower.
 The second row also has other changes, so its 2 to 3 ms at the median is not this change's alone. The range stays at
 4,096, because the headline is a latency; an operator who wants faster sweeps can raise it.
 
-The sweep is bound by round trips, not by CPU: two ranges are in flight, and each takes about 16 ms in the edge log and
+With two ranges in flight the sweep is bound by round trips, not by CPU: each takes about 16 ms in the edge log and
 4 ms to apply.
+
+## The window
+
+Idle 32-core machine, cold JVMs, one run each. The first three rows are `bench headline --records 6M --warmup 12`.
+
+| Ranges in flight | Keys/s | Neighbors, p50 / p99, ms | Edits to the giant, ms | Rejected batches |
+| --- | --- | --- | --- | --- |
+| 2, appends not ordered | 318,000 | 24 / 61 | 29 / 65 | 8 |
+| 4, a range joins any edit batch | 518,000 | 28 / 55 | 36 / 70 | 0 |
+| The same, at most 550,000 keys/s, heaps touched in advance | 463,000 | 28 / 65 | 37 / 89 | 0 |
+| 8, no edits (`full-build --records 10M`) | 676,000 | | | 0 |
+
+Four ranges cost 4 to 7 ms at the median, and with eight an append takes 20 ms or more. Pacing below the window's rate
+gained nothing. So the window is 8 while a shard's queue has had no event for 250 ms, and otherwise 2. At 60M records
+that gives 816,000 keys a second alone and 340,000 to 365,000 beside 920 changes a second. **A deployment that always has
+edits gets the lower rate**, unless it raises `--sweep-range`. With eight in flight, a range completes every 5 ms, of which
+a root's single apply thread needs 3.
+
+## A batch overtook its parent
+
+The next build of a domain may start while another worker still encodes its parent. A small batch then reached the log
+before a range's, was rejected and was built again. `AppendOrder` makes it wait. Rejections went from 8 in one run to 0 in
+four later ones with edits; the effect on latency was below the spread.
 
 ## A wrong guess
 
 Skipping ranges for four edit builds assumed that a range-only build gets a turn between edits. On separate machines a
 build takes longer than the gap between edits, so none does: the sweep fell from 230,000 to about 55,000 keys a second
-while the zone took edits. A range now waits for only one edit build when no other range is in flight. That change has
-not been measured.
+while the zone took edits.
+
+The first fix skipped once if no range was in flight, and otherwise four times. On six saturated cores, with builds of 16 ms
+and an edit every 8 ms, that moved 36,000 keys a second, about one range for each round trip. A range now joins every
+second edit batch whenever the window has room. `WorkQueueTest` counts this; the rate was not measured again under
+those conditions.

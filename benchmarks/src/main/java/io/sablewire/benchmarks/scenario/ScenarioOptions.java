@@ -42,7 +42,7 @@ public final class ScenarioOptions {
       paramLabel = "SECONDS",
       converter = CountConverter.class,
       description =
-          "Length of a timed window. Default: 30, or 10 for each fault and dns query mix.")
+          "Length of a timed window. Default: 30, or 10 for each fault and dns query mix. In a sweep, the time before each fault; default: 5.")
   @Nullable Integer durationSeconds;
 
   @Option(
