@@ -22,7 +22,7 @@ import io.sablewire.store.proto.StoreGrpc.StoreImplBase;
 import io.sablewire.store.proto.StoreRpc.AwaitVersionRequest;
 import io.sablewire.store.proto.StoreRpc.ListBuildsReply;
 import io.sablewire.store.proto.StoreRpc.ListBuildsRequest;
-import io.sablewire.store.proto.StoreRpc.ListDomainsRequest;
+import io.sablewire.store.proto.StoreRpc.ListOpenWorkRequest;
 import io.sablewire.store.proto.StoreRpc.ReadReply;
 import io.sablewire.store.proto.StoreRpc.ReadRequest;
 import io.sablewire.store.proto.StoreRpc.Report;
@@ -71,7 +71,7 @@ final class StoreService extends StoreImplBase {
   }
 
   @Override
-  public void listDomains(ListDomainsRequest request, StreamObserver<ReadReply> responses) {
+  public void listOpenWork(ListOpenWorkRequest request, StreamObserver<ReadReply> responses) {
     sendRead(
         responses,
         request.getMinPosition(),
@@ -81,10 +81,7 @@ final class StoreService extends StoreImplBase {
               request.hasAfterDomain() ? StoreCodec.decodeDomain(request.getAfterDomain()) : null;
           int maxCount = checkCount(request.getMaxCount());
           return createReply(snapshot)
-              .addAllStates(
-                  request.getOpenWorkPartitionsCount() == 0
-                      ? snapshot.listStates(after, maxCount)
-                      : snapshot.listOpenWork(request.getOpenWorkPartitionsList(), after, maxCount))
+              .addAllStates(snapshot.listOpenWork(request.getPartitionsList(), after, maxCount))
               .build();
         });
   }

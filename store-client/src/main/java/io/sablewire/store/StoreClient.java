@@ -4,13 +4,10 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Throwables;
-import com.google.common.collect.AbstractIterator;
-import com.google.common.collect.Iterators;
 import com.google.common.net.HostAndPort;
 import io.grpc.Deadline;
 import io.sablewire.core.build.ReadLimitException;
 import io.sablewire.core.build.StoreReader;
-import io.sablewire.core.keys.KeyRange;
 import io.sablewire.core.keys.KeyValue;
 import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.DnsName;
@@ -18,7 +15,7 @@ import io.sablewire.core.store.BuildRecord;
 import io.sablewire.store.format.StoreCodec;
 import io.sablewire.store.proto.StoreRpc.AwaitVersionRequest;
 import io.sablewire.store.proto.StoreRpc.ListBuildsRequest;
-import io.sablewire.store.proto.StoreRpc.ListDomainsRequest;
+import io.sablewire.store.proto.StoreRpc.ListOpenWorkRequest;
 import io.sablewire.store.proto.StoreRpc.ReadReply;
 import io.sablewire.store.proto.StoreRpc.ReadRequest;
 import io.sablewire.store.proto.StoreRpc.Site;
@@ -26,7 +23,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -51,7 +47,6 @@ public final class StoreClient implements StoreReader, AutoCloseable {
   public static final int MAX_VALUE_BYTES = 32 << 20;
 
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(5);
-  private static final int SCAN_PAGE_KEYS = 20_000;
 
   private final ClusterMonitor monitor;
 
@@ -76,64 +71,21 @@ public final class StoreClient implements StoreReader, AutoCloseable {
   }
 
   /**
-   * Returns the keys of {@code range} in order, reading one page ahead. Each page has its own
-   * snapshot, no older than that of the previous page.
-   */
-  public Iterator<KeyValue> scanKeys(long minPosition, KeyRange range) {
-    return Iterators.concat(
-        new AbstractIterator<Iterator<KeyValue>>() {
-          private @Nullable CompletableFuture<Result> nextPage = readPage(minPosition, range);
-
-          @Override
-          protected @Nullable Iterator<KeyValue> computeNext() {
-            if (nextPage == null) {
-              return endOfData();
-            }
-            Result result = getResult(nextPage);
-            Page page = result.pages().getFirst();
-            nextPage =
-                range.contains(page.next())
-                    ? readPage(result.position(), new KeyRange(page.next(), range.to()))
-                    : null;
-            return page.entries().iterator();
-          }
-        });
-  }
-
-  private CompletableFuture<Result> readPage(long minPosition, KeyRange range) {
-    return readAsync(
-        new Query(
-            minPosition, List.of(), List.of(), List.of(new RangeQuery(range, SCAN_PAGE_KEYS))));
-  }
-
-  /** Lists the states of all domains after {@code after}, in name order. */
-  public CompletableFuture<Result> listDomains(
-      long minPosition, @Nullable DnsName after, int maxCount) {
-    return sendList(minPosition, List.of(), after, maxCount);
-  }
-
-  /**
    * Lists the states with open work in the logical {@code partitions}, ordered by partition and
    * then by name. {@code after} is the last domain of the previous page.
    */
   public CompletableFuture<Result> listOpenWork(
       long minPosition, Collection<Integer> partitions, @Nullable DnsName after, int maxCount) {
-    checkArgument(!partitions.isEmpty(), "partitions must not be empty");
-    return sendList(minPosition, partitions, after, maxCount);
-  }
-
-  private CompletableFuture<Result> sendList(
-      long minPosition, Collection<Integer> partitions, @Nullable DnsName after, int maxCount) {
-    ListDomainsRequest.Builder request =
-        ListDomainsRequest.newBuilder()
+    ListOpenWorkRequest.Builder request =
+        ListOpenWorkRequest.newBuilder()
             .setMinPosition(minPosition)
-            .addAllOpenWorkPartitions(partitions)
+            .addAllPartitions(partitions)
             .setMaxCount(maxCount);
     if (after != null) {
       request.setAfterDomain(StoreCodec.encodeDomain(after));
     }
     return FailoverCall.startCall(
-            monitor, true, READ_TIMEOUT, stub -> stub.listDomains(request.build()))
+            monitor, true, READ_TIMEOUT, stub -> stub.listOpenWork(request.build()))
         .thenApply(StoreClient::decodeResult);
   }
 

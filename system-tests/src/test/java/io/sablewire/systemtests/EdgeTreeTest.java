@@ -7,7 +7,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.net.HostAndPort;
@@ -15,7 +14,9 @@ import io.sablewire.cli.client.ApiRequest;
 import io.sablewire.cli.client.ApiResponse;
 import io.sablewire.cli.launch.Role;
 import io.sablewire.cli.local.ClusterFile;
+import io.sablewire.core.build.StoreReader;
 import io.sablewire.core.keys.EdgeKeys;
+import io.sablewire.core.keys.KeyRange;
 import io.sablewire.core.keys.KeyValue;
 import io.sablewire.core.model.Bytes;
 import io.sablewire.core.store.Mutation;
@@ -97,11 +98,24 @@ final class EdgeTreeTest {
             .toList();
     for (ClusterFile.NodeEntry node : cluster.readFile().findNodes(Role.EDGE)) {
       try (StoreClient client = createClient(List.of(node.storeAddress()))) {
-        assertThat(ImmutableList.copyOf(client.scanKeys(position, EdgeKeys.ALL_ZONE_KEYS)))
-            .as(node.name())
-            .isEqualTo(expected);
+        assertThat(readZoneKeys(client, position)).as(node.name()).isEqualTo(expected);
       }
     }
+  }
+
+  private static List<KeyValue> readZoneKeys(StoreClient client, long minPosition) {
+    List<KeyValue> entries = new ArrayList<>();
+    for (KeyRange range = EdgeKeys.ALL_ZONE_KEYS; range.contains(range.from()); ) {
+      List<StoreReader.RangeQuery> ranges = List.of(new StoreReader.RangeQuery(range, 20_000));
+      StoreReader.Page page =
+          client
+              .read(new StoreReader.Query(minPosition, List.of(), List.of(), ranges))
+              .pages()
+              .getFirst();
+      entries.addAll(page.entries());
+      range = new KeyRange(page.next(), range.to());
+    }
+    return entries;
   }
 
   @Test

@@ -25,7 +25,7 @@ final class ReplicaKeys {
   static final byte[] HEADER = StoreCodec.EDGE_KEYS_END.array();
   static final byte[] TRANSFERS = {(byte) 0x83};
   static final Bytes STATE_PREFIX = Bytes.parseHex("81");
-  static final Bytes STATES_END = Bytes.parseHex("82");
+
   static final Bytes END = Bytes.parseHex("ff");
 
   private ReplicaKeys() {}

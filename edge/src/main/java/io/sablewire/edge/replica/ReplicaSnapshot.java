@@ -118,18 +118,6 @@ public final class ReplicaSnapshot implements DnsSnapshot {
         : parseValue(State.parser(), value);
   }
 
-  /** Lists the states after {@code after} in name order. */
-  public List<State> listStates(@Nullable DnsName after, int maxCount) {
-    Bytes from =
-        after == null ? ReplicaKeys.STATE_PREFIX : ReplicaKeys.getStateKey(after).getSuccessor();
-    List<State> states = new ArrayList<>();
-    scanRange(
-        null,
-        new KeyRange(from, ReplicaKeys.STATES_END),
-        (_, value) -> states.add(parseValue(State.parser(), value)) && states.size() < maxCount);
-    return states;
-  }
-
   /** Lists the states with open work after {@code after}, by partition and then by name. */
   public List<State> listOpenWork(
       Collection<Integer> partitions, @Nullable DnsName after, int maxCount) {

@@ -216,7 +216,6 @@ final class EdgeStoreTest {
           .hasSize(
               (int)
                   listed.stream().filter(domain -> Partitions.getPartition(domain) == 255).count());
-      assertThat(snapshot.listStates(DnsName.parse("d0.test"), 1000)).hasSize(599);
     }
   }
 
