@@ -14,7 +14,7 @@ machine, with data in memory. One run each, unless two are listed.
 | --- | --- | --- |
 | Before | 6.9 s | 6 |
 | Slow start: 1, 2, 4, then 8 partitions, 2 s apart | 4.3 s; 6.5 s under a profiler | 4; 5 |
-| Slow start and warm-up | 1.9 s | 0 |
+| Slow start and warm-up | 1.9 s; 2.7 s | 0; 1 |
 
 The warm-up was not measured alone. It cannot replace the slow start, because it neither appends
 batches nor confirms them.
