@@ -11,6 +11,7 @@ import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeMultiset;
 import com.google.common.collect.TreeRangeSet;
 import io.sablewire.checker.history.Event;
+import io.sablewire.checker.history.Event.Count;
 import io.sablewire.checker.history.Event.DatabaseRead;
 import io.sablewire.checker.history.Event.Fault;
 import io.sablewire.checker.history.Event.Propagation;
@@ -25,6 +26,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
@@ -36,6 +38,7 @@ public final class Report {
   private static final int MAX_EXAMPLES_PER_PROMISE = 8;
 
   private final Multiset<String> eventCounts = TreeMultiset.create();
+  private final Map<String, Long> counts = new TreeMap<>();
   private final Multiset<Promise> violationCounts = TreeMultiset.create();
   private final List<Violation> examples = new ArrayList<>();
   private final List<String> latencyRows = new ArrayList<>();
@@ -75,6 +78,7 @@ public final class Report {
 
   public void printSummary(PrintWriter output) {
     output.println("events: " + eventCounts);
+    output.println("counts: " + counts);
     output.printf(
         "%-34s %6s %7s %12s %14s %14s%n",
         "window", "faults", "edits", "saved p99 ms", "visible p99 ms", "visible max ms");
@@ -99,6 +103,11 @@ public final class Report {
   private void countEvent(Event event) {
     String suffix = event instanceof Write write ? " " + write.outcome() : "";
     eventCounts.add(event.getClass().getSimpleName() + suffix);
+    if (event instanceof Count count) {
+      counts.merge(count.name(), count.amount(), Long::sum);
+    } else if (event instanceof Write write && write.detail().contains("\"status\":429")) {
+      counts.merge("refused_as_overloaded", 1L, Long::sum);
+    }
   }
 
   private void addViolation(Violation violation) {
@@ -131,14 +140,20 @@ public final class Report {
     events.selectEvents(Fault.class).forEach(faults::add);
     List<Propagation> healthy = selectSamples(samples, faults, false);
     List<Propagation> duringRebuild = healthy.stream().filter(Propagation::duringRebuild).toList();
-    addLatencyRow("no fault", 0, healthy);
-    addLatencyRow("no fault, oversized rebuild", 0, duringRebuild);
+    // Without a fault, a node that does not answer counts as behind.
+    addLatencyRow("no fault", 0, healthy, Propagation::complete);
+    addLatencyRow("no fault, oversized rebuild", 0, duringRebuild, Propagation::complete);
     faults.stream()
         .collect(groupingBy(Fault::kind, TreeMap::new, toList()))
         .forEach(
             (kind, group) ->
-                addLatencyRow(kind, group.size(), selectSamples(samples, group, true)));
-    long p99Micros = computeQuantile(duringRebuild, Propagation::visible, 0.99);
+                addLatencyRow(
+                    kind, group.size(), selectSamples(samples, group, true), Propagation::visible));
+    if (duringRebuild.isEmpty()) {
+      latencyRows.add(
+          "ISOLATION was not checked: no edit ran beside a rebuild and without a fault");
+    }
+    long p99Micros = computeQuantile(duringRebuild, Propagation::complete, 0.99);
     if (p99Micros > ISOLATION_LIMIT_MICROS) {
       addViolation(
           new Violation(
@@ -156,11 +171,15 @@ public final class Report {
             sample ->
                 isOverlapping
                     ? windows.contains(sample.scheduled())
-                    : !windows.intersects(Range.closed(sample.scheduled(), sample.visible())))
+                    : !windows.intersects(Range.closed(sample.scheduled(), sample.complete())))
         .toList();
   }
 
-  private void addLatencyRow(String window, int faultCount, List<Propagation> samples) {
+  private void addLatencyRow(
+      String window,
+      int faultCount,
+      List<Propagation> samples,
+      ToLongFunction<Propagation> visibleTime) {
     latencyRows.add(
         "%-34s %6d %7d %12d %14d %14d"
             .formatted(
@@ -168,8 +187,8 @@ public final class Report {
                 faultCount,
                 samples.size(),
                 computeQuantile(samples, Propagation::saved, 0.99) / 1000,
-                computeQuantile(samples, Propagation::visible, 0.99) / 1000,
-                computeQuantile(samples, Propagation::visible, 1) / 1000));
+                computeQuantile(samples, visibleTime, 0.99) / 1000,
+                computeQuantile(samples, visibleTime, 1) / 1000));
   }
 
   private static long computeQuantile(

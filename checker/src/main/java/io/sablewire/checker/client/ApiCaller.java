@@ -28,6 +28,7 @@ import java.util.concurrent.atomic.AtomicLongArray;
 public final class ApiCaller {
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
   private static final Duration IMPORT_TIMEOUT = Duration.ofSeconds(40);
+  private static final String ZONES = "/v1/zones";
   private static final long AVOIDANCE_MICROS = 1_000_000;
 
   private final HttpCaller http;
@@ -72,12 +73,25 @@ public final class ApiCaller {
 
   /** Reads {@code /v1/zones} followed by {@code path}, and throws unless the status is 200. */
   public JsonNode fetchJson(String path) throws IOException, InterruptedException {
-    HttpResponse<String> response = sendRequest("GET", path, "", TIMEOUT.multipliedBy(3));
-    if (response.statusCode() != 200) {
-      throw new IOException(
-          "path=%s: %d %s".formatted(path, response.statusCode(), response.body()));
-    }
-    return History.JSON.readTree(response.body());
+    return requestJson("GET", ZONES + path, "");
+  }
+
+  public JsonNode fetchCluster() throws IOException, InterruptedException {
+    return requestJson("GET", "/v1/cluster", "");
+  }
+
+  public JsonNode createTsigKey(String account) throws IOException, InterruptedException {
+    return requestJson("POST", "/v1/accounts/" + account + "/tsig-keys", "{}");
+  }
+
+  /** Returns the id of the zone of {@code domain}, which is created if there is none. */
+  public long ensureZone(String domain, String account) throws IOException, InterruptedException {
+    sendOperation(domain, new CreateZone(account, "active"));
+    return listZones(domain).stream()
+        .findAny()
+        .orElseThrow(() -> new IOException("domain=" + domain + " has no zone"))
+        .required("id")
+        .asLong();
   }
 
   public JsonNode fetchChangeStatus(long zoneId, long version)
@@ -114,7 +128,23 @@ public final class ApiCaller {
     return sendRequest(method, path, History.JSON.writeValueAsString(body), TIMEOUT);
   }
 
+  private JsonNode requestJson(String method, String path, String body)
+      throws IOException, InterruptedException {
+    HttpResponse<String> response = sendToAnyNode(method, path, body, TIMEOUT.multipliedBy(3));
+    if (response.statusCode() >= 300) {
+      throw new IOException(
+          "path=%s: %d %s".formatted(path, response.statusCode(), response.body()));
+    }
+    return History.JSON.readTree(response.body());
+  }
+
   private HttpResponse<String> sendRequest(
+      String method, String zonePath, String body, Duration timeout)
+      throws IOException, InterruptedException {
+    return sendToAnyNode(method, ZONES + zonePath, body, timeout);
+  }
+
+  private HttpResponse<String> sendToAnyNode(
       String method, String path, String body, Duration timeout)
       throws IOException, InterruptedException {
     int index = ThreadLocalRandom.current().nextInt(urls.size());
@@ -122,7 +152,7 @@ public final class ApiCaller {
       index = (index + 1) % urls.size();
     }
     try {
-      return http.sendRequest(method, urls.get(index) + "/v1/zones" + path, body, timeout);
+      return http.sendRequest(method, urls.get(index) + path, body, timeout);
     } catch (IOException e) {
       failureTimes.set(index, History.readClock());
       throw e;

@@ -7,6 +7,7 @@ import java.util.List;
 
 /** The clients of one run, and the history that they write. */
 public record Clients(
+    Cluster cluster,
     History history,
     HttpCaller http,
     ApiCaller api,
@@ -16,8 +17,21 @@ public record Clients(
     implements AutoCloseable {
   public static Clients connect(Cluster cluster, History history)
       throws IOException, GeneralSecurityException {
-    HttpCaller http = new HttpCaller(cluster);
+    return create(
+        cluster,
+        history,
+        new HttpCaller(cluster, Thread::startVirtualThread),
+        new LogClient(cluster));
+  }
+
+  /** Returns clients that send their requests through {@code otherHttp}. Do not close them. */
+  public Clients withHttp(HttpCaller otherHttp) {
+    return create(cluster, history, otherHttp, log);
+  }
+
+  private static Clients create(Cluster cluster, History history, HttpCaller http, LogClient log) {
     return new Clients(
+        cluster,
         history,
         http,
         new ApiCaller(http, cluster.apiUrls()),
@@ -25,7 +39,7 @@ public record Clients(
             .map(node -> new EdgeReader(node, http, history))
             .toList(),
         new DatabaseClient(cluster.databaseUrls()),
-        new LogClient(cluster));
+        log);
   }
 
   @Override

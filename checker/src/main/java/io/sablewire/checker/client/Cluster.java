@@ -26,7 +26,8 @@ public record Cluster(
       long pid,
       String dataDirectory,
       String adminUrl,
-      String dnsAddress) {}
+      String dnsAddress,
+      @Nullable String dnsUpdateAddress) {}
 
   public static Cluster readFile(Path directory) throws IOException {
     return JsonMapper.builder()

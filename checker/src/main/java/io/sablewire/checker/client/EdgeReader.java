@@ -1,7 +1,6 @@
 package io.sablewire.checker.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.google.common.net.HostAndPort;
 import io.sablewire.checker.history.Event.DnsRead;
 import io.sablewire.checker.history.Event.KeyRead;
 import io.sablewire.checker.history.Event.OwnerRead;
@@ -9,13 +8,9 @@ import io.sablewire.checker.history.History;
 import io.sablewire.checker.history.RRset;
 import io.sablewire.checker.model.KeyFormat;
 import java.io.IOException;
-import java.net.DatagramPacket;
-import java.net.DatagramSocket;
-import java.net.InetSocketAddress;
 import java.net.http.HttpResponse;
 import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.SortedMap;
@@ -93,7 +88,7 @@ public record EdgeReader(Cluster.Node node, HttpCaller http, History history) {
     Message query =
         Message.newQuery(Record.newRecord(owner, name.isEmpty() ? Type.SOA : Type.TXT, DClass.IN));
     long start = History.readClock();
-    Message response = exchangeMessages(query);
+    Message response = new Message(Datagrams.exchangeBytes(node.dnsAddress(), query.toWire()));
     long end = History.readClock();
     if (response.getRcode() == Rcode.SERVFAIL
         || response.getHeader().getID() != query.getHeader().getID()
@@ -110,19 +105,6 @@ public record EdgeReader(Cluster.Node node, HttpCaller http, History history) {
         response.getSection(Section.ANSWER).stream().map(EdgeReader::formatRecord).toList();
     String answer = KeyFormat.formatAnswer(Rcode.string(response.getRcode()), records);
     history.appendEvent(new DnsRead(domain, node.name(), start, end, serial, name, answer));
-  }
-
-  private Message exchangeMessages(Message query) throws IOException {
-    HostAndPort address = HostAndPort.fromString(node.dnsAddress());
-    try (DatagramSocket socket = new DatagramSocket()) {
-      socket.connect(new InetSocketAddress(address.getHost(), address.getPort()));
-      socket.setSoTimeout((int) TIMEOUT.toMillis());
-      byte[] wire = query.toWire();
-      socket.send(new DatagramPacket(wire, wire.length));
-      DatagramPacket packet = new DatagramPacket(new byte[512], 512);
-      socket.receive(packet);
-      return new Message(Arrays.copyOf(packet.getData(), packet.getLength()));
-    }
   }
 
   private static String formatRecord(Record record) {

@@ -1,6 +1,9 @@
 package io.sablewire.checker.client;
 
+import static java.util.stream.Collectors.toMap;
+
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.Splitter;
 import io.sablewire.checker.history.History;
 import java.io.IOException;
 import java.io.InputStream;
@@ -16,7 +19,10 @@ import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.cert.CertificateFactory;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -25,14 +31,17 @@ import javax.net.ssl.TrustManagerFactory;
 
 /** Sends single HTTP requests with the operator token. */
 public final class HttpCaller implements AutoCloseable {
+  private static final Duration METRICS_TIMEOUT = Duration.ofSeconds(2);
+
   private final HttpClient client;
   private final String authorization;
 
-  public HttpCaller(Cluster cluster) throws IOException, GeneralSecurityException {
+  public HttpCaller(Cluster cluster, Executor executor)
+      throws IOException, GeneralSecurityException {
     HttpClient.Builder builder =
         HttpClient.newBuilder()
             .version(HttpClient.Version.HTTP_1_1)
-            .executor(Thread::startVirtualThread)
+            .executor(executor)
             .connectTimeout(Duration.ofSeconds(1));
     if (cluster.tlsCa() != null) {
       builder.sslContext(createSslContext(Path.of(cluster.tlsCa())));
@@ -76,6 +85,22 @@ public final class HttpCaller implements AutoCloseable {
 
   public JsonNode fetchJson(String url, Duration timeout) throws IOException, InterruptedException {
     return History.JSON.readTree(fetchResponse(url, timeout).body());
+  }
+
+  /** Returns the unlabelled counters {@code names} of {@code node}, and throws if one is absent. */
+  public Map<String, Long> fetchCounters(Cluster.Node node, List<String> names)
+      throws IOException, InterruptedException {
+    Map<String, Long> counters =
+        fetchResponse(node.adminUrl() + "/metrics", METRICS_TIMEOUT)
+            .body()
+            .lines()
+            .map(Splitter.on(' ')::splitToList)
+            .filter(fields -> names.contains(fields.getFirst()))
+            .collect(toMap(List::getFirst, fields -> (long) Double.parseDouble(fields.get(1))));
+    if (counters.size() < names.size()) {
+      throw new IOException("node=%s lacks some of counters=%s".formatted(node.name(), names));
+    }
+    return counters;
   }
 
   @Override

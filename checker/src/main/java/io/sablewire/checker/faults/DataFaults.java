@@ -6,9 +6,7 @@ import io.sablewire.checker.client.Clients;
 import io.sablewire.checker.client.LogClient;
 import io.sablewire.checker.client.Retries;
 import io.sablewire.checker.history.History;
-import io.sablewire.checker.history.Operation.CreateZone;
 import java.io.IOException;
-import java.net.http.HttpResponse;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -47,7 +45,8 @@ record DataFaults(Clients clients) {
 
   /** Corrupts a row of a new zone, which must be flagged until the row is repaired. */
   void failBuilds(Duration duration) throws IOException, SQLException, InterruptedException {
-    long zoneId = Retries.callUntilSuccess(this::createZone);
+    String domain = "failing." + History.readClock() + ".checker.test.";
+    long zoneId = Retries.callUntilSuccess(() -> clients.api().ensureZone(domain, "checker-0"));
     waitForStatus(zoneId, 1, "in_sync");
     int shard = clients.database().findShard(zoneId);
     // Type 65536 and the RDATA's length prefix are both invalid.
@@ -71,16 +70,6 @@ record DataFaults(Clients clients) {
                 + " RETURNING type",
             zoneId);
     waitForStatus(zoneId, 2, "in_sync");
-  }
-
-  private long createZone() throws IOException, InterruptedException {
-    String domain = "failing." + History.readClock() + ".checker.test.";
-    HttpResponse<String> response =
-        clients.api().sendOperation(domain, new CreateZone("checker-0", "active"));
-    if (response.statusCode() != 201) {
-      throw new IOException(response.body());
-    }
-    return History.JSON.readTree(response.body()).required("id").asLong();
   }
 
   private void waitForStatus(long zoneId, long version, String expected)

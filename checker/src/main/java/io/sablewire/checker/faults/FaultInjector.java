@@ -33,6 +33,7 @@ public final class FaultInjector {
   private final LocalNodes nodes;
   private final Clients clients;
   private final DataFaults dataFaults;
+  private final RelayFaults relayFaults;
   private final SplittableRandom random;
   private final PrintWriter output;
 
@@ -41,6 +42,7 @@ public final class FaultInjector {
     this.clients = clients;
     this.output = output;
     dataFaults = new DataFaults(clients);
+    relayFaults = new RelayFaults(nodes, clients);
     random = new SplittableRandom(seed);
   }
 
@@ -50,7 +52,8 @@ public final class FaultInjector {
     List<Target> targets = new ArrayList<>();
     for (FaultKind kind : kinds) {
       for (String role : kind.roles) {
-        if (roles.contains(role) && nodes.findNodes(role).size() >= getMinNodeCount(kind, role)) {
+        if (roles.contains(role)
+            && listCandidates(new Target(kind, role)).size() >= getMinNodeCount(kind, role)) {
           targets.add(new Target(kind, role));
         }
       }
@@ -82,13 +85,26 @@ public final class FaultInjector {
     return switch (kind) {
       case EMPTY_DISK, OLD_DISK, LAGGING_STANDBY -> 3;
       case RETENTION -> role.equals("edge") ? 3 : 1;
-      case KILL, PAUSE, KILL_ROLE, ROLLING_RESTART, UNREADABLE_EVENT, FAILING_BUILD -> 1;
+      case KILL,
+          PAUSE,
+          KILL_ROLE,
+          ROLLING_RESTART,
+          UNREADABLE_EVENT,
+          FAILING_BUILD,
+          RELAY_KILL,
+          RELAY_OLD_DISK,
+          RELAY_PARENT_LOSS ->
+          1;
     };
+  }
+
+  private List<Node> listCandidates(Target target) throws IOException, InterruptedException {
+    return target.kind().needsRelay() ? relayFaults.listRelays() : nodes.findNodes(target.role());
   }
 
   private void injectAndRecover(Target target)
       throws IOException, SQLException, ExecutionException, InterruptedException {
-    List<Node> candidates = nodes.findNodes(target.role());
+    List<Node> candidates = listCandidates(target);
     List<String> primaries = target.role().equals("database") ? nodes.listPrimaries() : List.of();
     boolean isPrimary = !primaries.isEmpty() && random.nextInt(3) > 0;
     Node node =
@@ -114,8 +130,11 @@ public final class FaultInjector {
   private void injectFault(Target target, Node node, Duration downtime)
       throws IOException, SQLException, ExecutionException, InterruptedException {
     Path dataDirectory = Path.of(node.dataDirectory());
+    if (target.kind().needsRelay()) {
+      relayFaults.throttleRelay(node, downtime);
+    }
     switch (target.kind()) {
-      case KILL -> {
+      case KILL, RELAY_KILL -> {
         nodes.killNodes(List.of(node));
         Thread.sleep(random.nextBoolean() ? downtime : Duration.ZERO);
         nodes.startNode(node);
@@ -126,7 +145,22 @@ public final class FaultInjector {
         LocalNodes.deleteDirectory(dataDirectory);
         nodes.startNode(node);
       }
-      case OLD_DISK -> restoreOldDisk(node, downtime);
+      case OLD_DISK -> {
+        pauseNodes(List.of(node), Duration.ofMillis(100), () -> copyDisk(node));
+        restoreOldDisk(node, downtime);
+      }
+      case RELAY_OLD_DISK -> {
+        relayFaults.stopThrottledRelay(node);
+        copyDisk(node);
+        nodes.startNode(node);
+        restoreOldDisk(node, downtime);
+      }
+      case RELAY_PARENT_LOSS -> {
+        Node parent = relayFaults.findParent(node);
+        nodes.killNodes(List.of(parent));
+        relayFaults.throttleRelay(node, downtime);
+        nodes.startNode(parent);
+      }
       case KILL_ROLE -> {
         nodes.killNodes(nodes.findNodes(target.role()));
         nodes.runLocalCommand("up");
@@ -161,22 +195,23 @@ public final class FaultInjector {
     }
   }
 
-  private void restoreOldDisk(Node node, Duration age)
-      throws IOException, SQLException, ExecutionException, InterruptedException {
+  private static Path resolveCopy(Node node) {
+    return Path.of(node.dataDirectory()).resolveSibling("data.old");
+  }
+
+  private static boolean copyDisk(Node node) throws IOException, InterruptedException {
+    LocalNodes.copyDirectory(Path.of(node.dataDirectory()), resolveCopy(node));
+    return true;
+  }
+
+  /** Waits for {@code age}, and restarts {@code node} with the copy of its disk. */
+  private void restoreOldDisk(Node node, Duration age) throws IOException, InterruptedException {
     Path dataDirectory = Path.of(node.dataDirectory());
-    Path copy = dataDirectory.resolveSibling("data.old");
-    pauseNodes(
-        List.of(node),
-        Duration.ofMillis(100),
-        () -> {
-          LocalNodes.copyDirectory(dataDirectory, copy);
-          return true;
-        });
     Thread.sleep(age);
     nodes.waitUntilReady();
     nodes.killNodes(List.of(node));
     LocalNodes.deleteDirectory(dataDirectory);
-    Files.move(copy, dataDirectory);
+    Files.move(resolveCopy(node), dataDirectory);
     nodes.startNode(node);
   }
 

@@ -14,12 +14,20 @@ public enum FaultKind {
   /** Deletes the log that the role consumes while it is not consuming. */
   RETENTION("builder", "edge"),
   UNREADABLE_EVENT("builder"),
-  FAILING_BUILD("builder");
+  FAILING_BUILD("builder"),
+  /** These three first make a relay lag. */
+  RELAY_KILL("edge"),
+  RELAY_OLD_DISK("edge"),
+  RELAY_PARENT_LOSS("edge");
 
   @SuppressWarnings("ImmutableEnumChecker") // List.of is immutable.
   final List<String> roles;
 
   FaultKind(String... roles) {
     this.roles = List.of(roles);
+  }
+
+  boolean needsRelay() {
+    return this == RELAY_KILL || this == RELAY_OLD_DISK || this == RELAY_PARENT_LOSS;
   }
 }

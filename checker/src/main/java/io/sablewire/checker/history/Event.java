@@ -88,9 +88,17 @@ public sealed interface Event {
   /** The domain's zones as the API lists them after the last write. */
   record DatabaseRead(String domain, long version, List<ZoneState> zones) implements Event {}
 
-  /** An edit on the oversized zone's partition, until every answering node served it. */
-  record Propagation(long scheduled, long saved, long visible, boolean duringRebuild)
+  /**
+   * An edit on the oversized zone's partition.
+   *
+   * @param visible when every answering node, and at least one, served it
+   * @param complete when every node served it
+   */
+  record Propagation(long scheduled, long saved, long visible, long complete, boolean duringRebuild)
       implements Event {}
+
+  /** Occurrences of something that shows what the run exercised. */
+  record Count(String name, long amount) implements Event {}
 
   /** A fault, from its injection until its nodes were ready again. */
   record Fault(String kind, String target, long start, long end) implements Event {}

@@ -20,6 +20,10 @@ public enum Promise {
   IN_SYNC,
   /** A starting node never denies a domain or name that it has served and that still exists. */
   NO_EARLY_DENIAL,
+  /** A signed update is saved at most once, however often it is sent. */
+  NO_REPLAY,
+  /** No digest and no audit finds a wrong key. */
+  NO_DRIFT,
   /** Zones on the partition of a rebuilding oversized zone propagate within 10 s at p99. */
   ISOLATION,
   /** Nodes return after a fault, and every request of a retrying client completes. */

@@ -16,7 +16,6 @@ import io.sablewire.checker.model.DomainModel;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
 
@@ -94,23 +93,6 @@ record Observer(Clients clients) {
     }
   }
 
-  /** Returns when the last answering node, and at least one, was seen to serve {@code version}. */
-  long waitUntilVisible(Domain domain, long version) throws IOException, InterruptedException {
-    AtomicLong visibleTime = new AtomicLong();
-    Retries.waitUntil(
-        "a node that serves domain=%s, version=%d".formatted(domain.name, version),
-        RECOVERY_TIMEOUT,
-        () -> {
-          try (Tasks tasks = new Tasks(clients.history())) {
-            for (EdgeReader edge : clients.edges()) {
-              tasks.startTask(() -> pollWhileBehind(edge, domain, version, visibleTime));
-            }
-          }
-          return visibleTime.get() > 0;
-        });
-    return visibleTime.get();
-  }
-
   /** Records the database's and each node's state after the last write. Writes nothing itself. */
   void recordFinalState(Domain domain, long deadline) throws IOException, InterruptedException {
     int shard = clients.database().findShard(domain.firstZoneId);
@@ -151,21 +133,6 @@ record Observer(Clients clients) {
     return true;
   }
 
-  private void pollWhileBehind(EdgeReader edge, Domain domain, long version, AtomicLong visibleTime)
-      throws IOException, InterruptedException {
-    Retries.waitUntil(
-        "node=%s to serve domain=%s, version=%d"
-            .formatted(edge.node().name(), domain.name, version),
-        RECOVERY_TIMEOUT,
-        () -> {
-          long servedVersion = readVersion(edge, domain);
-          if (servedVersion >= version) {
-            visibleTime.accumulateAndGet(History.readClock(), Math::max);
-          }
-          return servedVersion < 0 || servedVersion >= version;
-        });
-  }
-
   private static void queryName(EdgeReader edge, Domain domain, String name) {
     try {
       edge.queryDns(
@@ -177,7 +144,7 @@ record Observer(Clients clients) {
   }
 
   /** Returns -1 if the node does not answer. */
-  private static long readVersion(EdgeReader edge, Domain domain) throws InterruptedException {
+  static long readVersion(EdgeReader edge, Domain domain) throws InterruptedException {
     try {
       return edge.readOwner(domain.name).version();
     } catch (IOException e) {

@@ -59,6 +59,14 @@ public final class OperationGenerator {
     return createEdit(zoneId, List.of(createOtherRRset(random, domain)));
   }
 
+  /** Returns an import of {@code nameCount} names, or any write that a small domain gets. */
+  Operation createOperationOrImport(RandomGenerator random, Domain domain, int nameCount) {
+    List<Long> zoneIds = domain.zoneIds.stream().sorted().toList();
+    return zoneIds.isEmpty() || random.nextInt(5) > 0
+        ? createOperation(random, domain)
+        : createImport(pickElement(random, zoneIds), nameCount);
+  }
+
   /** Replaces or deletes one of {@code names}. Repeated values cover the sequence a, b, a. */
   EditRecords createTextEdit(RandomGenerator random, long zoneId, List<String> names) {
     String name = pickElement(random, names);

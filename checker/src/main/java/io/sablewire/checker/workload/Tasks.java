@@ -5,10 +5,11 @@ import io.sablewire.checker.history.Promise;
 import java.util.SplittableRandom;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 
-/** Runs tasks on virtual threads. A task that throws is a violation; closing waits for all. */
+/** Runs tasks concurrently. A task that throws is a violation; closing waits for all. */
 final class Tasks implements AutoCloseable {
   interface Task {
     void run() throws Exception;
@@ -19,12 +20,18 @@ final class Tasks implements AutoCloseable {
     void run(SplittableRandom random, long scheduledTime) throws Exception;
   }
 
-  private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
+  private final ExecutorService executor;
   private final History history;
   private volatile boolean isStopping;
 
+  /** Runs each task on a virtual thread. */
   Tasks(History history) {
+    this(history, Executors.newVirtualThreadPerTaskExecutor());
+  }
+
+  Tasks(History history, ExecutorService executor) {
     this.history = history;
+    this.executor = executor;
   }
 
   boolean isStopping() {
@@ -55,16 +62,17 @@ final class Tasks implements AutoCloseable {
     startTask(
         () -> {
           long start = History.readClock();
-          try (Tasks children = new Tasks(history)) {
-            for (long index = 0; !isStopping; index++) {
-              long scheduledTime = start + (long) (index * 1e6 / ratePerSecond);
-              while (!isStopping && History.readClock() < scheduledTime) {
-                TimeUnit.MICROSECONDS.sleep(Math.min(100_000, scheduledTime - History.readClock()));
-              }
-              SplittableRandom taskRandom = random.split();
-              if (!isStopping && permits.tryAcquire()) {
-                children.startTask(
-                    () -> runAndRelease(permits, () -> task.run(taskRandom, scheduledTime)));
+          for (long index = 0; !isStopping; index++) {
+            long scheduledTime = start + (long) (index * 1e6 / ratePerSecond);
+            while (!isStopping && History.readClock() < scheduledTime) {
+              TimeUnit.MICROSECONDS.sleep(Math.min(100_000, scheduledTime - History.readClock()));
+            }
+            SplittableRandom taskRandom = random.split();
+            if (!isStopping && permits.tryAcquire()) {
+              try {
+                startTask(() -> runAndRelease(permits, () -> task.run(taskRandom, scheduledTime)));
+              } catch (RejectedExecutionException e) {
+                // close() ran after the check of isStopping.
               }
             }
           }

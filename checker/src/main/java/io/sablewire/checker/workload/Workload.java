@@ -4,9 +4,9 @@ import static io.sablewire.checker.workload.OperationGenerator.pickElement;
 
 import io.sablewire.checker.client.Clients;
 import io.sablewire.checker.client.EdgeReader;
+import io.sablewire.checker.client.HttpCaller;
 import io.sablewire.checker.client.LogClient;
 import io.sablewire.checker.client.Retries;
-import io.sablewire.checker.history.Event.Propagation;
 import io.sablewire.checker.history.History;
 import io.sablewire.checker.history.Operation;
 import io.sablewire.checker.history.Operation.CreateZone;
@@ -18,21 +18,33 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.SplittableRandom;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Concurrent clients: mixed writes to small domains, bursts to one zone, rewrites of a giant zone,
- * timed edits on the giant's partition, and readers of every edge node.
+ * Concurrent clients: mixed writes to small domains and a medium one, bursts to one zone, rewrites
+ * of a giant zone, timed edits on the giant's partition, signed updates, and readers of every edge
+ * node.
  */
 public final class Workload {
   static final int SAMPLED_NAME_COUNT = 40;
   private static final int NEIGHBOR_COUNT = 3;
   private static final int PROBE_RATE = 20;
   private static final int GIANT_WRITE_RATE = 10;
+  private static final int MEDIUM_WRITE_RATE = 4;
+  private static final int MEDIUM_READ_RATE = 4;
+  private static final int SIGNED_UPDATE_RATE = 2;
+
+  /** An import is too large for a relay's priority lane, and its purge is a range delete. */
+  private static final int MEDIUM_NAME_COUNT = 150;
+
   private static final double BURST_RATE = 0.1;
   private static final double REWRITE_RATE = 0.5;
   private static final int MAX_RUNNING_WRITES = 512;
@@ -54,8 +66,10 @@ public final class Workload {
   private final List<Domain> neighbors = new ArrayList<>();
   private final AtomicInteger openRewriteCount = new AtomicInteger();
   private final AtomicBoolean hasRewrittenGiant = new AtomicBoolean();
+  private final AtomicLong lastUnknownTime = new AtomicLong();
   private final Domain giant;
   private final Domain burstDomain;
+  private final Domain mediumDomain;
 
   /** What happens while the load runs. The load ends when it returns. */
   public interface Scenario {
@@ -66,24 +80,56 @@ public final class Workload {
     this.clients = clients;
     this.options = options;
     seeds = new SplittableRandom(seed);
-    writer = new Writer(clients);
+    writer = new Writer(clients, lastUnknownTime);
     observer = new Observer(clients);
     giant = addDomain("giant", listNames(options.giantNameCount / SAMPLED_NAME_COUNT));
     burstDomain = addDomain("burst", listNames(1));
+    mediumDomain = addDomain("medium", OperationGenerator.TEXT_NAMES);
   }
 
   /** Creates the domains, runs the load during {@code scenario}, and records the final state. */
   public void runLoad(Scenario scenario) throws Exception {
     createDomains();
+    try (Tasks watchers = new Tasks(clients.history())) {
+      new CounterWatch(clients).startWatching(watchers);
+      SignedUpdater updater =
+          SignedUpdater.listAddresses(clients).isEmpty()
+              ? null
+              : new SignedUpdater(clients, "signed" + suffix);
+      runClients(scenario, updater);
+      recordFinalState();
+      if (updater != null) {
+        updater.checkVersion();
+      }
+    }
+  }
+
+  private void runClients(Scenario scenario, @Nullable SignedUpdater updater) throws Exception {
+    // Timed edits have their own connections and platform threads. Otherwise they would queue
+    // behind thousands of writers, and measure this process instead of the cluster.
     // Readers are closed last, so that they also see the writes that finish after the scenario.
-    try (Tasks readers = new Tasks(clients.history());
+    try (ExecutorService probeExecutor = Executors.newCachedThreadPool();
+        HttpCaller probeHttp = new HttpCaller(clients.cluster(), probeExecutor);
+        Tasks readers = new Tasks(clients.history());
+        Tasks pollers = new Tasks(clients.history(), Executors.newCachedThreadPool());
+        Tasks timedEdits = new Tasks(clients.history(), Executors.newCachedThreadPool());
         Tasks tasks = new Tasks(clients.history())) {
+      Clients probeClients = clients.withHttp(probeHttp);
+      Writer probeWriter = new Writer(probeClients, lastUnknownTime);
+      List<NeighborProbe> probes =
+          neighbors.stream()
+              .map(domain -> new NeighborProbe(probeClients, domain, pollers))
+              .toList();
       int maxWrites = Math.max(MAX_RUNNING_WRITES, options.writeRate / 4);
       tasks.startPeriodicTask(seeds.split(), options.writeRate, maxWrites, this::writeSmallDomain);
       tasks.startPeriodicTask(seeds.split(), BURST_RATE, 1, this::sendBurst);
       tasks.startPeriodicTask(seeds.split(), REWRITE_RATE, 2, this::rewriteGiant);
       tasks.startPeriodicTask(seeds.split(), GIANT_WRITE_RATE, MAX_RUNNING_READS, this::editGiant);
-      tasks.startPeriodicTask(seeds.split(), PROBE_RATE, 4096, this::probeNeighbor);
+      timedEdits.startPeriodicTask(
+          seeds.split(),
+          PROBE_RATE,
+          4096,
+          (random, scheduledTime) -> editNeighbor(random, scheduledTime, probeWriter, probes));
       for (EdgeReader edge : clients.edges()) {
         readers.startPeriodicTask(
             seeds.split(),
@@ -91,9 +137,32 @@ public final class Workload {
             MAX_RUNNING_READS,
             (random, _) -> readEdge(random, edge));
       }
+      tasks.startPeriodicTask(
+          seeds.split(),
+          MEDIUM_WRITE_RATE,
+          MAX_RUNNING_READS,
+          (random, _) ->
+              writer.submitWrite(
+                  mediumDomain,
+                  generator.createOperationOrImport(random, mediumDomain, MEDIUM_NAME_COUNT)));
+      for (EdgeReader edge : clients.edges()) {
+        readers.startPeriodicTask(
+            seeds.split(),
+            MEDIUM_READ_RATE,
+            MAX_RUNNING_READS,
+            (random, _) -> observer.readRandomly(random, edge, mediumDomain, true));
+      }
+      if (updater != null) {
+        tasks.startPeriodicTask(
+            seeds.split(), SIGNED_UPDATE_RATE, 1, (random, _) -> updater.sendUpdate(random));
+      }
       scenario.run();
     }
-    Thread.sleep(LATE_WRITE_DELAY.minus(writer.getTimeSinceUnknownOutcome()));
+  }
+
+  private void recordFinalState() throws InterruptedException {
+    Thread.sleep(
+        LATE_WRITE_DELAY.minusMillis((History.readClock() - lastUnknownTime.get()) / 1000));
     long deadline = History.readClock() + Retries.RECOVERY_TIMEOUT.toMillis() * 1000;
     Semaphore permits = new Semaphore(MAX_RUNNING_SETUP_TASKS);
     try (Tasks tasks = new Tasks(clients.history())) {
@@ -186,16 +255,15 @@ public final class Workload {
     }
   }
 
-  private void probeNeighbor(SplittableRandom random, long scheduledTime) throws Exception {
-    Domain domain = pickElement(random, neighbors);
+  private void editNeighbor(
+      SplittableRandom random, long scheduledTime, Writer probeWriter, List<NeighborProbe> probes)
+      throws Exception {
+    NeighborProbe probe = pickElement(random, probes);
+    Domain domain = probe.getDomain();
     boolean isDuringRewrite = openRewriteCount.get() > 0;
     Operation edit = generator.createTextEdit(random, domain.firstZoneId, domain.ownerNames);
-    long version = writer.submitWrite(domain, edit).orElseThrow();
-    long savedTime = History.readClock();
-    long visibleTime = observer.waitUntilVisible(domain, version);
-    clients
-        .history()
-        .appendEvent(new Propagation(scheduledTime, savedTime, visibleTime, isDuringRewrite));
+    probe.addSample(
+        probeWriter.submitWrite(domain, edit).orElseThrow(), scheduledTime, isDuringRewrite);
   }
 
   private void readEdge(RandomGenerator random, EdgeReader edge) throws InterruptedException {

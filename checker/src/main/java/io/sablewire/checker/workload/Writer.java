@@ -16,10 +16,10 @@ import java.net.ConnectException;
 import java.net.http.HttpConnectTimeoutException;
 import java.net.http.HttpResponse;
 import java.sql.SQLException;
-import java.time.Duration;
 import java.util.OptionalLong;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** A client that repeats each write until its outcome is known, and records every attempt. */
 final class Writer {
@@ -35,9 +35,11 @@ final class Writer {
 
   private final Clients clients;
   private final Semaphore sqlConnections = new Semaphore(MAX_SQL_CONNECTIONS);
-  private volatile long lastUnknownTime;
+  private final AtomicLong lastUnknownTime;
 
-  Writer(Clients clients) {
+  /** {@code lastUnknownTime} receives the end of each attempt whose outcome is unknown. */
+  Writer(Clients clients, AtomicLong lastUnknownTime) {
+    this.lastUnknownTime = lastUnknownTime;
     this.clients = clients;
   }
 
@@ -76,10 +78,6 @@ final class Writer {
         : OptionalLong.empty();
   }
 
-  Duration getTimeSinceUnknownOutcome() {
-    return Duration.ofMillis((History.readClock() - lastUnknownTime) / 1000);
-  }
-
   private Reply recordAttempt(Domain domain, Operation operation) throws InterruptedException {
     long start = History.readClock();
     Reply reply;
@@ -97,7 +95,7 @@ final class Writer {
     if (reply.outcome() == Outcome.SAVED) {
       domain.savedVersions.add(reply.version());
     } else if (reply.outcome() == Outcome.UNKNOWN) {
-      lastUnknownTime = History.readClock();
+      lastUnknownTime.set(History.readClock());
     }
     clients
         .history()

@@ -1,13 +1,16 @@
 package io.sablewire.systemtests.checker;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.net.HostAndPort;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import io.sablewire.checker.client.Cluster;
+import io.sablewire.checker.client.Datagrams;
 import io.sablewire.checker.client.HttpCaller;
 import io.sablewire.checker.history.History;
 import java.io.IOException;
@@ -18,6 +21,7 @@ import java.net.InetSocketAddress;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,10 +30,12 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 import org.xbill.DNS.Message;
+import org.xbill.DNS.Opcode;
 import org.xbill.DNS.Rcode;
 import org.xbill.DNS.Record;
 import org.xbill.DNS.Section;
 import org.xbill.DNS.SimpleResolver;
+import org.xbill.DNS.TSIG;
 
 /** Forwards to the API node and the edge node of a small cluster, with one bug or none. */
 final class CorruptingProxy implements AutoCloseable {
@@ -49,6 +55,7 @@ final class CorruptingProxy implements AutoCloseable {
   private final DatagramSocket dnsSocket;
   private final Map<String, Reply> oldReplies = new ConcurrentHashMap<>();
   private final Map<Record, Message> oldAnswers = new HashMap<>();
+  private volatile @Nullable TSIG tsigKey;
 
   /** Writes a cluster.json that points to this proxy into {@code proxyDirectory}. */
   CorruptingProxy(@Nullable PlantedBug bug, Path clusterDirectory, Path proxyDirectory)
@@ -56,7 +63,7 @@ final class CorruptingProxy implements AutoCloseable {
     this.bug = bug;
     cluster = Cluster.readFile(clusterDirectory);
     edge = cluster.findNodes("edge").getFirst();
-    http = new HttpCaller(cluster);
+    http = new HttpCaller(cluster, Thread::startVirtualThread);
     InetSocketAddress anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     httpServer = HttpServer.create(anyPort, 1024);
     httpServer.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
@@ -74,7 +81,8 @@ final class CorruptingProxy implements AutoCloseable {
         .put("name", edge.name())
         .put("role", "edge")
         .put("admin_url", url)
-        .put("dns_address", "127.0.0.1:" + dnsSocket.getLocalPort());
+        .put("dns_address", "127.0.0.1:" + dnsSocket.getLocalPort())
+        .put("dns_update_address", "127.0.0.1:" + dnsSocket.getLocalPort());
     History.JSON.writeValue(proxyDirectory.resolve(Cluster.FILE_NAME).toFile(), file);
   }
 
@@ -90,7 +98,7 @@ final class CorruptingProxy implements AutoCloseable {
       String target = exchange.getRequestURI().toString();
       String body = new String(exchange.getRequestBody().readAllBytes(), UTF_8);
       Reply reply =
-          target.startsWith("/v1/zones")
+          target.matches("/v1/(zones|accounts).*")
               ? callApi(exchange.getRequestMethod(), target, body)
               : callEdge(target);
       byte[] bytes = reply.body().getBytes(UTF_8);
@@ -112,6 +120,12 @@ final class CorruptingProxy implements AutoCloseable {
               .toString();
     }
     Reply reply = forwardRequest(method, cluster.apiUrls().getFirst() + target, body);
+    if (target.endsWith("/tsig-keys") && reply.status() == 201) {
+      JsonNode credential = History.JSON.readTree(reply.body());
+      tsigKey =
+          new TSIG(
+              TSIG.HMAC_SHA256, credential.get("name").asText(), credential.get("secret").asText());
+    }
     return switch (bug) {
       case SAVE_BUT_REFUSE -> isAffectedEdit ? reply.withBody(429, "{}") : reply;
       case REJECT_VALID_EDITS -> isAffectedEdit ? reply.withBody(422, "{}") : reply;
@@ -127,6 +141,12 @@ final class CorruptingProxy implements AutoCloseable {
     Reply reply = forwardRequest("GET", edge.adminUrl() + target, "");
     if (reply.status() != 200) {
       return reply;
+    }
+    if (target.equals("/metrics")) {
+      String counter = "\nsablewire_edge_digest_mismatches_total ";
+      return bug == PlantedBug.REPAIR_DRIFT
+          ? reply.withBody(200, reply.body().replace(counter + "0", counter + reply.time()))
+          : reply;
     }
     String resource = target.replaceAll("min_sequence=\\d+", "");
     Reply old = oldReplies.computeIfAbsent(resource, _ -> reply);
@@ -188,6 +208,10 @@ final class CorruptingProxy implements AutoCloseable {
         DatagramPacket packet = new DatagramPacket(new byte[512], 512);
         dnsSocket.receive(packet);
         Message query = new Message(packet.getData());
+        if (query.getHeader().getOpcode() == Opcode.UPDATE) {
+          Thread.startVirtualThread(() -> forwardUpdate(packet, query));
+          continue;
+        }
         Message answer = upstream.send(query);
         oldAnswers.putIfAbsent(query.getQuestion(), answer);
         if (bug == PlantedBug.REPLAY_OLD_DNS_ANSWERS && isAffected()) {
@@ -203,6 +227,24 @@ final class CorruptingProxy implements AutoCloseable {
       } catch (IOException e) {
         // The client times out, as after any lost datagram.
       }
+    }
+  }
+
+  private void forwardUpdate(DatagramPacket packet, Message update) {
+    byte[] wire = Arrays.copyOf(packet.getData(), packet.getLength());
+    if (bug == PlantedBug.SAVE_REPLAYED_UPDATES) {
+      // With another id and signature, the copy is a new update.
+      update.removeAllRecords(Section.ADDITIONAL);
+      update.getHeader().setID(ThreadLocalRandom.current().nextInt(1 << 16));
+      update.setTSIG(tsigKey);
+      wire = update.toWire(Message.MAXLENGTH);
+    }
+    try {
+      String address = requireNonNull(cluster.findNodes("api").getFirst().dnsUpdateAddress());
+      packet.setData(Datagrams.exchangeBytes(address, wire));
+      dnsSocket.send(packet);
+    } catch (IOException e) {
+      // The client times out, as after any lost datagram.
     }
   }
 
