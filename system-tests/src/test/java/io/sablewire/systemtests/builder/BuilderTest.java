@@ -252,12 +252,7 @@ class BuilderTest {
 
   @Test
   void advancesMoreSweepsThanThreadsBeforeAnyOfThemCloses() throws Exception {
-    List<TestZone> zones =
-        Stream.generate(TestCluster::createDomainName)
-            .filter(domain -> ChangeLogProducer.getPartition(DnsName.parse(domain)) == 0)
-            .limit(4)
-            .map(domain -> fixture.createZone(domain, "first", "active"))
-            .toList();
+    List<TestZone> zones = createZonesOnOnePartition(4);
     List<Long> versions = new ArrayList<>();
     // The sweeps open together, however long the imports take.
     fixture.cluster.pauseNode("edge-1");
@@ -277,6 +272,40 @@ class BuilderTest {
                     .allMatch(sweeps -> sweeps.size() == 1 && sweeps.getFirst().getProgress() > 0));
     for (int i = 0; i < zones.size(); i++) {
       assertBuild(zones.get(i), versions.get(i), "full", 1500, 1500 + 2);
+    }
+  }
+
+  @Test
+  void servesEveryKindOfChangeOnThePartitionOfAnOpenSweep() throws Exception {
+    List<TestZone> zones = createZonesOnOnePartition(2);
+    TestZone giant = zones.getFirst();
+    TestZone neighbor = zones.getLast();
+    // The sweep rate keeps this import open for at least a minute.
+    long importVersion = fixture.importHosts(giant, 60_000, OLD_ADDRESS);
+    try {
+      awaitCondition()
+          .until(
+              () ->
+                  fixture.readState(giant).sweeps().stream()
+                      .anyMatch(sweep -> sweep.getProgress() > 0));
+
+      fixture.waitUntilInSync(neighbor, fixture.importHosts(neighbor, 100, OLD_ADDRESS));
+      fixture.waitUntilInSync(
+          neighbor, fixture.api.updateSettings(neighbor.id(), Map.of("min_ttl", 1000)).join());
+      fixture.waitUntilInSync(neighbor, fixture.setAddress(neighbor, "www", NEW_ADDRESS).join());
+
+      assertThat(fixture.queryAddresses(neighbor, formatHost(99))).containsExactly(OLD_ADDRESS);
+      assertThat(fixture.queryAddresses(neighbor, "www")).containsExactly(NEW_ADDRESS);
+      assertThat(
+              fixture
+                  .api
+                  .getChangeStatus(giant.id(), importVersion, 0)
+                  .join()
+                  .get("status")
+                  .asText())
+          .isEqualTo("delayed");
+    } finally {
+      fixture.waitUntilInSync(giant, fixture.api.deleteZone(giant.id()).join());
     }
   }
 
@@ -328,6 +357,14 @@ class BuilderTest {
       assertThat(builds.stream().mapToInt(build -> build.get(total).asInt()).sum())
           .isEqualTo(editCount);
     }
+  }
+
+  private static List<TestZone> createZonesOnOnePartition(int zoneCount) {
+    return Stream.generate(TestCluster::createDomainName)
+        .filter(domain -> ChangeLogProducer.getPartition(DnsName.parse(domain)) == 0)
+        .limit(zoneCount)
+        .map(domain -> fixture.createZone(domain, "first", "active"))
+        .toList();
   }
 
   private static void assertEditsAreServed(TestZone zone, int hostCount) {
