@@ -33,6 +33,9 @@ final class ParentLink implements ClientResponseObserver<ChildMessage, ParentMes
   private static final Duration SILENCE_TIMEOUT = Timeouts.scaleMillis(1200);
   private static final Duration FIRST_MESSAGE_TIMEOUT = Duration.ofSeconds(3);
 
+  /** Heartbeats and priority batches can hide a stream whose frames have stopped. */
+  private static final Duration FRAME_TIMEOUT = Duration.ofSeconds(10);
+
   /** A report costs the parent as much as a message of frames, and only status waits for it. */
   private static final Duration MIN_REPORT_INTERVAL = Duration.ofMillis(20);
 
@@ -54,6 +57,7 @@ final class ParentLink implements ClientResponseObserver<ChildMessage, ParentMes
   private Duration queueDelay = Duration.ZERO;
   private int linkDelayMicros;
   private long firstMessageNanos;
+  private long lastProgressNanos;
   private long deadlineNanos = System.nanoTime() + FIRST_MESSAGE_TIMEOUT.toNanos();
   private @Nullable String failure;
   // Whether this link sets the node's path and lag.
@@ -157,6 +161,16 @@ final class ParentLink implements ClientResponseObserver<ChildMessage, ParentMes
     long nowNanos = System.nanoTime();
     if (!lastMessage.hasHeartbeat()) {
       firstMessageNanos = nowNanos;
+    }
+    if (message.getFramesCount() > 0
+        || heartbeat.getIsDegraded()
+        || heartbeat.getHeadPosition() <= cursor.position()
+        || status.getPosition() < cursor.position()
+        || !lastMessage.hasHeartbeat()) {
+      lastProgressNanos = nowNanos;
+    } else if (nowNanos - lastProgressNanos > FRAME_TIMEOUT.toNanos()) {
+      throw new IOException(
+          "no frame after position=" + cursor.position() + " for " + FRAME_TIMEOUT);
     }
     lastMessage = message;
     deadlineNanos = nowNanos + SILENCE_TIMEOUT.toNanos();
