@@ -72,3 +72,22 @@ Frames for children are in a second RocksDB instance: as a column family they wo
 With `--cache-megabytes 32`, the serial collector and C1 only, a relay had a proportional set size of
 154 MB (189 MB resident) after two million keys. RocksDB's default loader extracts its library once
 per process, which shares no pages, so nodes load one cached copy.
+
+## Several threads for a frame of many domains
+
+A backfill of 30M zones on separate machines ran at 20,400 zones/s, with roots up to 16 s behind. Frames are now
+split by domain among up to four threads, with RocksDB's `unordered_write`; the cursor is written last.
+
+| Step | Zones/s | Root lag |
+| --- | --- | --- |
+| Parallel apply (5M zones; other machines, now with TLS) | about 23,000 | under 0.3 s |
+| Also one listing thread for each shard, and 8,192 queued builds | 28,000 at first; 26,500 for all 30M | under 0.1 s in samples |
+
+The apply thread is now busy half of the time. An append waits 166 ms in the edge log's queue, on 2-core brokers.
+
+The fuzz test found two faults at once:
+
+- RocksDB passes one per-batch insert hint to both the key and the range-delete skip list in a concurrent insert,
+  and the write failed with `TryAgain`. Batches with a range delete now use no hint.
+- A clean close lost the last two frames: the flush at shutdown was queued behind another and then cancelled. That is
+  safe, like a crash, but `close` now flushes explicitly.

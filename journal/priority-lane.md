@@ -42,7 +42,8 @@ a *copy* of the small batches early:
 
 ## Costs
 
-Change status counts frames, so every change stays `pending` until the slow site has its frame. Edits to
+Change status counts frames, so every change stays `pending` until the slow site has its frame: p99 16 s
+in a headline run at 10 Mbit/s. Edits to
 the giant itself wait behind its sweep on that site. The frame retention rose from 512 MiB to 2 GiB, to
 hold the 720 MB of a 60M-record rewrite.
 

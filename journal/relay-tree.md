@@ -2,12 +2,11 @@
 
 ## Choices
 
-- **The tree forms itself.** A configured topology needs an edit for each new site. A node instead
-  descends from the roots to the first level with a free slot, and takes the first reply. It does not
-  rebalance: after a root returns, it stays without children until the next failure or join.
+- **The tree forms itself, by path delay.** A configured topology needs an edit for each new site. The
+  first version took the first free slot and never moved; see "Choosing parents" below.
 - **Senders read a frame cache on disk**, not a queue per child. One mechanism serves a current child
   and one that was away, and a slow child holds no memory.
-- **Status is a minimum and a count**, at most every 2 ms per link. Clients hold one stream per root
+- **Status is a minimum and a count**, at most every 20 ms to a parent and 2 ms to a client. Clients hold one stream per root
   and resolve all their waits locally; the same stream tells them that a root is frozen or behind.
 - **Digests are decided by a majority.** Comparing a child with its parent cannot tell which is
   wrong, and one corrupt root would have replaced the data of its whole subtree. An incremental hash
@@ -34,3 +33,39 @@ Processes on one shared machine under a load of 40 to 70; one run each.
 | Empty node, 20 million keys, 443 MB | Downloaded and verified in 1.6 s; serving 2.0 s after its components started |
 | One key altered on a stopped node, 1 s between digest rounds | Quarantined 0.5 s after it served again, repaired 0.4 s later |
 | Disk filled during a sweep, then freed | Stayed serving, and caught up without a restart |
+
+## Choosing parents
+
+With the first free slot, eight of 300 nodes sat below another region, at a cost of up to 250 ms.
+
+- **Lowest path delay alone is not enough.** Near nodes answer first and take all 48 root slots, or, worse, far
+  ones do. So a full parent names a price: the least delay that one of its children would lose by moving, which
+  each child reports from its own search. A node pays it if its total is still lowest.
+- **Probing every candidate was rejected without a run:** each probe is a TLS handshake on the thread that
+  forwards frames. Nodes with a similar path delay are probed first; in the unit test that finds the own region
+  among 200 relays with two probes.
+- **Fallbacks are remembered**, because a search through the roots takes four round trips, 1 s from the far region.
+- **A move keeps both links** for 0.5 s. The node is then counted twice, which the status monitor subtracts.
+
+With 2 slots on each root and 27 relays in four regions, every relay ended within 28 ms of its direct delay,
+5 ms for each hop included. On 300 nodes, the 74 relays of the 40 ms region had path delays of 44 to 58 ms.
+
+What failed: when 180 nodes joined at once, many chose the same checkpoint source, and then competed for the one
+displacement at a root and were refused. The source is now random among the nearest, and a node without a parent
+prefers a free slot. That fix was not run at scale.
+
+## Forwarding on small machines
+
+Forwarding now happens on the event loop from memory, sends are coalesced by children per core, reports go up
+every 20 ms instead of 2, and gRPC's bandwidth pings are off. These went in together and have no separate
+figures. In a profile of a 1-core relay with 2 children during a sweep of 100,000 keys/s (615 samples), applying
+took 42%, compaction and flushes 20%, gRPC and TLS 13%, the canary's queries 12%, and the sender threads 4%. So forwarding is
+no longer the cost, and I left the collector (serial, 1%) and the compiler alone.
+
+During a compaction, that thread took 50 to 70% of the core. With compaction and digests at a low priority, the
+worst 1-core relay's p99 in the headline load fell from 446 to 284 ms. The first run also had a deeper tree, so this is
+an upper bound of the gain. The slowest of 27 such relays still had p99 339 ms, against 143 ms for 2-core
+relays in the same run.
+
+A parent now counts as lagging when it *receives* frames 0.6 s late, where it was 1 s of apply lag. The
+throttling test that took 2.2 s was not repeated.

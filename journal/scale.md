@@ -1,6 +1,6 @@
 # Running on separate machines
 
-The results are in `docs/capacity.md`. Four deployments ran side by side, about 380 machines in all,
+The current results are in `docs/capacity.md`; the last section covers their runs. In the first series, four deployments ran side by side, about 380 machines in all,
 each figure once. Round trips of 2 to 5 ms inside a site exposed what loopback had hidden.
 The builds were `dfdd100` and two later ones with the fixes below, so later speed work is not in the
 figures. The canary and the host scripts were throwaway and are not in the repository.
@@ -73,3 +73,25 @@ and 43 s. I expected a factor of 4 and got 1.3 to 1.5 at the long distances; the
 - `saved_per_s` counts late replies too, so it shows the offered rate under overload. The table of
   builders and shards uses the API nodes' count of writes during the 15 s window instead.
 - All nodes stalled for 2.5 s once during the 60M rewrite. The cause was not found.
+
+## Second series, with TLS
+
+What changed is in `relay-tree.md`, `priority-lane.md` and `edge-apply.md`. The 300-node p99 fell from 1,551 to
+231 ms, but relays had 2 cores instead of 1, and that run had no burst, so the code's own share is unknown.
+
+- **TLS failed at first:** Patroni needs `idna` for HTTPS, and the failover tools relied on the build machine's copy.
+- **Pacing now follows the slowest relay's apply lag**, with a minimum of 100,000 keys/s. With 27 or more small
+  relays one always lags, so sweeps run near that minimum. A target above 40 ms was not tried.
+- **The 806 to 1,181 ms at 30M zones did not recur:** 116 ms by queries, 122 ms in the histogram. `bench` polls from
+  one UDP port, so `SO_REUSEPORT` gives all its queries to one of the eight DNS threads. That thread was 46% busy at
+  9,000 queries/s, and the earlier run sent 13,000/s to each node. Saturation of that thread is the likely cause;
+  I did not reproduce it. `bench` now times fewer changes, and the server is unchanged.
+- **DNS on 4 cores reaches 70,000 queries/s**, with or without a sweep. The cache of domain keys and metadata that
+  `edge-apply.md` proposes is still the next step.
+- **30 joining nodes still hurt the tail** (406 ms). The worst samples were on nodes that had not been killed;
+  uploading a checkpoint is my guess.
+- **I lost the clean 300-node headline run.** The benchmark waited for `in_sync` behind the stuck relay, and I
+  waited for the benchmark without a timeout, for 10 minutes of 780 cores. What was left paid for a rewrite without the
+  burst and for the fault runs.
+- The canary first blamed each joining node for changes scheduled before it answered (400 to 550 ms). Those samples
+  are excluded from all published figures.
