@@ -96,10 +96,7 @@ final class QueueEntry {
   /** Moves queued work to running. Edits go ahead of a sweep's ranges, but not twice in a row. */
   Work startWork(int stepKeys) {
     Work work = requireNonNull(queued);
-    // Nothing is pipelined behind a burst's batch, so skipping it would cost a whole round trip.
-    boolean isBurst = work.eventCount > MAX_EVENTS_BEFORE_PIPELINING;
-    boolean takesRanges =
-        canAddSweepBatch() && (work.eventCount == 0 || hasSkippedRanges || isBurst);
+    boolean takesRanges = canAddSweepBatch() && (work.eventCount == 0 || hasSkippedRanges);
     queued = work.splitRanges(takesRanges ? stepKeys : 0);
     hasSkippedRanges = !takesRanges && queued != null && canAddSweepBatch();
     running = work;

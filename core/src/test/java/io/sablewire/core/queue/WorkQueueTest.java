@@ -188,13 +188,6 @@ class WorkQueueTest {
     assertThat(rangeCount).isEqualTo(5);
   }
 
-  @Test
-  void addsRangeToEveryBuildOfABurst() {
-    addRanges(2);
-    LongStream.rangeClosed(1, 20).forEach(this::addEdit);
-    assertThat(startBuild(Lane.EDITS).getRequest().ranges()).hasSize(1);
-  }
-
   private void addRanges(int count) {
     SweepRange range =
         new SweepRange(
