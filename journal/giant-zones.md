@@ -91,3 +91,7 @@ of a change in flight, during the rewrite, it reached 53 ms.
 checkpoints, each stall came a few seconds after one began. With checksums, vacuum logs a full image of every page that it
 marks after a checkpoint, and unlike imports it is not paced by the standbys. Vacuuming 100,000 segments wrote 132 MB of WAL:
 at 98 MB/s with our `autovacuum_vacuum_cost_limit` of 2,000, on busy cores, and at 19 MB/s with 200, which is now used.
+
+With the old limit, an import of 40M records in tmpfs showed the sequence: a checkpoint began, autovacuum wrote 394 MB in 3.5 s, the
+WAL rate doubled to 155 MB/s, and those seconds had the run's slowest commits. Without real flushes these took only 23 ms, so that
+run does not prove the cause of the stalls.

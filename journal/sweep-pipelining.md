@@ -50,7 +50,15 @@ Skipping ranges for four edit builds assumed that a range-only build gets a turn
 build takes longer than the gap between edits, so none does: the sweep fell from 230,000 to about 55,000 keys a second
 while the zone took edits.
 
-The first fix skipped once if no range was in flight, and otherwise four times. On six saturated cores, with builds of 16 ms
-and an edit every 8 ms, that moved 36,000 keys a second, about one range for each round trip. A range now joins every
-second edit batch whenever the window has room. `WorkQueueTest` counts this; the rate was not measured again under
-those conditions.
+To reproduce that, 2M records were rewritten on six saturated cores, in tmpfs, with one builder and one edge node, while
+the zone took 400 edits a second. Builds took 15 to 19 ms on average. One run each.
+
+| Edit builds that skip a range | Keys/s | Edits to the giant, p50 / p99, ms |
+| --- | --- | --- |
+| Four | 30,000 | 102 / 345 |
+| One if no range is in flight, otherwise four (the first fix) | 35,000 | 118 / 324 |
+| **One** | 42,000 | 110 / 490 |
+| One, and none in a burst (commit d51eb6b, removed) | 55,000 | 154 / 1,419 |
+
+A hot zone's batches are not pipelined, so its sweep moves one range in one or two round trips, and every gain is taken from
+its edits. One skip is the simplest rule that stayed under a second. It was not measured on separate machines.
