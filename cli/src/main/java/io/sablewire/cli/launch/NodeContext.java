@@ -85,7 +85,7 @@ public record NodeContext(ClusterLayout layout, NodeSpec node, Path clusterDirec
    * On shared cores, a probe's timeout must also cover the class loading of the probing process.
    */
   Duration computeProbeTimeout() {
-    return Duration.ofSeconds(isOversubscribed() ? 15 : 2);
+    return Duration.ofSeconds(isOversubscribed() ? 15 : 6);
   }
 
   List<String> createJavaCommand(String mainClass, long maxHeapMegabytes) throws IOException {
