@@ -38,7 +38,7 @@ or the 300 ms and 1.5 s after which a root counts as silent. `Timeouts` now scal
 
 The load lasts until the first fault has ended, so a request can exceed 3 minutes only if that fault
 takes about as long. It took 75 to 150 s, mostly in `local status`, which needs 4 s of CPU time and
-shares the checker's tenth of the machine. Its probes now wait 15 s on such machines instead of 2 s;
+shares the checker's tenth of the machine. Its probes now wait 15 s on such machines, and 6 s elsewhere, instead of 2 s;
 that gain was not measured alone. No run in this table had a violation other than ISOLATION, not even
 the first, so the failure itself was not reproduced here. The spread between runs is larger than
 most differences, and only the first step was kept.
@@ -71,3 +71,7 @@ sampling rate was kept.
 With all changes, the test's flags gave 13,353 saved writes, 3,157 timed-out attempts and a saved p99
 of 23 s. A run of 120 s without faults had no failover. Two such cores are still saturated by this
 load: the checker measured a p99 of 23 s beside a rebuild in that run.
+
+A later pair of runs gave 10,556 saved writes with a saved p99 of 41 s, and again no failover in 120 s.
+`bin/test` took 27 minutes on two cores, twice. `PromisesTest` passed both times, in 274 and 228 s. In the
+second run `PlantedBugTest` missed its blocked neighbors; the cause was not established.
