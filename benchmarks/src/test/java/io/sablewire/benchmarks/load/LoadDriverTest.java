@@ -134,7 +134,7 @@ final class LoadDriverTest {
   }
 
   @Test
-  void reportsValueThatNobodyWrote() throws IOException {
+  void reportsValueThatWasNeverWritten() throws IOException {
     startDriver(Duration.ofMillis(300), (name, value) -> writeToAllEdges(name, value + 1));
     runChanges(newNames);
     assertThat(findings.getCounts()).containsKey(Kind.WRONG_ANSWER);

@@ -48,14 +48,14 @@ final class WriteOrder {
     Map<Long, ChangeRow> rows = new HashMap<>();
     events.selectEvents(ChangeRow.class).forEach(row -> rows.put(row.version(), row));
 
-    long[] sightingTimes = findSightingTimes(events, (int) database.version());
+    long[] observationTimes = findObservationTimes(events, (int) database.version());
     DomainModel model = new DomainModel(events.domain());
     long latestStart = 0;
     for (long version = 1; version <= database.version(); version++) {
       Write write = savedWrites.get(version);
       ChangeRow row = rows.get(version);
       if (write == null && row != null) {
-        long deadline = sightingTimes[(int) version];
+        long deadline = observationTimes[(int) version];
         write = removeAttempt(unknownWrites.get(row.signature()), row, deadline).orElse(null);
       }
       if (write == null) {
@@ -79,20 +79,20 @@ final class WriteOrder {
   }
 
   /** Returns, for each version, when a reply or a read first showed it or a later one. */
-  private static long[] findSightingTimes(DomainEvents events, int lastVersion) {
+  private static long[] findObservationTimes(DomainEvents events, int lastVersion) {
     long[] times = new long[lastVersion + 1];
     Arrays.fill(times, Long.MAX_VALUE);
-    BiConsumer<Long, Long> addSighting =
+    BiConsumer<Long, Long> addObservation =
         (version, time) -> {
           int index = Math.clamp(version, 0, lastVersion);
           times[index] = Math.min(times[index], time);
         };
     events
         .selectEvents(Write.class)
-        .forEach(write -> addSighting.accept(write.version(), write.end()));
+        .forEach(write -> addObservation.accept(write.version(), write.end()));
     events
         .selectEvents(EdgeRead.class)
-        .forEach(read -> addSighting.accept(read.version(), read.end()));
+        .forEach(read -> addObservation.accept(read.version(), read.end()));
     for (int version = lastVersion - 1; version > 0; version--) {
       times[version] = Math.min(times[version], times[version + 1]);
     }

@@ -24,7 +24,7 @@ import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLongArray;
 
-/** Calls the HTTP API, avoiding for a moment the node of a call that got no reply. */
+/** Calls the HTTP API, and temporarily skips a node after a call to it got no reply. */
 public final class ApiCaller {
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
   private static final Duration IMPORT_TIMEOUT = Duration.ofSeconds(40);

@@ -37,7 +37,7 @@ record RelayFaults(LocalNodes nodes, Clients clients) {
         .orElseThrow();
   }
 
-  /** Gives {@code relay} a small share of the time for {@code duration}. */
+  /** Alternates SIGSTOP and SIGCONT on {@code relay} for {@code duration}. */
   void throttleRelay(Node relay, Duration duration) throws IOException, InterruptedException {
     List<ProcessHandle> processes = nodes.listProcesses(relay);
     for (Instant end = Instant.now().plus(duration); Instant.now().isBefore(end); ) {

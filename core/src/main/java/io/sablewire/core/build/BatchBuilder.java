@@ -10,7 +10,10 @@ import java.util.List;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
-/** Turns build requests into guarded batches. It does no I/O but through its two ports. */
+/**
+ * Turns build requests into guarded batches. All its I/O goes through {@link StoreReader} and
+ * {@link ZoneSnapshot}.
+ */
 public final class BatchBuilder {
   private final BuildPlanner planner;
   private final BuildLimits limits;

@@ -11,7 +11,7 @@ public sealed interface BuildOutcome {
   /** There is nothing to write on top of {@code state}. */
   record Unchanged(DomainState state) implements BuildOutcome {}
 
-  /** The standby's snapshot is not at the required version. The primary must be read. */
+  /** The snapshot may be behind the store or the events. Read the store, and then the primary. */
   record Lagging() implements BuildOutcome {}
 
   /** The build needs the limits of a whole group, or a store that holds all earlier batches. */

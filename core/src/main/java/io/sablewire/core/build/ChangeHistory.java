@@ -63,9 +63,8 @@ public final class ChangeHistory {
         if (lastVersion >= row.version().number()) {
           return endOfData();
         }
-        // If the first page holds all later changes, a read would cost each domain whose changes
-        // were
-        // pruned a round trip.
+        // If the first page holds all later changes, the read is skipped. It would cost a round
+        // trip for each domain whose changes were pruned.
         if (!page.hasNext() && !(row.hasAllChanges() && afterVersion >= firstPageAfter)) {
           page =
               snapshot

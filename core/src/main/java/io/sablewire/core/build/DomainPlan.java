@@ -99,7 +99,7 @@ final class DomainPlan {
   /** A repair of more names than one build may read is a full build. */
   private void addRepair(long zoneId, BuildScope scope) {
     getZoneBuild(zoneId)
-        .widen(
+        .widenScope(
             scope.names().size() > limits.maxNames() ? BuildScope.of(ScopeKind.FULL) : scope,
             "audit");
   }
@@ -121,7 +121,7 @@ final class DomainPlan {
               .names()
               .subList(doneNames, Math.min(change.names().size(), doneNames + remainingNames));
       getZoneBuild(change.zoneId())
-          .widen(new BuildScope(ScopeKind.NAMES, Set.copyOf(names)), "backlog");
+          .widenScope(new BuildScope(ScopeKind.NAMES, Set.copyOf(names)), "backlog");
       remainingNames -= Math.max(1, names.size());
       doneNames += names.size();
       if (doneNames == change.names().size()) {
@@ -149,9 +149,10 @@ final class DomainPlan {
     }
     for (long zoneId : liveZones.keySet()) {
       if (!builtZoneIds.contains(zoneId)) {
-        getZoneBuild(zoneId).widen(BuildScope.of(ScopeKind.FULL), "the zone is not in the store");
+        getZoneBuild(zoneId)
+            .widenScope(BuildScope.of(ScopeKind.FULL), "the zone is not in the store");
       } else if ((backlog == null) != (state.backlog() == null)) {
-        getZoneBuild(zoneId).widen(BuildScope.of(ScopeKind.NAMES_AND_METADATA), "backlog");
+        getZoneBuild(zoneId).widenScope(BuildScope.of(ScopeKind.NAMES_AND_METADATA), "backlog");
       }
     }
   }

@@ -65,13 +65,14 @@ final class GroupBuild {
   List<BuildOutcome> run(Supplier<? extends ZoneSnapshot> snapshots) {
     Supplier<List<DomainState>> states = Suppliers.memoize(startStateRead()::get);
     // Only a snapshot that is opened after the store was read can prove a fork.
-    boolean isOrdered = requests.stream().anyMatch(request -> request.expectedVersion().isEmpty());
+    boolean readsStoreFirst =
+        requests.stream().anyMatch(request -> request.expectedVersion().isEmpty());
     List<ZoneSnapshot.ChangeQuery> queries = new ArrayList<>();
     Map<Long, BuildScope> expectedScopes = new HashMap<>();
     for (int i = 0; i < requests.size(); i++) {
       BuildRequest request = requests.get(i);
       long afterVersion =
-          isOrdered
+          readsStoreFirst
               ? states.get().get(i).version().number()
               : request.expectedVersion().orElseThrow();
       for (SweepRange range : request.ranges()) {
@@ -82,7 +83,7 @@ final class GroupBuild {
     }
     ZoneSnapshot snapshot = snapshots.get();
     List<ZoneSnapshot.DomainRow> rows = snapshot.readDomains(queries, expectedScopes);
-    planDomains(snapshot, isOrdered && snapshot.isPrimary(), queries, rows, states.get());
+    planDomains(snapshot, readsStoreFirst && snapshot.isPrimary(), queries, rows, states.get());
     buildWholeZones(snapshot);
     readTargetedRows(snapshot);
     stored.readMissing(
@@ -197,7 +198,7 @@ final class GroupBuild {
     List<ZoneTask> purges = listZones(zone -> zone.getKind() == ScopeKind.PURGE);
     List<@Nullable List<KeyValue>> purgedKeys = readStoredZones(purges, limits.maxPointDeletes());
     for (int i = 0; i < purges.size(); i++) {
-      purges.get(i).zone().purge(purgedKeys.get(i));
+      purges.get(i).zone().purgeKeys(purgedKeys.get(i));
     }
 
     List<ZoneTask> fulls = listZones(zone -> zone.getKind() == ScopeKind.FULL);

@@ -67,7 +67,7 @@ final class ZoneBuild {
 
   void addChange(Change change, BuildScope scope) {
     eventCount++;
-    widen(
+    widenScope(
         scope,
         change.settingNames().isEmpty()
             ? change.kind().toString()
@@ -75,7 +75,7 @@ final class ZoneBuild {
   }
 
   /** Joins {@code scope} into the build. The reason of the widest scope is reported. */
-  void widen(BuildScope scope, String scopeReason) {
+  void widenScope(BuildScope scope, String scopeReason) {
     if (zone == null) {
       return;
     }
@@ -93,7 +93,7 @@ final class ZoneBuild {
 
   /** Makes the build full because it is unknown which names changed. */
   void widenToUnlistedNames(String scopeReason) {
-    widen(BuildScope.of(ScopeKind.FULL), scopeReason);
+    widenScope(BuildScope.of(ScopeKind.FULL), scopeReason);
     hasUnlistedNames = true;
   }
 
@@ -140,7 +140,7 @@ final class ZoneBuild {
   }
 
   /** Deletes the zone's keys. {@code stored} is null if they are too many to list. */
-  void purge(@Nullable List<KeyValue> stored) {
+  void purgeKeys(@Nullable List<KeyValue> stored) {
     isWholeZoneCompared = true;
     mutations.addAll(
         stored == null

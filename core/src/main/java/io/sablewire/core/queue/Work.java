@@ -66,7 +66,7 @@ final class Work {
     later.hintedVersions.stream()
         .limit(MAX_HINTED_VERSIONS - hintedVersions.size())
         .forEach(hintedVersions::add);
-    // A sweep's ranges wait for their turn. The wait of an event starts when it arrives.
+    // The queue time of an event starts at its arrival, even if older ranges are queued.
     createdNanos = eventCount == 0 ? later.createdNanos : createdNanos;
     firstOffset = Math.min(firstOffset, later.firstOffset);
     eventVersion = Math.max(eventVersion, later.eventVersion);
@@ -90,7 +90,9 @@ final class Work {
     }
   }
 
-  /** Keeps ranges with about {@code maxKeys} mutations. Returns the rest as a new work, if any. */
+  /**
+   * Keeps ranges with about {@code maxKeys} mutations. Returns the others as a new work, if any.
+   */
   @Nullable Work splitRanges(int maxKeys) {
     int keptCount = 0;
     for (long keyCount = 0;
@@ -101,11 +103,11 @@ final class Work {
     if (keptCount == ranges.size()) {
       return null;
     }
-    Work rest = new Work(createdNanos);
+    Work remainder = new Work(createdNanos);
     List<QueuedRange> moved = ranges.subList(keptCount, ranges.size());
-    rest.ranges.addAll(moved);
+    remainder.ranges.addAll(moved);
     moved.clear();
-    return rest;
+    return remainder;
   }
 
   Lane getLane() {

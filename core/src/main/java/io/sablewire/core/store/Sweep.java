@@ -44,8 +44,8 @@ public record Sweep(
   }
 
   /**
-   * Extends the sweep by one lap from its cursor for a trigger in ({@code fromVersion}, {@code
-   * toVersion}].
+   * Extends the sweep over all names, from its cursor on and wrapping around, for a trigger in
+   * ({@code fromVersion}, {@code toVersion}].
    */
   public Sweep extend(long fromVersion, long toVersion, long zoneRows) {
     Pass repeat = new Pass(nextPass == null ? fromVersion + 1 : nextPass.firstVersion(), cursor);

@@ -47,7 +47,7 @@ final class SimulatedBuilder {
   private final RangeScanner scanner;
   // The continuations of this process, which a crash discards.
   private final List<Runnable> continuations = new ArrayList<>();
-  // The names that the current turn of each sweep has not scanned, by zone id.
+  // The names that each running scan of a sweep has not reached, by zone id.
   private final Map<Long, KeyRange> unscannedNames = new HashMap<>();
   private long position;
   private long barrierPosition;

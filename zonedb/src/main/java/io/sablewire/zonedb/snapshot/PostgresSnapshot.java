@@ -154,7 +154,7 @@ public final class PostgresSnapshot implements ZoneSnapshot {
   @Override
   public List<Page> readRanges(List<RangeQuery> queries, long maxBytes) {
     return runStep(
-        () -> segments.readRanges(queries, maxBytes, rest -> readRowRanges(rest, maxBytes)));
+        () -> segments.readRanges(queries, maxBytes, ranges -> readRowRanges(ranges, maxBytes)));
   }
 
   private List<Page> readRowRanges(List<RangeQuery> queries, long maxBytes) {
