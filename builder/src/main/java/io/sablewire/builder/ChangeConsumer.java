@@ -65,7 +65,7 @@ final class ChangeConsumer implements Node.Task, ConsumerRebalanceListener {
     properties.put(ConsumerConfig.GROUP_ID_CONFIG, ChangeLogProducer.CONSUMER_GROUP);
     properties.put(
         ConsumerConfig.PARTITION_ASSIGNMENT_STRATEGY_CONFIG, SlowStartAssignor.class.getName());
-    properties.put(SlowStartAssignor.LIMIT_CONFIG, (IntSupplier) slowStart::getPartitionLimit);
+    properties.put(SlowStartAssignor.LIMIT_CONFIG, (IntSupplier) slowStart::announcePartitionLimit);
     this.consumer = new KafkaConsumer<>(properties);
     this.producer = producer;
     this.scheduler = scheduler;
@@ -97,9 +97,11 @@ final class ChangeConsumer implements Node.Task, ConsumerRebalanceListener {
           }
           ConsumerRecords<byte[], byte[]> records = consumer.poll(POLL_TIMEOUT);
           queueRecords(records);
-          if (hasJoined
-              && slowStart.recordPoll(
-                  records.count(), scheduler.getOwnedPartitions().size(), System.nanoTime())) {
+          if (hasJoined) {
+            slowStart.recordPoll(
+                records.count(), scheduler.getOwnedPartitions().size(), System.nanoTime());
+          }
+          if (slowStart.needsRebalance()) {
             consumer.enforceRebalance("The partition limit rose");
           }
           if (System.nanoTime() - commitAtNanos >= 0) {

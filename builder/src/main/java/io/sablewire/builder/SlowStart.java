@@ -17,27 +17,35 @@ final class SlowStart {
   private static final int BUSY_EVENT_COUNT = 10;
 
   private volatile int partitionLimit = 1;
+  private volatile int announcedLimit = 1;
   private long stepStartNanos;
   private long eventCount;
   private int stepOwnedCount = -1;
 
-  int getPartitionLimit() {
-    return partitionLimit;
+  /** Returns the limit for a request to join the group. */
+  int announcePartitionLimit() {
+    announcedLimit = partitionLimit;
+    return announcedLimit;
+  }
+
+  /** Stays true until the next join, because Kafka ignores a request during a rebalance. */
+  boolean needsRebalance() {
+    return announcedLimit < partitionLimit;
   }
 
   boolean isFinished() {
     return partitionLimit >= KafkaTopics.CHANGE_PARTITION_COUNT;
   }
 
-  /** Records a poll of a group member. Returns whether a higher limit needs a rebalance. */
-  boolean recordPoll(int recordCount, int ownedCount, long nowNanos) {
+  /** Records a poll of a group member. */
+  void recordPoll(int recordCount, int ownedCount, long nowNanos) {
     if (isFinished()) {
-      return false;
+      return;
     }
     if (ownedCount > partitionLimit) {
       // No other builder could take these partitions.
       partitionLimit = KafkaTopics.CHANGE_PARTITION_COUNT;
-      return true;
+      return;
     }
     // Partitions arrive some time after the limit has risen, and restart the step.
     if (ownedCount > stepOwnedCount) {
@@ -47,10 +55,9 @@ final class SlowStart {
     eventCount += recordCount;
     boolean isIdle = eventCount < BUSY_EVENT_COUNT;
     if (nowNanos - stepStartNanos < (isIdle ? IDLE_NANOS : STEP_NANOS)) {
-      return false;
+      return;
     }
     stepStartNanos = nowNanos;
     partitionLimit = isIdle ? KafkaTopics.CHANGE_PARTITION_COUNT : 2 * partitionLimit;
-    return true;
   }
 }

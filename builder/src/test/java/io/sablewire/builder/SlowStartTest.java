@@ -24,7 +24,7 @@ class SlowStartTest {
     SlowStart slowStart = new SlowStart();
     List<Integer> ownedCounts = new ArrayList<>();
     for (int second = 0; !slowStart.isFinished(); second++) {
-      rebalanceGroup(Map.of("warm", 16, "cold", slowStart.getPartitionLimit()));
+      rebalanceGroup(Map.of("warm", 16, "cold", slowStart.announcePartitionLimit()));
       ownedCounts.add(countPartitions("cold"));
       slowStart.recordPoll(500, countPartitions("cold"), Duration.ofSeconds(second).toNanos());
     }
@@ -44,9 +44,21 @@ class SlowStartTest {
   @Test
   void finishesAfterOneStepWithoutLoad() {
     SlowStart slowStart = new SlowStart();
-    assertThat(slowStart.recordPoll(0, 1, 0)).isFalse();
-    assertThat(slowStart.recordPoll(1, 1, Duration.ofSeconds(1).toNanos())).isTrue();
+    slowStart.recordPoll(0, 1, 0);
+    assertThat(slowStart.needsRebalance()).isFalse();
+    slowStart.recordPoll(1, 1, Duration.ofSeconds(1).toNanos());
     assertThat(slowStart.isFinished()).isTrue();
+  }
+
+  @Test
+  void needsRebalanceUntilTheHigherLimitIsAnnounced() {
+    SlowStart slowStart = new SlowStart();
+    for (int second = 0; second < 3; second++) {
+      slowStart.recordPoll(0, 1, Duration.ofSeconds(second).toNanos());
+    }
+    assertThat(slowStart.needsRebalance()).isTrue();
+    assertThat(slowStart.announcePartitionLimit()).isEqualTo(16);
+    assertThat(slowStart.needsRebalance()).isFalse();
   }
 
   private int countPartitions(String member) {
