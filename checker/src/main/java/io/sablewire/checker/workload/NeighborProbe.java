@@ -13,6 +13,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.BooleanSupplier;
 
 /**
  * Times the saved edits of one domain until each edge node serves them. One poller for each node
@@ -37,8 +38,8 @@ final class NeighborProbe {
   }
 
   /** Starts to observe an edit that has just been saved. */
-  void addSample(long version, long scheduledTime, boolean isDuringRewrite) {
-    pendingSamples.add(new Sample(version, scheduledTime, isDuringRewrite));
+  void addSample(long version, long scheduledTime, BooleanSupplier overlapsRewrite) {
+    pendingSamples.add(new Sample(version, scheduledTime, overlapsRewrite));
   }
 
   private void pollNode(EdgeReader edge, Tasks pollers) throws InterruptedException {
@@ -61,16 +62,16 @@ final class NeighborProbe {
 
     private final long version;
     private final long scheduledTime;
-    private final boolean isDuringRewrite;
+    private final BooleanSupplier overlapsRewrite;
     // The pending nodes that have answered every poll.
     private final Set<String> answeringNodes = ConcurrentHashMap.newKeySet();
     private long lastServedTime;
     private long visibleTime;
 
-    Sample(long version, long scheduledTime, boolean isDuringRewrite) {
+    Sample(long version, long scheduledTime, BooleanSupplier overlapsRewrite) {
       this.version = version;
       this.scheduledTime = scheduledTime;
-      this.isDuringRewrite = isDuringRewrite;
+      this.overlapsRewrite = overlapsRewrite;
       clients.edges().forEach(edge -> pendingNodes.add(edge.node().name()));
       answeringNodes.addAll(pendingNodes);
     }
@@ -92,7 +93,11 @@ final class NeighborProbe {
             .history()
             .appendEvent(
                 new Propagation(
-                    scheduledTime, savedTime, visibleTime, lastServedTime, isDuringRewrite));
+                    scheduledTime,
+                    savedTime,
+                    visibleTime,
+                    lastServedTime,
+                    overlapsRewrite.getAsBoolean()));
       } else if (now - savedTime > RECOVERY_TIMEOUT.toMillis() * 1000
           && pendingSamples.remove(this)) {
         clients

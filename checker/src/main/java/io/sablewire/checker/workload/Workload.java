@@ -64,7 +64,8 @@ public final class Workload {
   private final List<Domain> allDomains = new ArrayList<>();
   private final List<Domain> smallDomains = new ArrayList<>();
   private final List<Domain> neighbors = new ArrayList<>();
-  private final AtomicInteger openRewriteCount = new AtomicInteger();
+  private final AtomicInteger startedRewriteCount = new AtomicInteger();
+  private final AtomicInteger finishedRewriteCount = new AtomicInteger();
   private final AtomicBoolean hasRewrittenGiant = new AtomicBoolean();
   private final AtomicLong lastUnknownTime = new AtomicLong();
   private final Domain giant;
@@ -232,11 +233,11 @@ public final class Workload {
                 ? new RebuildZone(giant.firstZoneId)
                 : generator.createImport(giant.firstZoneId, options.giantNameCount));
     if (version.isPresent()) {
-      openRewriteCount.incrementAndGet();
+      startedRewriteCount.incrementAndGet();
       try {
         observer.waitUntilInSync(giant, giant.firstZoneId, version.getAsLong());
       } finally {
-        openRewriteCount.decrementAndGet();
+        finishedRewriteCount.incrementAndGet();
       }
       observer.readEveryName(giant);
     }
@@ -260,10 +261,12 @@ public final class Workload {
       throws Exception {
     NeighborProbe probe = pickElement(random, probes);
     Domain domain = probe.getDomain();
-    boolean isDuringRewrite = openRewriteCount.get() > 0;
+    int earlierRewriteCount = finishedRewriteCount.get();
     Operation edit = generator.createTextEdit(random, domain.firstZoneId, domain.ownerNames);
     probe.addSample(
-        probeWriter.submitWrite(domain, edit).orElseThrow(), scheduledTime, isDuringRewrite);
+        probeWriter.submitWrite(domain, edit).orElseThrow(),
+        scheduledTime,
+        () -> startedRewriteCount.get() > earlierRewriteCount);
   }
 
   private void readEdge(RandomGenerator random, EdgeReader edge) throws InterruptedException {
