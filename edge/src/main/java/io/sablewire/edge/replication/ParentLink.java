@@ -8,6 +8,7 @@ import io.grpc.stub.ClientCallStreamObserver;
 import io.grpc.stub.ClientResponseObserver;
 import io.sablewire.edge.replica.LogCursor;
 import io.sablewire.edge.replica.PriorityBatches;
+import io.sablewire.edge.rpc.ReceiveProgress;
 import io.sablewire.runtime.Timeouts;
 import io.sablewire.store.format.FormatException;
 import io.sablewire.store.format.Frames;
@@ -83,7 +84,10 @@ final class ParentLink implements ClientResponseObserver<ChildMessage, ParentMes
             .setLinkDelayMicros(linkDelayMicros)
             .setMaxSlotCostMicros(parent.reply().getSlotCostMicros())
             .build();
-    var _ = ReplicationGrpc.newStub(channel).replicate(this);
+    var _ =
+        ReplicationGrpc.newStub(channel)
+            .withInterceptors(new ReceiveProgress(this::extendDeadline))
+            .replicate(this);
     watcher = subtree.addWatcher(this::sendReport, MIN_REPORT_INTERVAL);
     watcher.requestPosition(Long.MAX_VALUE);
   }
@@ -120,10 +124,15 @@ final class ParentLink implements ClientResponseObserver<ChildMessage, ParentMes
     detourMicros = Math.clamp(micros, 0, Subtree.NO_SLOT);
   }
 
+  /** On a slow link one message can take longer than the timeout, so its parts count too. */
+  private synchronized void extendDeadline() {
+    deadlineNanos = System.nanoTime() + SILENCE_TIMEOUT.toNanos();
+  }
+
   /** Returns why the link must be closed, or null while it works. */
   synchronized @Nullable String findFailure() {
     return failure == null && System.nanoTime() - deadlineNanos > 0
-        ? "no message for " + SILENCE_TIMEOUT
+        ? "no data for " + SILENCE_TIMEOUT
         : failure;
   }
 
@@ -173,7 +182,6 @@ final class ParentLink implements ClientResponseObserver<ChildMessage, ParentMes
           "no frame after position=" + cursor.position() + " for " + FRAME_TIMEOUT);
     }
     lastMessage = message;
-    deadlineNanos = nowNanos + SILENCE_TIMEOUT.toNanos();
     queueDelay = queueDelayMeter.measureDelay(heartbeat.getSendNanos(), nowNanos);
     updateStatus();
   }
