@@ -95,3 +95,23 @@ at 98 MB/s with our `autovacuum_vacuum_cost_limit` of 2,000, on busy cores, and 
 With the old limit, an import of 40M records in tmpfs showed the sequence: a checkpoint began, autovacuum wrote 394 MB in 3.5 s, the
 WAL rate doubled to 155 MB/s, and those seconds had the run's slowest commits. Without real flushes these took only 23 ms, so that
 run does not prove the cause of the stalls.
+
+### With both fixed
+
+Commit b5f2080, `verify` clean in both. A test suite ran on two cores beside the second. Times are p50 / p99 in ms.
+
+| Run | Rewrite | Neighbours | Edits to the giant | Flips on the giant | Maximum | During the upload, outside the window |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 | 206 s | 29 / 70 | 36 / **89** | 34 / 89 | 236 ms | 25 / 436, maximum 831 |
+| 2 | 216 s | 31 / 80 | 37 / **107** | 36 / 102 | 324 ms | 27 / 511, maximum 1,738 |
+
+No stall above 330 ms remained in a rewrite. Several commits lie between these runs and the earlier ones, and the machine was
+another of the same type, so the gain is not vacuum's alone with certainty.
+
+What remains of the gap to 45 ms is mostly the edge log: 13.5 / 42 ms in run 1, while the cluster wrote 100 to 400 MB/s to
+its one disk. Each edge node's compaction wrote 9.8 GB during that run, for a data directory of 3.1 GB. An edit to the giant also
+waits behind the two sweep batches that precede it in its domain's chain.
+
+The upload still stalls commits. In run 1 its slow seconds began when the disk's write rate jumped from 450 to 1,300 MB/s.
+We take that for the kernel writing back the spill files and three databases' new pages at once, but did not confirm it. Not tried:
+a low `vm.dirty_background_bytes`, flushing the spill files in steps, and a slower load.
