@@ -99,9 +99,15 @@ final class GiantScenarios {
       throws IOException, InterruptedException {
     for (String victim : victims) {
       Thread.sleep(run.options.getDuration(SECONDS_BEFORE_FAULT));
-      run.report.addMetric(
-          "rows_read_before_" + victim + "_fault",
-          findMaximum(fetchBuilds(run.getSablewire(), zone).limit(1), "rows_read"));
+      // On a zone that takes edits, the sweep may no longer be among the recent builds.
+      fetchBuilds(run.getSablewire(), zone)
+          .filter(build -> build.required("scope").asText().equals("full"))
+          .findFirst()
+          .ifPresent(
+              sweep ->
+                  run.report.addMetric(
+                      "rows_read_before_" + victim + "_fault",
+                      sweep.required("rows_read").asLong()));
       new FaultInjector(run, zone).injectFault(victim, FAULT_DURATION);
     }
   }
