@@ -118,7 +118,8 @@ final class ParentSelector {
     Selection run() throws InterruptedException {
       ProbeRequest listingRequest = request.toBuilder().setListsVacancies(true).build();
       if (isUrgent) {
-        probeRound(fallbackAddresses, request);
+        // A fallback may be a root, and no node is probed twice.
+        probeRound(fallbackAddresses, listingRequest);
       }
       if (!isFinished()) {
         probeRound(seeds, listingRequest);

@@ -25,9 +25,15 @@ final class ParentSelectorTest {
   private final ParentSelector selector =
       new ParentSelector(
           List.of(HostAndPort.fromParts("root", 1)),
-          (address, _, _) -> {
+          (address, request, _) -> {
             probedNames.add(address.getHost());
-            return CompletableFuture.completedFuture(createCandidate(address.getHost()));
+            Candidate node = createCandidate(address.getHost());
+            ProbeReply reply =
+                request.getListsVacancies()
+                    ? node.reply()
+                    : node.reply().toBuilder().clearVacancies().build();
+            return CompletableFuture.completedFuture(
+                new Candidate(address, reply, node.linkDelayMicros()));
           });
 
   @Test
@@ -65,6 +71,15 @@ final class ParentSelectorTest {
     probedNames.clear();
     assertThat(selectParent(createCandidate("parent"), true)).isEqualTo("other");
     assertThat(probedNames).doesNotContain("root");
+  }
+
+  @Test
+  void findsAVacancyBelowARootThatWasAFallback() throws InterruptedException {
+    root.setSlotCostMicros(0);
+    assertThat(selectParent(null, false)).isEqualTo("root");
+    root.setSlotCostMicros(Subtree.NO_SLOT);
+    addRelay("relay", 105, 1);
+    assertThat(selectParent(null, true)).isEqualTo("relay");
   }
 
   @Test
