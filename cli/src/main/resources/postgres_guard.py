@@ -68,6 +68,8 @@ class Shard:
         self.peers = [name for name in self.members if name != self.name]
         self.timeout_factor: int = self.config["guard"]["timeout_factor"]
         self.data_directory = Path(self.config["postgresql"]["data_dir"])
+        # Exists from the start of pg_rewind until it succeeds or the data directory is removed.
+        self.rewind_marker = config_file.with_name("unfinished-rewind")
 
     def format_address(self, name: str) -> str:
         return "{host}:{port}".format(**self.members[name])
@@ -168,9 +170,14 @@ def wait_until_caught_up(shard: Shard) -> None:
 
 
 def maintain_marker(shard: Shard) -> None:
-    """Holds a session named CAUGHT_UP_MARKER from catch-up until the server restarts."""
+    """Holds a session named CAUGHT_UP_MARKER from catch-up until the node restarts.
+
+    A restart of PostgreSQL alone, as in a demotion, cannot bring back an old disk. After a rewind
+    or a copy, the server accepts no connection until it has replayed its source's WAL.
+    """
+    wait_until_caught_up(shard)
     while True:
-        wait_until_caught_up(shard)
+        time.sleep(POLL_SECONDS * 2)
         with suppress(psycopg2.Error):
             with closing(shard.connect(shard.name, application_name=CAUGHT_UP_MARKER)) as session:
                 log("caught up")
@@ -197,8 +204,11 @@ def has_lost_wal(shard: Shard) -> bool:
     return False
 
 
-def reinitialize_after_lost_wal(shard: Shard) -> None:
-    """Has Patroni copy the primary again, which it never decides by itself."""
+def reinitialize_broken_standby(shard: Shard) -> None:
+    """Has Patroni copy the primary again, which it never decides by itself.
+
+    Patroni refuses while there is no primary, or while a rewind or a copy is running.
+    """
     # Imported here to keep it off the promotion path.
     from patroni.request import PatroniRequest
 
@@ -208,10 +218,14 @@ def reinitialize_after_lost_wal(shard: Shard) -> None:
     config = {**shard.config, "restapi": {"auth": credentials}}
     while True:
         time.sleep(PEER_CHECK_SECONDS * shard.timeout_factor)
-        if has_lost_wal(shard):
+        if shard.rewind_marker.exists():
+            log("pg_rewind has not finished; reinitializing unless it is running")
+        elif has_lost_wal(shard):
             log("the primary has removed WAL that this standby needs; reinitializing")
-            with suppress(urllib3.exceptions.HTTPError):
-                PatroniRequest(config).request("POST", url, {})
+        else:
+            continue
+        with suppress(urllib3.exceptions.HTTPError):
+            PatroniRequest(config).request("POST", url, {})
 
 
 def stop_postgres(shard: Shard) -> None:
@@ -243,7 +257,7 @@ def is_suspended(pid: int) -> bool:
 
 def watch_patroni(shard: Shard, patroni_pid: int, heartbeat_pipe: int) -> None:
     """Without Patroni, a deposed primary would keep accepting connections that can never commit."""
-    for target in (maintain_marker, reinitialize_after_lost_wal, stop_deposed_primary):
+    for target in (maintain_marker, reinitialize_broken_standby, stop_deposed_primary):
         threading.Thread(target=target, args=(shard,), daemon=True).start()
     last_running_time = time.monotonic()
     # Counts only the time in which both processes ran, from Patroni's first cycle on.
@@ -307,8 +321,12 @@ def run_patroni(shard: Shard, heartbeat_pipe: int) -> None:
 
     import patroni.__main__
     from patroni.ha import Ha
+    from patroni.postgresql import Postgresql
+    from patroni.postgresql.rewind import Rewind
     from patroni.request import PatroniRequest
 
+    run_rewind = Rewind.pg_rewind
+    remove_data = Postgresql.remove_data_directory
     send_request = PatroniRequest.request
     fetch_statuses = Ha.fetch_nodes_statuses
     run_cycle = Ha.run_cycle
@@ -329,6 +347,20 @@ def run_patroni(shard: Shard, heartbeat_pipe: int) -> None:
         return [status for status in fetch_statuses(election, members)
                 if not status.in_recovery or status.timeline >= own_timeline]
 
+    def run_marked_rewind(rewind: Any, source: Any) -> bool:
+        """If the primary becomes unreachable, Patroni starts a half-rewound directory."""
+        shard.rewind_marker.touch()
+        has_succeeded: bool = run_rewind(rewind, source)
+        if has_succeeded:
+            shard.rewind_marker.unlink(missing_ok=True)
+        return has_succeeded
+
+    def remove_data_and_marker(server: Any) -> None:
+        remove_data(server)
+        shard.rewind_marker.unlink(missing_ok=True)
+
+    Rewind.pg_rewind = run_marked_rewind
+    Postgresql.remove_data_directory = remove_data_and_marker
     PatroniRequest.request = send_request_with_timeout
     Ha.fetch_nodes_statuses = fetch_current_statuses
     Ha.run_cycle = run_cycle_with_heartbeat

@@ -158,6 +158,38 @@ class ServerFailoverTest {
   }
 
   @Test
+  void copiesPrimaryAgainAfterUnfinishedRewind() throws Exception {
+    String standby = listOtherDatabases(waitForPrimary()).getFirst();
+    Path staleFile = Files.createFile(cluster.getDataDirectory(standby).resolve("stale"));
+    Path marker = Files.createFile(cluster.getContext(standby).resolveFile("unfinished-rewind"));
+
+    await().atMost(TIMEOUT).until(() -> Files.notExists(marker));
+    await().atMost(TIMEOUT).until(() -> cluster.isNodeReady(standby));
+
+    assertThat(staleFile).doesNotExist();
+  }
+
+  @Test
+  void promotesAgainAfterDemotionWhileOneStandbyIsDown() throws Exception {
+    String primary = waitForPrimary();
+    List<String> coordinators = List.of("coordinator-1", "coordinator-2");
+    cluster.killNode(listOtherDatabases(primary).getFirst());
+    for (String node : coordinators) {
+      cluster.pauseNode(node);
+    }
+    try {
+      await().atMost(TIMEOUT).until(() -> listPrimaries().isEmpty());
+    } finally {
+      for (String node : coordinators) {
+        cluster.resumeNode(node);
+      }
+    }
+
+    waitForPrimary();
+    load.waitForMoreSavedEdits();
+  }
+
+  @Test
   void admitsEmptiedControllerAndCoordinatorAsNewVoters() throws Exception {
     Uuid oldDirectoryId = findVoterDirectoryId(1);
     for (String node : List.of("log-1", "coordinator-1")) {
