@@ -55,6 +55,14 @@ the witness has left the old primary, which therefore cannot commit. That is wha
   watcher kills a node whose loop hangs, and a primary stops when it sees a later timeline's.
 - The guard first held its "caught up" session open with `pg_sleep(60)`. That kept a snapshot, which
   stopped the pruning of hot rows and slowed all lookups on hot zones. The session is now idle.
+- The history checker left a shard without a primary for six minutes, with all three nodes up. A new primary was cut off for
+  5 s while the old one rewound from it. Its demotion restarted PostgreSQL, which dropped the "caught up" session, and the
+  rule for restarted nodes needs all three. A restart of PostgreSQL alone cannot bring back an old disk, so the mark now
+  lasts as long as the guard process. In a reproduction, a primary came after 3 s, where there was none after 35 s.
+- In the same event `pg_rewind` failed, and Patroni started the half-rewound directory, which waited for WAL forever. Removing
+  the directory at once could destroy a good copy while no primary exists. A file now marks the unfinished rewind, and the
+  guard asks for a new copy, which Patroni makes only from a running primary. The test creates that file; it interrupts no
+  real rewind.
 
 ## Kafka controllers and etcd
 

@@ -69,3 +69,11 @@ relays in the same run.
 
 A parent now counts as lagging when it *receives* frames 0.6 s late, where it was 1 s of apply lag. The
 throttling test that took 2.2 s was not repeated.
+
+## Two later bugs
+
+- **An orphan never found a parent.** A search probes its remembered fallbacks first, did not ask them for vacancies, and probes
+  no node twice. When the only live root was a fallback and full, the free slots below it stayed unknown. The tree test
+  found this on two cores, after the same code had passed on more.
+- **A link below about 5 Mbit/s flapped.** The silence timeout counted whole messages, which can hold 768 KiB. It now counts
+  received bytes. At 1.5 Mbit/s the disconnections fell from 7 in 63 s to 1 in 56 s, and the relays stayed reachable.
