@@ -43,3 +43,8 @@ most about 1 ms.
 Each build's batches were confirmed by their own store read, although one edge-log request acknowledges many builds. The
 reads now combine while one is in flight. This is off the critical path and meant to save CPU, but the builders' share
 (1.56 cores before and 1.57 after at 920 changes/s, one run each) did not show a gain.
+
+## Both changes on 32 cores
+
+`57c71f5` against `3f274a5`, `bench steady`, three alternating rounds: the mean build fell from 3.0, 2.4 and 2.5 ms to 1.2, 1.3
+and 1.4 ms, and the total median from 32.5 (steal 3.6 cores), 22.2 and 22.0 ms to 20.7, 21.2 and 21.3 ms.

@@ -27,5 +27,7 @@ the change is built once. The simulation sends hints too.
 
 The run without hints had a much busier host, so this does not establish a gain. In the runs with hints the median is
 no better than the baseline's 25.8 ms, although events then needed up to 8 ms in the change log where the baseline needed
-up to 2. An earlier comparison at a load average of 38 to 83 favoured no hints, 32 against 47 ms, and was noise too. Hints
-stay on because they remove a stage from the critical path, but a clean comparison is still owed.
+up to 2. An earlier comparison at a load average of 38 to 83 favoured no hints, 32 against 47 ms, and was noise too.
+
+A clean comparison, `bench steady` on `46d829b` in three alternating rounds without steal, gave p50 / p99 of 19.2 / 30,
+17.7 / 28 and 17.1 / 34 ms with hints, and 20.9 / 37, 20.9 / 36 and 19.3 / 39 ms without. Hints gain 2 to 3 ms and stay on.

@@ -44,13 +44,49 @@ One packed request in flight, with `flush.messages=1`: three to four times faste
 - `chattr +S` flushes only the segment and saves about 2 ms. Durability would then rest on a file
   attribute that no client can check, and that a replica loses when its directory is created again,
   so it is not used.
-- Not built: a Raft log among the roots, which would need one parallel flush, and recovery from a
-  lost tail. Both need an answer to a voter that returns with an old disk. The gap to the unsafe row,
-  about 2.5 ms, is what the second could gain.
+- A Raft log was built as a prototype only, and recovery from a lost tail not at all: see below.
 
 The real writer, in a JVM that had run for only 10 s, took 9.6 / 33 ms to the acknowledgement at
 1,000 batches/s on the same machine. That is twice the table's figure. On the busy machine it was 1 ms
 faster to 2.5 ms slower than a bare producer; the rest of the gap was not explained.
+
+## The flush inside the cluster
+
+`bench steady` on one warm cluster (`e58317a`, 32 cores), with the topic altered between windows of 12 s. p50 / p99 in ms.
+
+| | `flush.messages=1` | `chattr +S` | No flush (unsafe) |
+| --- | --- | --- | --- |
+| 920 changes/s, quietest of three runs: total | 14.3 / 24 | 13.4 / 25 | 10.3 / 21 |
+| The same: edge-log stage | 6.5 / 15 | 5.1 / 15 | 2.5 / 10 |
+| The same: device flushes a second | 7,626 | 3,586 | 2,477 |
+| The two runs on a contended host: total p50 | 23, 43 | 54, 41 | 15, 31 |
+| 100 changes/s, two quieter runs: total p50 | 12.8, 11.9 | 11.3, 11.4 | Not run |
+| 350 changes/s on 12 busy cores, two rounds: total p50 | 16.5, 18.2 | 13.8, 13.5 | 12.9, 11.4 |
+
+`chattr +S` stays rejected: it gains 1 to 4 ms and needs a broker wrapper that manages an inherited attribute. No flush with
+recovery was rejected on paper: a restarted node cannot know what it served, so it would have to wait until the store passes the
+database, open sweeps included. `num.replica.fetchers=16` gave medians of 17.8, 17.5 and 16.5 ms against 19.2, 17.7 and 17.1 with
+2, which is within the spread.
+
+## A Raft log
+
+Commit `3a64198` has the prototype (`benchmarks/raft-log-prototype`), and the next commit removes it. It times 200-byte entries
+from Poisson arrival until three processes have applied them: jraft 1.4.1 voters with fsync, or Kafka consumers. Alternating
+windows of 3 s on 32 cores without steal; p50 / p99 in ms.
+
+| | 1,000 entries/s | 100 entries/s |
+| --- | --- | --- |
+| Kafka, flushed | 5.1 / 15, 5.1 / 121, 6.2 / 11 | 4.4 / 9.2, 3.9 / 8.4 |
+| Kafka, not flushed (unsafe) | 2.4 / 5.4, 2.7 / 5.7, 2.7 / 6.5 | 2.5 / 6.6, 2.5 / 4.7 |
+| jraft, flushed | 2.3 / 12, 2.4 / 15, 2.2 / 4.2 | 2.6 / 14, 2.7 / 5.2 |
+
+Raft with a flush is as fast at the median as Kafka without one: it gains 3 to 4 ms at 1,000 entries/s, and no clear tail.
+jraft tells followers of a commit only with the next message, so the prototype forces a heartbeat. Apache Ratis 3.2 stalled in our
+trials on two cores; we did not find out why, and dropped it.
+
+It was not adopted. **Open problem:** Raft assumes that a voter keeps its log and its vote. One that returns with an old disk can
+help to elect a leader that lacks committed entries, and it cannot tell that its disk is old. It would have to rejoin as a learner
+under a new identity after every restart, with a separate rule for the restart of all three.
 
 ## Bulk data
 

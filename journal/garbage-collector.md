@@ -44,3 +44,7 @@ Shenandoah is the default. Its heap is ordinary memory, so it gets huge pages, a
 data is 30 to 60 MiB, so generations would gain little.
 
 The 200 ms episodes of these two runs were the second of the burst, when the cores were saturated, and not the disk.
+
+On 32 cores without steal (`bench steady`, `46d829b`, three alternating rounds of 9 s), p50 / p99 / p99.9 were 19.2 / 30 / 35,
+17.7 / 28 / 32 and 17.1 / 34 / 56 ms with Shenandoah, and 19.8 / 41 / 53, 20.0 / 30 / 43 and 18.0 / 28 / 39 ms with G1 at
+`MaxGCPauseMillis=5`. Shenandoah won the median in each round and the tail in two; the ranges overlap.

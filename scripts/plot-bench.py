@@ -19,7 +19,7 @@ def plot_load(axes: Any, reports: list[Any]) -> None:
         # float() also parses "Infinity", which matplotlib leaves out.
         latencies = [float(result[percentile + "_ms"]) for result in results]
         axes.plot(rates, latencies, marker="o", label=percentile)
-    axes.set(xscale="log", xlabel="saved changes/s", ylabel="latency, ms")
+    axes.set(xlabel="saved changes/s", ylabel="latency, ms")
 
 
 def plot_timeline(axes: Any, reports: list[Any]) -> None:
