@@ -36,6 +36,7 @@ final class SignedUpdater {
   private final long zoneId;
   private final TSIG key;
   private final Queue<byte[]> savedMessages = EvictingQueue.create(REPLAYABLE_COUNT);
+  private long sentCount;
   private long savedCount;
 
   SignedUpdater(Clients clients, String domain) throws IOException, InterruptedException {
@@ -61,11 +62,11 @@ final class SignedUpdater {
 
   void sendUpdate(RandomGenerator random) throws IOException, InterruptedException {
     Update update = new Update(Name.fromString(domain));
-    update.replace(Name.fromString("last." + domain), Type.TXT, 60, "u" + savedCount);
+    update.replace(Name.fromString("last." + domain), Type.TXT, 60, "u" + ++sentCount);
     update.setTSIG(key);
     byte[] message = update.toWire(Message.MAXLENGTH);
     Retries.waitUntil(
-        "NOERROR for update number=" + savedCount,
+        "NOERROR for update number=" + sentCount,
         Retries.RECOVERY_TIMEOUT,
         () -> sendMessage(random, message) == Rcode.NOERROR);
     savedCount++;
@@ -77,19 +78,19 @@ final class SignedUpdater {
     }
   }
 
-  /** Compares the zone's version with the number of distinct messages. */
+  /** Compares the zone's version with the number of messages. An abandoned one may be saved. */
   void checkVersion() throws IOException, InterruptedException {
     long version =
         Retries.callUntilSuccess(
             () -> clients.database().readVersion(clients.database().findShard(zoneId), domain));
     clients.history().appendEvent(new Count("signed_updates", savedCount));
-    if (version != savedCount + 1) {
+    if (version > sentCount + 1 || version < savedCount + 1) {
       clients
           .history()
           .appendViolation(
-              version > savedCount + 1 ? Promise.NO_REPLAY : Promise.DURABLE,
-              "domain=%s has version=%d after its creation and updateCount=%d"
-                  .formatted(domain, version, savedCount));
+              version > sentCount + 1 ? Promise.NO_REPLAY : Promise.DURABLE,
+              "domain=%s has version=%d after its creation, sentCount=%d and savedCount=%d"
+                  .formatted(domain, version, sentCount, savedCount));
     }
   }
 
