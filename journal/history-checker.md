@@ -19,7 +19,7 @@ the same kind, zone and setting names are never in doubt at the same time.
 
 ## Planted bugs
 
-`PlantedBugTest` has 14 proxy bugs and one unannounced builder restart. All are caught now. At
+`PlantedBugTest` has 16 proxy bugs and one unannounced builder restart. All are caught now. At
 first, a sweep reported as `in_sync` was missed, because the readers had stopped before the import
 ended. Readers now outlive the writers, and every sampled name is read after each claim.
 
@@ -60,10 +60,11 @@ cluster and the checker nearly saturate. "Before" and "after" refer to the overl
 | 13 | 2 cores of B, after, `--small`, no faults, 100 writes/s | 0 | 11,393 | No violation; p99 7.9 s |
 | 41 to 44 | B, commit 997d4b0; API and builder, edge with 2 relays, log, database | 30 | 427,596 | No violation |
 
-The failures after the overload fix are open, and `PromisesTest` fails on two such cores. In each of
-them the CPUs were saturated from a cold start, and retries after the 2 s client timeout kept them
+`PromisesTest` then failed on two such cores (see [two cores](two-cores.md)). In each failure after
+the overload fix the CPUs were saturated from a cold start, and retries after the 2 s client timeout kept them
 so: about half of the timed-out attempts were committed anyway. The fix raised the acknowledged
-writes elevenfold on 8 cores, and did not help on 2.
+writes elevenfold on 8 cores, and did not help on 2. The ISOLATION figures above include the checker's own
+queues: see [the checker measured itself](#the-checker-measured-itself).
 
 Visible p99 in the window of one fault, on B at 300 writes/s, mostly one sample of each:
 
@@ -119,3 +120,82 @@ fault did not retry its set-up request. It also raised a false EXACT violation b
 to a zone creation that was sent after the version had been read; c4dc911 bounds the choice by
 reads, and both histories then passed that check. No limit, rate or seed changed. The two tests
 that CI runs ignore ISOLATION in runs without a planted bug, because tests assert no latency.
+
+## The checker measured itself
+
+Seed 15 again, with 10,000 writes/s offered to six busy cores that also ran the cluster. A separate
+Python process timed 220 edits of its own on the giant's partition. One run each.
+
+| Checker | Its p99 beside a rebuild | The separate client's p99 | Saved writes in 70 s |
+| --- | --- | --- | --- |
+| Timed edits share virtual threads and one HTTP client with 2,500 writers; each edit polls each node | 34.8 s | 0.90 s | 40,268 |
+| They have platform threads and their own client; one poller for each node and domain | 0.99 s | 0.91 s | 53,123 |
+
+The two changes were not measured apart. The saved writes show that such a run is no test at
+10,000 changes/s: most attempts time out in the checker or are never started.
+
+The limit stayed at 10 s, and two things became stricter. Without a fault, a node that does not
+answer counts as behind; before, it was skipped. And an edit counts if it overlaps a rebuild at all:
+a 4 s run on two cores had no edit that started during one, and missed `BLOCK_NEIGHBORS`.
+Tests assert no latency, so `BuilderTest` asserts the order instead: a neighbor's changes are served
+while the sweep is still open. No bug was planted for that test.
+
+## After the priority lane and parallel frames
+
+No fault made a relay lag, no import lay between 5 and 30,000 names, and a digest or an audit could
+repair a wrong key before any read saw it. The relay faults, the medium domain, NO_DRIFT and NO_REPLAY
+close those gaps. The default 48 domains are too few for a frame on several threads, which needs 96
+batches, so most runs below use 400 to 1,000; no counter shows how often that path ran.
+
+Real bugs, patched into temporary copies of the jars and run with the relay faults:
+
+| Patch | Violations |
+| --- | --- |
+| Priority batches skip the parent guard | EXACT 6, IN_SYNC 10 |
+| A relay skips its start-up barrier | MONOTONIC 166, IN_SYNC 222, NO_EARLY_DENIAL 41 |
+| Change status ignores a relay that is ahead of its log | IN_SYNC 316. A first run with one fault on saturated cores missed it |
+| A relay that is ahead of its log takes part in digests | **Missed** in two runs. So only the proxy's bug has shown that NO_DRIFT can fail |
+
+| Seed | Commit | Machines | Faults | Saved writes | Priority batches | Result |
+| --- | --- | --- | --- | --- | --- | --- |
+| 51, 52 | Before 2c09e3e | 6 cores of A; 2 roots, 3 relays | 4 | 49,418 | 3,226 | No violation |
+| 53 | c3765dd | 9 cores of A; 2 relays, 2 shards | 4 | 116,517 | 1,023 | No violation |
+| 54 | d14938a | B; 2 relays, 2 shards | 4 | 211,518 | 578 | No violation |
+| 55 | d14938a | B; 2 roots, 3 relays, relay faults | 4 | 87,716 | 6,762 | No violation |
+| 56 | d14938a | B; 500 writes/s, with 322 replies of 429 | 4 | 236,523 | 0 | No violation |
+| 60 | c3765dd | Separate; links of 4 Mbit/s; 1,000 writes/s | 0 | 68,320 | 11 | No violation; p99 274 ms beside a rebuild |
+| 61 | d14938a | Separate; links of 1.5 Mbit/s, then 10 | 103 | 229,184 | 55,221 | RECOVERY 8,802, and a false NO_REPLAY |
+| 62 | 4cb380a | Separate; links of 1.5 Mbit/s for 56 s without faults, then 5 | 99 | 225,552 | 64,625 | No violation |
+| 57 | 6023c04 | 14 cores of A; 2 relays; database, coordinator and edge | 11 | 90,130 | 2,911 | No violation |
+
+A small machine yields few faults: on saturated cores, waiting for `local status` to report every node
+ready took up to 3 minutes for each.
+
+| Fault on separate machines | Seed 61 | Seed 62 |
+| --- | --- | --- |
+| Kill, or restart | 16 | 26 |
+| Pause | 23 | 14 |
+| Partition; one-way | 13; 13 | 2; 11 |
+| Slow disk; full disk | 4; 3 | 3; 2 |
+| Clock step of 30 s or 1 h | 7 | 10 |
+| Empty disk; old disk | 3; 9 | 5; 14 |
+| Power loss of one node | 12 | 8 |
+| Power loss of all brokers, all roots, all databases, everything | 0 | 4 |
+
+Seed 61 was drawn at random throughout. The last 30 faults of seed 62 followed a list, so that
+a database, broker or etcd node lost its disk only while its peers were healthy. Seed 62 partitioned
+no database node, and passed although the cause of seed 61's outage was not yet fixed.
+
+| Finding | Cause | Fix |
+| --- | --- | --- |
+| On 1.5 Mbit/s, with an edge log of 0.7 to 1 Mbit/s, a relay left its parent every 6 s and fell minutes behind. The cap was raised to 10 Mbit/s after 6.5 minutes, so that the rest of the run had relays to check | The 1.2 s timeout counted whole messages, and each reconnection discarded the bytes in flight | 4cb380a: two relays then timed out once in 56 s, and before that 7 times in 63 s |
+| A shard had no primary for 6 minutes, until `force-promotion` | A paused primary was rewinding when its successor was partitioned. The successor stepped down, which restarts PostgreSQL and drops the guard's caught-up marker. The guard then needed all three nodes | 6023c04 keeps the marker until the node restarts. After killing a standby and pausing etcd for 8 s, there was no primary in 35 s before, and one after 2 s now |
+| The rewinding node never rejoined | Patroni removes the data after a failed `pg_rewind` only if the primary is reachable. Otherwise it starts the half-rewound directory | 6023c04 copies the primary again. Checked once by killing the primary during a real `pg_rewind`: all nodes returned, with every row |
+| `local status` called a working broker not ready for 3 minutes | On busy cores, class loading used up the probe's 2 s | 3897add |
+
+The false NO_REPLAY was the checker's error: it abandoned one update during the outage, and did not
+allow for its being saved. The zone's 903 updates had 903 distinct request ids.
+
+No fault test's limits, timing, workload or seed changed between 3560fde and this check, which added
+6 writes and 4 reads a node each second to the default workload. With fewer than one core for two nodes,
+05740ea triples the builders' session to 6 s, so a pause of 4 to 9 s no longer always replaces a builder there.
