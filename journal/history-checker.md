@@ -194,7 +194,9 @@ no database node, and passed although the cause of seed 61's outage was not yet 
 | `local status` called a working broker not ready for 3 minutes | On busy cores, class loading used up the probe's 2 s | 3897add |
 
 The false NO_REPLAY was the checker's error: it abandoned one update during the outage, and did not
-allow for its being saved. The zone's 903 updates had 903 distinct request ids.
+allow for its being saved. The zone's 903 updates had 903 distinct request ids. In one run of
+`PlantedBugTest`, two checkers reported DURABLE and NO_REPLAY because they started in the same
+microsecond and so shared their domains: the API's log had 17 suffixes for 18 runs. The suffix is now random.
 
 No fault test's limits, timing, workload or seed changed between 3560fde and this check, which added
 6 writes and 4 reads a node each second to the default workload. With fewer than one core for two nodes,

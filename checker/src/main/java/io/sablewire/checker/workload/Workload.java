@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.SplittableRandom;
+import java.util.UUID;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
@@ -60,7 +61,7 @@ public final class Workload {
   private final Writer writer;
   private final Observer observer;
   private final OperationGenerator generator = new OperationGenerator();
-  private final String suffix = "." + History.readClock() + ".checker.test.";
+  private final String suffix = "." + UUID.randomUUID() + ".checker.test.";
   private final List<Domain> allDomains = new ArrayList<>();
   private final List<Domain> smallDomains = new ArrayList<>();
   private final List<Domain> neighbors = new ArrayList<>();
