@@ -59,7 +59,7 @@ took 8 s and the p99 was 57 ms.
 
 ## Sampling, and polling from the send
 
-Polling for every change reached the cap of 40,000 queries a second. It also began at the reply, which hints let a change
+Polling for every change sent up to 40,000 queries a second. It also began at the reply, which hints let a change
 overtake. Polling now starts at the send, for at most 250 changes a second of each stream. An observation can still only be
 late, and peers get the same treatment. The cost is that untimed changes are checked only by the read-back and `verify`. The
 effect on latency was not measured by itself.
