@@ -108,7 +108,12 @@ class AuthenticationTest {
 
   @Test
   void storesOnlyHashAndRevokesTokenOnEveryNode() throws Exception {
-    TestCluster cluster = TestCluster.getSharedDefault();
+    try (TestCluster cluster = TestCluster.start()) {
+      assertTokenIsHashedAndRevocable(cluster);
+    }
+  }
+
+  private static void assertTokenIsHashedAndRevocable(TestCluster cluster) throws Exception {
     RawClient operator = RawClient.createOperator(cluster, 0);
     String path = "/v1/accounts/revoker/tokens";
     JsonNode created = operator.send("POST", path, "{'description':'ci'}").expectStatus(201);

@@ -41,7 +41,7 @@ public final class TestCluster implements AutoCloseable {
 
   private static final Supplier<TestCluster> SHARED_SMALL =
       Suppliers.memoize(() -> start("--small"));
-  private static final Supplier<TestCluster> SHARED_DEFAULT = Suppliers.memoize(() -> start());
+
   private static final AtomicInteger DOMAIN_COUNTER = new AtomicInteger();
 
   private final PortRange ports;
@@ -59,11 +59,6 @@ public final class TestCluster implements AutoCloseable {
   /** Returns the shared cluster with one node of each role. Do not close it. */
   public static TestCluster getSharedSmall() {
     return SHARED_SMALL.get();
-  }
-
-  /** Returns the shared cluster that {@code local up} starts by default. Do not close it. */
-  public static TestCluster getSharedDefault() {
-    return SHARED_DEFAULT.get();
   }
 
   /** Starts a private cluster with the flags of {@code local up}, such as --small --builders=2. */
