@@ -75,3 +75,7 @@ load: the checker measured a p99 of 23 s beside a rebuild in that run.
 A later pair of runs gave 10,556 saved writes with a saved p99 of 41 s, and again no failover in 120 s.
 `bin/test` took 27 minutes on two cores, twice. `PromisesTest` passed both times, in 274 and 228 s. In the
 second run `PlantedBugTest` missed its blocked neighbors; the cause was not established.
+
+A later full run on 4cb380a failed `PromisesTest`: 41,132 writes timed out, and clients were still failing after 3 minutes. An
+earlier test had left an idle default cluster running on the same two cores, and the machine's other cores were busy. That test
+now stops its cluster. The collapse under CPU starvation itself is not fixed.
