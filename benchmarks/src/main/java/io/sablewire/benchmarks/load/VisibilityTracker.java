@@ -6,11 +6,9 @@ import io.sablewire.benchmarks.load.QuerySocket.Query;
 import io.sablewire.benchmarks.load.QuerySocket.SentQuery;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
@@ -20,11 +18,10 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.locks.LockSupport;
 import org.xbill.DNS.Message;
 import org.xbill.DNS.Rcode;
-import org.xbill.DNS.Section;
 
 /**
- * Polls DNS servers until each change is visible on every node that answers, and checks every
- * answer. A reported time is never earlier than the true one. One thread owns all state.
+ * Polls DNS servers until each change is visible on every node that answers. A reported time is
+ * never earlier than the true one. One thread owns all state.
  */
 final class VisibilityTracker implements AutoCloseable {
   /** The poll interval grows to keep polling near this rate, however many changes are pending. */
@@ -41,12 +38,9 @@ final class VisibilityTracker implements AutoCloseable {
    */
   private static final long RESEND_NANOS = Duration.ofMillis(50).toNanos();
 
-  private static final long SILENCE_NANOS = Duration.ofSeconds(2).toNanos();
-  private static final long RECHECK_INTERVAL_NANOS = Duration.ofMillis(2).toNanos();
   private static final long LOOP_PARK_NANOS = 50_000;
   private static final long IDLE_PARK_NANOS = 200_000;
   private static final int MAX_POLLS_PER_ITERATION = 32;
-  private static final int MAX_RECHECK_CANDIDATES = 100_000;
 
   /** A write that is awaited on {@code requiredNodeCount} nodes. */
   private static final class Watch {
@@ -74,27 +68,18 @@ final class VisibilityTracker implements AutoCloseable {
     }
   }
 
-  private static final class NodeState {
-    long minRoundTripNanos = Long.MAX_VALUE;
-    long lastAnswerNanos = System.nanoTime();
-  }
-
   private final ProbeSettings settings;
   private final Findings findings;
   private final QuerySocket<Watch> socket;
-  private final List<NodeState> nodes;
+  private final NodeMonitor<Watch> monitor;
+  private final int nodeCount;
   private final boolean hasRemoteNodes;
   // Bounded by the driver's limit on outstanding changes.
   private final Queue<Watch> newWatches = new ConcurrentLinkedQueue<>();
   private final PriorityQueue<Watch> pollQueue =
       new PriorityQueue<>(Comparator.comparingLong(watch -> watch.nextPollNanos));
-  // A random sample of watches. They are queried again to find regressions and silent nodes.
-  private final List<Watch> recheckCandidates = new ArrayList<>();
-  private final BitSet silentNodes = new BitSet();
   private final SplittableRandom random = new SplittableRandom(0);
   private final Thread thread;
-  private long nextRecheckNanos = System.nanoTime();
-  private int recheckNodeIndex;
   private int pendingCount;
   private volatile boolean isClosed;
 
@@ -102,7 +87,8 @@ final class VisibilityTracker implements AutoCloseable {
     this.settings = settings;
     this.findings = findings;
     socket = new QuerySocket<>(settings.nodes());
-    nodes = settings.nodes().stream().map(_ -> new NodeState()).toList();
+    monitor = new NodeMonitor<>(settings, findings, socket);
+    nodeCount = settings.nodes().size();
     hasRemoteNodes =
         settings.nodes().stream().anyMatch(node -> !node.getAddress().isLoopbackAddress());
     thread = Thread.ofPlatform().daemon().name("visibility-tracker").unstarted(this::runLoop);
@@ -138,7 +124,7 @@ final class VisibilityTracker implements AutoCloseable {
           addWatch(watch);
         }
         long nowNanos = System.nanoTime();
-        recheckNextNode(nowNanos);
+        monitor.recheckNextNode(nowNanos);
         int pollCount = 0;
         while (pollCount < MAX_POLLS_PER_ITERATION
             && !pollQueue.isEmpty()
@@ -156,37 +142,13 @@ final class VisibilityTracker implements AutoCloseable {
   }
 
   private void addWatch(Watch watch) {
-    if (watch.requiredNodeCount == nodes.size()) {
-      watch.history.startRegressionChecks(nodes.size());
+    if (watch.requiredNodeCount == nodeCount) {
+      watch.history.startRegressionChecks(nodeCount);
     }
-    watch.nextNodeIndex = random.nextInt(nodes.size());
+    watch.nextNodeIndex = random.nextInt(nodeCount);
     pendingCount++;
     pollQueue.add(watch);
-    if (recheckCandidates.isEmpty()) {
-      nodes.forEach(node -> node.lastAnswerNanos = System.nanoTime());
-    }
-    if (recheckCandidates.size() < MAX_RECHECK_CANDIDATES) {
-      recheckCandidates.add(watch);
-    } else {
-      recheckCandidates.set(random.nextInt(MAX_RECHECK_CANDIDATES), watch);
-    }
-  }
-
-  private void recheckNextNode(long nowNanos) throws IOException {
-    if (recheckCandidates.isEmpty() || nowNanos - nextRecheckNanos < 0) {
-      return;
-    }
-    // Each node gets at least ten queries within the silence limit.
-    nextRecheckNanos =
-        nowNanos + Math.min(RECHECK_INTERVAL_NANOS, SILENCE_NANOS / 10 / nodes.size());
-    recheckNodeIndex = (recheckNodeIndex + 1) % nodes.size();
-    if (nowNanos - nodes.get(recheckNodeIndex).lastAnswerNanos > SILENCE_NANOS
-        && !silentNodes.get(recheckNodeIndex)) {
-      silentNodes.set(recheckNodeIndex);
-      findings.add(Kind.NODE_NOT_ANSWERING, "node=" + settings.nodes().get(recheckNodeIndex));
-    }
-    Watch watch = recheckCandidates.get(random.nextInt(recheckCandidates.size()));
-    socket.sendQuery(watch.query, recheckNodeIndex, watch);
+    monitor.addRecheckCandidate(watch.query, watch);
   }
 
   private void pollNodes(Watch watch, long nowNanos) throws IOException {
@@ -201,7 +163,7 @@ final class VisibilityTracker implements AutoCloseable {
     int queryCount = 1;
     if (watch.confirmedNodes.isEmpty() && (!hasRemoteNodes || watch.requiredNodeCount == 1)) {
       // While any one node lacks the change, so does the slowest: one query per interval suffices.
-      watch.nextNodeIndex = (watch.nextNodeIndex + 1) % nodes.size();
+      watch.nextNodeIndex = (watch.nextNodeIndex + 1) % nodeCount;
       sendPoll(watch, watch.nextNodeIndex);
     } else {
       queryCount = queryUnconfirmedNodes(watch);
@@ -217,8 +179,8 @@ final class VisibilityTracker implements AutoCloseable {
 
   private int queryUnconfirmedNodes(Watch watch) throws IOException {
     int queryCount = 0;
-    for (int i = 0; i < nodes.size(); i++) {
-      if (!watch.confirmedNodes.get(i) && !silentNodes.get(i)) {
+    for (int i = 0; i < nodeCount; i++) {
+      if (!watch.confirmedNodes.get(i) && !monitor.isSilent(i)) {
         sendPoll(watch, i);
         queryCount++;
       }
@@ -242,28 +204,16 @@ final class VisibilityTracker implements AutoCloseable {
       return; // A node that is catching up does not count as answering.
     }
     int nodeIndex = sent.nodeIndex();
-    NodeState node = nodes.get(nodeIndex);
-    node.lastAnswerNanos = receivedNanos;
-    node.minRoundTripNanos = Math.min(node.minRoundTripNanos, receivedNanos - sent.sentNanos());
-    silentNodes.clear(nodeIndex);
-
     Watch watch = sent.context();
     watch.unansweredPolls.remove(nodeIndex);
-    RegisterHistory history = watch.history;
-    int ordinal = history.decodeOrdinal(response, settings.isFreshData());
-    if (ordinal == RegisterHistory.WRONG_ANSWER) {
-      reportAnswer(Kind.WRONG_ANSWER, sent, response);
-    } else if (history.recordAnswer(nodeIndex, ordinal, sent.sentNanos(), receivedNanos)) {
-      reportAnswer(Kind.REGRESSION, sent, response);
-    }
+    int ordinal = monitor.checkAnswer(watch.history, sent, response, receivedNanos);
     if (watch.isComplete || ordinal < watch.ordinal || watch.confirmedNodes.get(nodeIndex)) {
       return;
     }
+    long roundTripNanos = monitor.getMinRoundTripNanos(nodeIndex);
     // The node answered at least a one-way delay ago. The change took another to reach it.
     long delayNanos =
-        settings.subtractsNetworkDelay()
-            ? node.minRoundTripNanos
-            : hasRemoteNodes ? node.minRoundTripNanos / 2 : 0;
+        settings.subtractsNetworkDelay() ? roundTripNanos : hasRemoteNodes ? roundTripNanos / 2 : 0;
     watch.visibleNanos = Math.max(watch.visibleNanos, receivedNanos - delayNanos);
     watch.confirmedNodes.set(nodeIndex);
     if (!completeIfVisible(watch) && !hasRemoteNodes && watch.confirmedNodes.cardinality() == 1) {
@@ -271,25 +221,11 @@ final class VisibilityTracker implements AutoCloseable {
     }
   }
 
-  private void reportAnswer(Kind kind, SentQuery<Watch> sent, Message response) {
-    findings.add(
-        kind,
-        "%s node=%s rcode=%s answer=%s"
-            .formatted(
-                sent.context().history.register,
-                settings.nodes().get(sent.nodeIndex()),
-                Rcode.string(response.getRcode()),
-                response.getSection(Section.ANSWER)));
-  }
-
   private boolean completeIfVisible(Watch watch) {
     int confirmedCount = watch.confirmedNodes.cardinality();
-    long excludedCount =
-        silentNodes.isEmpty()
-            ? 0
-            : silentNodes.stream().filter(i -> !watch.confirmedNodes.get(i)).count();
+    long excludedCount = monitor.countSilentNodesExcept(watch.confirmedNodes);
     if (confirmedCount == 0
-        || confirmedCount < Math.min(watch.requiredNodeCount, nodes.size() - excludedCount)) {
+        || confirmedCount < Math.min(watch.requiredNodeCount, nodeCount - excludedCount)) {
       return false;
     }
     completeWatch(watch, watch.visibleNanos - watch.startNanos);

@@ -1,6 +1,5 @@
 package io.sablewire.benchmarks.report;
 
-import com.google.common.base.Ascii;
 import io.sablewire.cli.launch.Role;
 import java.io.PrintWriter;
 import java.util.LinkedHashMap;
@@ -61,15 +60,10 @@ public final class ClusterUsage {
       }
     }
     report.addDetail("nodes", nodes);
-    cpuSeconds.forEach(
-        (role, total) ->
-            report.addMetric(Ascii.toLowerCase(role.name()) + "_cores", total / seconds));
+    cpuSeconds.forEach((role, total) -> report.addMetric(role + "_cores", total / seconds));
     for (Role role : List.of(Role.API, Role.BUILDER, Role.EDGE)) {
       Optional.ofNullable(peakRssBytes.get(role))
-          .ifPresent(
-              bytes ->
-                  report.addMetric(
-                      Ascii.toLowerCase(role.name()) + "_peak_rss_mib", bytes / MEBIBYTE));
+          .ifPresent(bytes -> report.addMetric(role + "_peak_rss_mib", bytes / MEBIBYTE));
     }
   }
 }

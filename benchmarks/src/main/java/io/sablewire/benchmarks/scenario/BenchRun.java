@@ -203,12 +203,12 @@ public final class BenchRun implements AutoCloseable {
     }
     logProgress("verifying");
     long startNanos = System.nanoTime();
-    CommandResult result = sablewire.getController().runCommand("verify");
-    for (int attempt = 1;
-        attempt < MAX_VERIFY_ATTEMPTS && result.exitCode() == VERIFY_EXIT_STILL_CHANGING;
-        attempt++) {
+    CommandResult result;
+    int attemptCount = 0;
+    do {
       result = sablewire.getController().runCommand("verify");
-    }
+    } while (result.exitCode() == VERIFY_EXIT_STILL_CHANGING
+        && ++attemptCount < MAX_VERIFY_ATTEMPTS);
     report.addMetric("verify_s", Window.since(startNanos).getSeconds());
     report.addMetric("verify_exit_code", result.exitCode());
     if (result.exitCode() != 0) {

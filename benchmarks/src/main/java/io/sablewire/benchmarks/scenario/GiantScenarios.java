@@ -132,13 +132,13 @@ final class GiantScenarios {
       run.report.addResult(
           stream.getName() + "_p50_ms", stream.getVisibility().summarize(window).p50Ms());
     }
+    int flipCount =
+        driver.getStreams().stream()
+            .mapToInt(stream -> stream.getReplies().summarize(window).count())
+            .min()
+            .orElseThrow();
     zones.forEach(
         (name, zone) -> {
-          int flipCount =
-              driver.getStreams().stream()
-                  .mapToInt(stream -> stream.getReplies().summarize(window).count())
-                  .min()
-                  .orElseThrow();
           // Builds merge flips, so a quarter as many builds as flips excludes the initial import.
           List<JsonNode> builds =
               fetchBuilds(sablewire, zone).limit(Math.max(1, flipCount / 4)).toList();

@@ -164,7 +164,7 @@ final class LoadScenarios {
 
   private static long[] fetchBatchCounts(BenchRun run, List<SeededZone> zones) {
     return run.target instanceof SablewireTarget sablewire
-        ? zones.stream().mapToLong(sablewire::fetchBatchCount).toArray()
+        ? zones.stream().mapToLong(sablewire.getAdminEndpoints()::fetchBatchCount).toArray()
         : new long[0];
   }
 }

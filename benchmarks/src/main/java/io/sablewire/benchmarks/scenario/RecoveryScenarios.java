@@ -46,7 +46,7 @@ final class RecoveryScenarios {
         run.dataset.streamZones().parallel().mapToLong(SeededZone::recordCount).sum());
     run.logProgress("filling the store");
     startNanos = System.nanoTime();
-    sablewire.backfillStore();
+    sablewire.getAdminEndpoints().backfillStore();
     run.report.addResult("backfill_s", Window.since(startNanos).getSeconds());
     run.waitUntilDatasetServed();
     if (run.options.recordCount != null) {
@@ -76,13 +76,7 @@ final class RecoveryScenarios {
     SeededZone giant = LargeZone.load(run, LargeZone.defineGiant(run)).zone();
     String name = "restored." + giant.name();
     String target = System.nanoTime() + ".example.";
-    sablewire.waitUntilInSync(
-        giant,
-        sablewire
-            .getClient()
-            .editRRsets(
-                sablewire.getZoneId(giant), List.of(RRsetEdit.replace(name, "PTR", 60, target)))
-            .join());
+    sablewire.applyEdits(giant, List.of(RRsetEdit.replace(name, "PTR", 60, target)));
     controller.runLocal("stop", edge.name());
     Path dataDirectory = Path.of(edge.dataDirectory());
     MoreFiles.deleteDirectoryContents(dataDirectory, RecursiveDeleteOption.ALLOW_INSECURE);

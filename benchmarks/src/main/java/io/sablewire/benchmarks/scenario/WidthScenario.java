@@ -110,7 +110,7 @@ final class WidthScenario {
             .mapToObj(
                 i -> RRsetEdit.replace("width" + i + "." + zone.name(), "TXT", 60, "v" + value))
             .toList();
-    sablewire.waitUntilInSync(zone, client.editRRsets(sablewire.getZoneId(zone), edits).join());
+    sablewire.applyEdits(zone, edits);
   }
 
   private void createAndDeleteZone() {

@@ -1,6 +1,7 @@
 package io.sablewire.benchmarks.system;
 
 import com.google.common.base.Splitter;
+import io.sablewire.cli.launch.Commands;
 import io.sablewire.runtime.UsageException;
 import java.io.File;
 import java.io.IOException;
@@ -28,12 +29,6 @@ public final class Programs {
 
   /** Returns the output of {@code command}, which must exit with code 0. */
   public static String runProgram(List<String> command) throws IOException, InterruptedException {
-    Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
-    String output = process.inputReader().readAllAsString();
-    if (process.waitFor() != 0) {
-      throw new IOException(
-          "%s failed with exitCode=%d: %s".formatted(command, process.exitValue(), output));
-    }
-    return output;
+    return Commands.run(command, "");
   }
 }

@@ -7,30 +7,23 @@ import io.sablewire.benchmarks.data.SeededZone;
 import io.sablewire.benchmarks.data.ZoneFileStream;
 import io.sablewire.benchmarks.load.ChangeWriter;
 import io.sablewire.cli.client.ApiClient;
-import io.sablewire.cli.client.ApiRequest;
 import io.sablewire.cli.client.ClientOptions;
 import io.sablewire.cli.client.DnsProbe;
+import io.sablewire.cli.client.RRsetEdit;
 import io.sablewire.cli.demo.ClusterController;
 import io.sablewire.cli.launch.Role;
 import io.sablewire.cli.local.ClusterFile;
-import io.sablewire.cli.local.ClusterFile.NodeEntry;
 import io.sablewire.zonedb.ZoneDatabase;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetSocketAddress;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
-import org.xbill.DNS.TSIG;
 
 /** A Sablewire cluster, written through its HTTP API or, for timed changes, through RFC 2136. */
 public final class SablewireTarget implements Target {
   private static final Duration BUILD_TIMEOUT = Duration.ofHours(2);
-  private static final Duration BACKFILL_POLL_INTERVAL = Duration.ofMillis(250);
 
   /** More zones are copied into the database and backfilled, which is faster. */
   private static final int MAX_API_SEEDED_ZONES = 100_000;
@@ -46,8 +39,7 @@ public final class SablewireTarget implements Target {
   private final boolean isFreshData;
   private final boolean usesDnsUpdate;
   private final int connectionsPerNode;
-  private final Set<String> accounts = ConcurrentHashMap.newKeySet();
-  private final Map<String, JsonNode> tsigKeys = new ConcurrentHashMap<>();
+  private final UpdateWriterFactory updateWriters;
 
   /** Takes ownership of {@code controller}. */
   public SablewireTarget(
@@ -67,6 +59,7 @@ public final class SablewireTarget implements Target {
             ClientOptions.DEFAULT
                 .withTimeouts(Duration.ofMinutes(1), Duration.ofMinutes(5))
                 .withRetries(true, true));
+    updateWriters = new UpdateWriterFactory(cluster, client);
     isFreshData = loadZoneIds() == 0;
   }
 
@@ -93,7 +86,7 @@ public final class SablewireTarget implements Target {
     dataset
         .streamZones()
         .limit(Dataset.ACCOUNT_COUNT)
-        .forEach(zone -> accounts.add(zone.account()));
+        .forEach(zone -> updateWriters.addAccount(zone.account()));
     if (dataset.streamZones().allMatch(zoneIds::containsZone)) {
       return;
     }
@@ -101,58 +94,20 @@ public final class SablewireTarget implements Target {
       new ApiSeeder(client, zoneIds).seedZones(dataset);
     } else {
       copyDatasetToDatabase();
-      backfillStore();
+      getAdminEndpoints().backfillStore();
     }
   }
 
-  /** Seeds the database only. Follow it with {@link #backfillStore}. */
+  /** Seeds the database only. Follow it with {@link AdminEndpoints#backfillStore}. */
   public void copyDatasetToDatabase() throws IOException, InterruptedException {
     try (ZoneDatabase database = ZoneDatabase.open(cluster.databaseUrls())) {
       new DatabaseSeeder(database, dataset, zoneIds).seedZones();
     }
   }
 
-  /** Requests a backfill pass from each builder that runs none, and blocks until all have ended. */
-  public void backfillStore() throws InterruptedException {
-    List<NodeEntry> builders = cluster.findNodes(Role.BUILDER);
-    for (NodeEntry builder : builders) {
-      try (ApiClient adminClient = createAdminClient(builder)) {
-        // A builder serves its metrics before it has registered the backfill route.
-        ApiRequest readiness = ApiRequest.get("/ready");
-        adminClient.send(readiness).join().requireSuccess(readiness);
-        if (!isBackfillRunning(adminClient)) {
-          ApiRequest request = new ApiRequest("POST", "/v1/backfill", null);
-          adminClient.send(request).join().requireSuccess(request);
-        }
-      }
-    }
-    for (NodeEntry builder : builders) {
-      try (ApiClient adminClient = createAdminClient(builder)) {
-        while (isBackfillRunning(adminClient)) {
-          Thread.sleep(BACKFILL_POLL_INTERVAL);
-        }
-      }
-    }
-  }
-
-  private static boolean isBackfillRunning(ApiClient adminClient) {
-    return adminClient
-        .send(ApiRequest.get("/metrics"))
-        .join()
-        .body()
-        .contains("\nsablewire_backfill_running 1");
-  }
-
-  private ApiClient createAdminClient(NodeEntry node) {
-    return ApiClient.forCluster(
-        cluster,
-        List.of(Objects.requireNonNull(node.adminUrl())),
-        ClientOptions.DEFAULT.withTimeouts(Duration.ofMinutes(1), Duration.ofMinutes(5)));
-  }
-
   @Override
   public void createZone(SeededZone zone) {
-    accounts.add(zone.account());
+    updateWriters.addAccount(zone.account());
     new ApiSeeder(client, zoneIds).createZone(zone).join();
   }
 
@@ -174,6 +129,11 @@ public final class SablewireTarget implements Target {
     }
   }
 
+  /** Saves {@code edits} and waits until they are in sync. */
+  public void applyEdits(SeededZone zone, List<RRsetEdit> edits) {
+    waitUntilInSync(zone, client.editRRsets(getZoneId(zone), edits).join());
+  }
+
   public void waitUntilInSync(SeededZone zone, long version) {
     client.waitUntilInSync(getZoneId(zone), version, BUILD_TIMEOUT);
   }
@@ -192,7 +152,7 @@ public final class SablewireTarget implements Target {
   @Override
   public ChangeWriter openWriter(Duration requestTimeout) throws IOException {
     if (usesDnsUpdate) {
-      return openUpdateWriter(requestTimeout);
+      return updateWriters.openWriter(requestTimeout);
     }
     ClientOptions options =
         ClientOptions.DEFAULT
@@ -201,45 +161,8 @@ public final class SablewireTarget implements Target {
     return new HttpChangeWriter(createClient(cluster.apiUrls(), options), zoneIds);
   }
 
-  /** Creates a TSIG key for the account of each zone that exists so far. */
-  private ChangeWriter openUpdateWriter(Duration requestTimeout) throws IOException {
-    Map<String, TSIG> keys = new HashMap<>();
-    for (String account : accounts) {
-      JsonNode key =
-          tsigKeys.computeIfAbsent(
-              account,
-              _ -> client.fetchJson(new ApiRequest("POST", getKeysPath(account), Map.of())).join());
-      keys.put(
-          account,
-          new TSIG(
-              TSIG.HMAC_SHA256, key.required("name").asText(), key.required("secret").asText()));
-    }
-    List<InetSocketAddress> servers =
-        cluster.findNodes(Role.API).stream()
-            .map(
-                node ->
-                    DnsProbe.parseAddress(
-                        Objects.requireNonNull(
-                            node.dnsUpdateAddress(), "An API node has no dns_update_address")))
-            .toList();
-    return new UpdateChangeWriter(
-        servers, zone -> Objects.requireNonNull(keys.get(zone.account())), requestTimeout);
-  }
-
-  private static String getKeysPath(String account) {
-    return "/v1/accounts/" + account + "/tsig-keys";
-  }
-
-  /** Returns the number of batches that the edge store has accepted for the zone's domain. */
-  public long fetchBatchCount(SeededZone zone) {
-    NodeEntry edge = cluster.findNodes(Role.EDGE).getFirst();
-    try (ApiClient edgeClient = createAdminClient(edge)) {
-      return edgeClient
-          .fetchJson(ApiRequest.get("/v1/domains/" + zone.name()))
-          .join()
-          .required("sequence")
-          .asLong();
-    }
+  public AdminEndpoints getAdminEndpoints() {
+    return new AdminEndpoints(cluster);
   }
 
   public String getZoneId(SeededZone zone) {
@@ -258,13 +181,7 @@ public final class SablewireTarget implements Target {
   public void close() {
     try (controller;
         client) {
-      tsigKeys.forEach(
-          (account, key) ->
-              client
-                  .send(
-                      new ApiRequest(
-                          "DELETE", getKeysPath(account) + "/" + key.required("id").asText(), null))
-                  .join());
+      updateWriters.deleteKeys();
     }
   }
 }

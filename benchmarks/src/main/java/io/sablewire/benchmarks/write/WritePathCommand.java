@@ -15,6 +15,7 @@ import io.sablewire.api.write.WriteRequest;
 import io.sablewire.api.write.WriteResult;
 import io.sablewire.api.write.ZoneTarget;
 import io.sablewire.api.write.ZoneWriter;
+import io.sablewire.benchmarks.data.Randomness;
 import io.sablewire.changelog.ChangeLogProducer;
 import io.sablewire.cli.local.ClusterFile;
 import io.sablewire.core.model.Bytes;
@@ -64,7 +65,7 @@ public final class WritePathCommand implements Callable<Integer> {
   @Option(names = "--zones", description = "Zones to create, chosen with Zipf frequencies.")
   private int zoneCount = 50_000;
 
-  @Option(names = "--writers", description = "Writers that take turns, as API nodes do.")
+  @Option(names = "--writers", description = "Writers, each like one API node, used round robin.")
   private int writerCount = 2;
 
   private final PrometheusRegistry registry = new PrometheusRegistry();
@@ -163,8 +164,7 @@ public final class WritePathCommand implements Callable<Integer> {
   }
 
   private WriteRequest createEdit() {
-    // A log-uniform rank has the frequencies of Zipf's law with exponent 1.
-    Zone zone = zones.get((int) Math.pow(zoneCount + 1, random.nextDouble()) - 1);
+    Zone zone = zones.get((int) Randomness.sampleZipf(random, zoneCount));
     NameKey label = DnsName.parse("n" + random.nextInt(NAMES_PER_ZONE)).key();
     RRset rrset = new RRset(Type.A, 60, List.of(Bytes.wrap(Ints.toByteArray(random.nextInt()))));
     return new WriteRequest.PatchRRsets(

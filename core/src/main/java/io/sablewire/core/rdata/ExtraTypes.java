@@ -50,7 +50,7 @@ final class ExtraTypes {
         yield Bytes.wrap(address);
       }
       case Type.L32 ->
-          parseNumber(tokens.getFirst(), 2).concat(parseRest(Type.A, tokens, 1, origin));
+          parseNumber(tokens.getFirst(), 2).concat(parseSuffix(Type.A, tokens, 1, origin));
       case Type.NID, Type.L64 -> {
         checkFields(tokens.size() == 2 && tokens.get(1).matches("\\w+(:\\w+){3}"));
         Bytes address = RdataCodec.parse(Type.AAAA, tokens.get(1) + "::");
@@ -60,12 +60,12 @@ final class ExtraTypes {
         checkFields(tokens.size() >= 2);
         List<String> nsec = new ArrayList<>(tokens);
         nsec.set(1, ".");
-        Bytes bitmap = parseRest(Type.NSEC, nsec, 1, origin);
+        Bytes bitmap = parseSuffix(Type.NSEC, nsec, 1, origin);
         yield parseNumber(tokens.get(0), 4)
             .concat(parseNumber(tokens.get(1), 2))
             .concat(bitmap.slice(ROOT_NAME.length(), bitmap.length()));
       }
-      default -> {
+      default -> { // AMTRELAY
         checkFields(
             tokens.size() == 4 && tokens.get(1).matches("[01]") && tokens.get(2).matches("[0-3]"));
         int relayType = Integer.parseInt(tokens.get(2));
@@ -74,7 +74,7 @@ final class ExtraTypes {
         Bytes header = parseNumber(tokens.getFirst(), 1).concat(Bytes.wrap(flags));
         yield relayType == 0
             ? header
-            : header.concat(parseRest(RELAY_TYPES.get(relayType - 1), tokens, 3, origin));
+            : header.concat(parseSuffix(RELAY_TYPES.get(relayType - 1), tokens, 3, origin));
       }
     };
   }
@@ -84,7 +84,7 @@ final class ExtraTypes {
     ByteBuffer wire = ByteBuffer.wrap(rdata.array());
     return switch (type) {
       case Type.EUI48, Type.EUI64 -> EUI_FORMAT.formatHex(rdata.array());
-      case Type.L32 -> (int) wire.getChar(0) + " " + formatRest(Type.A, rdata, 2);
+      case Type.L32 -> (int) wire.getChar(0) + " " + formatSuffix(Type.A, rdata, 2);
       case Type.NID, Type.L64 ->
           (int) wire.getChar(0)
               + " "
@@ -96,19 +96,20 @@ final class ExtraTypes {
             + (int) wire.getChar(4)
             + RdataCodec.format(Type.NSEC, nsec).substring(1);
       }
-      default -> {
+      default -> { // AMTRELAY
         int relayType = wire.get(1) & 0x7f;
-        String relay = relayType == 0 ? "." : formatRest(RELAY_TYPES.get(relayType - 1), rdata, 2);
+        String relay =
+            relayType == 0 ? "." : formatSuffix(RELAY_TYPES.get(relayType - 1), rdata, 2);
         yield (wire.get(0) & 0xff) + (wire.get(1) < 0 ? " 1 " : " 0 ") + relayType + " " + relay;
       }
     };
   }
 
-  private static Bytes parseRest(int type, List<String> tokens, int start, Name origin) {
+  private static Bytes parseSuffix(int type, List<String> tokens, int start, Name origin) {
     return RdataCodec.parse(type, tokens.subList(start, tokens.size()), origin);
   }
 
-  private static String formatRest(int type, Bytes rdata, int start) {
+  private static String formatSuffix(int type, Bytes rdata, int start) {
     return RdataCodec.format(type, rdata.slice(start, rdata.length()));
   }
 

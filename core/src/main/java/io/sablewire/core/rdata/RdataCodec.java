@@ -50,7 +50,8 @@ public final class RdataCodec {
     if (!UTF_8.newEncoder().canEncode(text)) {
       throw createError(type, text, "the text contains an unpaired surrogate", null);
     }
-    byte[] bytes = text.strip().length() == text.length() ? text.getBytes(UTF_8) : trim(text);
+    byte[] bytes =
+        text.strip().length() == text.length() ? text.getBytes(UTF_8) : stripLineBreaks(text);
     List<String> tokens;
     try {
       tokens = EntryTokenizer.splitValue(bytes);
@@ -152,7 +153,7 @@ public final class RdataCodec {
     return text.chars().allMatch(character -> character >= 0x20 && character < 0x7f);
   }
 
-  private static byte[] trim(String text) {
+  private static byte[] stripLineBreaks(String text) {
     // A final line break is harmless; spaces stay, because the last one may be escaped.
     return text.replaceAll("^[\\r\\n]+|[\\r\\n]+$", "").getBytes(UTF_8);
   }
