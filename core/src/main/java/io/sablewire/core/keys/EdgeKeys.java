@@ -64,6 +64,12 @@ public final class EdgeKeys {
             .array());
   }
 
+  public static boolean isMetadataKey(Bytes key) {
+    return key.length() == ZONE_PREFIX_BYTES
+        && key.array()[0] == ZONE_TAG
+        && key.array()[ZONE_PREFIX_BYTES - 1] == METADATA_TAG;
+  }
+
   public static boolean isNameKey(Bytes key) {
     return key.length() >= ZONE_PREFIX_BYTES
         && key.array()[0] == ZONE_TAG

@@ -89,7 +89,7 @@ public final class DnsResponder implements DnsHandler {
     if (rcode != Rcode.NOERROR) {
       return Response.createError(rcode);
     }
-    try (DnsSnapshot snapshot = store.openSnapshot()) {
+    try (DnsSnapshot snapshot = store.openQuerySnapshot()) {
       return QueryResolver.resolveQuestion(snapshot, question);
     }
   }

@@ -9,5 +9,5 @@ public interface DnsStore {
    * Opens a view that is at least as new as every view opened earlier and every change reported as
    * applied. Called once per query, so implementations should share one reference-counted snapshot.
    */
-  DnsSnapshot openSnapshot();
+  DnsSnapshot openQuerySnapshot();
 }

@@ -37,6 +37,7 @@ final class BatchGroup {
   int rejectedCount;
   int malformedCount;
 
+  private final List<Mutation> cachedKeyMutations = new ArrayList<>();
   private final Replica replica;
   private final ReplicaSnapshot snapshot;
   private final Map<DnsName, DomainState> uncommittedStates;
@@ -70,6 +71,12 @@ final class BatchGroup {
     }
   }
 
+  /** Must follow the previous commit, and precede the write of {@link #writes}. */
+  void invalidateQueryCache() {
+    ReplicaSnapshot current = replica.getWriterSnapshot();
+    current.queryCache.recordWrites(current, cachedKeyMutations, acceptedStates.keySet());
+  }
+
   private void addBatch(Batch message) throws RocksDBException {
     EdgeBatch batch = StoreCodec.decodeBatch(message);
     DnsName domain = batch.domain();
@@ -87,6 +94,9 @@ final class BatchGroup {
       return;
     }
     for (Mutation mutation : batch.mutations()) {
+      if (QueryCache.isAffectedBy(mutation)) {
+        cachedKeyMutations.add(mutation);
+      }
       switch (mutation) {
         case Mutation.Put put -> writes.put(put.key().array(), put.value().array());
         case Mutation.Delete delete -> writes.delete(delete.key().array());

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.sablewire.core.model.DnsName;
 import io.sablewire.core.store.DomainState;
+import io.sablewire.edge.dns.DnsSnapshot;
 import io.sablewire.edge.dns.DnsStore;
 import io.sablewire.store.ThresholdWaiters;
 import java.io.IOException;
@@ -129,12 +130,17 @@ public final class EdgeStore implements DnsStore, AutoCloseable {
     return current != null && current.getCorruption() == null;
   }
 
+  @Override
+  public DnsSnapshot openQuerySnapshot() {
+    ReplicaSnapshot snapshot = openSnapshot();
+    return snapshot.queryCache.createView(snapshot);
+  }
+
   /**
-   * {@inheritDoc}
+   * Returns the newest snapshot, which the caller closes. Its reads bypass the query cache.
    *
    * @throws NotServingException unless {@link #isReady}
    */
-  @Override
   public ReplicaSnapshot openSnapshot() {
     Replica current = servingReplica;
     ReplicaSnapshot snapshot =

@@ -86,7 +86,13 @@ final class PreparedFrame implements AutoCloseable {
 
   AppliedFrame commitFrame() {
     if (groups.size() > 1) {
-      runInParallel(index -> replica.writeBatch(groups.get(index).writes));
+      runInParallel(
+          index -> {
+            groups.get(index).invalidateQueryCache();
+            replica.writeBatch(groups.get(index).writes);
+          });
+    } else {
+      groups.getFirst().invalidateQueryCache();
     }
     replica.commitBatch(cursorWrites, cursor);
     List<Batch> acceptedBatches = new ArrayList<>();

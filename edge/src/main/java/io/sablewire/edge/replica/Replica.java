@@ -1,5 +1,6 @@
 package io.sablewire.edge.replica;
 
+import static com.google.common.base.Preconditions.checkState;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.sablewire.core.keys.KeyRange;
@@ -70,7 +71,8 @@ public final class Replica implements AutoCloseable {
     }
     builds = handles.get(1);
     try {
-      current = createSnapshot(readCursor(directory));
+      current =
+          createSnapshot(readCursor(directory), new ValueCache(settings.queryCacheBytes), null);
     } catch (RuntimeException e) {
       closeDatabase();
       throw e;
@@ -140,7 +142,7 @@ public final class Replica implements AutoCloseable {
     }
     writeBatch(batch);
     ReplicaSnapshot previous = current;
-    current = createSnapshot(cursor);
+    current = createSnapshot(cursor, previous.queryCache.values(), previous.queryCache.domains());
     previous.close();
     if (System.nanoTime() - lastFlushNanos > FLUSH_PERIOD.toNanos()) {
       lastFlushNanos = System.nanoTime();
@@ -158,9 +160,21 @@ public final class Replica implements AutoCloseable {
     }
   }
 
-  private ReplicaSnapshot createSnapshot(LogCursor cursor) {
+  /** Older snapshots keep a filter that is replaced, because the new one lacks deleted domains. */
+  private ReplicaSnapshot createSnapshot(
+      LogCursor cursor, ValueCache values, @Nullable DomainFilter domains) {
     openSnapshots.register();
-    return new ReplicaSnapshot(this, cursor);
+    if (domains != null && !domains.isFull()) {
+      return new ReplicaSnapshot(this, cursor, new QueryCache(values, domains));
+    }
+    long domainCount = domains == null ? 0 : domains.estimateDomainCount();
+    DomainFilter replacement =
+        new DomainFilter(Math.max(settings.minDomainFilterCapacity, 2 * domainCount));
+    ReplicaSnapshot snapshot =
+        new ReplicaSnapshot(this, cursor, new QueryCache(values, replacement));
+    checkState(snapshot.tryRetain());
+    replacement.startLoading(snapshot);
+    return snapshot;
   }
 
   void handleSnapshotRelease() {

@@ -47,21 +47,30 @@ public final class ReplicaSnapshot implements DnsSnapshot {
     boolean visitEntry(byte[] key, byte[] value);
   }
 
+  final QueryCache queryCache;
   private final Replica replica;
   private final LogCursor cursor;
   private final Snapshot snapshot;
+  private final long sequenceNumber;
   private final ReadOptions readOptions;
   private final AtomicInteger referenceCount = new AtomicInteger(1);
 
-  ReplicaSnapshot(Replica replica, LogCursor cursor) {
+  ReplicaSnapshot(Replica replica, LogCursor cursor, QueryCache queryCache) {
+    this.queryCache = queryCache;
     this.replica = replica;
     this.cursor = cursor;
     snapshot = replica.database.getSnapshot();
+    sequenceNumber = snapshot.getSequenceNumber();
     readOptions = new ReadOptions().setSnapshot(snapshot);
   }
 
   public LogCursor getCursor() {
     return cursor;
+  }
+
+  /** Returns RocksDB's sequence number, which unlike the cursor also counts priority batches. */
+  long getSequenceNumber() {
+    return sequenceNumber;
   }
 
   @Override

@@ -31,6 +31,8 @@ public final class RocksSettings {
   final ColumnFamilyOptions keys;
   final ColumnFamilyOptions builds;
   final Options frames;
+  final long queryCacheBytes;
+  final long minDomainFilterCapacity;
 
   // The edge log is the replica's write-ahead log: after a crash the node resumes from its last
   // atomic flush, and the start-up barrier hides that state (journal/edge-apply.md).
@@ -41,8 +43,13 @@ public final class RocksSettings {
   final WriteOptions rangeDeleteWrite = new WriteOptions().setDisableWAL(true);
   final WriteOptions frameWrite = new WriteOptions();
 
-  /** Half of {@code memoryBytes} is block cache, and the rest bounds the write buffers. */
+  /**
+   * Half of {@code memoryBytes} is block cache, and the rest bounds the write buffers. The query
+   * cache takes up to an eighth more, from the heap.
+   */
   public RocksSettings(long memoryBytes, long frameRetentionBytes) {
+    queryCacheBytes = Math.min(memoryBytes / 8, Runtime.getRuntime().maxMemory() / 16);
+    minDomainFilterCapacity = queryCacheBytes / 32;
     long writeBufferBytes = Math.clamp(memoryBytes / 8, MIB, 64 * MIB);
     long smallBufferBytes = Math.max(MIB, writeBufferBytes / 4);
     Cache cache = new HyperClockCache(memoryBytes / 2, 0, -1, false);

@@ -96,7 +96,7 @@ final class MemoryDnsStore implements DnsStore, DnsSnapshot {
   }
 
   @Override
-  public DnsSnapshot openSnapshot() {
+  public DnsSnapshot openQuerySnapshot() {
     openSnapshotCount++;
     return this;
   }

@@ -1,0 +1,110 @@
+package io.sablewire.edge.replica;
+
+import com.google.common.hash.Hashing;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A lock-free cache of small values that is exact for every snapshot of one replica.
+ *
+ * <p>A key hashes to a bucket: an immutable array of a sequence number, followed by entries of key
+ * length (1), value length (1), key and value, newest first. Invariant: no key of the bucket was
+ * written after that sequence number. So all snapshots at or above it hold the same values, and
+ * only they read or extend the bucket. One array for several entries keeps the cost of garbage
+ * collection low.
+ */
+final class ValueCache {
+  private static final int MAX_BUCKET_BYTES = 512;
+  private static final int MAX_ENTRY_BYTES = 255;
+  private static final int ENTRY_HEADER_BYTES = 2;
+
+  /** A full bucket admits one of this many entries, so that rare keys seldom evict common ones. */
+  private static final int ADMISSION_INTERVAL = 8;
+
+  private final AtomicReferenceArray<byte[]> buckets;
+
+  ValueCache(long maxBytes) {
+    buckets = new AtomicReferenceArray<>(Math.clamp(maxBytes / MAX_BUCKET_BYTES, 1, 1 << 20));
+    invalidateAll(0);
+  }
+
+  /**
+   * Returns the value of {@code key} in the snapshot at {@code sequenceNumber}, which {@code
+   * reader} reads. Null results are not cached.
+   */
+  byte @Nullable [] getValue(
+      byte[] key, long sequenceNumber, Function<byte[], byte @Nullable []> reader) {
+    int index = getBucketIndex(key);
+    byte[] bucket = buckets.get(index);
+    if (sequenceNumber < ByteBuffer.wrap(bucket).getLong()) {
+      return reader.apply(key);
+    }
+    for (int entry = Long.BYTES; entry < bucket.length; entry = getEntryEnd(bucket, entry)) {
+      int keyStart = entry + ENTRY_HEADER_BYTES;
+      int keyEnd = keyStart + Byte.toUnsignedInt(bucket[entry]);
+      if (Arrays.equals(bucket, keyStart, keyEnd, key, 0, key.length)) {
+        return Arrays.copyOfRange(bucket, keyEnd, getEntryEnd(bucket, entry));
+      }
+    }
+    byte[] value = reader.apply(key);
+    if (value != null) {
+      addEntry(index, bucket, key, value);
+    }
+    return value;
+  }
+
+  private void addEntry(int index, byte[] bucket, byte[] key, byte[] value) {
+    int entryBytes = ENTRY_HEADER_BYTES + key.length + value.length;
+    if (entryBytes > MAX_ENTRY_BYTES
+        || (bucket.length + entryBytes > MAX_BUCKET_BYTES
+            && ThreadLocalRandom.current().nextInt(ADMISSION_INTERVAL) != 0)) {
+      return;
+    }
+    int keptEnd = Long.BYTES;
+    while (keptEnd < bucket.length
+        && getEntryEnd(bucket, keptEnd) + entryBytes <= MAX_BUCKET_BYTES) {
+      keptEnd = getEntryEnd(bucket, keptEnd);
+    }
+    ByteBuffer extended = ByteBuffer.allocate(keptEnd + entryBytes).put(bucket, 0, Long.BYTES);
+    extended.put((byte) key.length).put((byte) value.length).put(key).put(value);
+    extended.put(bucket, Long.BYTES, keptEnd - Long.BYTES);
+    // Fails if the bucket was invalidated during the read.
+    buckets.compareAndSet(index, bucket, extended.array());
+  }
+
+  /**
+   * Must precede each write of {@code key}.
+   *
+   * @param sequenceNumber above that of every existing snapshot, and at most that of the next
+   */
+  void invalidateKey(byte[] key, long sequenceNumber) {
+    buckets.set(getBucketIndex(key), createEmptyBucket(sequenceNumber));
+  }
+
+  /** Like {@link #invalidateKey}, for every key. */
+  void invalidateAll(long sequenceNumber) {
+    byte[] emptyBucket = createEmptyBucket(sequenceNumber);
+    for (int index = 0; index < buckets.length(); index++) {
+      buckets.set(index, emptyBucket);
+    }
+  }
+
+  private int getBucketIndex(byte[] key) {
+    return Math.floorMod(Hashing.farmHashFingerprint64().hashBytes(key).asInt(), buckets.length());
+  }
+
+  private static byte[] createEmptyBucket(long sequenceNumber) {
+    return ByteBuffer.allocate(Long.BYTES).putLong(sequenceNumber).array();
+  }
+
+  private static int getEntryEnd(byte[] bucket, int entry) {
+    return entry
+        + ENTRY_HEADER_BYTES
+        + Byte.toUnsignedInt(bucket[entry])
+        + Byte.toUnsignedInt(bucket[entry + 1]);
+  }
+}
