@@ -16,6 +16,14 @@ public interface DnsExchange {
   }
 
   /**
+   * Returns for how long the UDP socket's receive queue has not been empty, which bounds this
+   * request's wait in it. Valid only during the handler's call.
+   */
+  default long getBacklogNanos() {
+    return 0;
+  }
+
+  /**
    * Sends a copy of the first {@code length} bytes of {@code message}. A UDP reply is dropped if
    * the socket's send queue is full.
    */

@@ -1,6 +1,6 @@
 package io.sablewire.runtime.dns;
 
-/** Processes DNS messages. Called concurrently from event loop threads, so it must not block. */
+/** Processes DNS messages. Called concurrently from the server's threads, so it must not block. */
 @FunctionalInterface
 public interface DnsHandler {
   /**

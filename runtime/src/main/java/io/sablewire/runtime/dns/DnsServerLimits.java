@@ -7,7 +7,7 @@ import java.time.Duration;
 /**
  * Resource limits of a {@link DnsServer}.
  *
- * @param threadCount event loop threads, and UDP sockets where SO_REUSEPORT is available
+ * @param threadCount threads that read the UDP socket, and event loops for TCP
  * @param maxTcpConnections open TCP connections; one more closes the least recently active one
  * @param tcpIdleTimeout how long a TCP connection may pass without a complete request or a written
  *     reply, unless it is waiting for the handler

@@ -2,15 +2,12 @@ package io.sablewire.runtime.dns;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import io.netty.channel.epoll.Epoll;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.DatagramPacket;
 import java.net.DatagramSocket;
-import java.net.Inet4Address;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
@@ -50,6 +47,12 @@ class DnsServerTest {
     server.close();
   }
 
+  private static DatagramSocket openUdpSocket() throws IOException {
+    DatagramSocket socket = new DatagramSocket(0, InetAddress.getLoopbackAddress());
+    socket.setSoTimeout(30_000);
+    return socket;
+  }
+
   private Socket connectTcp() throws IOException {
     Socket socket = new Socket();
     socket.setSoTimeout(30_000);
@@ -83,11 +86,10 @@ class DnsServerTest {
         LONG_TIMEOUT,
         (message, exchange) ->
             (message[0] == 0 ? ECHO : ASYNC_ECHO).handleMessage(message, exchange));
-    try (DatagramSocket socket = new DatagramSocket(0, InetAddress.getLoopbackAddress())) {
-      socket.setSoTimeout(30_000);
+    try (DatagramSocket socket = openUdpSocket()) {
+      // The handler throws for an empty datagram, which a connected JDK socket does not send.
+      socket.send(new DatagramPacket(new byte[0], 0, server.getLocalAddress()));
       socket.connect(server.getLocalAddress());
-      // The handler throws for an empty datagram.
-      socket.send(new DatagramPacket(new byte[0], 0));
       for (byte value = 0; value < 2; value++) {
         socket.send(new DatagramPacket(new byte[] {value}, 1));
         DatagramPacket reply = new DatagramPacket(new byte[] {-1, -1}, 2);
@@ -190,18 +192,66 @@ class DnsServerTest {
   @Test
   void repliesFromTheQueriedAddressWhenBoundToTheWildcard() throws IOException {
     server = new DnsServer(new InetSocketAddress(0), new DnsServerLimits(2, 1, LONG_TIMEOUT), ECHO);
-    List<InetAddress> hosts =
-        DnsServer.listInterfaceAddresses().stream().filter(Inet4Address.class::isInstance).toList();
-    assumeTrue(Epoll.isAvailable() && hosts.size() > 1, "needs epoll and two local IPv4 addresses");
-    try (DatagramSocket socket = new DatagramSocket(0, InetAddress.getLoopbackAddress())) {
-      socket.setSoTimeout(30_000);
-      for (InetAddress host : hosts) {
-        DatagramPacket packet =
-            new DatagramPacket(new byte[12], 12, host, server.getLocalAddress().getPort());
+    assertReplySource(server.getLocalAddress().getPort());
+    // On a host with IPv6, the server above has an IPv6 socket.
+    InetSocketAddress ipv4Wildcard =
+        new InetSocketAddress(InetAddress.ofLiteral("0.0.0.0"), server.getLocalAddress().getPort());
+    server.close();
+    try (UdpServer _ = new UdpServer(ipv4Wildcard, 1, ASYNC_ECHO)) {
+      assertReplySource(ipv4Wildcard.getPort());
+    }
+  }
+
+  private static void assertReplySource(int port) throws IOException {
+    try (DatagramSocket socket = openUdpSocket()) {
+      for (String literal : List.of("127.0.0.1", "127.0.0.2")) {
+        InetAddress host = InetAddress.ofLiteral(literal);
+        DatagramPacket packet = new DatagramPacket(new byte[12], 12, host, port);
         socket.send(packet);
         socket.receive(packet);
         assertThat(packet.getAddress()).isEqualTo(host);
       }
+    }
+  }
+
+  @Test
+  void answersDatagramsOfOneClientWhileAnotherThreadIsBlocked() throws Exception {
+    CompletableFuture<InetSocketAddress> blockedClient = new CompletableFuture<>();
+    CompletableFuture<Void> release = new CompletableFuture<>();
+    startServer(
+        1,
+        LONG_TIMEOUT,
+        (message, exchange) -> {
+          if (blockedClient.complete(exchange.getRemoteAddress())) {
+            release.join();
+          }
+          ECHO.handleMessage(message, exchange);
+        });
+    try (DatagramSocket socket = openUdpSocket()) {
+      socket.connect(server.getLocalAddress());
+      socket.send(new DatagramPacket(new byte[1], 1));
+      assertThat(blockedClient.get()).isEqualTo(socket.getLocalSocketAddress());
+      for (int length = 1; length <= 100; length++) {
+        socket.send(new DatagramPacket(new byte[length], length));
+      }
+      for (int length = 1; length <= 100; length++) {
+        DatagramPacket reply = new DatagramPacket(new byte[200], 200);
+        socket.receive(reply);
+        assertThat(reply.getLength()).isEqualTo(length);
+      }
+    } finally {
+      release.complete(null);
+    }
+  }
+
+  @Test
+  void refusesAddressWhoseUdpPortIsInUse() throws IOException {
+    startServer(1, LONG_TIMEOUT, ECHO);
+    InetSocketAddress address = server.getLocalAddress();
+    server.close();
+    try (DatagramSocket _ = new DatagramSocket(address)) {
+      assertThatThrownBy(() -> new DnsServer(address, DnsServerLimits.createDefault(), ECHO))
+          .hasMessageContainingAll("Cannot listen for DNS over UDP", "already in use");
     }
   }
 

@@ -1,0 +1,151 @@
+package io.sablewire.runtime.dns;
+
+import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemoryLayout;
+import java.lang.foreign.MemorySegment;
+import java.lang.invoke.MethodHandle;
+import java.net.Inet6Address;
+import java.net.InetSocketAddress;
+
+/**
+ * A UDP socket of 64-bit Linux, on which several threads can block. The JDK's and Netty's sockets
+ * serve one reader at a time, and cannot choose a reply's source address.
+ */
+@SuppressWarnings("restricted")
+final class NativeUdpSocket {
+  private static final int BUFFER_BYTES = 4 << 20;
+
+  private static final int SOCK_DGRAM = 2;
+  private static final int SOCK_CLOEXEC = 0x80000;
+  private static final int SOL_SOCKET = 1;
+  private static final int SO_SNDBUF = 7;
+  private static final int SO_RCVBUF = 8;
+  private static final int IPPROTO_IP = 0;
+  private static final int IP_PKTINFO = 8;
+  private static final int IPPROTO_IPV6 = 41;
+  private static final int IPV6_V6ONLY = 26;
+  private static final int IPV6_RECVPKTINFO = 49;
+  private static final int MSG_DONTWAIT = 0x40;
+  private static final int MSG_WAITFORONE = 0x10000;
+  private static final int SHUT_RD = 0;
+  private static final int EADDRINUSE = 98;
+
+  private static final Linker.Option[] ERRNO = {Linker.Option.captureCallState("errno")};
+  private static final Linker.Option[] NO_ERRNO = {};
+  private static final MethodHandle SOCKET = linkFunction("socket", ERRNO, JAVA_INT, JAVA_INT);
+  private static final MethodHandle BIND = linkFunction("bind", ERRNO, ADDRESS, JAVA_INT);
+  private static final MethodHandle SETSOCKOPT =
+      linkFunction("setsockopt", ERRNO, JAVA_INT, JAVA_INT, ADDRESS, JAVA_INT);
+  private static final MethodHandle RECVMMSG =
+      linkFunction("recvmmsg", NO_ERRNO, ADDRESS, JAVA_INT, JAVA_INT, ADDRESS);
+  private static final MethodHandle SENDMMSG =
+      linkFunction("sendmmsg", NO_ERRNO, ADDRESS, JAVA_INT, JAVA_INT);
+  private static final MethodHandle SHUTDOWN = linkFunction("shutdown", NO_ERRNO, JAVA_INT);
+  private static final MethodHandle CLOSE = linkFunction("close", NO_ERRNO);
+
+  private final int descriptor;
+
+  /** Binds {@code address}. The IPv6 wildcard address also receives IPv4 datagrams. */
+  NativeUdpSocket(InetSocketAddress address) throws IOException {
+    boolean isIpv6 = address.getAddress() instanceof Inet6Address;
+    int family = isIpv6 ? DatagramRoute.AF_INET6 : DatagramRoute.AF_INET;
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment errno = arena.allocate(Linker.Option.captureStateLayout());
+      descriptor = callFunction(SOCKET, errno, family, SOCK_DGRAM | SOCK_CLOEXEC, 0);
+      checkResult(descriptor, "socket", errno);
+      try {
+        setOption(arena, errno, SOL_SOCKET, SO_RCVBUF, BUFFER_BYTES);
+        setOption(arena, errno, SOL_SOCKET, SO_SNDBUF, BUFFER_BYTES);
+        if (isIpv6) {
+          setOption(arena, errno, IPPROTO_IPV6, IPV6_V6ONLY, 0);
+        }
+        if (address.getAddress().isAnyLocalAddress()) {
+          int level = isIpv6 ? IPPROTO_IPV6 : IPPROTO_IP;
+          setOption(arena, errno, level, isIpv6 ? IPV6_RECVPKTINFO : IP_PKTINFO, 1);
+        }
+        byte[] encoded = DatagramRoute.encodeAddress(address);
+        MemorySegment name =
+            arena.allocate(encoded.length).copyFrom(MemorySegment.ofArray(encoded));
+        checkResult(callFunction(BIND, errno, descriptor, name, encoded.length), "bind", errno);
+      } catch (IOException e) {
+        close();
+        throw e;
+      }
+    }
+  }
+
+  /**
+   * Fills up to {@code count} {@code mmsghdr} structures, and returns how many.
+   *
+   * @param blocks whether to wait for the first datagram; a signal also ends the wait
+   */
+  int receiveDatagrams(MemorySegment headers, int count, boolean blocks) {
+    try {
+      int flags = blocks ? MSG_WAITFORONE : MSG_DONTWAIT;
+      return Math.max(
+          0, (int) RECVMMSG.invokeExact(descriptor, headers, count, flags, MemorySegment.NULL));
+    } catch (Throwable e) {
+      throw new LinkageError("Cannot call recvmmsg", e);
+    }
+  }
+
+  /** Returns how many datagrams were sent before the first that failed or would have blocked. */
+  int sendDatagrams(MemorySegment headers, int count) {
+    try {
+      return Math.max(0, (int) SENDMMSG.invokeExact(descriptor, headers, count, MSG_DONTWAIT));
+    } catch (Throwable e) {
+      throw new LinkageError("Cannot call sendmmsg", e);
+    }
+  }
+
+  /** Ends current and later waits for datagrams. Linux does so although it reports ENOTCONN. */
+  void shutDownInput() {
+    callFunction(SHUTDOWN, descriptor, SHUT_RD);
+  }
+
+  /** Releases the descriptor, which no call may use concurrently or afterward. */
+  void close() {
+    callFunction(CLOSE, descriptor);
+  }
+
+  private void setOption(Arena arena, MemorySegment errno, int level, int option, int value)
+      throws IOException {
+    MemorySegment pointer = arena.allocateFrom(JAVA_INT, value);
+    int result = callFunction(SETSOCKOPT, errno, descriptor, level, option, pointer, Integer.BYTES);
+    checkResult(result, "setsockopt", errno);
+  }
+
+  private static void checkResult(int result, String function, MemorySegment errno)
+      throws IOException {
+    if (result < 0) {
+      int code = errno.get(JAVA_INT, 0);
+      throw new IOException(
+          "%s failed with errno=%d%s"
+              .formatted(function, code, code == EADDRINUSE ? " (address already in use)" : ""));
+    }
+  }
+
+  private static int callFunction(MethodHandle function, Object... arguments) {
+    try {
+      return (int) function.invokeWithArguments(arguments);
+    } catch (Throwable e) {
+      throw new LinkageError("Cannot call function=" + function, e);
+    }
+  }
+
+  /** Links a C function that returns an int, and takes an int and then {@code parameters}. */
+  private static MethodHandle linkFunction(
+      String name, Linker.Option[] options, MemoryLayout... parameters) {
+    Linker linker = Linker.nativeLinker();
+    return linker.downcallHandle(
+        linker.defaultLookup().findOrThrow(name),
+        FunctionDescriptor.of(JAVA_INT, JAVA_INT).appendArgumentLayouts(parameters),
+        options);
+  }
+}

@@ -1,0 +1,153 @@
+package io.sablewire.runtime.dns;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Passes datagrams to a handler. All threads read one socket, so a thread that loses its core
+ * delays only the datagrams that it has read (journal/dns-udp-socket.md).
+ */
+final class UdpServer implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(UdpServer.class);
+
+  /** Longer datagrams are cut to this size, which makes them malformed. */
+  private static final int MAX_DATAGRAM_BYTES = 4096;
+
+  private static final int DATAGRAMS_PER_READ = 16;
+  private static final long NO_BACKLOG = Long.MIN_VALUE;
+
+  private final NativeUdpSocket socket;
+  private final DnsHandler handler;
+  private final List<Thread> threads = new ArrayList<>();
+  // Other threads send under the read lock, so that they never use a released descriptor.
+  private final ReadWriteLock descriptorLock = new ReentrantReadWriteLock();
+  private volatile boolean isClosed;
+  // When the first of the consecutive full reads ended.
+  private volatile long backlogStartNanos = NO_BACKLOG;
+
+  UdpServer(InetSocketAddress address, int threadCount, DnsHandler handler) throws IOException {
+    this.handler = handler;
+    socket = new NativeUdpSocket(address);
+    Thread.Builder builder = Thread.ofPlatform().name("dns-udp-", 1);
+    for (int index = 0; index < threadCount; index++) {
+      threads.add(builder.start(this::serveDatagrams));
+    }
+  }
+
+  private void serveDatagrams() {
+    try (Arena arena = Arena.ofConfined()) {
+      DatagramBatch requests =
+          new DatagramBatch(socket, arena, DATAGRAMS_PER_READ, MAX_DATAGRAM_BYTES);
+      DatagramBatch replies =
+          new DatagramBatch(socket, arena, DATAGRAMS_PER_READ, MAX_DATAGRAM_BYTES);
+      boolean isFull = false;
+      while (!isClosed) {
+        isFull = serveBatch(requests, replies, !isFull);
+      }
+    }
+  }
+
+  /** Returns whether the read was full. The next must not block, so that it ends the backlog. */
+  private boolean serveBatch(DatagramBatch requests, DatagramBatch replies, boolean blocks) {
+    int count = requests.receiveDatagrams(blocks);
+    boolean isFull = count == DATAGRAMS_PER_READ;
+    if (isFull == (backlogStartNanos == NO_BACKLOG)) {
+      backlogStartNanos = isFull ? System.nanoTime() : NO_BACKLOG;
+    }
+    for (int index = 0; index < count && !isClosed; index++) {
+      try {
+        DatagramRoute route = requests.getRoute(index);
+        // A reply to port 0 cannot be sent.
+        if (route.getPeerPort() != 0) {
+          handler.handleMessage(requests.getPayload(index), new Exchange(route, replies));
+        }
+      } catch (RuntimeException | Error e) {
+        LOG.warn("Cannot process a DNS datagram", e);
+      }
+    }
+    replies.sendDatagrams();
+    return isFull;
+  }
+
+  private void sendSingleDatagram(DatagramRoute route, byte[] message, int length) {
+    descriptorLock.readLock().lock();
+    try (Arena arena = Arena.ofConfined()) {
+      DatagramBatch batch = new DatagramBatch(socket, arena, 1, length);
+      if (!isClosed && batch.tryAddDatagram(route, message, length)) {
+        batch.sendDatagrams();
+      }
+    } finally {
+      descriptorLock.readLock().unlock();
+    }
+  }
+
+  /** Returns when no handler call is running. */
+  @Override
+  public synchronized void close() {
+    if (isClosed) {
+      return;
+    }
+    isClosed = true;
+    socket.shutDownInput();
+    threads.forEach(Uninterruptibles::joinUninterruptibly);
+    descriptorLock.writeLock().lock();
+    try {
+      socket.close();
+    } finally {
+      descriptorLock.writeLock().unlock();
+    }
+  }
+
+  private final class Exchange implements DnsExchange {
+    private final DatagramRoute route;
+    private final DatagramBatch replies;
+    private final Thread receiver = Thread.currentThread();
+
+    Exchange(DatagramRoute route, DatagramBatch replies) {
+      this.route = route;
+      this.replies = replies;
+    }
+
+    @Override
+    public boolean isTcp() {
+      return false;
+    }
+
+    @Override
+    public InetSocketAddress getRemoteAddress() {
+      return route.decodePeer();
+    }
+
+    @Override
+    public long getBacklogNanos() {
+      long startNanos = backlogStartNanos;
+      return startNanos == NO_BACKLOG ? 0 : System.nanoTime() - startNanos;
+    }
+
+    @Override
+    public void sendMessage(byte[] message, int length) {
+      // The receiving thread runs handlers only within a batch, and sends its replies afterward.
+      if (!receiver.equals(Thread.currentThread())
+          || !replies.tryAddDatagram(route, message, length)) {
+        sendSingleDatagram(route, message, length);
+      }
+    }
+
+    @Override
+    public CompletableFuture<Void> streamMessage(byte[] message) {
+      throw new IllegalStateException("Cannot stream a multi-message reply over UDP");
+    }
+
+    @Override
+    public void complete() {}
+  }
+}
