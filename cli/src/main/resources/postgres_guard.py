@@ -24,6 +24,7 @@ from typing import Any
 import psycopg2
 import psycopg2.extensions
 import urllib3
+from postgres_writeback import run_writeback
 
 CAUGHT_UP_MARKER = "guard-caught-up"
 POLL_SECONDS = 0.05
@@ -259,6 +260,7 @@ def watch_patroni(shard: Shard, patroni_pid: int, heartbeat_pipe: int) -> None:
     """Without Patroni, a deposed primary would keep accepting connections that can never commit."""
     for target in (maintain_marker, reinitialize_broken_standby, stop_deposed_primary):
         threading.Thread(target=target, args=(shard,), daemon=True).start()
+    threading.Thread(target=run_writeback, args=(shard.data_directory,), daemon=True).start()
     last_running_time = time.monotonic()
     # Counts only the time in which both processes ran, from Patroni's first cycle on.
     silent_seconds: float | None = None

@@ -15,6 +15,7 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Iterator;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
@@ -22,6 +23,14 @@ import java.util.concurrent.atomic.AtomicLong;
 /** The bounded disk space that all transfers of a node share. Thread-safe. */
 public final class SpillSpace {
   private static final int BLOCK_HEADER_BYTES = 2 * Integer.BYTES;
+
+  /**
+   * Files are flushed and freed in steps of this size. A gigabyte at once delays the commits of a
+   * database on the same disk by hundreds of milliseconds (journal/disk-stalls.md).
+   */
+  private static final int STEP_BYTES = 4 << 20;
+
+  private static final Duration TRUNCATION_DELAY = Duration.ofMillis(4);
 
   private final Path directory;
   private final long maxBytes;
@@ -98,13 +107,32 @@ public final class SpillSpace {
       while (bytes.hasRemaining()) {
         channel.write(bytes, start + bytes.position());
       }
+      if (start / STEP_BYTES != (start + bytes.limit()) / STEP_BYTES) {
+        channel.force(false);
+      }
       return new BlockRange(channel, start, start + bytes.limit());
     }
 
     @Override
     public void close() throws IOException {
-      usedBytes.addAndGet(-byteCount.getAndSet(0));
-      channel.close();
+      long sizeBytes = byteCount.getAndSet(0);
+      usedBytes.addAndGet(-sizeBytes);
+      if (sizeBytes > STEP_BYTES) {
+        Thread.ofVirtual().name("spill-truncation").start(this::truncateAndClose);
+      } else {
+        channel.close();
+      }
+    }
+
+    private void truncateAndClose() {
+      try (channel) {
+        for (long size = channel.size(); size > STEP_BYTES; size -= STEP_BYTES) {
+          channel.truncate(size - STEP_BYTES);
+          Thread.sleep(TRUNCATION_DELAY);
+        }
+      } catch (IOException | InterruptedException e) {
+        // Closing the channel has freed the rest.
+      }
     }
   }
 

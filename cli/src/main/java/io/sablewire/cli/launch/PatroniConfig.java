@@ -18,9 +18,10 @@ record PatroniConfig(NodeContext context) {
   private static final String GUARD_FILE = "postgres_guard.py";
 
   List<String> prepareCommand(boolean hasData) throws IOException {
-    PrivateFiles.write(
-        context.resolveFile(GUARD_FILE),
-        Resources.toString(Resources.getResource(GUARD_FILE), UTF_8));
+    for (String name : List.of(GUARD_FILE, "postgres_writeback.py")) {
+      PrivateFiles.write(
+          context.resolveFile(name), Resources.toString(Resources.getResource(name), UTF_8));
+    }
     // JSON is valid YAML.
     JsonFiles.write(context.resolveFile("patroni.yml"), createConfig(hasData));
     Path tools = Installation.findFailoverTools();

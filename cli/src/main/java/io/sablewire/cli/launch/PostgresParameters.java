@@ -34,6 +34,8 @@ final class PostgresParameters {
     parameters.put("wal_compression", "lz4");
     parameters.put("max_wal_size", isSmall ? "512MB" : "2GB");
     parameters.put("checkpoint_timeout", "15min");
+    // Otherwise a checkpoint flushes an import's pages at once. See journal/disk-stalls.md.
+    parameters.put("backend_flush_after", "256kB");
     parameters.put("autovacuum_naptime", "10s");
     // After a checkpoint, vacuum logs every page that it marks, and commits wait behind that WAL.
     // This limit allows about 20 MB/s. See journal/giant-zones.md.

@@ -13,6 +13,8 @@ import org.rocksdb.HyperClockCache;
 import org.rocksdb.IndexType;
 import org.rocksdb.Options;
 import org.rocksdb.Priority;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.SstFileManager;
 import org.rocksdb.WriteOptions;
 
 /** The RocksDB options of a node, derived from one memory budget. They live as long as it does. */
@@ -20,6 +22,9 @@ public final class RocksSettings {
   private static final long MIB = 1 << 20;
   private static final long MAX_BUILD_HISTORY_BYTES = 256 * MIB;
   private static final int MAX_WRITE_BUFFER_COUNT = 4;
+
+  /** Files are deleted at once while the obsolete ones exceed this share of all. */
+  private static final double MAX_TRASH_RATIO = 0.75;
 
   static {
     RocksLibrary.loadLibrary();
@@ -65,6 +70,7 @@ public final class RocksSettings {
             .setUnorderedWrite(true)
             .setAvoidUnnecessaryBlockingIO(true)
             .setBytesPerSync(MIB)
+            .setSstFileManager(createFileManager())
             .setMaxLogFileSize(4 * MIB)
             .setKeepLogFileNum(3)
             .setStatsDumpPeriodSec(0);
@@ -82,13 +88,25 @@ public final class RocksSettings {
                     .setFilterPolicy(new BloomFilter(10))
                     .setPartitionFilters(true));
     builds =
-        createFifoOptions(cache, smallBufferBytes, MAX_BUILD_HISTORY_BYTES)
+        createFifoOptions(cache, smallBufferBytes, MAX_BUILD_HISTORY_BYTES, true)
             .setCompressionType(CompressionType.LZ4_COMPRESSION);
     frames =
         new Options(
             database,
-            createFifoOptions(cache, smallBufferBytes, frameRetentionBytes)
+            createFifoOptions(cache, smallBufferBytes, frameRetentionBytes, false)
                 .setCompressionType(CompressionType.NO_COMPRESSION));
+  }
+
+  /**
+   * Deletes obsolete files in steps. Where the file system discards freed blocks, deleting a
+   * compaction's inputs at once blocks every flush on that disk (journal/disk-stalls.md).
+   */
+  private static SstFileManager createFileManager() {
+    try {
+      return new SstFileManager(Env.getDefault(), null, 256 * MIB, MAX_TRASH_RATIO, 2 * MIB);
+    } catch (RocksDBException e) {
+      throw new ReplicaException("create the file manager", e);
+    }
   }
 
   /** Index and filter blocks are partitioned and cached, so memory does not grow with the data. */
@@ -103,13 +121,15 @@ public final class RocksSettings {
   }
 
   private static ColumnFamilyOptions createFifoOptions(
-      Cache cache, long writeBufferBytes, long maxBytes) {
+      Cache cache, long writeBufferBytes, long maxBytes, boolean mergesFiles) {
     return new ColumnFamilyOptions()
         .setWriteBufferSize(writeBufferBytes)
         .setMaxWriteBufferNumber(MAX_WRITE_BUFFER_COUNT)
         .setCompactionStyle(CompactionStyle.FIFO)
         .setCompactionOptionsFIFO(
-            new CompactionOptionsFIFO().setMaxTableFilesSize(maxBytes).setAllowCompaction(true))
+            new CompactionOptionsFIFO()
+                .setMaxTableFilesSize(maxBytes)
+                .setAllowCompaction(mergesFiles))
         .setTableFormatConfig(createTableConfig(cache));
   }
 }
