@@ -63,6 +63,13 @@ the witness has left the old primary, which therefore cannot commit. That is wha
   the directory at once could destroy a good copy while no primary exists. A file now marks the unfinished rewind, and the
   guard asks for a new copy, which Patroni makes only from a running primary. The test creates that file; it interrupts no
   real rewind.
+- That fix was incomplete, and its claim about Patroni was wrong. On separate machines a new primary lost power while the old one
+  rewound from it. The rule for restarted nodes needed the half-rewound node, which needed a primary to copy: 203 s without one.
+  It ended because Patroni copies whichever node holds the leader lock, here a standby during a refused promotion, and that copy
+  still counted as caught up. Now only a primary is copied, and a node without usable data says so through Patroni's API and is left
+  out of the comparison. The first version of that was unsafe, as the independent review showed: our own rewind is one loss of data, and
+  an old disk on its source a second. So the flushed marker holds the source's position, which the candidate must reach. Copying a
+  standby that has reached that position would also work, but keeps the shard down for a whole copy.
 
 ## Kafka controllers and etcd
 

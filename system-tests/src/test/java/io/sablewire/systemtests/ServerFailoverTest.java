@@ -19,6 +19,8 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Fails replicated servers under load. After each test, every saved edit must be served. */
 class ServerFailoverTest {
@@ -161,12 +163,38 @@ class ServerFailoverTest {
   void copiesPrimaryAgainAfterUnfinishedRewind() throws Exception {
     String standby = listOtherDatabases(waitForPrimary()).getFirst();
     Path staleFile = Files.createFile(cluster.getDataDirectory(standby).resolve("stale"));
-    Path marker = Files.createFile(cluster.getContext(standby).resolveFile("unfinished-rewind"));
+    Path marker = markIncomplete(standby, "[0, 0]");
 
     await().atMost(TIMEOUT).until(() -> Files.notExists(marker));
     await().atMost(TIMEOUT).until(() -> cluster.isNodeReady(standby));
 
     assertThat(staleFile).doesNotExist();
+  }
+
+  /** The third node can copy only a primary, so the election must not wait for its data. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void electsPrimaryAfterRestartWhileOneNodeHasNoUsableData(boolean isHalfCopied) throws Exception {
+    String primary = waitForPrimary();
+    String lagging = listOtherDatabases(primary).getFirst();
+    String broken = listOtherDatabases(primary).getLast();
+    cluster.killNode(lagging);
+    load.waitForMoreSavedEdits();
+    cluster.killNode(broken);
+    cluster.killNode(primary);
+    if (isHalfCopied) {
+      // As if the node that it copied had returned with an old disk.
+      markIncomplete(broken, "[1000, 0]");
+      Files.delete(cluster.getDataDirectory(broken).resolve("global/pg_control"));
+      cluster.startNodeWithoutWaiting(broken);
+      startUntilPromotionIsRefused(List.of(primary, lagging));
+      assertThat(listPrimaries()).isEmpty();
+      markIncomplete(broken, "[1, 0]");
+    } else {
+      cluster.emptyDataDirectory(broken);
+    }
+    cluster.startAll();
+    load.waitForMoreSavedEdits();
   }
 
   @Test
@@ -204,6 +232,10 @@ class ServerFailoverTest {
     cluster.killNode("coordinator-2");
     load.waitForMoreSavedEdits();
     await().atMost(TIMEOUT).until(() -> cluster.isNodeReady("coordinator-1"));
+  }
+
+  private static Path markIncomplete(String node, String position) throws Exception {
+    return Files.writeString(cluster.getContext(node).resolveFile("incomplete-data"), position);
   }
 
   private static Uuid findVoterDirectoryId(int nodeId) throws Exception {

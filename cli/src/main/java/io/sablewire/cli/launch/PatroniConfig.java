@@ -16,9 +16,16 @@ record PatroniConfig(NodeContext context) {
 
   private static final String PYTHON = "/usr/bin/python3";
   private static final String GUARD_FILE = "postgres_guard.py";
+  private static final List<String> SCRIPT_FILES =
+      List.of(
+          GUARD_FILE,
+          "postgres_promotion.py",
+          "postgres_shard.py",
+          "postgres_watcher.py",
+          "postgres_writeback.py");
 
   List<String> prepareCommand(boolean hasData) throws IOException {
-    for (String name : List.of(GUARD_FILE, "postgres_writeback.py")) {
+    for (String name : SCRIPT_FILES) {
       PrivateFiles.write(
           context.resolveFile(name), Resources.toString(Resources.getResource(name), UTF_8));
     }
@@ -56,11 +63,20 @@ record PatroniConfig(NodeContext context) {
       config.put("bootstrap", Map.of("dcs", createSharedSettings()));
     }
     Map<String, Object> members = new LinkedHashMap<>();
+    Map<String, String> managers = new LinkedHashMap<>();
     for (NodeSpec member : context.layout().findShardNodes(context.node().shard())) {
       members.put(member.name(), Map.of("host", member.host(), "port", member.findPort("client")));
+      managers.put(member.name(), member.formatAddress("manager"));
     }
     config.put(
-        "guard", Map.of("members", members, "timeout_factor", context.computeTimeoutFactor()));
+        "guard",
+        Map.of(
+            "members",
+            members,
+            "managers",
+            managers,
+            "timeout_factor",
+            context.computeTimeoutFactor()));
     return config;
   }
 

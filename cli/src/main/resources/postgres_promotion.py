@@ -1,0 +1,73 @@
+"""Decides whether Patroni's candidate provably holds every commit.
+
+A commit is on the primary and on at least one standby, so any two nodes hold every commit,
+unless one of them has lost data.
+"""
+
+import threading
+import time
+
+from postgres_shard import POLL_SECONDS, Position, ServerState, Shard, log
+
+PROMOTION_TIMEOUT_SECONDS = 5
+
+Peer = ServerState | Position | None
+"""A peer's state; or, if it has no usable data, its discarded position; or no answer."""
+
+
+def is_promotion_safe(address: str, own: ServerState, peers: list[Peer]) -> bool:
+    """Returns whether the standby at address holds every commit, and no other can be made."""
+    # A witness can no longer acknowledge the old primary's commits, and has none that own lacks.
+    witnesses = [
+        peer for peer in peers
+        if isinstance(peer, ServerState) and peer.is_standby and peer.upstreams <= {address}
+        and peer.position <= own.position
+    ]
+    if own.is_caught_up and any(witness.is_caught_up for witness in witnesses):
+        return True
+    # A node that has not caught up since it started may have an old disk, so all must be compared.
+    # One node may have nothing to compare: it can copy only a primary, so waiting would never end.
+    # A candidate below the position that it discarded has lost data too.
+    has_covered_peer = any(isinstance(peer, tuple) and peer <= own.position for peer in peers)
+    compared_count = len(witnesses) + has_covered_peer
+    return compared_count == len(peers) and all(peer.has_replayed_all for peer in witnesses)
+
+
+def read_peer(shard: Shard, name: str) -> Peer:
+    if state := shard.read_state(name):
+        return state
+    position = shard.call_patroni(name, "GET", "/patroni").get("discarded_position")
+    return (position[0], position[1]) if position else None
+
+
+def check_promotion(shard: Shard) -> bool:
+    override_file = shard.config_file.with_name("force-promotion")
+    if override_file.exists():
+        override_file.unlink()
+        shard.incomplete_marker.unlink(missing_ok=True)
+        log(f"promotion allowed by {override_file}")
+        return True
+    if shard.read_discarded_position():
+        log("promotion refused: a rewind or a copy of this node has not finished")
+        return False
+    states: dict[str, Peer] = dict.fromkeys(shard.peers)
+
+    def poll_peer(name: str) -> None:
+        while True:
+            states[name] = read_peer(shard, name)
+            time.sleep(POLL_SECONDS)
+
+    # One thread per peer: the failed primary may take the whole connection timeout.
+    for peer in shard.peers:
+        threading.Thread(target=poll_peer, args=(peer,), daemon=True).start()
+    deadline = time.monotonic() + PROMOTION_TIMEOUT_SECONDS * shard.timeout_factor
+    own = None
+    while time.monotonic() < deadline:
+        peers = list(states.values())
+        own = shard.read_state(shard.name)
+        if own and is_promotion_safe(shard.format_address(shard.name), own, peers):
+            log(f"promotion allowed: own={own} peers={peers}")
+            return True
+        time.sleep(POLL_SECONDS)
+    log(f"promotion refused: own={own} peers={states}")
+    return False

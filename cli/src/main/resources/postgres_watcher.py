@@ -1,0 +1,165 @@
+"""The process that marks a caught-up server, repairs a standby and stops a deposed primary."""
+
+import os
+import select
+import signal
+import threading
+import time
+from contextlib import closing, suppress
+from pathlib import Path
+
+import psycopg2
+from postgres_shard import CAUGHT_UP_MARKER, POLL_SECONDS, Shard, log
+from postgres_writeback import run_writeback
+
+WATCH_SECONDS = 0.1
+FREEZE_TIMEOUT_SECONDS = 1
+PRIMARY_FREEZE_TIMEOUT_SECONDS = 2.5
+PEER_CHECK_SECONDS = 3
+CYCLE_TIMEOUT_SECONDS = 60
+
+
+def wait_until_caught_up(shard: Shard) -> None:
+    """Returns when this server is the primary or has all WAL that its primary had at one time."""
+    target = None
+    while True:
+        time.sleep(POLL_SECONDS * 2)
+        own = shard.read_state(shard.name)
+        if own and (not own.is_standby or (target and own.position >= target)):
+            return
+        for peer in shard.peers:
+            if own and own.upstreams == {shard.format_address(peer)}:
+                primary = shard.read_state(peer)
+                if primary and not primary.is_standby:
+                    if not target or target[0] != primary.position[0]:
+                        target = primary.position
+
+
+def maintain_marker(shard: Shard) -> None:
+    """Holds a session named CAUGHT_UP_MARKER from catch-up until the node restarts.
+
+    A restart of PostgreSQL alone, as in a demotion, cannot bring back an old disk. After a rewind
+    or a copy, the server accepts no connection until it has replayed the WAL of a primary.
+    """
+    wait_until_caught_up(shard)
+    while True:
+        time.sleep(POLL_SECONDS * 2)
+        with suppress(psycopg2.Error):
+            with closing(shard.connect(shard.name, application_name=CAUGHT_UP_MARKER)) as session:
+                log("caught up")
+                while True:
+                    # An idle session holds no snapshot, which would stop the pruning of hot rows.
+                    select.select([session], [], [])
+                    session.poll()
+
+
+def has_lost_wal(shard: Shard) -> bool:
+    """Returns whether this standby needs WAL that its primary has already removed."""
+    own = shard.read_state(shard.name)
+    if not own or not own.is_standby or not own.has_replayed_all:
+        return False
+    for peer in shard.peers:
+        if own.upstreams == {shard.format_address(peer)}:
+            with suppress(psycopg2.Error), closing(shard.connect(peer)) as connection:
+                cursor = connection.cursor()
+                cursor.execute(
+                    "SELECT min(substr(name, 9)) > substr(pg_walfile_name('0/1'::pg_lsn + %s), 9)"
+                    " FROM pg_ls_waldir() WHERE name ~ '^[0-9A-F]{24}$'"
+                    " HAVING NOT pg_is_in_recovery()", (own.position[1],))
+                return bool(cursor.fetchall() == [(True,)])
+    return False
+
+
+def reinitialize_broken_standby(shard: Shard) -> None:
+    """Has Patroni copy the primary again, which it never decides by itself.
+
+    Patroni refuses while there is no leader, or while a rewind or a copy is running.
+    """
+    while True:
+        time.sleep(PEER_CHECK_SECONDS * shard.timeout_factor)
+        if shard.incomplete_marker.exists():
+            log("a rewind or a copy has not finished; reinitializing unless it is running")
+        elif has_lost_wal(shard):
+            log("the primary has removed WAL that this standby needs; reinitializing")
+        else:
+            continue
+        shard.call_patroni(shard.name, "POST", "/reinitialize")
+
+
+def stop_postgres(shard: Shard) -> None:
+    """Shuts PostgreSQL down immediately, as a failure of the whole machine would."""
+    with suppress(OSError, ValueError):
+        pid = int((shard.data_directory / "postmaster.pid").read_text().split("\n")[0])
+        if Path(f"/proc/{pid}/cwd").resolve() == shard.data_directory.resolve():
+            os.kill(pid, signal.SIGQUIT)
+            os.kill(pid, signal.SIGCONT)
+
+
+def stop_deposed_primary(shard: Shard) -> None:
+    """Stops this primary once another runs on a later timeline, whatever Patroni is doing."""
+    while True:
+        time.sleep(PEER_CHECK_SECONDS * shard.timeout_factor)
+        own = shard.read_state(shard.name) if shard.is_primary() else None
+        if own and not own.is_standby:
+            for peer in shard.read_peers():
+                if peer and not peer.is_standby and peer.position[0] > own.position[0]:
+                    log(f"deposed by a primary on timeline={peer.position[0]}; stopping")
+                    stop_postgres(shard)
+
+
+def is_suspended(pid: int) -> bool:
+    with suppress(OSError):
+        return Path(f"/proc/{pid}/stat").read_text().rpartition(") ")[2][0] == "T"
+    return False
+
+
+def watch_patroni(shard: Shard, patroni_pid: int, heartbeat_pipe: int) -> None:
+    """Without Patroni, a deposed primary would keep accepting connections that can never commit."""
+    for target in (maintain_marker, reinitialize_broken_standby, stop_deposed_primary):
+        threading.Thread(target=target, args=(shard,), daemon=True).start()
+    threading.Thread(target=run_writeback, args=(shard.data_directory,), daemon=True).start()
+    last_running_time = time.monotonic()
+    # Counts only the time in which both processes ran, from Patroni's first cycle on.
+    silent_seconds: float | None = None
+    poll_seconds = WATCH_SECONDS * shard.timeout_factor
+    while True:
+        if select.select([heartbeat_pipe], [], [], poll_seconds)[0]:
+            if not os.read(heartbeat_pipe, 4096):
+                break
+            silent_seconds = 0
+        frozen_seconds = (time.monotonic() - last_running_time) / shard.timeout_factor
+        # After the whole machine was frozen, the leader lock may belong to another node.
+        if shard.is_primary() and frozen_seconds > PRIMARY_FREEZE_TIMEOUT_SECONDS:
+            stop_postgres(shard)
+        if not is_suspended(patroni_pid):
+            last_running_time = time.monotonic()
+            silent_seconds = None if silent_seconds is None else silent_seconds + poll_seconds
+        elif frozen_seconds > FREEZE_TIMEOUT_SECONDS:
+            stop_postgres(shard)
+        if silent_seconds and silent_seconds > CYCLE_TIMEOUT_SECONDS * shard.timeout_factor:
+            log(f"Patroni completed no cycle for {silent_seconds:.0f} s; killing the node")
+            os.kill(patroni_pid, signal.SIGKILL)
+            break
+    stop_postgres(shard)
+    # Also ends a pg_basebackup or pg_rewind that Patroni left behind.
+    with suppress(OSError):
+        os.killpg(patroni_pid, signal.SIGKILL)
+
+
+def start_watcher(shard: Shard) -> int:
+    """Returns a pipe for heartbeats, whose closing tells the watcher that this process ended.
+
+    The watcher is detached, so that it outlives a signal to this process's group or children.
+    """
+    patroni_pid = os.getpid()
+    read_end, write_end = os.pipe()
+    if os.fork() == 0:
+        os.close(write_end)
+        os.setsid()
+        if os.fork() == 0:
+            watch_patroni(shard, patroni_pid, read_end)
+        os._exit(0)
+    os.wait()
+    os.close(read_end)
+    os.set_blocking(write_end, False)
+    return write_end
