@@ -54,8 +54,10 @@ record KeyChecks(DomainEvents events, DomainModel model) {
     Set<Long> zoneIds =
         model.listZones(read.version(), "").stream().map(ZoneState::id).collect(toSet());
     Promise promise = Promise.EXACT;
-    if (!expected.headMap("02").equals(read.keys().headMap("02"))
-        || !read.keys().tailMap("02").keySet().stream()
+    if (!expected
+            .headMap(KeyFormat.ZONE_KEY_TAG)
+            .equals(read.keys().headMap(KeyFormat.ZONE_KEY_TAG))
+        || !read.keys().tailMap(KeyFormat.ZONE_KEY_TAG).keySet().stream()
             .map(KeyFormat::decodeZoneId)
             .allMatch(zoneIds::contains)) {
       promise = Promise.ZONE_ID;

@@ -59,9 +59,9 @@ final class OrderChecks {
       return;
     }
     Watermark served = nodeVersions.computeIfAbsent(read.node(), _ -> new Watermark());
-    long floor = served.getValueBefore(read.start());
-    if (read.version() >= 0 && read.version() < floor) {
-      reportRegression(read, floor);
+    long minVersion = served.getValueBefore(read.start());
+    if (read.version() >= 0 && read.version() < minVersion) {
+      reportRegression(read, minVersion);
     }
     served.recordValue(read.end(), read.version());
     switch (read) {
@@ -81,10 +81,10 @@ final class OrderChecks {
         if (model.isOversized() && !dns.name().isEmpty()) {
           checkSweptName(read, dns.name(), matches);
         } else if (dns.version() < 0) {
-          findVersion(read, LongStream.iterate(floor, next -> next + 1), matches)
+          findVersion(read, LongStream.iterate(minVersion, next -> next + 1), matches)
               .ifPresentOrElse(
                   version -> served.recordValue(read.end(), version),
-                  () -> reportMismatch(read, floor, LongStream.range(0, floor), matches));
+                  () -> reportMismatch(read, minVersion, LongStream.range(0, minVersion), matches));
         } else if (!matches.test(dns.version())) {
           events.reportViolation(
               Promise.EXACT,
@@ -99,16 +99,17 @@ final class OrderChecks {
     NavigableSet<Long> versions = model.listChangeVersions(name);
     Watermark served =
         nameVersions.computeIfAbsent(List.of(read.node(), name), _ -> new Watermark());
-    long floor = served.getValueBefore(read.start());
-    OptionalLong version = findVersion(read, streamFrom(versions, floor), matches);
+    long minVersion = served.getValueBefore(read.start());
+    OptionalLong version = findVersion(read, streamVersionsFrom(versions, minVersion), matches);
     if (version.isEmpty()) {
-      reportMismatch(read, floor, streamFrom(versions.headSet(floor, false), 0), matches);
+      reportMismatch(
+          read, minVersion, streamVersionsFrom(versions.headSet(minVersion, false), 0), matches);
       return;
     }
     served.recordValue(read.end(), version.getAsLong());
     long lastEdit =
         model.listEditVersions(name).headSet(Math.max(0, read.version()), true).getLast();
-    if (findVersion(read, streamFrom(versions, lastEdit), matches).isEmpty()) {
+    if (findVersion(read, streamVersionsFrom(versions, lastEdit), matches).isEmpty()) {
       events.reportViolation(
           Promise.EXACT, "the edit of version=%d is missing in %s".formatted(lastEdit, read));
     }
@@ -116,7 +117,8 @@ final class OrderChecks {
         Math.max(
             claimedZoneVersions.getValueBefore(read.start()),
             claimedNameVersions.getOrDefault(name, new Watermark()).getValueBefore(read.start()));
-    if (findVersion(read, streamFrom(versions, versions.headSet(claimed, true).getLast()), matches)
+    if (findVersion(
+            read, streamVersionsFrom(versions, versions.headSet(claimed, true).getLast()), matches)
         .isEmpty()) {
       events.reportViolation(
           Promise.IN_SYNC, "version=%d was in_sync before %s".formatted(claimed, read));
@@ -203,22 +205,23 @@ final class OrderChecks {
     return version <= model.getLastVersion() && model.getWrite(version).start() <= time;
   }
 
-  private void reportMismatch(EdgeRead read, long floor, LongStream older, LongPredicate matches) {
+  private void reportMismatch(
+      EdgeRead read, long minVersion, LongStream older, LongPredicate matches) {
     if (older.anyMatch(matches)) {
-      reportRegression(read, floor);
+      reportRegression(read, minVersion);
     } else {
       events.reportViolation(Promise.EXACT, "no version explains " + read);
     }
   }
 
-  private void reportRegression(EdgeRead read, long floor) {
+  private void reportRegression(EdgeRead read, long minVersion) {
     boolean isDenial = read instanceof DnsRead dns && !dns.answer().startsWith("NOERROR");
     events.reportViolation(
         isDenial ? Promise.NO_EARLY_DENIAL : Promise.MONOTONIC,
-        "the node served version=%d before %s".formatted(floor, describeRead(read)));
+        "the node served version=%d before %s".formatted(minVersion, describeRead(read)));
   }
 
-  private static LongStream streamFrom(NavigableSet<Long> versions, long first) {
+  private static LongStream streamVersionsFrom(NavigableSet<Long> versions, long first) {
     return versions.stream().mapToLong(Long::longValue).dropWhile(version -> version < first);
   }
 

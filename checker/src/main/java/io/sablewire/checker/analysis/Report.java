@@ -138,10 +138,11 @@ public final class Report {
   private void checkLatency(DomainEvents events) {
     List<Propagation> samples = events.selectEvents(Propagation.class).toList();
     events.selectEvents(Fault.class).forEach(faults::add);
-    List<Propagation> healthy = selectSamples(samples, faults, false);
-    List<Propagation> duringRebuild = healthy.stream().filter(Propagation::duringRebuild).toList();
+    List<Propagation> samplesWithoutFault = selectSamples(samples, faults, false);
+    List<Propagation> duringRebuild =
+        samplesWithoutFault.stream().filter(Propagation::duringRebuild).toList();
     // Without a fault, a node that does not answer counts as behind.
-    addLatencyRow("no fault", 0, healthy, Propagation::complete);
+    addLatencyRow("no fault", 0, samplesWithoutFault, Propagation::complete);
     addLatencyRow("no fault, oversized rebuild", 0, duringRebuild, Propagation::complete);
     faults.stream()
         .collect(groupingBy(Fault::kind, TreeMap::new, toList()))

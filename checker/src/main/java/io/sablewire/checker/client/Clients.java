@@ -17,7 +17,7 @@ public record Clients(
     implements AutoCloseable {
   public static Clients connect(Cluster cluster, History history)
       throws IOException, GeneralSecurityException {
-    return create(
+    return createClients(
         cluster,
         history,
         new HttpCaller(cluster, Thread::startVirtualThread),
@@ -26,10 +26,11 @@ public record Clients(
 
   /** Returns clients that send their requests through {@code otherHttp}. Do not close them. */
   public Clients withHttp(HttpCaller otherHttp) {
-    return create(cluster, history, otherHttp, log);
+    return createClients(cluster, history, otherHttp, log);
   }
 
-  private static Clients create(Cluster cluster, History history, HttpCaller http, LogClient log) {
+  private static Clients createClients(
+      Cluster cluster, History history, HttpCaller http, LogClient log) {
     return new Clients(
         cluster,
         history,

@@ -24,8 +24,11 @@ record DataFaults(Clients clients) {
     try (Connection standby = clients.database().openConnection(shard, "secondary");
         Statement statement = standby.createStatement()) {
       statement.execute("SELECT pg_wal_replay_pause()");
-      Thread.sleep(duration);
-      statement.execute("SELECT pg_wal_replay_resume()");
+      try {
+        Thread.sleep(duration);
+      } finally {
+        statement.execute("SELECT pg_wal_replay_resume()");
+      }
     }
   }
 

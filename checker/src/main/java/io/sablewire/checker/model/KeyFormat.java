@@ -23,6 +23,9 @@ import org.xbill.DNS.Type;
  * order. It covers the record types and the ASCII names that the workload uses.
  */
 public final class KeyFormat {
+  /** The first byte of every key of a zone. Domain keys sort before it. */
+  public static final String ZONE_KEY_TAG = "02";
+
   private static final HexFormat HEX = HexFormat.of();
   private static final Splitter LABELS = Splitter.on('.').omitEmptyStrings();
   private static final Map<String, Object> DEFAULT_SETTINGS =
@@ -77,7 +80,7 @@ public final class KeyFormat {
 
   /** Returns the zone id of a metadata or name key, and 0 for a domain key. */
   public static long decodeZoneId(String key) {
-    return key.startsWith("02") ? HexFormat.fromHexDigitsToLong(key, 2, 18) : 0;
+    return key.startsWith(ZONE_KEY_TAG) ? HexFormat.fromHexDigitsToLong(key, 2, 18) : 0;
   }
 
   /** Returns a DNS answer in the form that is recorded: each record's TTL and RDATA. */
@@ -152,7 +155,7 @@ public final class KeyFormat {
   }
 
   private static String encodeZonePrefix(long zoneId) {
-    return "02" + HEX.toHexDigits(zoneId);
+    return ZONE_KEY_TAG + HEX.toHexDigits(zoneId);
   }
 
   private static String encodeNameKey(String name) {

@@ -38,6 +38,8 @@ public final class Workload {
   static final int SAMPLED_NAME_COUNT = 40;
   private static final int NEIGHBOR_COUNT = 3;
   private static final int PROBE_RATE = 20;
+  private static final int PROBE_HTTP_THREAD_COUNT = 16;
+  private static final int MAX_RUNNING_PROBE_WRITES = 128;
   private static final int GIANT_WRITE_RATE = 10;
   private static final int MEDIUM_WRITE_RATE = 4;
   private static final int MEDIUM_READ_RATE = 4;
@@ -69,6 +71,7 @@ public final class Workload {
   private final AtomicInteger finishedRewriteCount = new AtomicInteger();
   private final AtomicBoolean hasRewrittenGiant = new AtomicBoolean();
   private final AtomicLong lastUnknownTime = new AtomicLong();
+  private final Semaphore probePermits = new Semaphore(MAX_RUNNING_PROBE_WRITES, true);
   private final Domain giant;
   private final Domain burstDomain;
   private final Domain mediumDomain;
@@ -110,7 +113,7 @@ public final class Workload {
     // Timed edits have their own connections and platform threads. Otherwise they would queue
     // behind thousands of writers, and measure this process instead of the cluster.
     // Readers are closed last, so that they also see the writes that finish after the scenario.
-    try (ExecutorService probeExecutor = Executors.newCachedThreadPool();
+    try (ExecutorService probeExecutor = Executors.newFixedThreadPool(PROBE_HTTP_THREAD_COUNT);
         HttpCaller probeHttp = new HttpCaller(clients.cluster(), probeExecutor);
         Tasks readers = new Tasks(clients.history());
         Tasks pollers = new Tasks(clients.history(), Executors.newCachedThreadPool());
@@ -264,10 +267,17 @@ public final class Workload {
     Domain domain = probe.getDomain();
     int earlierRewriteCount = finishedRewriteCount.get();
     Operation edit = generator.createTextEdit(random, domain.firstZoneId, domain.ownerNames);
-    probe.addSample(
-        probeWriter.submitWrite(domain, edit).orElseThrow(),
-        scheduledTime,
-        () -> startedRewriteCount.get() > earlierRewriteCount);
+    // The wait for a permit counts as latency. Without a limit, the TLS handshakes of the edits
+    // that an outage has delayed would all time out, and the retries would never end.
+    probePermits.acquire();
+    try {
+      probe.addSample(
+          probeWriter.submitWrite(domain, edit).orElseThrow(),
+          scheduledTime,
+          () -> startedRewriteCount.get() > earlierRewriteCount);
+    } finally {
+      probePermits.release();
+    }
   }
 
   private void readEdge(RandomGenerator random, EdgeReader edge) throws InterruptedException {
