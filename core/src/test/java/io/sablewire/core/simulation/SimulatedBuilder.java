@@ -32,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.Future;
 
 /**
  * Drives the real queue, planner, batch builder and range scanner as a builder node does. Each
@@ -39,6 +40,9 @@ import java.util.Set;
  */
 final class SimulatedBuilder {
   static final int PARTITION = 0;
+
+  /** A builder node allows 32 for each running sweep. */
+  private static final int MAX_QUEUED_RANGES = 128;
 
   private final Simulation simulation;
   private final Random random;
@@ -49,6 +53,7 @@ final class SimulatedBuilder {
   private final List<Runnable> continuations = new ArrayList<>();
   // The names that each running scan of a sweep has not reached, by zone id.
   private final Map<Long, KeyRange> unscannedNames = new HashMap<>();
+  private final List<Future<DomainState>> queuedRanges = new ArrayList<>();
   private long position;
   private long barrierPosition;
   private int nextOffset;
@@ -206,6 +211,10 @@ final class SimulatedBuilder {
 
   /** Scans ahead of the stored cursor, so that ranges wait in the queue while the zone changes. */
   private void scanRange(DnsName domain, Sweep sweep) {
+    queuedRanges.removeIf(Future::isDone);
+    if (queuedRanges.size() >= MAX_QUEUED_RANGES) {
+      return;
+    }
     KeyRange names = unscannedNames.get(sweep.zoneId());
     if (names == null || !names.contains(names.from()) || random.nextInt(4) == 0) {
       names = new KeyRange(sweep.cursor(), sweep.pass().end());
@@ -221,10 +230,7 @@ final class SimulatedBuilder {
             () -> simulation.openSnapshot(random.nextBoolean()));
     if (result instanceof RangeScanner.Result.Scanned(SweepRange range)) {
       unscannedNames.put(sweep.zoneId(), new KeyRange(range.names().to(), names.to()));
-      continuations.add(
-          () -> {
-            var _ = queue.addRange(domain, PARTITION, range);
-          });
+      continuations.add(() -> queuedRanges.add(queue.addRange(domain, PARTITION, range)));
     }
   }
 
