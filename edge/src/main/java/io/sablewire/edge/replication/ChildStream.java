@@ -67,7 +67,8 @@ final class ChildStream implements StreamObserver<ChildMessage> {
         new Subtree.Child(name, () -> closeStream("the parent dropped the child"));
     if (!status.isEligibleParent(name)
         || !subtree.tryAddChild(child, subscription.getMaxSlotCostMicros())) {
-      closeStream("the parent is full or not eligible");
+      stream.closeStream(
+          Status.RESOURCE_EXHAUSTED.withDescription("the parent is full or not eligible"));
       return;
     }
     sender = new Sender(child, subscription);

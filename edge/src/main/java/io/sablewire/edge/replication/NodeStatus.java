@@ -11,6 +11,7 @@ import io.sablewire.store.LagTracker;
 import io.sablewire.store.proto.LogFormat.Digest;
 import io.sablewire.store.proto.ReplicationRpc.Heartbeat;
 import io.sablewire.store.proto.StoreRpc.Site;
+import io.sablewire.runtime.Timeouts;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** This node's identity, lag and path in the relay tree. Thread-safe. */
 public final class NodeStatus {
   /** Children look for another parent when theirs receives frames this late, or has no upstream. */
-  private static final Duration DEGRADED_TIMEOUT = Duration.ofMillis(600);
+  private static final Duration DEGRADED_TIMEOUT = Timeouts.scaleMillis(500);
 
   /** A node asks for priority batches at this lag. */
   private static final Duration LAGGING_THRESHOLD = Duration.ofMillis(100);
@@ -38,7 +39,7 @@ public final class NodeStatus {
   private volatile @Nullable Heartbeat parentHeartbeat;
   private volatile int pathDelayMicros;
   private volatile Duration queueDelay = Duration.ZERO;
-  private volatile long detachNanos = System.nanoTime();
+  private volatile long heartbeatNanos = System.nanoTime();
 
   public NodeStatus(
       String name, HostAndPort address, boolean isRoot, EdgeStore store, EdgeMetrics metrics) {
@@ -72,12 +73,18 @@ public final class NodeStatus {
   void recordParentHeartbeat(Heartbeat heartbeat, int linkDelayMicros, Duration newQueueDelay) {
     pathDelayMicros = heartbeat.getPathDelayMicros() + linkDelayMicros + Candidate.HOP_DELAY_MICROS;
     queueDelay = newQueueDelay;
+    heartbeatNanos = System.nanoTime();
     parentHeartbeat = heartbeat;
     lagTracker.recordHead(heartbeat.getHeadPosition());
   }
 
   void recordReceivedPosition(long position) {
     receiptTracker.recordHead(position);
+  }
+
+  /** Returns zero if no link has delivered the frame at {@code position}. */
+  Duration getTimeSinceReceipt(long position) {
+    return receiptTracker.getLag(position - 1);
   }
 
   int getPathDelayMicros() {
@@ -89,10 +96,18 @@ public final class NodeStatus {
   }
 
   void markDetached() {
-    if (parentHeartbeat != null) {
-      detachNanos = System.nanoTime();
-      parentHeartbeat = null;
-    }
+    parentHeartbeat = null;
+  }
+
+  /** Returns whether the parent's messages arrive late. Either end of the link may be the cause. */
+  boolean isReceivingLate() {
+    return getReceiveDelay().compareTo(DEGRADED_TIMEOUT) > 0;
+  }
+
+  /** Returns how late the last heartbeat was, plus how long the next one is overdue. */
+  private Duration getReceiveDelay() {
+    long overdueNanos = System.nanoTime() - heartbeatNanos - Subtree.HEARTBEAT_PERIOD.toNanos();
+    return isRoot ? Duration.ZERO : queueDelay.plusNanos(Math.max(0, overdueNanos));
   }
 
   private boolean isDegraded() {
@@ -120,10 +135,7 @@ public final class NodeStatus {
   }
 
   private Duration getLag(long position) {
-    Duration lag = lagTracker.getLag(position);
-    return hasUpstream()
-        ? lag.plus(queueDelay)
-        : Comparators.max(lag, Duration.ofNanos(System.nanoTime() - detachNanos));
+    return Comparators.max(lagTracker.getLag(position).plus(queueDelay), getReceiveDelay());
   }
 
   private List<String> getAncestors() {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import io.grpc.ManagedChannel;
+import io.grpc.Status;
 import io.grpc.stub.ClientCallStreamObserver;
 import io.grpc.stub.ClientResponseObserver;
 import io.sablewire.edge.replica.LogCursor;
@@ -21,6 +22,7 @@ import io.sablewire.store.proto.ReplicationRpc.Subscription;
 import io.sablewire.store.proto.StoreRpc.Report;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -61,6 +63,7 @@ final class ParentLink implements ClientResponseObserver<ChildMessage, ParentMes
   private long lastProgressNanos;
   private long deadlineNanos = System.nanoTime() + FIRST_MESSAGE_TIMEOUT.toNanos();
   private @Nullable String failure;
+  private boolean isRefused;
   // Whether this link sets the node's path and lag.
   private boolean isPrimary;
 
@@ -136,12 +139,24 @@ final class ParentLink implements ClientResponseObserver<ChildMessage, ParentMes
         : failure;
   }
 
+  /** Returns whether the parent works, but has refused the subscription. */
+  synchronized boolean isRefused() {
+    return isRefused;
+  }
+
   synchronized boolean needsReplacement() {
     return lastMessage.getIsDisplaced() || lastMessage.getHeartbeat().getIsDegraded();
   }
 
   synchronized boolean hasStreamedFor(Duration duration) {
     return lastMessage.hasHeartbeat() && System.nanoTime() - firstMessageNanos > duration.toNanos();
+  }
+
+  /** Returns whether this link is behind the primary one by little more than its longer path. */
+  boolean hasCaughtUp() {
+    long extraPathMicros = Math.max(0, parent.getPathDelayMicros() - status.getPathDelayMicros());
+    return TimeUnit.MICROSECONDS.convert(status.getTimeSinceReceipt(cursor.position() + 1))
+        <= extraPathMicros + ParentSelector.MIN_GAIN_MICROS;
   }
 
   @Override
@@ -218,7 +233,8 @@ final class ParentLink implements ClientResponseObserver<ChildMessage, ParentMes
   }
 
   @Override
-  public void onError(Throwable error) {
+  public synchronized void onError(Throwable error) {
+    isRefused = Status.fromThrowable(error).getCode() == Status.Code.RESOURCE_EXHAUSTED;
     markFailed(String.valueOf(error.getMessage()));
   }
 

@@ -9,13 +9,19 @@ import io.sablewire.store.proto.ReplicationGrpc;
 import io.sablewire.store.proto.ReplicationRpc.ProbeReply;
 import io.sablewire.store.proto.ReplicationRpc.ProbeRequest;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Probes other nodes, and remembers the lowest delay to each. Thread-safe. */
+/**
+ * Probes other nodes, and remembers the lowest delay to each. A probe's connection stays open for
+ * later probes and for the subscription, which saves each of them two round trips and a TLS
+ * handshake. Thread-safe.
+ */
 final class ParentProber implements ParentSelector.Prober {
   private static final Logger LOG = LoggerFactory.getLogger(ParentProber.class);
   private static final Duration LINK_DELAY_RETENTION = Duration.ofMinutes(30);
@@ -25,6 +31,7 @@ final class ParentProber implements ParentSelector.Prober {
   private static final int TIMED_CALL_COUNT = 2;
 
   private final StoreTransport transport;
+  private final Map<HostAndPort, ManagedChannel> channels = new ConcurrentHashMap<>();
   private final Map<HostAndPort, Integer> linkDelayMicros =
       CacheBuilder.newBuilder()
           .expireAfterWrite(LINK_DELAY_RETENTION)
@@ -39,9 +46,9 @@ final class ParentProber implements ParentSelector.Prober {
   @Override
   public CompletableFuture<Candidate> probeNode(
       HostAndPort address, ProbeRequest request, boolean isUrgent) {
-    ManagedChannel channel = transport.openChannel(address);
+    ManagedChannel channel = channels.computeIfAbsent(address, transport::openChannel);
     Integer knownDelay = linkDelayMicros.get(address);
-    // The first call includes the handshakes, so only later ones are timed.
+    // The first call may include the handshakes, so only later ones are timed.
     int timedCallCount = !isUrgent ? TIMED_CALL_COUNT : knownDelay == null ? 1 : 0;
     CompletableFuture<ProbeReply> reply = sendProbe(channel, request);
     CompletableFuture<Integer> delay =
@@ -53,11 +60,28 @@ final class ParentProber implements ParentSelector.Prober {
         .thenApply(delayMicros -> new Candidate(address, reply.join(), delayMicros))
         .whenComplete(
             (_, error) -> {
-              channel.shutdownNow();
-              if (error != null) {
+              // A failed channel would refuse calls during its reconnection backoff.
+              if (error != null && channels.remove(address, channel)) {
+                channel.shutdownNow();
                 LOG.info("Cannot probe address={}: {}", address, error.getMessage());
               }
             });
+  }
+
+  /** Returns a channel to {@code address}, which the caller must shut down. */
+  ManagedChannel takeChannel(HostAndPort address) {
+    ManagedChannel channel = channels.remove(address);
+    return channel != null ? channel : transport.openChannel(address);
+  }
+
+  /** Closes the channels to all nodes other than {@code addresses}. */
+  void retainChannels(Collection<HostAndPort> addresses) {
+    channels.forEach(
+        (address, channel) -> {
+          if (!addresses.contains(address) && channels.remove(address, channel)) {
+            channel.shutdownNow();
+          }
+        });
   }
 
   private CompletableFuture<Integer> measureDelay(

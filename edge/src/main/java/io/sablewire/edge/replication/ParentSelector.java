@@ -79,6 +79,10 @@ final class ParentSelector {
     return rootAddresses;
   }
 
+  List<HostAndPort> listFallbackAddresses() {
+    return fallbackAddresses;
+  }
+
   /**
    * Searches for a parent.
    *
@@ -205,12 +209,7 @@ final class ParentSelector {
     private Selection createSelection() {
       List<Candidate> available = listAvailable();
       if (!isUrgent) {
-        fallbackAddresses =
-            available.stream()
-                .sorted(comparing(candidate -> candidate.dependsOn(parentName)))
-                .limit(FALLBACK_COUNT)
-                .map(Candidate::address)
-                .toList();
+        fallbackAddresses = selectFallbacks(available);
       }
       Optional<Candidate> best =
           isFinished()
@@ -223,6 +222,28 @@ final class ParentSelector {
       }
       return new Selection(
           best.orElse(null), replies.stream().filter(this::isParent).findAny().orElse(null));
+    }
+
+    /**
+     * Prefers nodes that do not depend on the parent. If none of those has a slot, it includes the
+     * parent's ancestors: one of them will have the parent's slot.
+     */
+    private List<HostAndPort> selectFallbacks(List<Candidate> available) {
+      List<Candidate> fallbacks = new ArrayList<>(available);
+      if (available.stream().allMatch(candidate -> candidate.dependsOn(parentName))) {
+        replies.stream().filter(this::isAncestorOfParent).forEach(fallbacks::add);
+      }
+      return fallbacks.stream()
+          .sorted(comparing(candidate -> candidate.dependsOn(parentName)))
+          .limit(FALLBACK_COUNT)
+          .map(Candidate::address)
+          .toList();
+    }
+
+    private boolean isAncestorOfParent(Candidate candidate) {
+      return !isParent(candidate)
+          && replies.stream()
+              .anyMatch(node -> isParent(node) && node.dependsOn(candidate.reply().getName()));
     }
 
     /** Chooses at random among the nearest nodes, because many may bootstrap at once. */

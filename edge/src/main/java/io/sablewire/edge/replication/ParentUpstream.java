@@ -35,9 +35,15 @@ public final class ParentUpstream implements Upstream {
   /** A move keeps both links this long, so that the roots never miss the node's status. */
   private static final Duration LINK_OVERLAP = Duration.ofMillis(500);
 
+  /** A new connection starts slowly. An optional move is cancelled if it is behind this long. */
+  private static final Duration MAX_LINK_OVERLAP = Duration.ofSeconds(5);
+
+  /** Messages are also late if this node's own link is slow, and then no move helps. */
+  private static final Duration MIN_LATE_MOVE_INTERVAL = Duration.ofMinutes(1);
+
   private record Search(FutureTask<Selection> task, boolean isUrgent, long position) {}
 
-  private final StoreTransport transport;
+  private final ParentProber prober;
   private final ParentSelector selector;
   private final FrameInbox inbox;
   private final NodeStatus status;
@@ -54,6 +60,7 @@ public final class ParentUpstream implements Upstream {
   private @Nullable Search search;
   private @Nullable Candidate failedParent;
   private long reviewDueNanos;
+  private long nextLateMoveNanos = System.nanoTime();
   private int reviewedPathDelayMicros;
 
   public ParentUpstream(
@@ -63,8 +70,8 @@ public final class ParentUpstream implements Upstream {
       NodeStatus status,
       Subtree subtree,
       EdgeMetrics metrics) {
-    this.transport = transport;
-    selector = new ParentSelector(seeds, new ParentProber(transport));
+    prober = new ParentProber(transport);
+    selector = new ParentSelector(seeds, prober);
     inbox = new FrameInbox(frameCache);
     this.status = status;
     this.subtree = subtree;
@@ -79,6 +86,7 @@ public final class ParentUpstream implements Upstream {
     maintainLinks();
     if (search != null && search.task().isDone()) {
       HostAndPort checkpointSource = finishSearch(search, cursor);
+      prober.retainChannels(selector.listFallbackAddresses());
       if (checkpointSource != null) {
         return new Poll(List.of(), checkpointSource);
       }
@@ -96,11 +104,24 @@ public final class ParentUpstream implements Upstream {
     ParentLink current = link;
     failure = current == null ? null : current.findFailure();
     if (current != null && failure != null) {
-      failedParent = current.parent;
+      // After a refusal, the node that won the slot is a safe parent.
+      failedParent = current.isRefused() ? null : current.parent;
       replaceLink(failure);
-    } else if (nextLink != null && nextLink.hasStreamedFor(LINK_OVERLAP)) {
-      replaceLink("moving to parent=" + nextLink.parent.reply().getName());
+    } else if (current != null && nextLink != null && nextLink.hasStreamedFor(LINK_OVERLAP)) {
+      boolean hasTimedOut = nextLink.hasStreamedFor(MAX_LINK_OVERLAP);
+      if (nextLink.hasCaughtUp() || (hasTimedOut && current.needsReplacement())) {
+        replaceLink("moving to parent=" + nextLink.parent.reply().getName());
+      } else if (hasTimedOut) {
+        nextLink.close("it is still behind the current parent after " + MAX_LINK_OVERLAP);
+        nextLink = null;
+      }
     }
+  }
+
+  private boolean shouldLeaveLateParent(ParentLink current) {
+    return current.hasStreamedFor(Duration.ZERO)
+        && status.isReceivingLate()
+        && System.nanoTime() - nextLateMoveNanos > 0;
   }
 
   /** Closes the link, and continues with the next link if there is one. */
@@ -137,7 +158,7 @@ public final class ParentUpstream implements Upstream {
     if (nextLink != null) {
       return;
     }
-    if (current == null || current.needsReplacement()) {
+    if (current == null || current.needsReplacement() || shouldLeaveLateParent(current)) {
       if (search == null || !search.isUrgent() || (current == null && failedParent != null)) {
         Backoff backoff = current == null ? retryBackoff : replacementBackoff;
         startSearch(true, backoff.computeNextDelay());
@@ -220,6 +241,10 @@ public final class ParentUpstream implements Upstream {
       current.setDetourMicros(detourMicros);
       if (current.needsReplacement() || detourMicros < -ParentSelector.MIN_GAIN_MICROS) {
         subscribe(best);
+      } else if (shouldLeaveLateParent(current)
+          && !best.dependsOn(current.parent.reply().getName())) {
+        nextLateMoveNanos = System.nanoTime() + MIN_LATE_MOVE_INTERVAL.toNanos();
+        subscribe(best);
       }
     }
     return null;
@@ -232,7 +257,7 @@ public final class ParentUpstream implements Upstream {
         inbox.getEnd().position(),
         parent.getPathDelayMicros());
     nextLink =
-        new ParentLink(parent, transport.openChannel(parent.address()), inbox, status, subtree);
+        new ParentLink(parent, prober.takeChannel(parent.address()), inbox, status, subtree);
     metrics.parentConnections.inc();
   }
 
@@ -259,5 +284,6 @@ public final class ParentUpstream implements Upstream {
   public void close() {
     cancelSearch();
     closeLinks("the node is stopping");
+    prober.retainChannels(List.of());
   }
 }

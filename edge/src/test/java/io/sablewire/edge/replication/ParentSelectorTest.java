@@ -74,6 +74,21 @@ final class ParentSelectorTest {
   }
 
   @Test
+  void keepsAFullRootAsAFallbackOnlyIfAllOthersDependOnTheParent() throws InterruptedException {
+    addRelay("parent", 105, 1);
+    addRelay("sibling", 111, 1).addPath("parent");
+    selectParent(createCandidate("parent"), false);
+    assertThat(selector.listFallbackAddresses())
+        .extracting(HostAndPort::getHost)
+        .containsExactly("root", "sibling");
+    addRelay("other", 130, 1);
+    selectParent(createCandidate("parent"), false);
+    assertThat(selector.listFallbackAddresses())
+        .extracting(HostAndPort::getHost)
+        .containsExactly("other", "sibling");
+  }
+
+  @Test
   void findsAVacancyBelowARootThatWasAFallback() throws InterruptedException {
     root.setSlotCostMicros(0);
     assertThat(selectParent(null, false)).isEqualTo("root");
