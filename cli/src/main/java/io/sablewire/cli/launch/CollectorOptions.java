@@ -20,7 +20,7 @@ final class CollectorOptions {
         // The heap grows beyond this only when live data or a peak needs it.
         "-XX:SoftMaxHeapSize=" + maxHeapMegabytes / 2 + "m",
         "-XX:ParallelGCThreads=2",
-        "-XX:ConcGCThreads=2",
+        "-XX:ConcGCThreads=" + Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 2),
         "-XX:+UseTransparentHugePages",
         "-XX:TrimNativeHeapInterval=2000");
   }

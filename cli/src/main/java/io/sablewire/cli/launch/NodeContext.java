@@ -95,7 +95,9 @@ public record NodeContext(ClusterLayout layout, NodeSpec node, Path clusterDirec
     Files.createDirectories(temporaryDirectory);
     List<String> overrides = layout.overrides().findJavaOptions(node);
     boolean isCompact = isCompact();
-    boolean hasSpareCores = !isCompact && Runtime.getRuntime().availableProcessors() >= 4;
+    boolean hasSpareCores =
+        !isCompact
+            && Runtime.getRuntime().availableProcessors() >= Math.min(4, 2 * countHostNodes());
     long heapLimit = isCompact ? 512 : Math.max(512, computeMemoryShareMegabytes() / 2);
     long maxHeap = Math.min(maxHeapMegabytes, heapLimit);
     List<String> options = new ArrayList<>();
