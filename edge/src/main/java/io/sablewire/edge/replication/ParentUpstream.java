@@ -256,8 +256,7 @@ public final class ParentUpstream implements Upstream {
         parent.reply().getName(),
         inbox.getEnd().position(),
         parent.getPathDelayMicros());
-    nextLink =
-        new ParentLink(parent, prober.takeChannel(parent.address()), inbox, status, subtree);
+    nextLink = new ParentLink(parent, prober.takeChannel(parent.address()), inbox, status, subtree);
     metrics.parentConnections.inc();
   }
 
