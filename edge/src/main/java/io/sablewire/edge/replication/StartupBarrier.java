@@ -20,7 +20,13 @@ final class StartupBarrier {
   private static final int MAX_RENEWALS = 4;
 
   /** After the barrier, a node that lags waits at most this long to become current. */
-  private static final Duration MAX_LAG_WAIT = Duration.ofSeconds(5);
+  private static final Duration MAX_LAG_WAIT = Duration.ofSeconds(30);
+
+  /**
+   * After a long catch-up the node must stay current this long, because it is still compiling code
+   * and compacting.
+   */
+  private static final Duration MIN_CURRENT_TIME = Duration.ofSeconds(2);
 
   private final Supplier<CompletableFuture<Long>> appendBarrier;
   private final LongSupplier nanoClock;
@@ -29,19 +35,26 @@ final class StartupBarrier {
   private long requestNanos;
   private int renewalCount;
   private @Nullable Long passedNanos;
+  private long lastLagNanos;
 
   StartupBarrier(Supplier<CompletableFuture<Long>> appendBarrier, LongSupplier nanoClock) {
     this.appendBarrier = appendBarrier;
     this.nanoClock = nanoClock;
+    lastLagNanos = nanoClock.getAsLong();
   }
 
   /** Returns whether a replica at {@code position} should start to serve. */
   boolean checkReady(long position, boolean isLagging) {
-    if (passedNanos == null && checkPassed(position)) {
-      passedNanos = nanoClock.getAsLong();
+    long nowNanos = nanoClock.getAsLong();
+    if (isLagging) {
+      lastLagNanos = nowNanos;
     }
-    return passedNanos != null
-        && (!isLagging || nanoClock.getAsLong() - passedNanos > MAX_LAG_WAIT.toNanos());
+    if (passedNanos == null && checkPassed(position)) {
+      passedNanos = nowNanos;
+    }
+    boolean isCurrent =
+        renewalCount == 0 ? !isLagging : nowNanos - lastLagNanos > MIN_CURRENT_TIME.toNanos();
+    return passedNanos != null && (isCurrent || nowNanos - passedNanos > MAX_LAG_WAIT.toNanos());
   }
 
   /** Returns whether a replica at {@code position} may serve, and requests a barrier if needed. */

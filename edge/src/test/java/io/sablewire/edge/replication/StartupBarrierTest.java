@@ -48,6 +48,22 @@ final class StartupBarrierTest {
   }
 
   @Test
+  void requiresAPeriodWithoutLagAfterALongCatchUp() {
+    assertThat(barrier.checkReady(0, true)).isFalse();
+    requests.getLast().complete(20L);
+    nowNanos += Duration.ofMinutes(1).toNanos();
+    assertThat(barrier.checkReady(20, true)).isFalse();
+    requests.getLast().complete(30L);
+    assertThat(barrier.checkReady(30, false)).isFalse();
+    nowNanos += Duration.ofSeconds(1).toNanos();
+    assertThat(barrier.checkReady(40, true)).isFalse();
+    nowNanos += Duration.ofSeconds(2).toNanos();
+    assertThat(barrier.checkReady(50, false)).isFalse();
+    nowNanos++;
+    assertThat(barrier.checkReady(50, false)).isTrue();
+  }
+
+  @Test
   void renewsTheBarrierAfterALongCatchUp() {
     assertThat(barrier.checkPassed(0)).isFalse();
     requests.getLast().complete(20L);
