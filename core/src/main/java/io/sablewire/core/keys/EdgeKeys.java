@@ -4,6 +4,7 @@ import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.DnsName;
 import io.sablewire.core.model.NameKey;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 
 /**
  * The edge key format.
@@ -74,6 +75,20 @@ public final class EdgeKeys {
     return key.length() >= ZONE_PREFIX_BYTES
         && key.array()[0] == ZONE_TAG
         && key.array()[ZONE_PREFIX_BYTES - 1] == NAME_TAG;
+  }
+
+  /** Returns whether {@code key} is the key of {@code name} in some zone. */
+  public static boolean hasName(Bytes key, NameKey name) {
+    return key.length() == ZONE_PREFIX_BYTES + name.bytes().length() && hasNameWithin(key, name);
+  }
+
+  /** Like {@link #hasName}, for {@code ancestor} and the names below it. */
+  public static boolean hasNameWithin(Bytes key, NameKey ancestor) {
+    byte[] prefix = ancestor.bytes().array();
+    int end = ZONE_PREFIX_BYTES + prefix.length;
+    return isNameKey(key)
+        && key.length() >= end
+        && Arrays.equals(key.array(), ZONE_PREFIX_BYTES, end, prefix, 0, prefix.length);
   }
 
   /** Returns the domain of a domain key. */

@@ -4,6 +4,7 @@ import com.google.common.util.concurrent.RateLimiter;
 import io.prometheus.metrics.core.datapoints.CounterDataPoint;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.sablewire.runtime.ThreadPriority;
 import io.sablewire.runtime.dns.DnsExchange;
 import io.sablewire.runtime.dns.DnsHandler;
 import java.util.Map;
@@ -18,6 +19,7 @@ import org.xbill.DNS.Type;
 /** Answers each query authoritatively from one store snapshot. It never recurses. Thread-safe. */
 public final class DnsResponder implements DnsHandler {
   private static final Logger LOG = LoggerFactory.getLogger(DnsResponder.class);
+  private static final int NICE_VALUE = -10;
   private static final ThreadLocal<ResponseEncoder> ENCODER =
       ThreadLocal.withInitial(ResponseEncoder::new);
 
@@ -38,6 +40,16 @@ public final class DnsResponder implements DnsHandler {
     // A rate misses the first increase of a series that did not exist before it.
     responses.initLabelValues(Rcode.string(Rcode.NOERROR));
     responses.initLabelValues(Rcode.string(Rcode.SERVFAIL));
+  }
+
+  /** Queries go before sweeps and garbage collection (journal/dns-udp-socket.md). */
+  @Override
+  public void initializeUdpThread() {
+    if (!ThreadPriority.trySetNiceValue(NICE_VALUE) && logLimiter.tryAcquire()) {
+      LOG.info(
+          "DNS threads keep the default priority: niceValue={} needs CAP_SYS_NICE or RLIMIT_NICE",
+          NICE_VALUE);
+    }
   }
 
   @Override

@@ -17,6 +17,13 @@ public interface DnsSnapshot extends AutoCloseable {
   boolean containsKeyWithPrefix(byte[] prefix);
 
   /**
+   * Returns the first edge key that starts with {@code prefix}, or null if there is none. If
+   * finding out would be slow, it returns {@code prefix}, which is also a lower bound of those
+   * keys.
+   */
+  byte @Nullable [] findLowerBound(byte[] prefix);
+
+  /**
    * Returns the applied version of a domain, or 0 if it has no state.
    *
    * @param domainKey the domain's key, as built by {@code EdgeKeys}

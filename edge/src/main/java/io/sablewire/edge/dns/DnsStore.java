@@ -1,6 +1,6 @@
 package io.sablewire.edge.dns;
 
-/** The responder's read access to the edge keys. Called concurrently from event loop threads. */
+/** The responder's read access to the edge keys. Called concurrently from the DNS threads. */
 public interface DnsStore {
   /** Returns whether the node has caught up since it started. Until then queries get SERVFAIL. */
   boolean isReady();

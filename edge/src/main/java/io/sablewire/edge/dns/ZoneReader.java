@@ -9,8 +9,7 @@ import io.sablewire.core.model.DnsName;
 import io.sablewire.core.model.NameKey;
 import io.sablewire.core.model.RRset;
 import io.sablewire.core.model.ZoneTraits;
-import java.util.ArrayDeque;
-import java.util.Deque;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.xbill.DNS.Type;
@@ -30,6 +29,17 @@ final class ZoneReader {
   record Redirection(NameKey owner, RRset dname) implements Match {}
 
   record Absent() implements Match {}
+
+  /**
+   * What remains to be read of a name's proper ancestors.
+   *
+   * @param possiblyStored from the apex down; the other ancestors have no records
+   * @param deepest no ancestor below it exists
+   */
+  private record Ancestors(List<NameKey> possiblyStored, NameKey deepest) {}
+
+  /** A seek costs about three gets, so it repays only on a longer path. */
+  private static final int MAX_ANCESTORS_WITHOUT_SEEKS = 4;
 
   private final DnsSnapshot snapshot;
   private final DnsName domain;
@@ -95,14 +105,10 @@ final class ZoneReader {
 
   /** Returns the zone cut or DNAME that is closest to the apex and strictly above {@code name}. */
   private @Nullable Match findOccludingAncestor(NameKey name) {
-    Deque<NameKey> ancestors = new ArrayDeque<>();
-    for (NameKey ancestor = name; !ancestor.isApex(); ) {
-      ancestor = ancestor.getParent();
-      if (!ancestor.isApex() || metadata.traits().hasDname()) {
-        ancestors.push(ancestor);
+    for (NameKey ancestor : findAncestors(name).possiblyStored()) {
+      if (ancestor.isApex() && !metadata.traits().hasDname()) {
+        continue;
       }
-    }
-    for (NameKey ancestor : ancestors) {
       List<RRset> rrsets = readRRsets(ancestor);
       RRset nameservers = findRRset(rrsets, Type.NS);
       if (nameservers != null && !ancestor.isApex()) {
@@ -116,9 +122,39 @@ final class ZoneReader {
     return null;
   }
 
+  /** Skips absent ancestors of a deep name with seeks, so that its cost is not one read a label. */
+  private Ancestors findAncestors(NameKey name) {
+    List<NameKey> parents = new ArrayList<>();
+    for (NameKey ancestor = name; !ancestor.isApex(); parents.add(ancestor)) {
+      ancestor = ancestor.getParent();
+    }
+    List<NameKey> path = parents.reversed();
+    if (path.size() <= MAX_ANCESTORS_WITHOUT_SEEKS) {
+      return new Ancestors(path, path.isEmpty() ? name : path.getLast());
+    }
+    List<NameKey> possiblyStored = new ArrayList<>(List.of(NameKey.APEX));
+    int depth = 0;
+    while (depth + 1 < path.size()) {
+      byte[] key =
+          snapshot.findLowerBound(EdgeKeys.getNameKey(zoneId, path.get(depth + 1)).array());
+      if (key == null) {
+        break;
+      }
+      // An ancestor sorts before its descendants, so those above the first name are not stored.
+      NameKey first = EdgeKeys.decodeName(Bytes.wrap(key));
+      do {
+        depth++;
+      } while (depth + 1 < path.size() && first.bytes().startsWith(path.get(depth + 1).bytes()));
+      if (first.equals(path.get(depth))) {
+        possiblyStored.add(first);
+      }
+    }
+    return new Ancestors(possiblyStored, path.get(depth));
+  }
+
   /** Matches the wildcard child of the closest encloser of {@code name}, which does not exist. */
   private Match matchWildcard(NameKey name, int queryType) {
-    for (NameKey encloser = name.getParent(); ; encloser = encloser.getParent()) {
+    for (NameKey encloser = findAncestors(name).deepest(); ; encloser = encloser.getParent()) {
       // A stored wildcard proves that its parent exists, which saves a seek.
       NameKey wildcard = encloser.resolve(NameKey.WILDCARD);
       List<RRset> rrsets = readRRsets(wildcard);

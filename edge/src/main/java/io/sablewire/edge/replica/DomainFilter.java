@@ -1,10 +1,10 @@
 package io.sablewire.edge.replica;
 
-import com.google.common.hash.BloomFilter;
-import com.google.common.hash.Funnels;
+import com.google.common.hash.Hashing;
 import io.sablewire.core.keys.EdgeKeys;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicLongArray;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -14,10 +14,12 @@ import org.slf4j.LoggerFactory;
  */
 final class DomainFilter {
   private static final Logger LOG = LoggerFactory.getLogger(DomainFilter.class);
-  private static final double FALSE_POSITIVE_RATE = 0.03;
+  // All bits of a key are in one word: a test takes one cache miss and, unlike with Guava's filter,
+  // allocates nothing. About 3% of absent keys pass a full filter.
+  private static final int KEYS_PER_WORD = 8;
 
   private final long capacity;
-  private final BloomFilter<byte[]> keys;
+  private final AtomicLongArray words;
   private final AtomicLong addedCount = new AtomicLong();
   private final AtomicLong deletedCount = new AtomicLong();
   private final AtomicInteger maxKeyLength = new AtomicInteger();
@@ -25,7 +27,7 @@ final class DomainFilter {
 
   DomainFilter(long capacity) {
     this.capacity = capacity;
-    keys = BloomFilter.create(Funnels.byteArrayFunnel(), capacity, FALSE_POSITIVE_RATE);
+    words = new AtomicLongArray(Math.toIntExact(capacity / KEYS_PER_WORD + 1));
   }
 
   /** Adds the keys of {@code snapshot} in the background, and closes it. */
@@ -51,7 +53,8 @@ final class DomainFilter {
   void addKey(byte[] key) {
     addedCount.incrementAndGet();
     maxKeyLength.accumulateAndGet(key.length, Math::max);
-    keys.put(key);
+    long hash = hashKey(key);
+    words.accumulateAndGet(getWordIndex(hash), getBits(hash), (word, bits) -> word | bits);
   }
 
   void recordDeletion() {
@@ -59,7 +62,27 @@ final class DomainFilter {
   }
 
   boolean mightContainKey(byte[] key) {
-    return !isLoaded || (key.length <= maxKeyLength.get() && keys.mightContain(key));
+    if (!isLoaded) {
+      return true;
+    }
+    if (key.length > maxKeyLength.get()) {
+      return false;
+    }
+    long hash = hashKey(key);
+    return (getBits(hash) & ~words.get(getWordIndex(hash))) == 0;
+  }
+
+  private static long hashKey(byte[] key) {
+    return Hashing.farmHashFingerprint64().hashBytes(key).asLong();
+  }
+
+  private int getWordIndex(long hash) {
+    return (int) ((hash >>> 32) % words.length());
+  }
+
+  /** A shift uses only the low six bits of its distance. */
+  private static long getBits(long hash) {
+    return 1L << hash | 1L << (hash >> 6) | 1L << (hash >> 12) | 1L << (hash >> 18);
   }
 
   /** Returns whether the filter exceeds its false positive rate and should be replaced. */

@@ -7,6 +7,7 @@ import io.sablewire.core.keys.EdgeKeys;
 import io.sablewire.core.keys.KeyRange;
 import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.DnsName;
+import io.sablewire.core.model.NameKey;
 import io.sablewire.core.store.Mutation;
 import io.sablewire.edge.dns.DnsSnapshot;
 import java.util.Collection;
@@ -14,9 +15,9 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Holds in memory what the DNS queries to a zone have in common: its domain key, its metadata and
- * its version. Name keys are not cached, so a sweep has nothing to invalidate for them. A view
- * returns exactly what its snapshot holds (journal/dns-query-cache.md).
+ * Holds in memory what the DNS queries to a zone have in common: its domain key, metadata, version,
+ * apex and the wildcard below the apex. Other names are not cached, so a sweep has nothing to
+ * invalidate for them. A view returns exactly what its snapshot holds (journal/dns-query-cache.md).
  */
 record QueryCache(ValueCache values, DomainFilter domains) {
   /**
@@ -32,11 +33,13 @@ record QueryCache(ValueCache values, DomainFilter domains) {
     }
     for (Mutation mutation : mutations) {
       Bytes key = mutation.key();
-      if (mutation instanceof Mutation.DeleteRange(KeyRange range) && !isWithinZone(range)) {
-        values.invalidateAll(sequenceNumber);
-        continue;
+      if (mutation instanceof Mutation.DeleteRange(KeyRange range)) {
+        invalidateRange(range, sequenceNumber);
+      } else if (isInApexWildcard(key)) {
+        invalidateApexWildcard(EdgeKeys.decodeZoneId(key), sequenceNumber);
+      } else {
+        values.invalidateKey(key.array(), sequenceNumber);
       }
-      values.invalidateKey(key.array(), sequenceNumber);
       if (EdgeKeys.ALL_DOMAIN_KEYS.contains(key)) {
         if (mutation instanceof Mutation.Put) {
           domains.addKey(key.array());
@@ -49,14 +52,42 @@ record QueryCache(ValueCache values, DomainFilter domains) {
 
   /** Returns false if {@link #recordWrites} can do without {@code mutation}. */
   static boolean isAffectedBy(Mutation mutation) {
-    return mutation instanceof Mutation.DeleteRange || !EdgeKeys.isNameKey(mutation.key());
+    Bytes key = mutation.key();
+    return mutation instanceof Mutation.DeleteRange || isCached(key) || isInApexWildcard(key);
   }
 
-  /** Returns whether the first key of {@code range} is the only one that can be cached. */
-  private static boolean isWithinZone(KeyRange range) {
-    return (EdgeKeys.isMetadataKey(range.from()) || EdgeKeys.isNameKey(range.from()))
-        && range.to().compareTo(EdgeKeys.getZoneRange(EdgeKeys.decodeZoneId(range.from())).to())
-            <= 0;
+  private void invalidateRange(KeyRange range, long sequenceNumber) {
+    if (EdgeKeys.isMetadataKey(range.from()) || EdgeKeys.isNameKey(range.from())) {
+      long zoneId = EdgeKeys.decodeZoneId(range.from());
+      if (range.to().compareTo(EdgeKeys.getZoneRange(zoneId).to()) <= 0) {
+        values.invalidateKey(EdgeKeys.getMetadataKey(zoneId).array(), sequenceNumber);
+        values.invalidateKey(EdgeKeys.getNameKey(zoneId, NameKey.APEX).array(), sequenceNumber);
+        invalidateApexWildcard(zoneId, sequenceNumber);
+        return;
+      }
+    }
+    values.invalidateAll(sequenceNumber);
+  }
+
+  private void invalidateApexWildcard(long zoneId, long sequenceNumber) {
+    Bytes key = EdgeKeys.getNameKey(zoneId, NameKey.WILDCARD);
+    values.invalidateKey(key.array(), sequenceNumber);
+    values.invalidateKey(getExistenceKey(key), sequenceNumber);
+  }
+
+  private static boolean isCached(Bytes key) {
+    return EdgeKeys.isNameKey(key)
+        ? EdgeKeys.hasName(key, NameKey.APEX) || EdgeKeys.hasName(key, NameKey.WILDCARD)
+        : EdgeKeys.isMetadataKey(key) || EdgeKeys.ALL_DOMAIN_KEYS.contains(key);
+  }
+
+  private static boolean isInApexWildcard(Bytes key) {
+    return EdgeKeys.hasNameWithin(key, NameKey.WILDCARD);
+  }
+
+  /** Returns the cache key that has a value if a stored key starts with {@code wildcardKey}. */
+  private static byte[] getExistenceKey(Bytes wildcardKey) {
+    return wildcardKey.getSuccessor().array();
   }
 
   /** Returns a view that takes over the caller's reference to {@code snapshot}. */
@@ -68,18 +99,30 @@ record QueryCache(ValueCache values, DomainFilter domains) {
       implements DnsSnapshot {
     @Override
     public byte @Nullable [] getValue(byte[] key) {
-      boolean isDomainKey = EdgeKeys.ALL_DOMAIN_KEYS.contains(Bytes.wrap(key));
-      if (isDomainKey && !domains.mightContainKey(key)) {
+      if (EdgeKeys.ALL_DOMAIN_KEYS.contains(Bytes.wrap(key)) && !domains.mightContainKey(key)) {
         return null;
       }
-      return isDomainKey || EdgeKeys.isMetadataKey(Bytes.wrap(key))
+      return isCached(Bytes.wrap(key))
           ? values.getValue(key, snapshot.getSequenceNumber(), snapshot::getValue)
           : snapshot.getValue(key);
     }
 
     @Override
     public boolean containsKeyWithPrefix(byte[] prefix) {
-      return snapshot.containsKeyWithPrefix(prefix);
+      if (!EdgeKeys.hasName(Bytes.wrap(prefix), NameKey.WILDCARD)) {
+        return snapshot.containsKeyWithPrefix(prefix);
+      }
+      byte[] marker =
+          values.getValue(
+              getExistenceKey(Bytes.wrap(prefix)),
+              snapshot.getSequenceNumber(),
+              _ -> snapshot.containsKeyWithPrefix(prefix) ? Bytes.EMPTY.array() : null);
+      return marker != null;
+    }
+
+    @Override
+    public byte @Nullable [] findLowerBound(byte[] prefix) {
+      return snapshot.findLowerBound(prefix);
     }
 
     @Override

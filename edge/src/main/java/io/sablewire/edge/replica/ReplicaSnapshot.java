@@ -41,6 +41,7 @@ import org.rocksdb.Snapshot;
 public final class ReplicaSnapshot implements DnsSnapshot {
   private static final long MAX_SKIPPED_TOMBSTONES = 200_000;
   private static final long COMPACTION_TRIGGER_TOMBSTONES = 2000;
+  private static final long MAX_LOWER_BOUND_TOMBSTONES = 100;
 
   /** Receives the entries of a scan, and returns whether to continue after this one. */
   public interface Visitor {
@@ -87,26 +88,44 @@ public final class ReplicaSnapshot implements DnsSnapshot {
     KeyRange range = ReplicaKeys.getPrefixRange(Bytes.wrap(prefix));
     try {
       try {
-        return containsKey(range, COMPACTION_TRIGGER_TOMBSTONES);
+        return findFirstKey(range, COMPACTION_TRIGGER_TOMBSTONES) != null;
       } catch (RocksDBException e) {
-        if (e.getStatus().getCode() != org.rocksdb.Status.Code.Incomplete) {
+        if (!isSkipLimitReached(e)) {
           throw e;
         }
         replica.startCompaction(range);
-        return containsKey(range, MAX_SKIPPED_TOMBSTONES);
+        return findFirstKey(range, MAX_SKIPPED_TOMBSTONES) != null;
       }
     } catch (RocksDBException e) {
       throw replica.recordFailure("seek prefix=" + range.from(), e);
     }
   }
 
-  private boolean containsKey(KeyRange range, long maxSkippedKeys) throws RocksDBException {
+  @Override
+  public byte @Nullable [] findLowerBound(byte[] prefix) {
+    KeyRange range = ReplicaKeys.getPrefixRange(Bytes.wrap(prefix));
+    try {
+      return findFirstKey(range, MAX_LOWER_BOUND_TOMBSTONES);
+    } catch (RocksDBException e) {
+      if (isSkipLimitReached(e)) {
+        return prefix;
+      }
+      throw replica.recordFailure("seek prefix=" + range.from(), e);
+    }
+  }
+
+  private static boolean isSkipLimitReached(RocksDBException failure) {
+    return failure.getStatus().getCode() == org.rocksdb.Status.Code.Incomplete;
+  }
+
+  private byte @Nullable [] findFirstKey(KeyRange range, long maxSkippedKeys)
+      throws RocksDBException {
     try (Slice end = new Slice(range.to().array());
         ReadOptions options = createRangeOptions(end).setMaxSkippableInternalKeys(maxSkippedKeys);
         RocksIterator iterator = replica.database.newIterator(options)) {
       iterator.seek(range.from().array());
       iterator.status();
-      return iterator.isValid();
+      return iterator.isValid() ? iterator.key() : null;
     }
   }
 

@@ -21,6 +21,8 @@ final class ValueCache {
   private static final int MAX_BUCKET_BYTES = 512;
   private static final int MAX_ENTRY_BYTES = 255;
   private static final int ENTRY_HEADER_BYTES = 2;
+  // A value length that exceeds MAX_ENTRY_BYTES together with the header.
+  private static final byte ABSENT = (byte) 255;
 
   /** A full bucket admits one of this many entries, so that rare keys seldom evict common ones. */
   private static final int ADMISSION_INTERVAL = 8;
@@ -34,7 +36,7 @@ final class ValueCache {
 
   /**
    * Returns the value of {@code key} in the snapshot at {@code sequenceNumber}, which {@code
-   * reader} reads. Null results are not cached.
+   * reader} reads. Absence is cached too.
    */
   byte @Nullable [] getValue(
       byte[] key, long sequenceNumber, Function<byte[], byte @Nullable []> reader) {
@@ -47,18 +49,18 @@ final class ValueCache {
       int keyStart = entry + ENTRY_HEADER_BYTES;
       int keyEnd = keyStart + Byte.toUnsignedInt(bucket[entry]);
       if (Arrays.equals(bucket, keyStart, keyEnd, key, 0, key.length)) {
-        return Arrays.copyOfRange(bucket, keyEnd, getEntryEnd(bucket, entry));
+        return bucket[entry + 1] == ABSENT
+            ? null
+            : Arrays.copyOfRange(bucket, keyEnd, getEntryEnd(bucket, entry));
       }
     }
     byte[] value = reader.apply(key);
-    if (value != null) {
-      addEntry(index, bucket, key, value);
-    }
+    addEntry(index, bucket, key, value);
     return value;
   }
 
-  private void addEntry(int index, byte[] bucket, byte[] key, byte[] value) {
-    int entryBytes = ENTRY_HEADER_BYTES + key.length + value.length;
+  private void addEntry(int index, byte[] bucket, byte[] key, byte @Nullable [] value) {
+    int entryBytes = ENTRY_HEADER_BYTES + key.length + (value == null ? 0 : value.length);
     if (entryBytes > MAX_ENTRY_BYTES
         || (bucket.length + entryBytes > MAX_BUCKET_BYTES
             && ThreadLocalRandom.current().nextInt(ADMISSION_INTERVAL) != 0)) {
@@ -70,7 +72,10 @@ final class ValueCache {
       keptEnd = getEntryEnd(bucket, keptEnd);
     }
     ByteBuffer extended = ByteBuffer.allocate(keptEnd + entryBytes).put(bucket, 0, Long.BYTES);
-    extended.put((byte) key.length).put((byte) value.length).put(key).put(value);
+    extended.put((byte) key.length).put(value == null ? ABSENT : (byte) value.length).put(key);
+    if (value != null) {
+      extended.put(value);
+    }
     extended.put(bucket, Long.BYTES, keptEnd - Long.BYTES);
     // Fails if the bucket was invalidated during the read.
     buckets.compareAndSet(index, bucket, extended.array());
@@ -105,6 +110,6 @@ final class ValueCache {
     return entry
         + ENTRY_HEADER_BYTES
         + Byte.toUnsignedInt(bucket[entry])
-        + Byte.toUnsignedInt(bucket[entry + 1]);
+        + (bucket[entry + 1] == ABSENT ? 0 : Byte.toUnsignedInt(bucket[entry + 1]));
   }
 }

@@ -3,6 +3,7 @@ package io.sablewire.edge.replication;
 import io.sablewire.edge.replica.NotServingException;
 import io.sablewire.edge.replica.ReplicaException;
 import io.sablewire.edge.replica.ReplicaSnapshot;
+import io.sablewire.runtime.ThreadPriority;
 import io.sablewire.store.proto.LogFormat.Digest;
 import io.sablewire.store.proto.LogFormat.DigestRequest;
 import io.sablewire.store.proto.LogFormat.LogRecord;

@@ -31,6 +31,7 @@ final class MemoryDnsStore implements DnsStore, DnsSnapshot {
   private final Map<Bytes, Long> domainVersions = new HashMap<>();
   private long lastZoneId;
   boolean isReady = true;
+  boolean isLowerBoundExact = true;
   int getCount;
   int seekCount;
   int openSnapshotCount;
@@ -110,9 +111,18 @@ final class MemoryDnsStore implements DnsStore, DnsSnapshot {
 
   @Override
   public boolean containsKeyWithPrefix(byte[] prefix) {
+    return findFirstKey(prefix) != null;
+  }
+
+  @Override
+  public byte[] findLowerBound(byte[] prefix) {
+    return isLowerBoundExact ? findFirstKey(prefix) : prefix;
+  }
+
+  private byte[] findFirstKey(byte[] prefix) {
     seekCount++;
     Bytes key = keys.ceilingKey(Bytes.wrap(prefix));
-    return key != null && key.startsWith(Bytes.wrap(prefix));
+    return key != null && key.startsWith(Bytes.wrap(prefix)) ? key.array() : null;
   }
 
   @Override

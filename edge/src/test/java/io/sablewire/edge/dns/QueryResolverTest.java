@@ -3,10 +3,16 @@ package io.sablewire.edge.dns;
 import static io.sablewire.edge.dns.ResponderFixture.formatSection;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Joiner;
 import io.sablewire.core.keys.EdgeKeys;
 import io.sablewire.core.model.ZoneStatus;
 import java.io.IOException;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -211,5 +217,66 @@ class QueryResolverTest {
     fixture.sendQuery(name, Type.A);
     assertThat(fixture.store.getCount).isEqualTo(getCount);
     assertThat(fixture.store.seekCount).isEqualTo(seekCount);
+  }
+
+  @Test
+  void skipsAbsentAncestorsOfADeepName() throws IOException {
+    String stored = "a.".repeat(80) + "b";
+    fixture.addZone(
+        "z.test", "{}", "* 5 A 192.0.2.1\ncut 5 NS ns.other.\n" + stored + " 5 A 192.0.2.2");
+    assertThat(queryAnswer(stored + ".z.test.", Type.A))
+        .singleElement()
+        .asString()
+        .endsWith("192.0.2.2");
+    assertThat(fixture.store.seekCount).isOne();
+    assertThat(queryAnswer("c.".repeat(100) + "z.test.", Type.A))
+        .singleElement()
+        .asString()
+        .endsWith("192.0.2.1");
+    assertThat(fixture.store.seekCount).isEqualTo(4);
+  }
+
+  @Test
+  void answersDeepNamesAsIfEveryAncestorWereRead() throws IOException {
+    Random random = new Random(1);
+    List<String> records = List.of("A 192.0.2.1", "A 192.0.2.2", "NS ns.other.", "DNAME other.");
+    Set<String> outcomes = new HashSet<>();
+    for (int zoneIndex = 0; zoneIndex < 50; zoneIndex++) {
+      String origin = "z" + zoneIndex + ".test.";
+      Map<String, String> lines = new TreeMap<>();
+      while (lines.size() < 30) {
+        String name = createRandomName(random) + origin;
+        String record = records.get(random.nextInt(records.size()));
+        lines.put(name, name.startsWith("*") ? records.getFirst() : record);
+      }
+      fixture.addZone(origin, "{}", Joiner.on('\n').withKeyValueSeparator(" 5 ").join(lines));
+      for (String owner : lines.keySet()) {
+        String suffix = owner.substring(2 * random.nextInt(3));
+        for (String name : List.of(owner, suffix, createRandomName(random) + suffix)) {
+          Message query = AnswerCase.createQuery(name, Type.A);
+          fixture.store.isLowerBoundExact = false;
+          byte[] expected = fixture.exchangeBytes(query.toWire(), false);
+          fixture.store.isLowerBoundExact = true;
+          assertThat(fixture.exchangeBytes(query.toWire(), false)).as(name).isEqualTo(expected);
+          Message response = new Message(expected);
+          outcomes.add(
+              response.getRcode()
+                  + " "
+                  + response.getHeader().getFlag(Flags.AA)
+                  + " "
+                  + response.getSection(Section.ANSWER).size());
+        }
+      }
+    }
+    // An address, a redirection, NODATA, NXDOMAIN and a referral.
+    assertThat(outcomes)
+        .containsExactlyInAnyOrder("0 true 1", "0 true 2", "0 true 0", "3 true 0", "0 false 0");
+  }
+
+  private static String createRandomName(Random random) {
+    return random
+        .ints(2 + random.nextInt(8), 0, 5)
+        .mapToObj(index -> "aaab*".charAt(index) + ".")
+        .collect(Collectors.joining());
   }
 }

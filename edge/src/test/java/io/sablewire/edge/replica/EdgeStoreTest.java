@@ -251,6 +251,9 @@ final class EdgeStoreTest {
       assertThat(snapshot.containsKeyWithPrefix(EdgeKeys.getNameKey(1, NameKey.APEX).array()))
           .isTrue();
       assertThat(snapshot.containsKeyWithPrefix(createKey(1, 5).array())).isFalse();
+      assertThat(snapshot.findLowerBound(createKey(1, 5).array())).isNull();
+      byte[] zonePrefix = EdgeKeys.getNameKey(1, NameKey.APEX).array();
+      assertThat(snapshot.findLowerBound(zonePrefix)).isIn(zonePrefix, createKey(1, 9999).array());
     }
   }
 

@@ -9,6 +9,7 @@ import io.sablewire.core.keys.EdgeKeys;
 import io.sablewire.core.keys.KeyRange;
 import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.DnsName;
+import io.sablewire.core.model.NameKey;
 import io.sablewire.core.store.EdgeBatch;
 import io.sablewire.core.store.Mutation;
 import io.sablewire.edge.dns.DnsSnapshot;
@@ -133,7 +134,10 @@ final class QueryCacheTest {
           DnsSnapshot view = snapshot.queryCache.createView(snapshot);
           int index = selectDomainIndex(random);
           byte[] domainKey = getDomainKey(index).array();
-          for (byte[] key : List.of(domainKey, EdgeKeys.getMetadataKey(index).array())) {
+          for (Bytes bytes : listKeys(index)) {
+            byte[] key = bytes.array();
+            assertThat(view.containsKeyWithPrefix(key))
+                .isEqualTo(snapshot.containsKeyWithPrefix(key));
             assertThat(view.getValue(key)).isEqualTo(snapshot.getValue(key));
           }
           assertThat(view.getDomainVersion(domainKey))
@@ -181,11 +185,12 @@ final class QueryCacheTest {
   /** The key need not belong to the batch's domain: the cache depends on keys alone. */
   private static Mutation createRandomMutation(Random random) {
     int index = selectDomainIndex(random);
-    Bytes key = random.nextBoolean() ? getDomainKey(index) : EdgeKeys.getMetadataKey(index);
+    Bytes key = listKeys(index).get(random.nextInt(listKeys(index).size()));
     byte[] padding = new byte[random.nextInt(20) == 0 ? 300 : random.nextInt(60)];
     Bytes value = Bytes.wrap(Longs.toByteArray(random.nextLong())).concat(Bytes.wrap(padding));
     return switch (random.nextInt(60)) {
       case 0 -> new Mutation.DeleteRange(EdgeKeys.getZoneRange(index));
+      case 3 -> new Mutation.DeleteRange(new KeyRange(key, key.getSuccessor()));
       case 1 ->
           new Mutation.DeleteRange(
               new KeyRange(createKey(index, 0), EdgeKeys.getZoneRange(index + 2).to()));
@@ -194,6 +199,15 @@ final class QueryCacheTest {
               new KeyRange(EdgeKeys.ALL_DOMAIN_KEYS.from(), getDomainKey(index % 2)));
       default -> random.nextInt(3) == 0 ? new Mutation.Delete(key) : new Mutation.Put(key, value);
     };
+  }
+
+  private static List<Bytes> listKeys(int index) {
+    return List.of(
+        getDomainKey(index),
+        EdgeKeys.getMetadataKey(index),
+        EdgeKeys.getNameKey(index, NameKey.APEX),
+        EdgeKeys.getNameKey(index, NameKey.WILDCARD),
+        EdgeKeys.getNameKey(index, DnsName.parse("a.*").key()));
   }
 
   private static int selectDomainIndex(Random random) {

@@ -8,4 +8,7 @@ public interface DnsHandler {
    * DnsExchange#complete} exactly once, now or later and from any thread, unless it throws.
    */
   void handleMessage(byte[] message, DnsExchange exchange);
+
+  /** Runs on each thread that reads the UDP socket, before its first datagram. */
+  default void initializeUdpThread() {}
 }

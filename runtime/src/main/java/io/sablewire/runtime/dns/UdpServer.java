@@ -44,6 +44,7 @@ final class UdpServer implements AutoCloseable {
   }
 
   private void serveDatagrams() {
+    handler.initializeUdpThread();
     try (Arena arena = Arena.ofConfined()) {
       DatagramBatch requests =
           new DatagramBatch(socket, arena, DATAGRAMS_PER_READ, MAX_DATAGRAM_BYTES);

@@ -1,4 +1,4 @@
-package io.sablewire.edge.replication;
+package io.sablewire.runtime;
 
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 
@@ -9,7 +9,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Sets the nice value of a thread, because the JVM ignores {@link Thread#setPriority} on Linux. */
-final class ThreadPriority {
+public final class ThreadPriority {
   private static final Logger LOG = LoggerFactory.getLogger(ThreadPriority.class);
   private static final int BACKGROUND_NICE_VALUE = 15;
 
@@ -23,12 +23,21 @@ final class ThreadPriority {
   private ThreadPriority() {}
 
   /** Lets the calling platform thread run mainly when no other needs its core. */
-  static void lowerCurrentThread() {
+  public static void lowerCurrentThread() {
+    trySetNiceValue(BACKGROUND_NICE_VALUE);
+  }
+
+  /**
+   * Sets the nice value of the calling platform thread. Returns false if it may not: a decrease
+   * needs {@code CAP_SYS_NICE} or a sufficient {@code RLIMIT_NICE}.
+   */
+  public static boolean trySetNiceValue(int niceValue) {
     try {
       // On Linux, PRIO_PROCESS (0) with who=0 names the calling thread.
-      var _ = (int) SET_PRIORITY.invokeExact(0, 0, BACKGROUND_NICE_VALUE);
+      return (int) SET_PRIORITY.invokeExact(0, 0, niceValue) == 0;
     } catch (Throwable e) {
-      LOG.warn("Cannot lower the priority of thread={}", Thread.currentThread().getName(), e);
+      LOG.warn("Cannot set the priority of thread={}", Thread.currentThread().getName(), e);
+      return false;
     }
   }
 }
