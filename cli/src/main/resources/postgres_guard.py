@@ -38,12 +38,14 @@ def run_patroni(shard: Shard, heartbeat_pipe: int) -> None:
     import patroni.__main__
     from patroni.api import RestApiHandler
     from patroni.ha import Ha
+    from patroni.postgresql import Postgresql
     from patroni.postgresql.bootstrap import Bootstrap
     from patroni.postgresql.rewind import Rewind
     from patroni.request import PatroniRequest
 
     run_rewind = Rewind.pg_rewind
     run_copy = Bootstrap.clone
+    start_server = Postgresql.start
     get_status = RestApiHandler.get_postgresql_status
     send_request = PatroniRequest.request
     fetch_statuses = Ha.fetch_nodes_statuses
@@ -66,15 +68,12 @@ def run_patroni(shard: Shard, heartbeat_pipe: int) -> None:
                 if not status.in_recovery or status.timeline >= own_timeline]
 
     def replace_data(source: str, operation: Callable[[], Any]) -> bool:
-        """Patroni would start a half-rewound directory, and would keep a half-copied one.
-
-        Its source is the holder of the leader lock, which may be a standby that is not promoted.
-        """
+        """Patroni's source holds the leader lock, but may be a standby that is not promoted."""
         # Patroni removes the data after a result of False, but only retries after an exception.
         shard.mark_incomplete(source)
         has_succeeded: bool = operation()
         if has_succeeded:
-            shard.incomplete_marker.unlink(missing_ok=True)
+            shard.mark_complete()
         return has_succeeded
 
     def run_marked_rewind(rewind: Any, source: dict[str, Any]) -> bool:
@@ -85,11 +84,16 @@ def run_patroni(shard: Shard, heartbeat_pipe: int) -> None:
     def run_marked_copy(bootstrap: Any, source: Any) -> bool:
         return replace_data(source.name, lambda: run_copy(bootstrap, source))
 
+    def start_complete_server(*arguments: Any, **options: Any) -> Any:
+        """Patroni would start a half-rewound directory."""
+        return not shard.incomplete_marker.exists() and start_server(*arguments, **options)
+
     def get_extended_status(*arguments: Any) -> dict[str, Any]:
         return {**get_status(*arguments), "discarded_position": shard.read_discarded_position()}
 
     Rewind.pg_rewind = run_marked_rewind
     Bootstrap.clone = run_marked_copy
+    Postgresql.start = start_complete_server
     RestApiHandler.get_postgresql_status = get_extended_status
     PatroniRequest.request = send_request_with_timeout
     Ha.fetch_nodes_statuses = fetch_current_statuses

@@ -26,10 +26,10 @@ def is_promotion_safe(address: str, own: ServerState, peers: list[Peer]) -> bool
     if own.is_caught_up and any(witness.is_caught_up for witness in witnesses):
         return True
     # A node that has not caught up since it started may have an old disk, so all must be compared.
-    # One node may have nothing to compare: it can copy only a primary, so waiting would never end.
-    # A candidate below the position that it discarded has lost data too.
-    has_covered_peer = any(isinstance(peer, tuple) and peer <= own.position for peer in peers)
-    compared_count = len(witnesses) + has_covered_peer
+    # A node without usable data can copy only a primary, so waiting for it would never end. The
+    # candidate must have what it discarded, and at most one may have lost an unknown amount.
+    covered = [peer for peer in peers if isinstance(peer, tuple) and peer <= own.position]
+    compared_count = len(witnesses) + len(covered) - max(0, covered.count((0, 0)) - 1)
     return compared_count == len(peers) and all(peer.has_replayed_all for peer in witnesses)
 
 
@@ -44,7 +44,7 @@ def check_promotion(shard: Shard) -> bool:
     override_file = shard.config_file.with_name("force-promotion")
     if override_file.exists():
         override_file.unlink()
-        shard.incomplete_marker.unlink(missing_ok=True)
+        shard.mark_complete()
         log(f"promotion allowed by {override_file}")
         return True
     if shard.read_discarded_position():

@@ -79,7 +79,14 @@ class Shard:
             file.flush()
             os.fsync(file.fileno())
         new_marker.replace(self.incomplete_marker)
-        directory = os.open(new_marker.parent, os.O_RDONLY)
+        self.flush_directory()
+
+    def mark_complete(self) -> None:
+        self.incomplete_marker.unlink(missing_ok=True)
+        self.flush_directory()
+
+    def flush_directory(self) -> None:
+        directory = os.open(self.incomplete_marker.parent, os.O_RDONLY)
         try:
             os.fsync(directory)
         finally:

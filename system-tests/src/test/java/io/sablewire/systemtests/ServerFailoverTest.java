@@ -163,10 +163,10 @@ class ServerFailoverTest {
   void copiesPrimaryAgainAfterUnfinishedRewind() throws Exception {
     String standby = listOtherDatabases(waitForPrimary()).getFirst();
     Path staleFile = Files.createFile(cluster.getDataDirectory(standby).resolve("stale"));
-    Path marker = markIncomplete(standby, "[0, 0]");
-
-    await().atMost(TIMEOUT).until(() -> Files.notExists(marker));
-    await().atMost(TIMEOUT).until(() -> cluster.isNodeReady(standby));
+    cluster.killNode(standby);
+    Path marker = markIncomplete(standby, "[1, 0]");
+    cluster.startNode(standby);
+    assertThat(marker).doesNotExist();
 
     assertThat(staleFile).doesNotExist();
   }
