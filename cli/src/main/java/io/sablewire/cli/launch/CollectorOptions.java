@@ -9,7 +9,7 @@ import java.util.List;
 final class CollectorOptions {
   private CollectorOptions() {}
 
-  static List<String> selectOptions(boolean hasSpareCores, long maxHeapMegabytes) {
+  static List<String> selectOptions(Role role, boolean hasSpareCores, long maxHeapMegabytes) {
     if (!hasSpareCores) {
       return List.of("-XX:+UseSerialGC");
     }
@@ -22,6 +22,8 @@ final class CollectorOptions {
         "-XX:ParallelGCThreads=2",
         "-XX:ConcGCThreads=" + Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 2),
         "-XX:+UseTransparentHugePages",
-        "-XX:TrimNativeHeapInterval=2000");
+        // A trim blocks native allocations for 5 to 70 ms. Builders need it often to stay below 1
+        // GiB.
+        "-XX:TrimNativeHeapInterval=" + (role == Role.BUILDER ? 2_000 : 120_000));
   }
 }

@@ -103,11 +103,12 @@ public record NodeContext(ClusterLayout layout, NodeSpec node, Path clusterDirec
     List<String> options = new ArrayList<>();
     options.add("-Djava.io.tmpdir=" + temporaryDirectory);
     options.add("-Xmx" + maxHeap + "m");
-    options.add(isCompact ? "-Xms32m" : "-Xms" + maxHeap / 2 + "m");
+    // Shenandoah requests huge pages only for the initial heap. Untouched pages use no memory.
+    options.add("-Xms" + (isCompact ? 32 : hasSpareCores ? maxHeap : maxHeap / 2) + "m");
     options.add("-XX:+PerfDisableSharedMem");
     options.add("-D" + Timeouts.FACTOR_PROPERTY + "=" + computeTimeoutFactor());
     if (overrides.stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
-      options.addAll(CollectorOptions.selectOptions(hasSpareCores, maxHeap));
+      options.addAll(CollectorOptions.selectOptions(node.role(), hasSpareCores, maxHeap));
     }
     if (isCompact) {
       options.add("-XX:ActiveProcessorCount=2");
