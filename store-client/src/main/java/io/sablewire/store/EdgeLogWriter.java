@@ -39,7 +39,7 @@ import org.jspecify.annotations.Nullable;
  * Appends batches to the edge log. Thread-safe.
  *
  * <p>Each produce request costs an fsync on every broker, so one request is in flight, and what
- * arrives meanwhile is packed into the next. Small batches go first and share a frame; bulk frames
+ * arrives meanwhile is packed into the next. Small batches go first and share frames; bulk frames
  * fill the rest of the request. Batches of one domain keep the order of their calls.
  */
 public final class EdgeLogWriter implements AutoCloseable {
@@ -47,6 +47,7 @@ public final class EdgeLogWriter implements AutoCloseable {
   private static final int MAX_QUEUED_BYTES = 16 << 20;
   private static final int ENTRY_OVERHEAD_BYTES = 64;
   private static final int MAX_REQUEST_BULK_BYTES = 5 << 18;
+  private static final int MAX_REQUEST_SMALL_FRAMES = 3;
 
   /**
    * Beside small batches, bulk payload is limited to less than an edge node can apply in the time
@@ -216,15 +217,17 @@ public final class EdgeLogWriter implements AutoCloseable {
     long requestMicros = 0;
     try {
       while (true) {
-        List<Entry> smallEntries;
+        List<List<Entry>> smallFrames = new ArrayList<>();
         List<Entry> bulkEntries;
         synchronized (this) {
           while (smallLane.entries.isEmpty() && bulkLane.entries.isEmpty()) {
             wait();
           }
-          smallEntries = smallLane.removeEntries(Frames.MAX_PAYLOAD_BYTES, _ -> false);
+          while (!smallLane.entries.isEmpty() && smallFrames.size() < MAX_REQUEST_SMALL_FRAMES) {
+            smallFrames.add(smallLane.removeEntries(Frames.MAX_PAYLOAD_BYTES, _ -> false));
+          }
           int maxBulkBytes =
-              smallEntries.isEmpty()
+              smallFrames.isEmpty()
                   ? MAX_REQUEST_BULK_BYTES
                   : Math.clamp(
                       requestMicros * SHARED_BULK_BYTES_PER_MICROSECOND, 0, MAX_REQUEST_BULK_BYTES);
@@ -234,9 +237,7 @@ public final class EdgeLogWriter implements AutoCloseable {
           notifyAll();
         }
         Stopwatch request = Stopwatch.createStarted();
-        if (!smallEntries.isEmpty()) {
-          sendFrame(smallEntries);
-        }
+        smallFrames.forEach(this::sendFrame);
         bulkEntries.forEach(entry -> sendFrame(List.of(entry)));
         producer.flush();
         requestMicros = request.elapsed(TimeUnit.MICROSECONDS);

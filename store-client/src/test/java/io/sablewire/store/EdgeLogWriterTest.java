@@ -61,6 +61,17 @@ final class EdgeLogWriterTest {
   }
 
   @Test
+  void sendsThreeFramesOfSmallBatchesInOneRequest() throws InterruptedException {
+    for (int i = 0; i < 200; i++) {
+      var _ = appendBatch("d" + i + ".test", 1, 10);
+    }
+    allowedRequests.release();
+    startedRequests.acquire();
+
+    assertThat(describeFrames()).hasSize(1 + 3);
+  }
+
+  @Test
   void keepsTheOrderOfOneDomainAcrossLanes() {
     var _ = appendBatch("a.test", 1, 1);
     var _ = appendBatch("a.test", 2, 100);
