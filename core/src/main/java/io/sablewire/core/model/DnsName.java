@@ -32,7 +32,8 @@ public record DnsName(NameKey key) implements Comparable<DnsName> {
 
   /** Converts an absolute dnsjava name. */
   public static DnsName fromName(Name name) {
-    return new DnsName(NameKey.fromWire(name.toWire(), 0));
+    // Name.toWire takes time cubic in the label count.
+    return new DnsName(NameKey.fromWire(name.toWireCanonical(), 0));
   }
 
   public Name toName() {
