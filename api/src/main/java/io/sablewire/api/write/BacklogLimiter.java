@@ -19,6 +19,9 @@ public final class BacklogLimiter {
   private static final long SECOND_NANOS = Duration.ofSeconds(1).toNanos();
   private static final long SLOW_GROUP_NANOS = Duration.ofMillis(1500).toNanos();
 
+  /** A group this late shows that the store is saturated, long before a slow group can. */
+  private static final long LATE_GROUP_NANOS = Duration.ofMillis(400).toNanos();
+
   /** Longer than the gaps between the large batches of an overloaded builder. */
   private static final long LAG_MEMORY_NANOS = Duration.ofSeconds(10).toNanos();
 
@@ -31,7 +34,7 @@ public final class BacklogLimiter {
   private static final long MIN_EVENT_LIMIT = 20_000;
 
   /** Saved events by account, which count as applied when the group's sample is. */
-  public record Group(Multiset<String> events, long savedNanos) {}
+  public record Group(Multiset<String> events, long savedNanos, long earlierAppliedCount) {}
 
   private final Ticker ticker;
   private final long startNanos;
@@ -41,17 +44,22 @@ public final class BacklogLimiter {
   private Multiset<String> ungroupedEvents = HashMultiset.create();
   private long currentSecond;
   private long lagStartNanos;
-  private volatile long lagEndNanos;
+  private long lagEndNanos;
+  private long appliedCount;
+  // The events applied per second while the last late group waited.
+  private long saturatedRate;
+  private volatile long limitEndNanos;
 
   public BacklogLimiter(Ticker ticker) {
     this.ticker = ticker;
     startNanos = ticker.read();
     lagEndNanos = startNanos;
+    limitEndNanos = startNanos;
   }
 
   /** Returns false if the store lags and the account of {@code request} is a cause. */
   public boolean isAdmitted(WriteRequest request) {
-    if (ticker.read() - lagEndNanos >= 0) {
+    if (ticker.read() - limitEndNanos >= 0) {
       return true;
     }
     synchronized (this) {
@@ -64,8 +72,9 @@ public final class BacklogLimiter {
 
   /** The best second is an overestimate, because batches are large, so it serves only at first. */
   private long estimateCapacity() {
-    return ticker.read() - lagStartNanos < LAG_ONSET_NANOS
-        ? LIMIT_SECONDS * Longs.max(appliedCountsBySecond)
+    long nowNanos = ticker.read();
+    return nowNanos - lagEndNanos >= 0 || nowNanos - lagStartNanos < LAG_ONSET_NANOS
+        ? LIMIT_SECONDS * Math.max(saturatedRate, Longs.max(appliedCountsBySecond))
         : Arrays.stream(appliedCountsBySecond).sum();
   }
 
@@ -80,7 +89,7 @@ public final class BacklogLimiter {
 
   /** Returns the events saved since the last call. The caller must release the group. */
   public synchronized Group closeGroup() {
-    Group group = new Group(ungroupedEvents, ticker.read());
+    Group group = new Group(ungroupedEvents, ticker.read(), appliedCount);
     ungroupedEvents = HashMultiset.create();
     return group;
   }
@@ -98,12 +107,23 @@ public final class BacklogLimiter {
       appliedCountsBySecond[Math.floorMod(++currentSecond, LIMIT_SECONDS)] = 0;
     }
     appliedCountsBySecond[Math.floorMod(second, LIMIT_SECONDS)] += group.events().size();
-    if (nowNanos - group.savedNanos() > SLOW_GROUP_NANOS) {
+    appliedCount += group.events().size();
+    long delayNanos = nowNanos - group.savedNanos();
+    if (delayNanos > LATE_GROUP_NANOS) {
+      saturatedRate = (appliedCount - group.earlierAppliedCount()) * SECOND_NANOS / delayNanos;
+      recordLag(delayNanos, nowNanos);
+    }
+  }
+
+  /** A late group limits only until a slow one would arrive, so a later failover is not limited. */
+  private void recordLag(long delayNanos, long nowNanos) {
+    if (delayNanos > SLOW_GROUP_NANOS) {
       if (nowNanos - lagEndNanos >= 0) {
         lagStartNanos = nowNanos;
       }
       lagEndNanos = nowNanos + LAG_MEMORY_NANOS;
     }
+    limitEndNanos = nowNanos + Math.max(SLOW_GROUP_NANOS, lagEndNanos - nowNanos);
   }
 
   public synchronized int getEventCount() {

@@ -60,6 +60,22 @@ class BacklogLimiterTest {
   }
 
   @Test
+  void boundsTheDelayOfASuddenLoadOfManyTimesTheCapacity() {
+    simulateLoad(5, 100, 5000, _ -> "product");
+    simulateLoad(30, 60_000, 5000, _ -> "product");
+    assertThat(maxDelayNanos).isLessThan(MILLISECONDS.toNanos(10_000));
+    assertThat(refusals.elementSet()).containsExactly("product");
+  }
+
+  @Test
+  void admitsTheBacklogOfAFailoverAfterLateGroups() {
+    batchSteps = STEPS_PER_SECOND / 2;
+    simulateLoad(20, 10_000, 20_000, _ -> "product");
+    simulateLoad(6, 10_000, 0, _ -> "product");
+    assertThat(refusals).isEmpty();
+  }
+
+  @Test
   void admitsTwentyBurstsAtOnce() {
     simulateLoad(1, 200_000, 50_000, _ -> "product");
     simulateLoad(5, 1000, 50_000, _ -> "product");
