@@ -19,15 +19,9 @@ import io.sablewire.edge.EdgeCommand;
 import io.sablewire.runtime.UsageException;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.ScopeType;
 
 /** The entry point of {@code bin/sablewire}. */
 @Command(
-    name = "sablewire",
-    description = "Turns DNS edits into edge data with targeted builds.",
-    version = "sablewire 0.1.0",
-    mixinStandardHelpOptions = true,
-    scope = ScopeType.INHERIT,
     subcommands = {
       LocalCommand.class,
       DeployCommand.class,
@@ -47,16 +41,32 @@ import picocli.CommandLine.ScopeType;
       AcceptHistoryCommand.class,
       CompletionCommand.class,
     })
-public final class SablewireCommand {
+public final class SablewireCommand extends RootCommand {
   private SablewireCommand() {}
 
   public static void main(String[] arguments) {
-    System.exit(createCommandLine(new SablewireCommand()).execute(arguments));
+    System.exit(configureParser(createParser(arguments)).execute(arguments));
+  }
+
+  /** Builds only the subcommand that is named, because all of them take 0.35 s of CPU time. */
+  private static CommandLine createParser(String[] arguments) {
+    for (Class<?> subcommand : SablewireCommand.class.getAnnotation(Command.class).subcommands()) {
+      if (arguments.length > 0
+          && subcommand != CompletionCommand.class
+          && subcommand.getAnnotation(Command.class).name().equals(arguments[0])) {
+        return new CommandLine(new RootCommand()).addSubcommand(subcommand);
+      }
+    }
+    return new CommandLine(new SablewireCommand());
   }
 
   /** Returns a parser for {@code command} that prints a {@link UsageException} as one line. */
   public static CommandLine createCommandLine(Object command) {
-    return new CommandLine(command)
+    return configureParser(new CommandLine(command));
+  }
+
+  private static CommandLine configureParser(CommandLine parser) {
+    return parser
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setExpandAtFiles(false)
         .setExecutionExceptionHandler(

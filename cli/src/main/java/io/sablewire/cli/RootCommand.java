@@ -1,0 +1,13 @@
+package io.sablewire.cli;
+
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ScopeType;
+
+/** The {@code sablewire} command without its subcommands. */
+@Command(
+    name = "sablewire",
+    description = "Turns DNS edits into edge data with targeted builds.",
+    version = "sablewire 0.1.0",
+    mixinStandardHelpOptions = true,
+    scope = ScopeType.INHERIT)
+class RootCommand {}
