@@ -62,13 +62,44 @@ hundreds of domains at once and then nothing for seconds.
 | Delay alone | A failover would refuse writes that the builders then clear in a second |
 | Waiting for every write | One store read for each write. `BacklogLimiter` uses the 20 samples a second that were already taken |
 
+## A sudden load
+
+The limit began with the first sample that took 1.5 s, and by then a load of ten times the builders' capacity had
+queued 15 s of work. Now a sample of 0.4 s starts it. That early, the counts by second say little, so the capacity is also
+estimated as BBR does: the events applied while the sample waited, divided by its delay. Such a limit lapses after 1.5 s.
+With the usual 10 s, a busy cluster would always have one, and would refuse writes in a failover.
+
+A `--small` cluster on two cores, with data in memory. One account sent 600 requests/s of 40 names, open loop, and another
+was timed until `in_sync`. One run each.
+
+| Builder | Worst delay before | After |
+| --- | --- | --- |
+| Stopped for 90% of the time, in periods of 0.12 s | 12.1 s | 7.9 s |
+| At autogroup nice 10 | 6.6 s | 5.8 s |
+
+## RFC 2136 over UDP
+
+The queue is the socket's buffer. It is bounded, but holds many seconds of updates, so once it is full every update
+is executed after its client has left. HTTP's signal does not exist here: the reading thread never lags. The signal is the
+time since a read last returned less than a full batch, and the choice of whom to refuse is HTTP's (`SheddingPolicy`).
+The account is unknown before parsing, so the source address stands for it. Refused datagrams are dropped, because
+clients discard an unsigned reply to a signed request.
+
+The same cluster. For 20 s, one address sent 5,000 updates/s of 8 names, and another 10 a second. An update counts if its
+reply came within 2 s. One run each, with the earlier UDP server on Netty.
+
+| Version | Heavy address, of 100,000 | Light address, of 200 |
+| --- | --- | --- |
+| Before | 2,769; 32,878 with the setup were committed | 3 |
+| Shedding | 16,810, p50 0.2 s | 200, p50 0.2 s |
+
+TCP needs none: each of at most 1,024 connections has one request in progress.
+
 ## Limits
 
-The backlog limit starts with the first slow sample that is applied. Until then a slow builder looks
-like a stopped one, and writes must be accepted while builders are stopped. A sudden load of several
-times their capacity can therefore exceed 10 s once, as above.
+The backlog limit starts with the first late sample that is applied. Until then a slow builder looks
+like a stopped one, and writes must be accepted while builders are stopped. A builder that applies nothing
+in the first seconds of a sudden load can therefore still exceed 10 s once.
 
 Zone creations, imports and rebuilds are outside that limit, and all requests with the operator token
-count as one account. RFC 2136 has no event-loop shedding: the queue in front of its parser is bounded
-by the socket buffer and by one request for each TCP connection. It was not
-measured under overload. A load too high even to accept and refuse is not handled.
+count as one account. A load too high even to accept and refuse is not handled.

@@ -27,6 +27,28 @@ The cost: under load, a builder is ready up to 8 s later for the warm-up and abo
 steps, during which the others carry its share. Without load it is about 1 s. With no other builder,
 both are skipped. When all builders start under load, the first one holds most partitions for some seconds.
 
+## An API node's return
+
+A new API node that got its load at once fell seconds behind, and then refused writes with 429.
+
+| Way to warm up | Why not, or result |
+| --- | --- |
+| Real writes to a reserved zone | The zone would appear in listings, backups and `verify` |
+| Dry runs on customers' zones | They take domain locks in a cold JVM, and skip the write statements |
+| Edits of an absent zone | They end at the 404, before validation and the write statements |
+| Edits through a private listener, each in a transaction that creates a random zone and is rolled back | Chosen |
+
+A `--small` cluster and an open-loop client shared two cores, with data in memory; the API node had C2. It was killed and
+restarted four times, alternating, and got 600 edits/s for 8 s from the moment it listened. Warm, that load had a p99 of 0.3 s.
+
+| Warm-up | Until it listens | p99 | 429 of 4,800 |
+| --- | --- | --- | --- |
+| None | 4.0 s; 4.5 s | 7.9 s; 9.4 s | 829; 0 |
+| 3 s, in which it finished 396 and 248 edits | 7.2 s; 7.9 s | 1.3 s; 4.9 s | 0; 567 |
+
+The cost is up to 3 s more in which the other nodes carry the load, or none does. The Kafka producer, the write queue, store
+calls and RFC 2136 are still cold, and two cores cut the warm-up short, so it reduces the refusals but does not exclude them.
+
 ## Class archives
 
 CPU time of an edge node from its start until it is ready, with C1, on two cores:
@@ -57,5 +79,4 @@ election precedes a new session timeout of 1.5 s. That was not confirmed.
 
 ## Not solved
 
-A paused database primary still costs about 4 s. A cold API node has no warm-up, and refuses some
-requests with 429 if it gets a full load at once.
+A paused database primary still costs about 4 s.

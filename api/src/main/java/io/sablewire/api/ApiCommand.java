@@ -1,9 +1,11 @@
 package io.sablewire.api;
 
+import com.google.common.base.Ticker;
 import com.google.common.net.HostAndPort;
 import io.sablewire.api.auth.AccountRegistry;
 import io.sablewire.api.auth.Authenticator;
 import io.sablewire.api.cloudflare.CloudflareRoutes;
+import io.sablewire.api.dnsupdate.DatagramShedder;
 import io.sablewire.api.dnsupdate.DnsOperations;
 import io.sablewire.api.dnsupdate.DnsUpdateHandler;
 import io.sablewire.api.http.ApiServer;
@@ -37,6 +39,7 @@ import io.sablewire.zonedb.query.ZoneQueries;
 import io.vertx.core.http.HttpServerOptions;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -76,6 +79,13 @@ public final class ApiCommand implements Callable<Integer> {
       description = "Directory for the temporary files of zone file imports.")
   Path dataDirectory;
 
+  @Option(
+      names = "--warm-up-timeout",
+      paramLabel = "DURATION",
+      description =
+          "Longest warm-up before the node listens, in ISO 8601; PT0S for none. Default: ${DEFAULT-VALUE}.")
+  Duration warmUpTimeout = Duration.ofSeconds(3);
+
   @Override
   public Integer call() throws Exception {
     return Node.run(nodeOptions, this::startApi);
@@ -114,6 +124,7 @@ public final class ApiCommand implements Callable<Integer> {
             new ExplainRoutes(writer, zones),
             new AccountRoutes(accounts, authenticator),
             new OperationsRoutes(nodeOptions.getName(), writer, lagReader, store));
+    new WarmUp(node.getVertx(), database, warmUpTimeout).runRounds();
     node.closeOnShutdown(
         new ApiServer(node.getVertx(), serverOptions, node.getMetrics(), authenticator, groups));
     if (dnsUpdateAddress != null) {
@@ -122,7 +133,10 @@ public final class ApiCommand implements Callable<Integer> {
           new DnsServer(
               new InetSocketAddress(dnsUpdateAddress.getHost(), dnsUpdateAddress.getPort()),
               DnsServerLimits.createDefault(),
-              new DnsUpdateHandler(authenticator, operations, node.getMetrics())));
+              new DatagramShedder(
+                  new DnsUpdateHandler(authenticator, operations, node.getMetrics()),
+                  Ticker.systemTicker(),
+                  node.getMetrics())));
     }
   }
 }

@@ -70,6 +70,11 @@ public final class ApiServer implements AutoCloseable {
     }
   }
 
+  /** Returns the bound port. With port 0, each event loop has its own, and this is the first. */
+  public int getPort() {
+    return servers.getFirst().actualPort();
+  }
+
   private void routeRequest(HttpServerRequest request) {
     request
         .response()

@@ -179,7 +179,7 @@ final class BatchCommitter {
     unsavedReplies.forEach(Runnable::run);
   }
 
-  private static LockRequest createLockRequest(List<PendingWrite> writes) {
+  static LockRequest createLockRequest(List<PendingWrite> writes) {
     LockRequest locks = new LockRequest();
     for (PendingWrite write : writes) {
       switch (write.request) {

@@ -125,7 +125,7 @@ public final class WriteTransaction implements AutoCloseable {
   private final WorkingSet rows = new WorkingSet();
   private final Map<String, DnsName> parsedDomains = new HashMap<>();
   private final Set<DnsName> unescapedDomains = new HashSet<>();
-  private boolean isCommitted;
+  private boolean isEnded;
 
   public WriteTransaction(Shard shard) throws SQLException {
     connection = shard.getPrimaryConnection(PROFILE);
@@ -303,13 +303,19 @@ public final class WriteTransaction implements AutoCloseable {
   /** Writes the modifications and commits. After an exception, the outcome is unknown. */
   public void commit() throws SQLException {
     WriteStatements.createPipeline(rows).addCommand("COMMIT").execute(connection);
-    isCommitted = true;
+    isEnded = true;
+  }
+
+  /** Runs the statements of {@link #commit}, and discards their effects. */
+  public void writeAndRollBack() throws SQLException {
+    WriteStatements.createPipeline(rows).addCommand("ROLLBACK").execute(connection);
+    isEnded = true;
   }
 
   @Override
   public void close() throws SQLException {
     try (connection) {
-      if (!isCommitted) {
+      if (!isEnded) {
         new Pipeline().addCommand("ROLLBACK").execute(connection);
       }
     }

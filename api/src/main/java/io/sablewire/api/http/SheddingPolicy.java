@@ -1,0 +1,53 @@
+package io.sablewire.api.http;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import java.time.Duration;
+
+/**
+ * Selects the senders to refuse while the queue in front of a parser is overloaded. Not
+ * thread-safe.
+ *
+ * @param <S> what identifies a sender before its request is parsed
+ */
+public final class SheddingPolicy<S> {
+  private static final long TARGET_LAG_NANOS = Duration.ofMillis(100).toNanos();
+  private static final long OVERLOAD_MEMORY_NANOS = Duration.ofSeconds(5).toNanos();
+  private static final int REQUEST_SAMPLE_SIZE = 1000;
+
+  private Multiset<S> previousSample = HashMultiset.create();
+  private Multiset<S> currentSample = HashMultiset.create();
+  private long overloadEndNanos;
+
+  public SheddingPolicy(long nowNanos) {
+    overloadEndNanos = nowNanos;
+  }
+
+  /** Reports a lag that has lasted longer than a pause or a burst would. */
+  public void recordOverload(long nowNanos) {
+    overloadEndNanos = nowNanos + OVERLOAD_MEMORY_NANOS;
+  }
+
+  /** Counts a request, and returns true if an overload persists and {@code sender} is a cause. */
+  public boolean shouldRefuse(S sender, long lagNanos, long nowNanos) {
+    currentSample.add(sender);
+    if (currentSample.size() == REQUEST_SAMPLE_SIZE) {
+      previousSample = currentSample;
+      currentSample = HashMultiset.create();
+    }
+    if (nowNanos - overloadEndNanos >= 0 || lagNanos <= TARGET_LAG_NANOS || !isHeavy(sender)) {
+      return false;
+    }
+    recordOverload(nowNanos);
+    return true;
+  }
+
+  /** Returns whether {@code sender} sent at least the mean share of the recent requests. */
+  private boolean isHeavy(S sender) {
+    Multiset<S> sample =
+        currentSample.size() >= Math.min(previousSample.size(), REQUEST_SAMPLE_SIZE / 10)
+            ? currentSample
+            : previousSample;
+    return sample.count(sender) * sample.elementSet().size() >= sample.size();
+  }
+}
