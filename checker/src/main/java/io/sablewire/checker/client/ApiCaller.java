@@ -16,7 +16,6 @@ import io.sablewire.checker.history.Operation.UpdateStatus;
 import io.sablewire.checker.history.RRset;
 import io.sablewire.checker.history.ZoneState;
 import java.io.IOException;
-import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -42,7 +41,7 @@ public final class ApiCaller {
   }
 
   /** Sends {@code operation} once. */
-  public HttpResponse<String> sendOperation(String domain, Operation operation)
+  public HttpCaller.Response sendOperation(String domain, Operation operation)
       throws IOException, InterruptedException {
     return switch (operation) {
       case CreateZone create ->
@@ -123,14 +122,14 @@ public final class ApiCaller {
     return zones;
   }
 
-  private HttpResponse<String> sendJson(String method, String path, Object body)
+  private HttpCaller.Response sendJson(String method, String path, Object body)
       throws IOException, InterruptedException {
     return sendRequest(method, path, History.JSON.writeValueAsString(body), TIMEOUT);
   }
 
   private JsonNode requestJson(String method, String path, String body)
       throws IOException, InterruptedException {
-    HttpResponse<String> response = sendToAnyNode(method, path, body, TIMEOUT.multipliedBy(3));
+    HttpCaller.Response response = sendToAnyNode(method, path, body, TIMEOUT.multipliedBy(3));
     if (response.statusCode() >= 300) {
       throw new IOException(
           "path=%s: %d %s".formatted(path, response.statusCode(), response.body()));
@@ -138,13 +137,13 @@ public final class ApiCaller {
     return History.JSON.readTree(response.body());
   }
 
-  private HttpResponse<String> sendRequest(
+  private HttpCaller.Response sendRequest(
       String method, String zonePath, String body, Duration timeout)
       throws IOException, InterruptedException {
     return sendToAnyNode(method, ZONES + zonePath, body, timeout);
   }
 
-  private HttpResponse<String> sendToAnyNode(
+  private HttpCaller.Response sendToAnyNode(
       String method, String path, String body, Duration timeout)
       throws IOException, InterruptedException {
     int index = ThreadLocalRandom.current().nextInt(urls.size());

@@ -8,7 +8,6 @@ import io.sablewire.checker.history.History;
 import io.sablewire.checker.history.RRset;
 import io.sablewire.checker.model.KeyFormat;
 import java.io.IOException;
-import java.net.http.HttpResponse;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.HexFormat;
@@ -58,8 +57,7 @@ public record EdgeReader(Cluster.Node node, HttpCaller http, History history) {
                 minSequence,
                 name == null ? "" : "&name=" + RRset.qualifyName(name, domain));
     long start = History.readClock();
-    HttpResponse<String> response =
-        http.fetchResponse(url, quiescent ? QUIESCENT_TIMEOUT : TIMEOUT);
+    HttpCaller.Response response = http.fetchResponse(url, quiescent ? QUIESCENT_TIMEOUT : TIMEOUT);
     long end = History.readClock();
     SortedMap<String, String> keys = new TreeMap<>();
     for (String line : response.body().lines().toList()) {
@@ -72,8 +70,8 @@ public record EdgeReader(Cluster.Node node, HttpCaller http, History history) {
             node.name(),
             start,
             end,
-            response.headers().firstValueAsLong("Sablewire-Version").orElseThrow(),
-            response.headers().firstValueAsLong("Sablewire-Sequence").orElseThrow(),
+            response.getNumericHeader("Sablewire-Version"),
+            response.getNumericHeader("Sablewire-Sequence"),
             minSequence,
             name,
             quiescent,

@@ -1,5 +1,7 @@
 package io.sablewire.checker.client;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toMap;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -8,11 +10,6 @@ import io.sablewire.checker.history.History;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpRequest.BodyPublishers;
-import java.net.http.HttpResponse;
-import java.net.http.HttpTimeoutException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -21,62 +18,132 @@ import java.security.cert.CertificateFactory;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ExecutionException;
+import java.util.TreeMap;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
+import org.apache.hc.client5.http.classic.methods.HttpUriRequestBase;
+import org.apache.hc.client5.http.config.ConnectionConfig;
+import org.apache.hc.client5.http.config.RequestConfig;
+import org.apache.hc.client5.http.impl.classic.CloseableHttpClient;
+import org.apache.hc.client5.http.impl.classic.HttpClients;
+import org.apache.hc.client5.http.impl.io.PoolingHttpClientConnectionManagerBuilder;
+import org.apache.hc.client5.http.ssl.DefaultClientTlsStrategy;
+import org.apache.hc.core5.http.ClassicHttpResponse;
+import org.apache.hc.core5.http.Header;
+import org.apache.hc.core5.http.HttpEntity;
+import org.apache.hc.core5.http.io.entity.ByteArrayEntity;
+import org.apache.hc.core5.io.CloseMode;
+import org.apache.hc.core5.util.TimeValue;
+import org.apache.hc.core5.util.Timeout;
 
-/** Sends single HTTP requests with the operator token. */
+/**
+ * Sends single HTTP requests with the operator token, each with blocking I/O on the caller's
+ * thread. A timeout then means that the server sent nothing, and never that this process was too
+ * short of CPU time to send the request or to read the reply. See journal/two-cores.md.
+ */
 public final class HttpCaller implements AutoCloseable {
   private static final Duration METRICS_TIMEOUT = Duration.ofSeconds(2);
+  private static final Timeout CONNECT_TIMEOUT = Timeout.ofSeconds(1);
 
-  private final HttpClient client;
+  /** A connection that was idle for longer is tested, because its node may have been killed. */
+  private static final TimeValue MAX_UNTESTED_IDLE_TIME = TimeValue.ofMilliseconds(500);
+
+  private final CloseableHttpClient client;
   private final String authorization;
+  private final Executor executor;
 
-  public HttpCaller(Cluster cluster, Executor executor)
-      throws IOException, GeneralSecurityException {
-    HttpClient.Builder builder =
-        HttpClient.newBuilder()
-            .version(HttpClient.Version.HTTP_1_1)
-            .executor(executor)
-            .connectTimeout(Duration.ofSeconds(1));
-    if (cluster.tlsCa() != null) {
-      builder.sslContext(createSslContext(Path.of(cluster.tlsCa())));
+  /** A complete response. The names in {@code headers} are case-insensitive. */
+  public record Response(int statusCode, Map<String, String> headers, String body) {
+    long getNumericHeader(String name) {
+      return Long.parseLong(requireNonNull(headers.get(name), name));
     }
-    client = builder.build();
-    authorization = "Bearer " + cluster.operatorToken();
   }
 
-  /** The timeout includes the response body. A PUT sends a zone file, other methods JSON. */
-  public HttpResponse<String> sendRequest(String method, String url, String body, Duration timeout)
-      throws IOException, InterruptedException {
-    HttpRequest request =
-        HttpRequest.newBuilder(URI.create(url))
-            .header("Authorization", authorization)
-            .header("Content-Type", method.equals("PUT") ? "text/dns" : "application/json")
-            .method(
-                method, body.isEmpty() ? BodyPublishers.noBody() : BodyPublishers.ofString(body))
-            .build();
-    Future<HttpResponse<String>> response =
-        client.sendAsync(request, HttpResponse.BodyHandlers.ofString());
-    try {
-      return response.get(timeout.toMillis(), TimeUnit.MILLISECONDS);
-    } catch (ExecutionException e) {
-      throw e.getCause() instanceof IOException cause ? cause : new IOException(e);
-    } catch (TimeoutException e) {
-      throw new HttpTimeoutException("No reply from url=" + url + " within timeout=" + timeout);
-    } finally {
-      response.cancel(true);
+  /** {@code executor} cancels the uploads that time out. */
+  public HttpCaller(Cluster cluster, Executor executor)
+      throws IOException, GeneralSecurityException {
+    PoolingHttpClientConnectionManagerBuilder pool =
+        PoolingHttpClientConnectionManagerBuilder.create()
+            // The workload bounds the number of requests.
+            .setMaxConnPerRoute(Integer.MAX_VALUE)
+            .setMaxConnTotal(Integer.MAX_VALUE)
+            .setDefaultConnectionConfig(
+                ConnectionConfig.custom()
+                    .setConnectTimeout(CONNECT_TIMEOUT)
+                    .setSocketTimeout(CONNECT_TIMEOUT)
+                    .setValidateAfterInactivity(MAX_UNTESTED_IDLE_TIME)
+                    .build());
+    if (cluster.tlsCa() != null) {
+      pool.setTlsSocketStrategy(
+          new DefaultClientTlsStrategy(createSslContext(Path.of(cluster.tlsCa()))));
     }
+    client =
+        HttpClients.custom()
+            .setConnectionManager(pool.build())
+            .disableAutomaticRetries()
+            .disableRedirectHandling()
+            .disableCookieManagement()
+            .disableContentCompression()
+            .disableAuthCaching()
+            .disableConnectionState()
+            .build();
+    authorization = "Bearer " + cluster.operatorToken();
+    this.executor = executor;
+  }
+
+  /**
+   * {@code timeout} limits each wait for reply bytes. A PUT sends a zone file, other methods JSON.
+   */
+  public Response sendRequest(String method, String url, String body, Duration timeout)
+      throws IOException, InterruptedException {
+    HttpUriRequestBase request = new HttpUriRequestBase(method, URI.create(url));
+    request.setConfig(
+        RequestConfig.custom()
+            .setResponseTimeout(Timeout.of(timeout))
+            .setAuthenticationEnabled(false)
+            .setProtocolUpgradeEnabled(false)
+            .build());
+    boolean isUpload = method.equals("PUT");
+    request.addHeader("Authorization", authorization);
+    request.addHeader("Content-Type", isUpload ? "text/dns" : "application/json");
+    if (!body.isEmpty()) {
+      request.setEntity(new ByteArrayEntity(body.getBytes(UTF_8), null));
+    }
+    if (isUpload) {
+      // A socket write has no timeout, and a zone file exceeds the socket's buffer.
+      CompletableFuture.delayedExecutor(timeout.toMillis(), TimeUnit.MILLISECONDS, executor)
+          .execute(request::cancel);
+    }
+    try {
+      return client.execute(request, HttpCaller::readResponse);
+    } catch (IOException | CancellationException e) {
+      if (Thread.interrupted()) {
+        throw new InterruptedException("Interrupted during a request to url=" + url);
+      }
+      throw e instanceof IOException cause ? cause : new IOException(e);
+    }
+  }
+
+  private static Response readResponse(ClassicHttpResponse response) throws IOException {
+    Map<String, String> headers = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+    for (Header header : response.getHeaders()) {
+      headers.put(header.getName(), header.getValue());
+    }
+    HttpEntity entity = response.getEntity();
+    return new Response(
+        response.getCode(),
+        headers,
+        entity == null ? "" : new String(entity.getContent().readAllBytes(), UTF_8));
   }
 
   /** Sends a GET request, and throws unless its status is 200. */
-  public HttpResponse<String> fetchResponse(String url, Duration timeout)
+  public Response fetchResponse(String url, Duration timeout)
       throws IOException, InterruptedException {
-    HttpResponse<String> response = sendRequest("GET", url, "", timeout);
+    Response response = sendRequest("GET", url, "", timeout);
     if (response.statusCode() != 200) {
       throw new IOException("url=%s: %d %s".formatted(url, response.statusCode(), response.body()));
     }
@@ -105,7 +172,7 @@ public final class HttpCaller implements AutoCloseable {
 
   @Override
   public void close() {
-    client.shutdownNow();
+    client.close(CloseMode.IMMEDIATE);
   }
 
   private static SSLContext createSslContext(Path authorityFile)

@@ -31,7 +31,21 @@ public record LocalNodes(Path directory) {
 
   /** Runs {@code sablewire local} and returns its output. */
   public String runLocalCommand(String... arguments) throws IOException, InterruptedException {
-    List<String> command = new ArrayList<>(LOCAL_COMMAND);
+    return runLocalCommand(List.of(), arguments);
+  }
+
+  /**
+   * Linux divides CPU time among sessions first. In this process's session, the command would share
+   * one part with the load's threads, and take a minute on two cores. See journal/two-cores.md.
+   */
+  private String runInNewSession(String... arguments) throws IOException, InterruptedException {
+    return runLocalCommand(List.of("setsid", "--wait"), arguments);
+  }
+
+  private String runLocalCommand(List<String> prefix, String... arguments)
+      throws IOException, InterruptedException {
+    List<String> command = new ArrayList<>(prefix);
+    command.addAll(LOCAL_COMMAND);
     command.addAll(List.of(arguments));
     command.addAll(List.of("--dir", directory.toString()));
     return runProgram(command);
@@ -44,7 +58,7 @@ public record LocalNodes(Path directory) {
 
   List<String> listPrimaries() throws IOException, InterruptedException {
     return History.JSON
-        .readTree(runLocalCommand("status", "--json"))
+        .readTree(runInNewSession("status", "--json"))
         .required("database_primaries")
         .valueStream()
         .map(name -> name.asText())
@@ -52,7 +66,7 @@ public record LocalNodes(Path directory) {
   }
 
   void startNode(Node node) throws IOException, InterruptedException {
-    runLocalCommand("start", node.name());
+    runInNewSession("start", node.name());
   }
 
   void waitUntilReady() throws IOException, InterruptedException {
@@ -60,7 +74,7 @@ public record LocalNodes(Path directory) {
         () -> {
           List<String> unreadyNames =
               History.JSON
-                  .readTree(runLocalCommand("status", "--json"))
+                  .readTree(runInNewSession("status", "--json"))
                   .required("nodes")
                   .valueStream()
                   .filter(node -> !node.required("ready").asBoolean())

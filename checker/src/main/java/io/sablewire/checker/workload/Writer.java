@@ -2,6 +2,7 @@ package io.sablewire.checker.workload;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sablewire.checker.client.Clients;
+import io.sablewire.checker.client.HttpCaller;
 import io.sablewire.checker.client.Retries;
 import io.sablewire.checker.history.Event.Outcome;
 import io.sablewire.checker.history.Event.Write;
@@ -13,13 +14,12 @@ import io.sablewire.checker.history.Operation.Route;
 import io.sablewire.checker.history.Operation.UpdateSettings;
 import java.io.IOException;
 import java.net.ConnectException;
-import java.net.http.HttpConnectTimeoutException;
-import java.net.http.HttpResponse;
 import java.sql.SQLException;
 import java.util.OptionalLong;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import org.apache.hc.client5.http.ConnectTimeoutException;
 
 /** A client that repeats each write until its outcome is known, and records every attempt. */
 final class Writer {
@@ -114,7 +114,7 @@ final class Writer {
 
   private Reply sendHttp(Domain domain, Operation operation) throws InterruptedException {
     try {
-      HttpResponse<String> response = clients.api().sendOperation(domain.name, operation);
+      HttpCaller.Response response = clients.api().sendOperation(domain.name, operation);
       int status = response.statusCode();
       if (status < 300) {
         JsonNode body = History.JSON.readTree(response.body());
@@ -128,7 +128,7 @@ final class Writer {
           status < 500 ? Outcome.REFUSED : Outcome.UNKNOWN,
           status == 404 || status == 409,
           response.body());
-    } catch (ConnectException | HttpConnectTimeoutException e) {
+    } catch (ConnectException | ConnectTimeoutException e) {
       return Reply.createFailure(Outcome.REFUSED, false, e);
     } catch (IOException e) {
       return Reply.createFailure(Outcome.UNKNOWN, false, e);

@@ -6,6 +6,8 @@ import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.base.Ascii;
+import com.google.common.collect.Maps;
 import com.google.common.net.HostAndPort;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
@@ -18,12 +20,10 @@ import java.net.DatagramPacket;
 import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
@@ -191,11 +191,10 @@ final class CorruptingProxy implements AutoCloseable {
 
   private Reply forwardRequest(String method, String url, String body)
       throws IOException, InterruptedException {
-    HttpResponse<String> response = http.sendRequest(method, url, body, Duration.ofMinutes(1));
-    Map<String, String> headers = new HashMap<>();
-    for (String name : List.of("Sablewire-Version", "Sablewire-Sequence")) {
-      response.headers().firstValue(name).ifPresent(value -> headers.put(name, value));
-    }
+    HttpCaller.Response response = http.sendRequest(method, url, body, Duration.ofMinutes(1));
+    Map<String, String> headers =
+        Maps.filterKeys(
+            response.headers(), name -> Ascii.toLowerCase(name).startsWith("sablewire-"));
     return new Reply(response.statusCode(), headers, response.body(), History.readClock());
   }
 
