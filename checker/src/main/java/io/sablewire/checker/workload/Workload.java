@@ -39,7 +39,6 @@ public final class Workload {
   private static final int NEIGHBOR_COUNT = 3;
   private static final int PROBE_RATE = 20;
   private static final int PROBE_HTTP_THREAD_COUNT = 16;
-  private static final int MAX_RUNNING_PROBE_WRITES = 128;
   private static final int GIANT_WRITE_RATE = 10;
   private static final int MEDIUM_WRITE_RATE = 4;
   private static final int MEDIUM_READ_RATE = 4;
@@ -71,7 +70,6 @@ public final class Workload {
   private final AtomicInteger finishedRewriteCount = new AtomicInteger();
   private final AtomicBoolean hasRewrittenGiant = new AtomicBoolean();
   private final AtomicLong lastUnknownTime = new AtomicLong();
-  private final Semaphore probePermits = new Semaphore(MAX_RUNNING_PROBE_WRITES, true);
   private final Domain giant;
   private final Domain burstDomain;
   private final Domain mediumDomain;
@@ -267,17 +265,10 @@ public final class Workload {
     Domain domain = probe.getDomain();
     int earlierRewriteCount = finishedRewriteCount.get();
     Operation edit = generator.createTextEdit(random, domain.firstZoneId, domain.ownerNames);
-    // The wait for a permit counts as latency. Without a limit, the TLS handshakes of the edits
-    // that an outage has delayed would all time out, and the retries would never end.
-    probePermits.acquire();
-    try {
-      probe.addSample(
-          probeWriter.submitWrite(domain, edit).orElseThrow(),
-          scheduledTime,
-          () -> startedRewriteCount.get() > earlierRewriteCount);
-    } finally {
-      probePermits.release();
-    }
+    probe.addSample(
+        probeWriter.submitWrite(domain, edit).orElseThrow(),
+        scheduledTime,
+        () -> startedRewriteCount.get() > earlierRewriteCount);
   }
 
   private void readEdge(RandomGenerator random, EdgeReader edge) throws InterruptedException {
