@@ -37,6 +37,7 @@ final class BatchGroup {
   int rejectedCount;
   int malformedCount;
 
+  private final List<List<Mutation>> batchMutations = new ArrayList<>();
   private final List<Mutation> cachedKeyMutations = new ArrayList<>();
   private final Replica replica;
   private final ReplicaSnapshot snapshot;
@@ -74,7 +75,8 @@ final class BatchGroup {
   /** Must follow the previous commit, and precede the write of {@link #writes}. */
   void invalidateQueryCache() {
     ReplicaSnapshot current = replica.getWriterSnapshot();
-    current.queryCache.recordWrites(current, cachedKeyMutations, acceptedStates.keySet());
+    current.queryCache.recordWrites(
+        current, batchMutations, cachedKeyMutations, acceptedStates.keySet());
   }
 
   private void addBatch(Batch message) throws RocksDBException {
@@ -124,5 +126,6 @@ final class BatchGroup {
     }
     acceptedStates.put(domain, state);
     acceptedBatches.add(message);
+    batchMutations.add(batch.mutations());
   }
 }

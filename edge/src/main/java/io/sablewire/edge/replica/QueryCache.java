@@ -19,15 +19,20 @@ import org.jspecify.annotations.Nullable;
  * apex and the wildcard below the apex. Other names are not cached, so a sweep has nothing to
  * invalidate for them. A view returns exactly what its snapshot holds (journal/dns-query-cache.md).
  */
-record QueryCache(ValueCache values, DomainFilter domains) {
+record QueryCache(ValueCache values, DomainFilter domains, TombstoneRuns tombstones) {
   /**
-   * Must precede the writes of {@code mutations} and of the states of {@code changedDomains}.
+   * Must precede the writes of {@code batches} and of the states of {@code changedDomains}.
    *
    * @param current the newest snapshot
+   * @param mutations those of {@code batches} for which {@link #isAffectedBy} is true
    */
   void recordWrites(
-      ReplicaSnapshot current, List<Mutation> mutations, Collection<DnsName> changedDomains) {
+      ReplicaSnapshot current,
+      List<List<Mutation>> batches,
+      List<Mutation> mutations,
+      Collection<DnsName> changedDomains) {
     long sequenceNumber = current.getSequenceNumber() + 1;
+    tombstones.recordWrites(batches, sequenceNumber);
     for (DnsName domain : changedDomains) {
       values.invalidateKey(ReplicaKeys.getStateKey(domain).array(), sequenceNumber);
     }
@@ -50,7 +55,7 @@ record QueryCache(ValueCache values, DomainFilter domains) {
     }
   }
 
-  /** Returns false if {@link #recordWrites} can do without {@code mutation}. */
+  /** Returns whether {@code mutation} can change a cached value or the domain filter. */
   static boolean isAffectedBy(Mutation mutation) {
     Bytes key = mutation.key();
     return mutation instanceof Mutation.DeleteRange || isCached(key) || isInApexWildcard(key);
@@ -92,10 +97,11 @@ record QueryCache(ValueCache values, DomainFilter domains) {
 
   /** Returns a view that takes over the caller's reference to {@code snapshot}. */
   DnsSnapshot createView(ReplicaSnapshot snapshot) {
-    return new View(values, domains, snapshot);
+    return new View(values, domains, tombstones, snapshot);
   }
 
-  private record View(ValueCache values, DomainFilter domains, ReplicaSnapshot snapshot)
+  private record View(
+      ValueCache values, DomainFilter domains, TombstoneRuns tombstones, ReplicaSnapshot snapshot)
       implements DnsSnapshot {
     @Override
     public byte @Nullable [] getValue(byte[] key) {
@@ -109,14 +115,15 @@ record QueryCache(ValueCache values, DomainFilter domains) {
 
     @Override
     public boolean containsKeyWithPrefix(byte[] prefix) {
+      KeyRange range = ReplicaKeys.getPrefixRange(Bytes.wrap(prefix));
       if (!EdgeKeys.hasName(Bytes.wrap(prefix), NameKey.WILDCARD)) {
-        return snapshot.containsKeyWithPrefix(prefix);
+        return tombstones.containsKey(snapshot, range);
       }
       byte[] marker =
           values.getValue(
               getExistenceKey(Bytes.wrap(prefix)),
               snapshot.getSequenceNumber(),
-              _ -> snapshot.containsKeyWithPrefix(prefix) ? Bytes.EMPTY.array() : null);
+              _ -> tombstones.containsKey(snapshot, range) ? Bytes.EMPTY.array() : null);
       return marker != null;
     }
 

@@ -71,8 +71,7 @@ public final class Replica implements AutoCloseable {
     }
     builds = handles.get(1);
     try {
-      current =
-          createSnapshot(readCursor(directory), new ValueCache(settings.queryCacheBytes), null);
+      current = createSnapshot(readCursor(directory), null);
     } catch (RuntimeException e) {
       closeDatabase();
       throw e;
@@ -142,7 +141,7 @@ public final class Replica implements AutoCloseable {
     }
     writeBatch(batch);
     ReplicaSnapshot previous = current;
-    current = createSnapshot(cursor, previous.queryCache.values(), previous.queryCache.domains());
+    current = createSnapshot(cursor, previous.queryCache);
     previous.close();
     if (System.nanoTime() - lastFlushNanos > FLUSH_PERIOD.toNanos()) {
       lastFlushNanos = System.nanoTime();
@@ -161,17 +160,23 @@ public final class Replica implements AutoCloseable {
   }
 
   /** Older snapshots keep a filter that is replaced, because the new one lacks deleted domains. */
-  private ReplicaSnapshot createSnapshot(
-      LogCursor cursor, ValueCache values, @Nullable DomainFilter domains) {
+  private ReplicaSnapshot createSnapshot(LogCursor cursor, @Nullable QueryCache cache) {
     openSnapshots.register();
-    if (domains != null && !domains.isFull()) {
-      return new ReplicaSnapshot(this, cursor, new QueryCache(values, domains));
+    if (cache != null && !cache.domains().isFull()) {
+      return new ReplicaSnapshot(this, cursor, cache);
     }
-    long domainCount = domains == null ? 0 : domains.estimateDomainCount();
+    long domainCount = cache == null ? 0 : cache.domains().estimateDomainCount();
     DomainFilter replacement =
         new DomainFilter(Math.max(settings.minDomainFilterCapacity, 2 * domainCount));
-    ReplicaSnapshot snapshot =
-        new ReplicaSnapshot(this, cursor, new QueryCache(values, replacement));
+    QueryCache next =
+        cache == null
+            ? new QueryCache(
+                new ValueCache(settings.queryCacheBytes),
+                replacement,
+                new TombstoneRuns(
+                    ReplicaSnapshot.SHORT_SEEK_LIMIT, ReplicaSnapshot.LONG_SEEK_LIMIT))
+            : new QueryCache(cache.values(), replacement, cache.tombstones());
+    ReplicaSnapshot snapshot = new ReplicaSnapshot(this, cursor, next);
     checkState(snapshot.tryRetain());
     replacement.startLoading(snapshot);
     return snapshot;

@@ -39,9 +39,25 @@ import org.rocksdb.Snapshot;
  * once. Failed reads throw {@link ReplicaException}.
  */
 public final class ReplicaSnapshot implements DnsSnapshot {
-  private static final long MAX_SKIPPED_TOMBSTONES = 200_000;
-  private static final long COMPACTION_TRIGGER_TOMBSTONES = 2000;
-  private static final long MAX_LOWER_BOUND_TOMBSTONES = 100;
+  static final long SHORT_SEEK_LIMIT = 1000;
+  static final long LONG_SEEK_LIMIT = 200_000;
+  private static final long LOWER_BOUND_SEEK_LIMIT = 100;
+
+  /**
+   * @param isComplete false if the seek stopped at its limit
+   * @param key null if the seek is incomplete or the range has no key
+   */
+  record SeekResult(boolean isComplete, @Nullable Bytes key) {
+    /** Throws if the seek in {@code range} is incomplete. */
+    boolean hasKey(KeyRange range) {
+      if (!isComplete) {
+        throw new ReplicaException(
+            ReplicaException.Kind.OTHER,
+            "Cannot seek in range=%s: it starts with too many tombstones".formatted(range));
+      }
+      return key != null;
+    }
+  }
 
   /** Receives the entries of a scan, and returns whether to continue after this one. */
   public interface Visitor {
@@ -86,47 +102,46 @@ public final class ReplicaSnapshot implements DnsSnapshot {
   @Override
   public boolean containsKeyWithPrefix(byte[] prefix) {
     KeyRange range = ReplicaKeys.getPrefixRange(Bytes.wrap(prefix));
-    try {
-      try {
-        return findFirstKey(range, COMPACTION_TRIGGER_TOMBSTONES) != null;
-      } catch (RocksDBException e) {
-        if (!isSkipLimitReached(e)) {
-          throw e;
-        }
-        replica.startCompaction(range);
-        return findFirstKey(range, MAX_SKIPPED_TOMBSTONES) != null;
-      }
-    } catch (RocksDBException e) {
-      throw replica.recordFailure("seek prefix=" + range.from(), e);
-    }
+    return seekFirstKey(range, LONG_SEEK_LIMIT).hasKey(range);
   }
 
   @Override
   public byte @Nullable [] findLowerBound(byte[] prefix) {
-    KeyRange range = ReplicaKeys.getPrefixRange(Bytes.wrap(prefix));
-    try {
-      return findFirstKey(range, MAX_LOWER_BOUND_TOMBSTONES);
-    } catch (RocksDBException e) {
-      if (isSkipLimitReached(e)) {
-        return prefix;
-      }
-      throw replica.recordFailure("seek prefix=" + range.from(), e);
+    SeekResult first =
+        seekFirstKey(ReplicaKeys.getPrefixRange(Bytes.wrap(prefix)), LOWER_BOUND_SEEK_LIMIT);
+    return first.key() != null ? first.key().array() : first.isComplete() ? null : prefix;
+  }
+
+  /** Skips at most {@code limit} tombstones and hidden values. */
+  SeekResult seekFirstKey(KeyRange range, long limit) {
+    return seekKey(range, limit, iterator -> iterator.seek(range.from().array()));
+  }
+
+  SeekResult seekLastKey(KeyRange range, long limit) {
+    return seekKey(range, limit, RocksIterator::seekToLast);
+  }
+
+  private SeekResult seekKey(KeyRange range, long limit, Consumer<RocksIterator> seek) {
+    if (!range.contains(range.from())) {
+      return new SeekResult(true, null);
     }
-  }
-
-  private static boolean isSkipLimitReached(RocksDBException failure) {
-    return failure.getStatus().getCode() == org.rocksdb.Status.Code.Incomplete;
-  }
-
-  private byte @Nullable [] findFirstKey(KeyRange range, long maxSkippedKeys)
-      throws RocksDBException {
     try (Slice end = new Slice(range.to().array());
-        ReadOptions options = createRangeOptions(end).setMaxSkippableInternalKeys(maxSkippedKeys);
+        ReadOptions options = createRangeOptions(end).setMaxSkippableInternalKeys(limit);
         RocksIterator iterator = replica.database.newIterator(options)) {
-      iterator.seek(range.from().array());
+      seek.accept(iterator);
       iterator.status();
-      return iterator.isValid() ? iterator.key() : null;
+      Bytes key = iterator.isValid() ? Bytes.wrap(iterator.key()) : null;
+      return new SeekResult(true, key != null && range.contains(key) ? key : null);
+    } catch (RocksDBException e) {
+      if (e.getStatus().getCode() == org.rocksdb.Status.Code.Incomplete) {
+        return new SeekResult(false, null);
+      }
+      throw replica.recordFailure("seek in range=" + range, e);
     }
+  }
+
+  void startCompaction(KeyRange range) {
+    replica.startCompaction(range);
   }
 
   private ReadOptions createRangeOptions(Slice end) {

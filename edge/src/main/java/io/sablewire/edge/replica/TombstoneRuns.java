@@ -1,0 +1,184 @@
+package io.sablewire.edge.replica;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.collect.Comparators;
+import io.sablewire.core.keys.KeyRange;
+import io.sablewire.core.model.Bytes;
+import io.sablewire.core.store.Mutation;
+import io.sablewire.edge.replica.ReplicaSnapshot.SeekResult;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides whether a key range has a key when it starts with a long run of tombstones, as after the
+ * deletion of a large subtree. Until compaction removes the run, one background scan finds its end,
+ * and queries seek from there (journal/dns-tombstones.md). Thread-safe.
+ */
+final class TombstoneRuns {
+  private static final Logger LOG = LoggerFactory.getLogger(TombstoneRuns.class);
+  private static final int MAX_RUN_COUNT = 16;
+  private static final long IDLE_TIMEOUT_NANOS = Duration.ofSeconds(60).toNanos();
+
+  private final long shortSeekLimit;
+  private final long longSeekLimit;
+  // Guarded by this, like the fields of each run.
+  private final Map<KeyRange, Run> runs = new HashMap<>();
+  private long lastWriteSequenceNumber;
+  private volatile boolean hasRuns;
+
+  private static final class Run {
+    // Invariant: no snapshot at or above firstSequenceNumber has a key of the range below end.
+    Bytes end;
+    long firstSequenceNumber;
+    long lastPutSequenceNumber;
+    @Nullable Bytes lastPutKey;
+    long lastUseNanos = System.nanoTime();
+    // Null unless a scan runs. It completes with false when the scan exceeds longSeekLimit.
+    @Nullable CompletableFuture<Boolean> scan;
+
+    Run(Bytes end, long lastPutSequenceNumber) {
+      this.end = end;
+      this.lastPutSequenceNumber = lastPutSequenceNumber;
+    }
+  }
+
+  /**
+   * @param shortSeekLimit the deleted entries that each query may skip
+   * @param longSeekLimit those that queries wait for once
+   */
+  TombstoneRuns(long shortSeekLimit, long longSeekLimit) {
+    this.shortSeekLimit = shortSeekLimit;
+    this.longSeekLimit = longSeekLimit;
+  }
+
+  /** Must precede the writes of {@code batches}; see {@link ValueCache#invalidateKey}. */
+  synchronized void recordWrites(List<List<Mutation>> batches, long sequenceNumber) {
+    lastWriteSequenceNumber = sequenceNumber;
+    if (!hasRuns) {
+      return;
+    }
+    runs.values().removeIf(run -> System.nanoTime() - run.lastUseNanos > IDLE_TIMEOUT_NANOS);
+    hasRuns = !runs.isEmpty();
+    runs.forEach(
+        (range, run) -> {
+          for (List<Mutation> mutations : batches) {
+            for (Mutation mutation : mutations) {
+              if (mutation instanceof Mutation.Put && range.contains(mutation.key())) {
+                run.end = Comparators.min(run.end, mutation.key());
+                run.lastPutKey = mutation.key();
+                run.lastPutSequenceNumber = sequenceNumber;
+              }
+            }
+          }
+        });
+  }
+
+  /** Throws if the result is unknown until a scan of more than {@code longSeekLimit} ends. */
+  boolean containsKey(ReplicaSnapshot snapshot, KeyRange range) {
+    KeyRange remainder = skipRun(snapshot, range);
+    SeekResult first = snapshot.seekFirstKey(remainder, shortSeekLimit);
+    if (first.isComplete()) {
+      return first.key() != null;
+    }
+    CompletableFuture<Boolean> scan = startScan(snapshot, range);
+    // A sweep deletes in ascending order, so the keys that it has yet to delete are at the end.
+    if (snapshot.seekLastKey(remainder, shortSeekLimit).key() != null) {
+      return true;
+    }
+    Bytes lastPutKey = findLastPutKey(range);
+    if (lastPutKey != null && snapshot.getValue(lastPutKey.array()) != null) {
+      return true;
+    }
+    long limit = scan.join() ? longSeekLimit : shortSeekLimit;
+    return snapshot.seekFirstKey(skipRun(snapshot, range), limit).hasKey(range);
+  }
+
+  private KeyRange skipRun(ReplicaSnapshot snapshot, KeyRange range) {
+    if (!hasRuns) {
+      return range;
+    }
+    synchronized (this) {
+      Run run = runs.get(range);
+      if (run == null || snapshot.getSequenceNumber() < run.firstSequenceNumber) {
+        return range;
+      }
+      run.lastUseNanos = System.nanoTime();
+      return new KeyRange(run.end, range.to());
+    }
+  }
+
+  private synchronized @Nullable Bytes findLastPutKey(KeyRange range) {
+    Run run = runs.get(range);
+    return run == null ? null : run.lastPutKey;
+  }
+
+  /** Returns the range's running scan, or a completed one if none can be started. */
+  private synchronized CompletableFuture<Boolean> startScan(
+      ReplicaSnapshot snapshot, KeyRange range) {
+    if (runs.size() == MAX_RUN_COUNT && !runs.containsKey(range)) {
+      runs.entrySet().stream()
+          .filter(entry -> entry.getValue().scan == null)
+          .min(Comparator.comparingLong(entry -> entry.getValue().lastUseNanos))
+          .ifPresent(entry -> runs.remove(entry.getKey()));
+      if (runs.size() == MAX_RUN_COUNT) {
+        return CompletableFuture.completedFuture(true);
+      }
+    }
+    // Any earlier write may have put a key into the range.
+    Run run = runs.computeIfAbsent(range, _ -> new Run(range.from(), lastWriteSequenceNumber));
+    hasRuns = true;
+    if (run.scan != null) {
+      return run.scan;
+    }
+    if (!canExtend(run, snapshot)) {
+      return CompletableFuture.completedFuture(true);
+    }
+    CompletableFuture<Boolean> scan = new CompletableFuture<>();
+    run.scan = scan;
+    KeyRange remainder = new KeyRange(run.end, range.to());
+    checkState(snapshot.tryRetain());
+    Thread.ofPlatform()
+        .name("tombstone-scan")
+        .daemon()
+        .start(() -> scanRun(snapshot, run, remainder, scan));
+    snapshot.startCompaction(range);
+    return scan;
+  }
+
+  private static boolean canExtend(Run run, ReplicaSnapshot snapshot) {
+    return snapshot.getSequenceNumber()
+        >= Math.max(run.firstSequenceNumber, run.lastPutSequenceNumber);
+  }
+
+  private void scanRun(
+      ReplicaSnapshot snapshot, Run run, KeyRange remainder, CompletableFuture<Boolean> scan) {
+    try (snapshot) {
+      SeekResult first = snapshot.seekFirstKey(remainder, longSeekLimit);
+      if (!first.isComplete()) {
+        scan.complete(false);
+        first = snapshot.seekFirstKey(remainder, Long.MAX_VALUE);
+      }
+      synchronized (this) {
+        if (canExtend(run, snapshot)) {
+          run.end = first.key() == null ? remainder.to() : first.key();
+          run.firstSequenceNumber = snapshot.getSequenceNumber();
+        }
+      }
+    } catch (ReplicaException e) {
+      LOG.warn("{}", e.getMessage());
+    } finally {
+      synchronized (this) {
+        run.scan = null;
+      }
+      scan.complete(true);
+    }
+  }
+}

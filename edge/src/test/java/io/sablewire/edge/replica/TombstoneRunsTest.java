@@ -1,0 +1,148 @@
+package io.sablewire.edge.replica;
+
+import static io.sablewire.store.TestBatches.createBatch;
+import static io.sablewire.store.TestBatches.createKey;
+import static io.sablewire.store.TestBatches.createPuts;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sablewire.core.keys.EdgeKeys;
+import io.sablewire.core.keys.KeyRange;
+import io.sablewire.core.model.Bytes;
+import io.sablewire.core.model.NameKey;
+import io.sablewire.core.store.Mutation;
+import io.sablewire.edge.dns.DnsSnapshot;
+import io.sablewire.store.format.Frames;
+import io.sablewire.store.format.StoreCodec;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** An open snapshot from before the deletions keeps compaction from removing the tombstones. */
+@Timeout(120)
+final class TombstoneRunsTest {
+  @TempDir Path directory;
+  private EdgeStore store;
+  private long batchId;
+
+  @BeforeEach
+  void openStore() {
+    store = new EdgeStore(directory, EdgeStoreTest.SETTINGS);
+    store.ensureOpen();
+    store.startServing();
+  }
+
+  @AfterEach
+  void closeStore() {
+    store.close();
+  }
+
+  @Test
+  void answersDuringAndAfterADeletionBeyondTheSeekLimit() throws InterruptedException {
+    int keyCount = (int) ReplicaSnapshot.LONG_SEEK_LIMIT;
+    applyMutations(createPuts(1, keyCount, 1));
+    try (ReplicaSnapshot _ = store.openSnapshot()) {
+      applyMutations(createDeletes(1, keyCount - 1));
+      assertThat(queryZoneExistence()).isTrue();
+      applyMutations(createDeletes(1, keyCount));
+      assertThat(waitForZoneExistence()).isFalse();
+      assertThat(queryZoneExistence()).isFalse();
+      applyMutations(List.of(new Mutation.Put(createKey(1, keyCount / 2), Bytes.EMPTY)));
+      assertThat(queryZoneExistence()).isTrue();
+    }
+  }
+
+  @Test
+  void agreesWithAnUnlimitedSeekDuringConcurrentWrites() throws Exception {
+    int zoneCount = 20;
+    TombstoneRuns runs = new TombstoneRuns(2, Long.MAX_VALUE);
+    AtomicBoolean isWriting = new AtomicBoolean(true);
+    IntStream.range(0, zoneCount).forEach(zoneId -> applyMutations(createPuts(zoneId, 300, 1)));
+    try (ReplicaSnapshot _ = store.openSnapshot();
+        ExecutorService executor = Executors.newCachedThreadPool()) {
+      IntStream.range(0, zoneCount).forEach(zoneId -> applyMutations(createDeletes(zoneId, 300)));
+      List<Future<Integer>> readers =
+          IntStream.of(1, 2, 3)
+              .mapToObj(Random::new)
+              .map(
+                  random -> executor.submit(() -> compareSeeks(runs, random, zoneCount, isWriting)))
+              .toList();
+      try {
+        Random random = new Random(4);
+        for (int step = 0; step < 3000; step++) {
+          Bytes key = createKey(selectZoneId(random, zoneCount), 100 * random.nextInt(3));
+          List<Mutation> mutations =
+              List.of(
+                  random.nextInt(3) == 0
+                      ? new Mutation.Put(key, Bytes.EMPTY)
+                      : new Mutation.Delete(key));
+          try (ReplicaSnapshot current = store.openSnapshot()) {
+            runs.recordWrites(List.of(mutations), current.getSequenceNumber() + 1);
+          }
+          applyMutations(mutations);
+        }
+      } finally {
+        isWriting.set(false);
+      }
+      for (Future<Integer> reader : readers) {
+        assertThat(reader.get()).as("comparisonCount").isPositive();
+      }
+    }
+  }
+
+  private int compareSeeks(
+      TombstoneRuns runs, Random random, int zoneCount, AtomicBoolean isWriting) {
+    int comparisonCount = 0;
+    do {
+      try (ReplicaSnapshot snapshot = store.openSnapshot()) {
+        for (int index = 0; index < 3; index++, comparisonCount++) {
+          KeyRange range = EdgeKeys.getZoneRange(selectZoneId(random, zoneCount));
+          assertThat(runs.containsKey(snapshot, range))
+              .isEqualTo(snapshot.seekFirstKey(range, Long.MAX_VALUE).hasKey(range));
+        }
+      }
+    } while (isWriting.get());
+    return comparisonCount;
+  }
+
+  private static int selectZoneId(Random random, int zoneCount) {
+    return random.nextInt(random.nextInt(4) == 0 ? zoneCount : 2);
+  }
+
+  private boolean waitForZoneExistence() throws InterruptedException {
+    while (true) {
+      try {
+        return queryZoneExistence();
+      } catch (ReplicaException e) {
+        assertThat(e).hasMessageContaining("too many tombstones");
+        Thread.sleep(10);
+      }
+    }
+  }
+
+  private boolean queryZoneExistence() {
+    try (DnsSnapshot view = store.openQuerySnapshot()) {
+      return view.containsKeyWithPrefix(EdgeKeys.getNameKey(1, NameKey.APEX).array());
+    }
+  }
+
+  private static List<Mutation> createDeletes(int zoneId, int count) {
+    return IntStream.range(0, count)
+        .<Mutation>mapToObj(index -> new Mutation.Delete(createKey(zoneId, index)))
+        .toList();
+  }
+
+  private void applyMutations(List<Mutation> mutations) {
+    byte[] record = StoreCodec.encodeRecord(createBatch("a.test", ++batchId, mutations));
+    store.applyFrames(Frames.encodeFrames(record, batchId), _ -> {});
+  }
+}
