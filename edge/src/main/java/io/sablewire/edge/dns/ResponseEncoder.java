@@ -1,6 +1,6 @@
 package io.sablewire.edge.dns;
 
-import io.sablewire.core.model.Bytes;
+import com.google.common.primitives.Chars;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.xbill.DNS.DClass;
@@ -89,11 +89,15 @@ final class ResponseEncoder {
     int entryStart = buffer.position();
     int type = entry.rrset().type();
     int recordCount = 0;
-    for (Bytes rdata : entry.rrset().rdata()) {
+    // RRset.rdata would copy every record, although few of a large RRset fit a datagram.
+    byte[] records = entry.rrset().encodedRdata().array();
+    for (int end = 0; end < records.length; ) {
+      int start = end + Character.BYTES;
+      end = start + Chars.fromBytes(records[end], records[end + 1]);
       writeName(entry.owner(), 0);
       buffer.putChar((char) type).putChar((char) DClass.IN).putInt(entry.ttl()).putChar((char) 0);
       int rdataStart = buffer.position();
-      writeRdata(type, rdata.array());
+      writeRdata(type, records, start, end);
       buffer.putChar(rdataStart - Character.BYTES, (char) (buffer.position() - rdataStart));
       if (buffer.position() > maxBytes) {
         buffer.position(entryStart);
@@ -106,18 +110,18 @@ final class ResponseEncoder {
   }
 
   /** Compresses names only in types of RFC 1035, as RFC 3597 section 4 requires. */
-  private void writeRdata(int type, byte[] rdata) {
+  private void writeRdata(int type, byte[] records, int start, int end) {
     int offset =
         switch (type) {
-          case Type.NS, Type.CNAME, Type.PTR -> writeName(rdata, 0);
-          case Type.SOA -> writeName(rdata, writeName(rdata, 0));
+          case Type.NS, Type.CNAME, Type.PTR -> writeName(records, start);
+          case Type.SOA -> writeName(records, writeName(records, start));
           case Type.MX -> {
-            buffer.put(rdata, 0, Character.BYTES);
-            yield writeName(rdata, Character.BYTES);
+            buffer.put(records, start, Character.BYTES);
+            yield writeName(records, start + Character.BYTES);
           }
-          default -> 0;
+          default -> start;
         };
-    buffer.put(rdata, offset, rdata.length - offset);
+    buffer.put(records, offset, end - offset);
   }
 
   /**

@@ -84,7 +84,9 @@ final class TombstoneRuns {
   /** Throws if the result is unknown until a scan of more than {@code longSeekLimit} ends. */
   boolean containsKey(ReplicaSnapshot snapshot, KeyRange range) {
     KeyRange remainder = skipRun(snapshot, range);
-    SeekResult first = snapshot.seekFirstKey(remainder, shortSeekLimit);
+    // A known run grows while a sweep deletes, so a long seek from its end would seldom succeed.
+    long firstLimit = remainder.equals(range) ? shortSeekLimit : Math.ceilDiv(shortSeekLimit, 50);
+    SeekResult first = snapshot.seekFirstKey(remainder, firstLimit);
     if (first.isComplete()) {
       return first.key() != null;
     }
