@@ -20,6 +20,7 @@ import io.sablewire.core.store.Failure;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -255,10 +256,11 @@ final class GroupBuild {
 
   /** Returns all stored keys of each zone, or null for one with more than {@code maxKeys}. */
   private List<@Nullable List<KeyValue>> readStoredZones(List<ZoneTask> tasks, int maxKeys) {
-    List<@Nullable List<KeyValue>> zones = new ArrayList<>();
-    if (tasks.isEmpty()) {
-      return zones;
+    // A backfill would otherwise cost the root one seek for each zone.
+    if (tasks.stream().allMatch(task -> task.zone().isFirstBuildOfDomain())) {
+      return Collections.nCopies(tasks.size(), List.of());
     }
+    List<@Nullable List<KeyValue>> zones = new ArrayList<>();
     List<StoreReader.RangeQuery> queries =
         tasks.stream()
             .map(

@@ -135,6 +135,11 @@ final class ZoneBuild {
     return kind;
   }
 
+  /** Returns whether the store has no batch of the domain, and so no key of this zone. */
+  boolean isFirstBuildOfDomain() {
+    return state.batchId() == 0;
+  }
+
   @Nullable Sweep getSweep() {
     return sweep;
   }

@@ -16,7 +16,13 @@ public record ApexSettings(RRset nameservers, RRset soa, int negativeTtl) {
   /** The serial and the four timers that end SOA RDATA (RFC 1035 section 3.3.13). */
   private static final int SOA_NUMBER_BYTES = 20;
 
+  private static final ApexSettings DEFAULTS = encodeSettings(ZoneSettings.DEFAULTS);
+
   public static ApexSettings from(ZoneSettings settings) {
+    return settings.equals(ZoneSettings.DEFAULTS) ? DEFAULTS : encodeSettings(settings);
+  }
+
+  private static ApexSettings encodeSettings(ZoneSettings settings) {
     Function<Setting, JsonNode> values = setting -> settings.getValue(setting, Setting.Input.APEX);
     List<Bytes> nameservers =
         values.apply(Setting.NAMESERVERS).valueStream().map(ApexSettings::encodeName).toList();
