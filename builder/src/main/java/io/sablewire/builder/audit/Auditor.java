@@ -111,8 +111,8 @@ public final class Auditor implements Node.Task, AuditListener {
         runOrSkip(() -> auditShard(shard));
       }
       OrphanScanner orphans = new OrphanScanner(scan, this::readPaced, this, (_, _) -> {});
-      runOrSkip(orphans::scanDomainKeys);
-      runOrSkip(orphans::scanZoneKeys);
+      runOrSkip(() -> orphans.scanDomainKeys(Runnable::run));
+      runOrSkip(() -> orphans.scanZoneKeys(Runnable::run));
       passes.inc();
     }
   }

@@ -19,6 +19,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -48,7 +49,8 @@ public final class OrphanScanner {
     this.listener = listener;
   }
 
-  public void scanDomainKeys() {
+  /** Lists the domain keys, and checks each page on {@code executor}. */
+  public void scanDomainKeys(Executor executor) {
     KeyRange range = new KeyRange(Bytes.EMPTY, EdgeKeys.ALL_DOMAIN_KEYS.to());
     while (range.contains(range.from())) {
       StoreReader.Page page = readPages(List.of(range), PAGE_SIZE).getFirst();
@@ -63,7 +65,7 @@ public final class OrphanScanner {
               .add(domain);
         }
       }
-      domainsByShard.forEach(this::compareAbsentDomains);
+      executor.execute(() -> domainsByShard.forEach(this::compareAbsentDomains));
       range = new KeyRange(page.next(), range.to());
     }
   }
@@ -88,7 +90,8 @@ public final class OrphanScanner {
     }
   }
 
-  public void scanZoneKeys() {
+  /** Lists the zones, and checks the gaps of each page on {@code executor}. */
+  public void scanZoneKeys(Executor executor) {
     Bytes gapStart = EdgeKeys.ALL_ZONE_KEYS.from();
     for (List<Long> zoneIds : Iterables.partition(scan.listZoneIds(), PAGE_SIZE)) {
       List<KeyRange> gaps = new ArrayList<>();
@@ -97,7 +100,7 @@ public final class OrphanScanner {
         gaps.add(new KeyRange(gapStart, zone.from()));
         gapStart = zone.to();
       }
-      scanGaps(gaps);
+      executor.execute(() -> scanGaps(gaps));
     }
     scanGaps(List.of(new KeyRange(gapStart, StoreCodec.EDGE_KEYS_END)));
   }

@@ -28,8 +28,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -51,6 +53,7 @@ final class Verification {
   private final TaskGroup tasks;
   private final @Nullable Long zoneId;
   private final Findings findings = new Findings();
+  private final LongAdder domainCount = new LongAdder();
   private final LongAdder keyCount = new LongAdder();
 
   /** Compares only the zone {@code zoneId} and its domain key, unless that is null. */
@@ -65,7 +68,11 @@ final class Verification {
   /** Compares everything once, then the domains that were changing for {@code settleTimeout}. */
   VerifyReport run(Duration settleTimeout) throws InterruptedException {
     Stopwatch total = Stopwatch.createStarted();
-    long domainCount = zoneId == null ? startAllDomains() : startZone(zoneId);
+    if (zoneId == null) {
+      startAllDomains();
+    } else {
+      startZone(zoneId);
+    }
     tasks.awaitTasks();
     long firstPassKeyCount = keyCount.sum();
     Stopwatch settling = Stopwatch.createStarted();
@@ -79,26 +86,29 @@ final class Verification {
                       .forEach(group -> tasks.startTask(() -> compareAgain(shard, group))));
       tasks.awaitTasks();
     }
-    return findings.createReport(nodes.size(), domainCount, firstPassKeyCount, total.elapsed());
+    return findings.createReport(
+        nodes.size(), domainCount.sum(), firstPassKeyCount, total.elapsed());
   }
 
-  private long startAllDomains() {
+  private void startAllDomains() {
     for (String name : nodes.keySet()) {
       tasks.startTask(() -> scanOrphans(name, OrphanScanner::scanDomainKeys));
       tasks.startTask(() -> scanOrphans(name, OrphanScanner::scanZoneKeys));
     }
-    long domainCount = 0;
     for (Shard shard : scan.getDatabase().getShards()) {
-      for (List<PostgresSnapshot.ListedDomain> page : scan.listDomains(shard, "", GROUP_DOMAINS)) {
-        domainCount += page.size();
-        List<DnsName> domains = Lists.transform(page, PostgresSnapshot.ListedDomain::name);
-        tasks.startTask(() -> compareDomains(shard, domains));
-      }
+      tasks.startTask(() -> startShard(shard));
     }
-    return domainCount;
   }
 
-  private long startZone(long id) {
+  private void startShard(Shard shard) {
+    for (List<PostgresSnapshot.ListedDomain> page : scan.listDomains(shard, "", GROUP_DOMAINS)) {
+      domainCount.add(page.size());
+      List<DnsName> domains = Lists.transform(page, PostgresSnapshot.ListedDomain::name);
+      tasks.startTask(() -> compareDomains(shard, domains));
+    }
+  }
+
+  private void startZone(long id) {
     Shard shard = scan.getDatabase().getShard(id);
     DnsName domain =
         scan.readPrimary(shard, snapshot -> snapshot.findZoneDomains(List.of(id))).get(id);
@@ -106,7 +116,7 @@ final class Verification {
       throw new UsageException("The database has no zone with id=%d", id);
     }
     compareAgain(shard, List.of(domain));
-    return 1;
+    domainCount.increment();
   }
 
   /** Compares domains, and the deleted zones of theirs that may have had keys on some node. */
@@ -191,13 +201,13 @@ final class Verification {
     }
   }
 
-  private void scanOrphans(String name, Consumer<OrphanScanner> action) {
+  private void scanOrphans(String name, BiConsumer<OrphanScanner, Executor> action) {
     readNode(
         name,
         store ->
             action.accept(
-                new OrphanScanner(
-                    scan, store, findings.createListener(name), deletedZoneIds::put)));
+                new OrphanScanner(scan, store, findings.createListener(name), deletedZoneIds::put),
+                task -> tasks.startTask(() -> readNode(name, _ -> task.run()))));
   }
 
   /**

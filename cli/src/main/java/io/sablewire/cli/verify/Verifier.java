@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  * Compares every edge node of a cluster with a full rebuild from its database. It writes nothing.
  */
 public final class Verifier {
+  static final int MAX_THREAD_COUNT = 64;
   private static final Duration READ_TIMEOUT = Duration.ofMinutes(2);
 
   /**
@@ -36,6 +37,7 @@ public final class Verifier {
    *
    * @param zoneId the only zone to compare; null for all zones and orphan keys
    * @param settleTimeout how long domains that were changing are compared again
+   * @param threadCount threads for each shard, up to {@link #MAX_THREAD_COUNT} in all
    */
   public record Options(@Nullable Long zoneId, Duration settleTimeout, int threadCount) {
     public static final Options DEFAULT =
@@ -63,10 +65,11 @@ public final class Verifier {
   public static VerifyReport verifyCluster(ClusterFile cluster, Options options)
       throws InterruptedException {
     Map<String, StoreClient> nodes = connectToNodes(cluster);
+    int threadCount =
+        Math.min(MAX_THREAD_COUNT, options.threadCount() * cluster.databaseUrls().size());
     try (ZoneDatabase database = ZoneDatabase.open(cluster.databaseUrls());
-        TaskGroup tasks = new TaskGroup(options.threadCount())) {
-      SnapshotSource snapshots =
-          new SnapshotSource("verify", options.threadCount() + 1, READ_TIMEOUT);
+        TaskGroup tasks = new TaskGroup(threadCount)) {
+      SnapshotSource snapshots = new SnapshotSource("verify", threadCount + 1, READ_TIMEOUT);
       Map<Shard, String> walPositions =
           Maps.toMap(
               database.getShards(),

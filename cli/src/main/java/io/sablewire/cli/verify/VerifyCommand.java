@@ -40,12 +40,12 @@ public final class VerifyCommand implements Callable<Integer> {
   @Option(
       names = "--threads",
       paramLabel = "N",
-      description = "Parallel comparisons. Default: ${DEFAULT-VALUE}.")
+      description = "Parallel comparisons for each shard. Default: ${DEFAULT-VALUE}.")
   int threadCount = Verifier.Options.DEFAULT.threadCount();
 
   @Override
   public Integer call() throws InterruptedException {
-    if (threadCount < 1 || threadCount > 64 || settleTimeoutSeconds < 0) {
+    if (threadCount < 1 || threadCount > Verifier.MAX_THREAD_COUNT || settleTimeoutSeconds < 0) {
       throw new UsageException("--threads must be 1 to 64 and --settle-timeout at least 0");
     }
     VerifyReport report =
