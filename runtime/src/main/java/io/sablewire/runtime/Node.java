@@ -11,6 +11,8 @@ import io.vertx.core.buffer.Buffer;
 import io.vertx.core.file.FileSystemOptions;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServerOptions;
+import io.vertx.core.net.JdkSSLEngineOptions;
+import io.vertx.core.net.OpenSSLEngineOptions;
 import io.vertx.core.net.PemKeyCertOptions;
 import io.vertx.ext.web.Router;
 import io.vertx.ext.web.RoutingContext;
@@ -156,6 +158,12 @@ public final class Node implements AutoCloseable {
             tls ->
                 serverOptions
                     .setSsl(true)
+                    // Clients that time out reconnect, so handshakes must be cheap
+                    // (journal/overload.md).
+                    .setSslEngineOptions(
+                        OpenSSLEngineOptions.isAvailable()
+                            ? new OpenSSLEngineOptions()
+                            : new JdkSSLEngineOptions())
                     .setKeyCertOptions(
                         new PemKeyCertOptions()
                             .setCertPath(tls.certificate().toString())
