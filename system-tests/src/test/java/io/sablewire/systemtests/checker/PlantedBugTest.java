@@ -33,8 +33,8 @@ class PlantedBugTest {
 
   @BeforeAll
   static void startCluster() {
-    // The rate keeps a sweep open long enough for readers to see it.
-    cluster = TestCluster.start("--small", "--set", "builder:sweep-rate=10000");
+    // The rate keeps a sweep open for 10 s, so that readers see it even on a saturated machine.
+    cluster = TestCluster.start("--small", "--set", "builder:sweep-rate=3000");
   }
 
   @AfterAll
