@@ -84,7 +84,7 @@ public final class ApiCommand implements Callable<Integer> {
       paramLabel = "DURATION",
       description =
           "Longest warm-up before the node listens, in ISO 8601; PT0S for none. Default: ${DEFAULT-VALUE}.")
-  Duration warmUpTimeout = Duration.ofSeconds(3);
+  Duration warmUpTimeout = Duration.ofSeconds(8);
 
   @Override
   public Integer call() throws Exception {
