@@ -12,6 +12,7 @@ import io.sablewire.core.store.Failure;
 import io.sablewire.core.store.Mutation;
 import io.sablewire.core.store.Sweep;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.SortedMap;
@@ -98,6 +99,8 @@ final class DomainBuild {
             withheldZoneId,
             plan.getBacklog(),
             failure);
+    // StoredValues searches unconfirmed batches by key. The sort is stable, so later writes win.
+    mutations.sort(Comparator.comparing(Mutation::key));
     return new BuildOutcome.Built(
         new EdgeBatch(state.batchId(), next, mutations, records), rowsRead);
   }

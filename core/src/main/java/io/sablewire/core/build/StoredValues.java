@@ -4,7 +4,9 @@ import static com.google.common.base.Preconditions.checkState;
 
 import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.DnsName;
+import io.sablewire.core.store.EdgeBatch;
 import io.sablewire.core.store.Mutation;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -45,11 +47,25 @@ final class StoredValues {
     position = result.position();
     keys.forEach(key -> values.put(key, result.values().get(key)));
     for (BuildRequest request : requests) {
-      request
-          .unconfirmedBatches()
-          .forEach(batch -> batch.mutations().forEach(this::applyUnconfirmed));
+      for (EdgeBatch batch : request.unconfirmedBatches()) {
+        if (batch.mutations().size() <= keys.size()) {
+          batch.mutations().forEach(this::applyUnconfirmed);
+        } else {
+          values.keySet().forEach(key -> applyLastMutation(batch.mutations(), key));
+        }
+      }
     }
     return result;
+  }
+
+  /** Applies the last of the {@code sorted} mutations that starts at or before {@code key}. */
+  private void applyLastMutation(List<Mutation> sorted, Bytes key) {
+    Mutation target = new Mutation.Delete(key);
+    int index =
+        Collections.binarySearch(sorted, target, (a, _) -> a.key().compareTo(key) <= 0 ? -1 : 1);
+    if (index < -1) {
+      applyUnconfirmed(sorted.get(-index - 2));
+    }
   }
 
   private void applyUnconfirmed(Mutation mutation) {

@@ -38,7 +38,8 @@ public final class BuildTask {
   }
 
   private OptionalLong guessStoredVersion() {
-    if (needsPrimary || work.eventCount == 0) {
+    boolean continuesSweep = !work.ranges.isEmpty() && !entry.unconfirmed.isEmpty();
+    if (needsPrimary || (work.eventCount == 0 && !continuesSweep)) {
       return OptionalLong.empty();
     }
     return OptionalLong.of(
