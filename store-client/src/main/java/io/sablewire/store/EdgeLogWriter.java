@@ -79,9 +79,11 @@ public final class EdgeLogWriter implements AutoCloseable {
     final Queue<Entry> entries = new ArrayDeque<>();
     final Multiset<DnsName> domains = HashMultiset.create();
     long queuedBytes;
+    int smallEntryCount;
 
     void addEntry(Entry entry) {
       entries.add(entry);
+      smallEntryCount += entry.isFrame() ? 0 : 1;
       queuedBytes += entry.bytes().length + ENTRY_OVERHEAD_BYTES;
       if (entry.domain() != null) {
         domains.add(entry.domain());
@@ -101,6 +103,7 @@ public final class EdgeLogWriter implements AutoCloseable {
           break;
         }
         Entry entry = entries.remove();
+        smallEntryCount -= entry.isFrame() ? 0 : 1;
         queuedBytes -= entry.bytes().length + ENTRY_OVERHEAD_BYTES;
         domains.remove(entry.domain());
         removed.add(entry);
@@ -226,8 +229,9 @@ public final class EdgeLogWriter implements AutoCloseable {
           while (!smallLane.entries.isEmpty() && smallFrames.size() < MAX_REQUEST_SMALL_FRAMES) {
             smallFrames.add(smallLane.removeEntries(Frames.MAX_PAYLOAD_BYTES, _ -> false));
           }
+          // An edit that follows bulk frames of its domain would wait for a whole further request.
           int maxBulkBytes =
-              smallFrames.isEmpty()
+              smallFrames.isEmpty() || bulkLane.smallEntryCount > 0
                   ? MAX_REQUEST_BULK_BYTES
                   : Math.clamp(
                       requestMicros * SHARED_BULK_BYTES_PER_MICROSECOND, 0, MAX_REQUEST_BULK_BYTES);

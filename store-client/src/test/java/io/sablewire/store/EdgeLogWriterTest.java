@@ -84,6 +84,18 @@ final class EdgeLogWriterTest {
   }
 
   @Test
+  void sendsAnEditInOneRequestWithTheBulkFramesBeforeIt() throws InterruptedException {
+    var _ = appendBatch("b.test", 1, 1);
+    var _ = appendBatch("a.test", 1, 400);
+    var _ = appendBatch("a.test", 2, 400);
+    var _ = appendBatch("a.test", 3, 1);
+    allowedRequests.release();
+    startedRequests.acquire();
+
+    assertThat(describeFrames()).endsWith("a.test./1", "a.test./2", "a.test./3");
+  }
+
+  @Test
   void failsOnlyTheAppendsOfAFailedRequest() throws InterruptedException {
     CompletableFuture<Long> failed = appendBatch("a.test", 1, 1);
     allowedRequests.release();
