@@ -70,7 +70,8 @@ final class EdgeOptions {
   @Option(
       names = "--cache-megabytes",
       paramLabel = "MIB",
-      description = "Memory of RocksDB's block cache and write buffers. Default: ${DEFAULT-VALUE}.")
+      description =
+          "Memory of RocksDB's block cache and write buffers; the query cache takes up to an eighth more. Default: ${DEFAULT-VALUE}.")
   long cacheMegabytes = 512;
 
   @Option(

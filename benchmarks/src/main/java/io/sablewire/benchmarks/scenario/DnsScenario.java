@@ -73,6 +73,14 @@ final class DnsScenario {
     runDnsperf(Duration.ofSeconds(Math.max(1, run.options.warmupSeconds)), List.of());
     run.startMeasurement();
     measureMaximumRate(smallHits);
+    measureMaximumRate(
+        new QueryMix(
+            "uniform_zone_hit",
+            "NOERROR",
+            random ->
+                run.dataset
+                    .getZone(random.nextInt(run.dataset.zoneCount()))
+                    .getOwnerName(random.nextInt(3))));
     measureMaximumRate(giantHits);
     measureMaximumRate(
         new QueryMix(

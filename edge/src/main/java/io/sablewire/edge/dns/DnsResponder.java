@@ -19,7 +19,8 @@ import org.xbill.DNS.Type;
 /** Answers each query authoritatively from one store snapshot. It never recurses. Thread-safe. */
 public final class DnsResponder implements DnsHandler {
   private static final Logger LOG = LoggerFactory.getLogger(DnsResponder.class);
-  private static final int NICE_VALUE = -10;
+  // At -10, a flood of queries doubles the latency of edits.
+  private static final int NICE_VALUE = -5;
   private static final ThreadLocal<ResponseEncoder> ENCODER =
       ThreadLocal.withInitial(ResponseEncoder::new);
 
