@@ -93,7 +93,31 @@ reply came within 2 s. One run each, with the earlier UDP server on Netty.
 | Before | 2,769; 32,878 with the setup were committed | 3 |
 | Shedding | 16,810, p50 0.2 s | 200, p50 0.2 s |
 
+On the UDP server with one shared socket, 16,293 and 197 updates succeeded, and the writer refused 8,999 more.
+
 TCP needs none: each of at most 1,024 connections has one request in progress.
+
+## TLS handshakes
+
+On separate machines, a one-core API node served almost nothing for 6.5 minutes. About 3,500 clients timed out and
+reconnected, and it made their handshakes in arrival order, after they had left. No request reached any limit above.
+
+CPU time of one handshake with a P-256 key, in the first three 5 s periods of a new JVM on one core of a very busy machine:
+106, 32 and 19 ms with the JDK, and 10, 5.3 and 3.1 ms with BoringSSL, which the listeners now use.
+
+A throwaway client then made each of N threads retry until it had one reply, with timeouts of 1 s and a backoff of 2 s,
+against a new node. One run each.
+
+| Node's CPU | Clients | JDK | BoringSSL | BoringSSL and `HandshakeShedder` |
+| --- | --- | --- | --- | --- |
+| One core | 800 | 6 served in 30 s | | |
+| One core | 2,000 | | All in 5 s | All in 10 s, after 185 failed attempts |
+| One core beside five busy loops | 800 | | 11 in 30 s | 350 in 30 s, and rising |
+| The same | 2,000 | | 0 in 40 s | 30 in 40 s |
+
+The shedder uses the event loop's lag. A bound on handshakes in progress was not built: idle connections would fill it, and
+it would refuse a burst that a fast node handles. A small accept backlog would not help, because the acceptor thread empties it
+into the event loop's queue. The last row is not solved: Vert.x creates the TLS engine before any hook runs, so a refusal is not cheap.
 
 ## Limits
 

@@ -1,5 +1,6 @@
 package io.sablewire.api.http;
 
+import com.google.common.base.Ticker;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.sablewire.api.auth.Authenticator;
@@ -52,6 +53,7 @@ public final class ApiServer implements AutoCloseable {
     router.route().failureHandler(ProblemResponses::handleFailure);
     Problems.installErrorHandlers(router);
     options
+        .setSslEngineOptions(new HandshakeShedder(Ticker.systemTicker()))
         .setHttp2ClearTextEnabled(false)
         .setAcceptBacklog(ACCEPT_BACKLOG)
         .setMaxChunkSize(MAX_CHUNK_BYTES)

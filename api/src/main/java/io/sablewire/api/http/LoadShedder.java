@@ -17,6 +17,7 @@ final class LoadShedder {
 
   private final Executor eventLoop;
   private final Ticker ticker;
+  private final int slowProbeLimit;
   private final SheddingPolicy<String> policy;
   private boolean isProbeQueued;
   private long probeStartNanos;
@@ -24,14 +25,19 @@ final class LoadShedder {
   private int slowProbeCount;
 
   LoadShedder(Executor eventLoop, Ticker ticker) {
+    this(eventLoop, ticker, SLOW_PROBES_UNTIL_OVERLOAD);
+  }
+
+  LoadShedder(Executor eventLoop, Ticker ticker, int slowProbeLimit) {
+    this.slowProbeLimit = slowProbeLimit;
     this.eventLoop = eventLoop;
     this.ticker = ticker;
     policy = new SheddingPolicy<>(ticker.read());
     probeStartNanos = ticker.read() - PROBE_INTERVAL_NANOS;
   }
 
-  /** Counts a request, and returns true if the loop lags and {@code account} is a cause. */
-  boolean shouldRefuse(String account) {
+  /** Counts a request, and returns true if the loop lags and {@code sender} is a cause. */
+  boolean shouldRefuse(String sender) {
     long nowNanos = ticker.read();
     if (!isProbeQueued && nowNanos - probeStartNanos >= PROBE_INTERVAL_NANOS) {
       isProbeQueued = true;
@@ -39,7 +45,7 @@ final class LoadShedder {
       eventLoop.execute(this::finishProbe);
     }
     long lagNanos = Math.max(lastLagNanos, isProbeQueued ? nowNanos - probeStartNanos : 0);
-    return policy.shouldRefuse(account, lagNanos, nowNanos);
+    return policy.shouldRefuse(sender, lagNanos, nowNanos);
   }
 
   private void finishProbe() {
@@ -47,7 +53,7 @@ final class LoadShedder {
     isProbeQueued = false;
     lastLagNanos = nowNanos - probeStartNanos;
     slowProbeCount = lastLagNanos > SLOW_PROBE_NANOS ? slowProbeCount + 1 : 0;
-    if (slowProbeCount >= SLOW_PROBES_UNTIL_OVERLOAD) {
+    if (slowProbeCount >= slowProbeLimit) {
       policy.recordOverload(nowNanos);
     }
   }

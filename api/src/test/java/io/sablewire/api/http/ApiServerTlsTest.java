@@ -2,7 +2,10 @@ package io.sablewire.api.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.awaitility.Awaitility.await;
 
+import com.google.common.base.Ticker;
 import com.google.common.net.HostAndPort;
 import io.sablewire.api.auth.Authenticator;
 import io.sablewire.runtime.Node;
@@ -12,27 +15,39 @@ import io.sablewire.runtime.TokenHash;
 import io.sablewire.zonedb.TestPostgres;
 import io.sablewire.zonedb.ZoneDatabase;
 import io.sablewire.zonedb.query.AccountStore;
+import io.vertx.core.Vertx;
 import io.vertx.core.http.HttpClient;
 import io.vertx.core.http.HttpClientOptions;
 import io.vertx.core.http.HttpClientResponse;
 import io.vertx.core.http.HttpMethod;
+import io.vertx.core.http.HttpServerOptions;
+import io.vertx.core.net.PemKeyCertOptions;
 import io.vertx.core.net.PemTrustOptions;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import picocli.CommandLine;
 
 class ApiServerTlsTest {
   private static final String HOST = "127.0.0.1";
+  private static final Duration TIMEOUT = Duration.ofMinutes(1);
+
   private final Token token = Token.generate();
 
-  @Test
-  void servesOnlyHttpsWhenTlsFilesAreSet(@TempDir Path directory) throws Exception {
-    String certificate = directory.resolve("certificate.pem").toString();
-    String key = directory.resolve("key.pem").toString();
+  private String certificate;
+  private String key;
+
+  @BeforeEach
+  void createCertificate(@TempDir Path directory) throws Exception {
+    certificate = directory.resolve("certificate.pem").toString();
+    key = directory.resolve("key.pem").toString();
     Process openssl =
         new ProcessBuilder(
                 "openssl",
@@ -51,6 +66,47 @@ class ApiServerTlsTest {
                 certificate)
             .start();
     assertThat(openssl.waitFor()).isZero();
+  }
+
+  @Test
+  void closesNewConnectionsOnlyWhileTheEventLoopLags() {
+    AtomicLong stepNanos = new AtomicLong(Duration.ofSeconds(1).toNanos());
+    AtomicLong nowNanos = new AtomicLong();
+    Ticker ticker =
+        new Ticker() {
+          @Override
+          public long read() {
+            return nowNanos.addAndGet(stepNanos.get());
+          }
+        };
+    Vertx vertx = Vertx.vertx();
+    try {
+      HttpServerOptions options =
+          new HttpServerOptions()
+              .setSsl(true)
+              .setSslEngineOptions(new HandshakeShedder(ticker))
+              .setKeyCertOptions(new PemKeyCertOptions().setCertPath(certificate).setKeyPath(key));
+      int port =
+          vertx
+              .createHttpServer(options)
+              .requestHandler(request -> request.response().end())
+              .listen(0, HOST)
+              .await()
+              .actualPort();
+      Callable<Boolean> isServed =
+          () -> catchThrowable(() -> readStatusCode(createTlsClient(vertx), port)) == null;
+      assertThat(readStatusCode(createTlsClient(vertx), port)).isEqualTo(200);
+      await().atMost(TIMEOUT).until(() -> !isServed.call());
+
+      stepNanos.set(Duration.ofMillis(30).toNanos());
+      await().atMost(TIMEOUT).until(isServed);
+    } finally {
+      vertx.close().await();
+    }
+  }
+
+  @Test
+  void servesOnlyHttpsWhenTlsFilesAreSet() throws Exception {
     NodeOptions options =
         CommandLine.populateCommand(
             new NodeOptions(),
@@ -73,15 +129,17 @@ class ApiServerTlsTest {
                 node.getMetrics(),
                 new Authenticator(TokenHash.compute(token.value()), new AccountStore(database)),
                 List.of())) {
-      HttpClientOptions tls =
-          new HttpClientOptions()
-              .setSsl(true)
-              .setTrustOptions(new PemTrustOptions().addCertPath(certificate));
-
-      assertThat(readStatusCode(node.getVertx().createHttpClient(tls), port)).isEqualTo(200);
+      assertThat(readStatusCode(createTlsClient(node.getVertx()), port)).isEqualTo(200);
       assertThatThrownBy(() -> readStatusCode(node.getVertx().createHttpClient(), port))
           .hasMessageContaining("Connection");
     }
+  }
+
+  private HttpClient createTlsClient(Vertx vertx) {
+    return vertx.createHttpClient(
+        new HttpClientOptions()
+            .setSsl(true)
+            .setTrustOptions(new PemTrustOptions().addCertPath(certificate)));
   }
 
   private int readStatusCode(HttpClient client, int port) {
