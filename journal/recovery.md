@@ -39,15 +39,19 @@ A new API node that got its load at once fell seconds behind, and then refused w
 | Edits through a private listener, each in a transaction that creates a random zone and is rolled back | Chosen |
 
 A `--small` cluster and an open-loop client shared two cores, with data in memory; the API node had C2. It was killed and
-restarted four times, alternating, and got 600 edits/s for 8 s from the moment it listened. Warm, that load had a p99 of 0.3 s.
+restarted, alternately with and without the warm-up, and got 600 edits/s for 8 s from the moment it listened. Warm, that load had a p99 of 0.3 to 0.45 s.
 
 | Warm-up | Until it listens | p99 | 429 of 4,800 |
 | --- | --- | --- | --- |
-| None | 4.0 s; 4.5 s | 7.9 s; 9.4 s | 829; 0 |
-| 3 s, in which it finished 396 and 248 edits | 7.2 s; 7.9 s | 1.3 s; 4.9 s | 0; 567 |
+| None, in three series | 3.3 to 6.4 s | 7.9 to 13.4 s in 8 runs | 0 to 829; some in 4 runs |
+| 3 s, a quieter machine: 396 and 248 edits | 7.2 s; 7.9 s | 1.3 s; 4.9 s | 0; 567 |
+| 3 s, a busier machine: 100 to 284 edits | 8.0 to 8.5 s | 10.4 s; 7.9 s; 10.1 s | 1; 750; 0 |
+| 8 s: 872 to 1,000 edits | 11.7 to 12.8 s | 2.3 s; 3.0 s; 1.0 s | 1,136; 1,143; 0 |
 
-The cost is up to 3 s more in which the other nodes carry the load, or none does. The Kafka producer, the write queue, store
-calls and RFC 2136 are still cold, and two cores cut the warm-up short, so it reduces the refusals but does not exclude them.
+A short limit ends the warm-up soonest where it is needed most, so it is 8 s. The cost is that time, in which the other
+nodes carry the load, or none does. The delay fell to a fifth, but **the refusals did not fall**: on these cores the load is near the
+node's capacity, and one that takes over 1 s to reply sheds load. The Kafka producer, the write queue, store calls and RFC 2136
+are still cold. A cluster without zones skips the warm-up, so a sudden first load on a new cluster meets cold nodes too.
 
 ## Class archives
 

@@ -66,7 +66,7 @@ sampling rate was kept.
   writes that it received, in 160 ms on average. The checker gets a tenth of the CPU time, polls with up to 4,096
   threads, and times out in its own queues.
 
-## What remains
+## Later runs
 
 With all changes, the test's flags gave 13,353 saved writes, 3,157 timed-out attempts and a saved p99
 of 23 s. A run of 120 s without faults had no failover. Two such cores are still saturated by this
@@ -78,4 +78,35 @@ second run `PlantedBugTest` missed its blocked neighbors; the cause was not esta
 
 A later full run on 4cb380a failed `PromisesTest`: 41,132 writes timed out, and clients were still failing after 3 minutes. An
 earlier test had left an idle default cluster running on the same two cores, and the machine's other cores were busy. That test
-now stops its cluster. The collapse under CPU starvation itself is not fixed.
+now stops its cluster.
+
+## The collapse was in the client
+
+A full run on a7022eb took 34 minutes and failed only `PromisesTest`: 20,140 attempts timed out. We had assumed that the nodes
+were busy with abandoned requests. But only 940 of those attempts had reached the database, and the timed edits, which have their
+own threads, kept a saved p99 of 1.9 s. In a run with the same flags, the API nodes replied in 190 ms on average and dropped three writes.
+
+Linux divides CPU time among sessions, and each node has its own, so the checker got a quarter of a core. There the JDK's
+asynchronous HTTP client passed each request through several queues, and the 2 s timeout expired in them. Each timeout closed a
+connection, and the retry cost more than the first attempt. The same share also had to run `local status` and `local start`,
+so the first fault lasted about the 3 minutes for which a request may fail.
+
+The test's flags on two cores, with data in memory, one run each:
+
+| Variant | First fault | Saved writes | Timed-out attempts |
+| --- | --- | --- | --- |
+| Before | 179 s | 13,012 | 8,579 |
+| Nodes at autogroup nice 6 | 194 s | 12,831 | 13,113, and 26,794 replies of 429 |
+| At least 250 ms between shared transactions | 216 s | 8,254 | 15,888 |
+| Blocking I/O in the checker's HTTP client | 519 s | 41,187 | 14 |
+| The same, and fault commands in their own session | 150 s | 10,237 | 124, and 3,554 replies of 429 |
+
+The last two changes were kept. No limit, rate, seed or assertion changed: a timeout now means that the server sent nothing for
+2 s. The writes that succeed no longer leave as much CPU time for reads, so the checker made about 30 DNS queries a second instead of 40 to 80.
+The first two variants were one-line experiments and were not committed. Spacing the transactions did not lower the nodes' CPU time.
+
+Building only the named subcommand's parser cut `local stop --help` from 1.0 to 0.65 s of user time, in three runs each.
+Its gain was lost in the noise of `local status`, which spends about 2.5 s on loading 6,600 classes.
+
+`PlantedBugTest` had a race of its own. Its false `in_sync` shows only while a sweep is open, which was 3 s, and one status request
+waits for 1 s. Two runs found 2 and 0 violations. With a sweep of 10 s, one run found 7.
