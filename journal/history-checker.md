@@ -201,3 +201,29 @@ microsecond and so shared their domains: the API's log had 17 suffixes for 18 ru
 No fault test's limits, timing, workload or seed changed between 3560fde and this check, which added
 6 writes and 4 reads a node each second to the default workload. With fewer than one core for two nodes,
 05740ea triples the builders' session to 6 s, so a pause of 4 to 9 s no longer always replaces a builder there.
+
+## One core for each node
+
+15 VMs of one core, with TLS: three databases with etcd, three brokers, two API nodes, two builders, three roots and two
+relays. With at most two nodes on a core, the failure timeouts are not tripled. The flags were
+`--rate 100 --domains 300 --read-rate 50 --burst 300 --giant-names 30000`, which keep the primary's core busy. A seeded script drew
+a fault every 4 to 10 s, so they overlapped. A partition left the checker connected to both sides. A database or broker
+lost its disk only while its peers had no fault. A loop restarted processes that exited, as systemd would.
+
+| Seed | Commit | Faults | Saved writes | Reads | Result |
+| --- | --- | --- | --- | --- | --- |
+| 71 | a7022eb | 68 | 46,816 | 311,129 | RECOVERY: no primary for 203 s. The checker never ended, so the history is truncated and was **not analyzed**. `verify` found no difference |
+| 72 | a7022eb | 149 | 152,895 | 746,038 | RECOVERY 5,546, and ISOLATION from the same delay: almost no write succeeded for 7 minutes after a power loss of everything. No other violation; before that power loss, the longest time to visible was 41 s |
+
+| Finding | Cause | Fix |
+| --- | --- | --- |
+| No primary for 203 s, with all three nodes running | The primary's disk filled. Its successor lost power 5 s after its promotion, while the old primary was rewinding from it. The guard then needed all three nodes, and the half-rewound one needed a primary | 43b2f4b and f198acc; see [database failover](database-failover.md) |
+| That outage ended only because the half-rewound node copied a standby, and was then promoted | Patroni copies whoever holds the leader lock, also during a promotion that the guard goes on to refuse. Such a copy is no independent witness | 43b2f4b copies only a running primary |
+| After both API nodes had been down for 35 s, 600 to 1,100 attempts a second timed out until the clients gave up | Each retry opened a TLS connection. The API did the handshakes in order of arrival, for clients that had already left | ba9fba7 uses BoringSSL and sheds handshakes; see [overload](overload.md) |
+| The checker had 30,000 threads, and did not end | The timed edits' HTTP client had an unbounded thread pool | c2a289f: 16 threads |
+| A broker exited with `Unknown leader endpoints` in its Raft thread | Kafka's own fatal error, 20 s after the broker's restart | None; the restart loop recovered it |
+
+Our first guess about the handshakes was that the checker had starved itself again, because its two cores were
+saturated, and c2a289f limited the timed edits to 128 connections. That would have hidden a real bug, and e5014f4 removed the limit. A C
+client that used half of its own core showed the collapse against a cold API node on one core: of 800 clients with
+timeouts of 1 s and a backoff of 2 s, 6 were served in 30 s. 200 clients were all served in 10 s. With ba9fba7, so were 800 and 1,750.

@@ -38,6 +38,11 @@ whose version differs, which flags the fork.
 466,429 batches with a fork flag, in 179 s on a shared 32-core machine. Two planted guards, "newer
 version" and "next counter", are each caught within 0.2 s.
 
+**A second million.** Of seeds 1,000,000 to 1,999,999, seed 1489215 failed `Progress` on a7022eb. The model was wrong: its scanner
+queued 2,636 ranges, where a builder node allows 32 for each sweep, and the queue was still draining at the limit of 50,000
+steps. With a higher limit the seed passed. The limit stayed, and the model now queues at most 128 (88d659a; checked by a second model).
+The same million then passed, in 27 minutes on two busy cores. `FrameFuzzTest` passed 1,000,000 iterations with seed 71 on a7022eb.
+
 **Narrowed rules that change no byte.** Creation, deletion, status and unknown settings leave the right
 bytes even with a narrower rule, so `ExactBytes` could not fail for them. The random-history test now also
 compares each build's reported scope and reason with a table that is written without the planner, which
