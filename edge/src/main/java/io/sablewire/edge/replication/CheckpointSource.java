@@ -40,6 +40,12 @@ public final class CheckpointSource {
   private static final int MAX_TRANSFERS = 128;
   private static final int LAGGING_RATE_DIVISOR = 8;
 
+  /**
+   * After an idle time, uploads start at a third of the rate and without a burst, which would
+   * saturate the cores and delay frames (journal/joining-nodes.md).
+   */
+  private static final Duration RAMP_UP_PERIOD = Duration.ofSeconds(5);
+
   /** Nodes that join within this time share a checkpoint, and so one memtable flush. */
   private static final Duration REUSE_PERIOD = Duration.ofSeconds(5);
 
@@ -64,7 +70,7 @@ public final class CheckpointSource {
     this.isLagging = isLagging;
     this.directory = directory;
     this.store = store;
-    bytesLimiter = RateLimiter.create((double) bytesPerSecond);
+    bytesLimiter = RateLimiter.create((double) bytesPerSecond, RAMP_UP_PERIOD);
     Directories.deleteDirectory(directory);
   }
 
