@@ -49,11 +49,10 @@ public final class StoreTransport {
   private static final int MAX_CALLS_PER_CONNECTION = 20_000;
   private static final Metadata.Key<String> AUTHORIZATION =
       Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER);
-  private static final EventLoopGroup EVENT_LOOPS =
-      new MultiThreadIoEventLoopGroup(
-          Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 8),
-          new DefaultThreadFactory("store-rpc", true),
-          NioIoHandler.newFactory());
+
+  // Separate, so that frames from a parent never wait for handshakes and checkpoint uploads.
+  private static final EventLoopGroup CLIENT_LOOPS = createEventLoops("store-client");
+  private static final EventLoopGroup SERVER_LOOPS = createEventLoops("store-server");
 
   // gRPC logs a stack trace for each stream that a lost peer leaves; callers log the failed call.
   // The field keeps the logger, and so its level, from being collected.
@@ -82,6 +81,13 @@ public final class StoreTransport {
     }
   }
 
+  private static EventLoopGroup createEventLoops(String threadName) {
+    return new MultiThreadIoEventLoopGroup(
+        Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 8),
+        new DefaultThreadFactory(threadName, true),
+        NioIoHandler.newFactory());
+  }
+
   public static StoreTransport fromOptions(NodeOptions options) {
     return new StoreTransport(
         options.readClusterToken(),
@@ -103,7 +109,7 @@ public final class StoreTransport {
     headers.put(AUTHORIZATION, token.toBearerHeader());
     NettyChannelBuilder builder =
         NettyChannelBuilder.forAddress(address.getHost(), address.getPort())
-            .eventLoopGroup(EVENT_LOOPS)
+            .eventLoopGroup(CLIENT_LOOPS)
             .channelType(NioSocketChannel.class)
             .withOption(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
             .proxyDetector(_ -> null)
@@ -125,8 +131,8 @@ public final class StoreTransport {
       throws IOException {
     NettyServerBuilder builder =
         NettyServerBuilder.forAddress(new InetSocketAddress(address.getHost(), address.getPort()))
-            .bossEventLoopGroup(EVENT_LOOPS)
-            .workerEventLoopGroup(EVENT_LOOPS)
+            .bossEventLoopGroup(SERVER_LOOPS)
+            .workerEventLoopGroup(SERVER_LOOPS)
             .channelType(NioServerSocketChannel.class)
             .withOption(ChannelOption.SO_REUSEADDR, true)
             .keepAliveTime(KEEPALIVE_SECONDS, TimeUnit.SECONDS)

@@ -246,12 +246,15 @@ final class ParentSelector {
               .anyMatch(node -> isParent(node) && node.dependsOn(candidate.reply().getName()));
     }
 
-    /** Chooses at random among the nearest nodes, because many may bootstrap at once. */
+    /**
+     * Chooses at random among the nearest nodes, because many may bootstrap at once. The margin is
+     * wide, because a process that has just started measures delays imprecisely.
+     */
     private static Optional<Candidate> selectCheckpointSource(List<Candidate> available) {
       int lowestDelayMicros =
           available.stream().mapToInt(Candidate::linkDelayMicros).min().orElseThrow();
       List<Candidate> nearest = new ArrayList<>(available);
-      nearest.removeIf(node -> node.linkDelayMicros() > lowestDelayMicros + MIN_GAIN_MICROS);
+      nearest.removeIf(node -> node.linkDelayMicros() > lowestDelayMicros + ACCEPTED_DETOUR_MICROS);
       Collections.shuffle(nearest);
       return nearest.stream().min(comparing(node -> node.reply().getChildCount() > 0));
     }
