@@ -51,7 +51,8 @@ restarted, alternately with and without the warm-up, and got 600 edits/s for 8 s
 A short limit ends the warm-up soonest where it is needed most, so it is 8 s. The cost is that time, in which the other
 nodes carry the load, or none does. The delay fell to a fifth, but **the refusals did not fall**: on these cores the load is near the
 node's capacity, and one that takes over 1 s to reply sheds load. The Kafka producer, the write queue, store calls and RFC 2136
-are still cold. A cluster without zones skips the warm-up, so a sudden first load on a new cluster meets cold nodes too.
+are still cold. A cluster without zones skipped the warm-up at first. Then `BenchmarkTest` failed on two cores, where a cold event loop
+refused 74 requests, so such a cluster now makes 300 edits.
 
 ## Class archives
 

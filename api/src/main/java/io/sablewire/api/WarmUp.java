@@ -37,9 +37,13 @@ record WarmUp(Vertx vertx, ZoneDatabase database, Duration timeout) {
   private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
   private static final String HOST = InetAddress.getLoopbackAddress().getHostAddress();
   static final int MAX_ROUND_COUNT = 250;
+
+  /** A new cluster should start quickly, and this passes the JIT's first threshold. */
+  static final int NEW_CLUSTER_ROUND_COUNT = 75;
+
   private static final int EDITS_PER_ROUND = 4;
 
-  /** Returns the number of completed rounds. A cluster without zones has no load, and gets none. */
+  /** Returns the number of completed rounds. */
   int runRounds() {
     Stopwatch stopwatch = Stopwatch.createStarted();
     ZoneQueries zones = new ZoneQueries(database);
@@ -48,12 +52,14 @@ record WarmUp(Vertx vertx, ZoneDatabase database, Duration timeout) {
     HttpClient client = vertx.createHttpClient(new HttpClientOptions().setKeepAlive(false));
     int roundCount = 0;
     try {
-      if (!timeout.isPositive() || zones.listZones(null, 0, 1).isEmpty()) {
+      if (!timeout.isPositive()) {
         return 0;
       }
+      int roundLimit =
+          zones.listZones(null, 0, 1).isEmpty() ? NEW_CLUSTER_ROUND_COUNT : MAX_ROUND_COUNT;
       try (ApiServer server = startServer(token, zones)) {
         for (;
-            roundCount < MAX_ROUND_COUNT && stopwatch.elapsed().compareTo(timeout) < 0;
+            roundCount < roundLimit && stopwatch.elapsed().compareTo(timeout) < 0;
             roundCount++) {
           Future.all(
                   Stream.generate(() -> sendEdit(client, server.getPort(), token))

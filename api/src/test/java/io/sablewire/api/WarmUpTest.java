@@ -26,10 +26,10 @@ class WarmUpTest {
   }
 
   @Test
-  void runsEveryRoundOnceAZoneExistsAndSavesNothing() throws Exception {
+  void completesItsRoundsAndSavesNothing() throws Exception {
     try (WriteFixture fixture = new WriteFixture(TestPostgres.openDatabase(1))) {
       WarmUp warmUp = new WarmUp(vertx, fixture.database, TIMEOUT);
-      assertThat(warmUp.runRounds()).isZero();
+      assertThat(warmUp.runRounds()).isEqualTo(WarmUp.NEW_CLUSTER_ROUND_COUNT);
 
       Zone zone = fixture.createZone("shop.test");
       assertThat(warmUp.runRounds()).isEqualTo(WarmUp.MAX_ROUND_COUNT);
