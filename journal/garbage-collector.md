@@ -48,3 +48,10 @@ The 200 ms episodes of these two runs were the second of the burst, when the cor
 On 32 cores without steal (`bench steady`, `46d829b`, three alternating rounds of 9 s), p50 / p99 / p99.9 were 19.2 / 30 / 35,
 17.7 / 28 / 32 and 17.1 / 34 / 56 ms with Shenandoah, and 19.8 / 41 / 53, 20.0 / 30 / 43 and 18.0 / 28 / 39 ms with G1 at
 `MaxGCPauseMillis=5`. Shenandoah won the median in each round and the tail in two; the ranges overlap.
+
+## Huge pages and native trims
+
+The claim above that Shenandoah's heap gets huge pages was only half true. It requests them for the initial heap and then allocated in
+the other half: 30 to 126 MiB of each node were huge pages. With `-Xms` equal to `-Xmx` it is 546 to 994 MiB, and a builder's RSS
+rose from 801 to 860 MiB. A native trim every 2 s took 2 to 24 ms, and up to 69 ms on an edge node during a sweep, so only builders keep that
+interval. [Partition counts](partition-counts.md) has the comparison.

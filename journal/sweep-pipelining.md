@@ -62,3 +62,23 @@ the zone took 400 edits a second. Builds took 15 to 19 ms on average. One run ea
 
 A hot zone's batches are not pipelined, so its sweep moves one range in one or two round trips, and every gain is taken from
 its edits. One skip is the simplest rule that stayed under a second. It was not measured on separate machines.
+
+## Where an edit to the giant waits
+
+Without disk stalls, edits to the giant still had a p99 11 to 27 ms above its neighbors'. Temporary timers, on 14 saturated cores
+at 400 changes/s, one run each; p50 / p99 in ms:
+
+| Stage | Other zones | The giant | The giant, after the changes below |
+| --- | --- | --- | --- |
+| Until the commit | 5.0 / 20 | 7.6 / 48 | 7.4 / 35 |
+| Waiting for the domain's previous build | | 1.1 / 29 | 0.7 / 28 |
+| Build of an edit | | 3.5 / 27 | 3.3 / 41 |
+| Build of a range | | 3.3 / 25 | 2.7 / 21 |
+| Edge log, median beyond other zones' | | 0.9 | -0.5 |
+
+The giant's 130 writes a second queue for one row lock, which each holds 2 ms longer than others to unpack its name, and then for
+one build at a time. Three changes shorten the rest; **their gains are within this run's noise, and were not separated**.
+
+- A build hashed all 8,192 keys in flight to overlay its few. It now searches them, and a range's build overlaps its two reads.
+- An edit behind two ranges could miss a request of the edge log. It now lifts that request's limit on bulk data.
+- An edge node writes a range on up to four threads. On saturated cores the p99 of an apply was 19 ms before and 20 ms after.
