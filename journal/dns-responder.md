@@ -14,7 +14,7 @@ query, including the kernel.
 - **Wildcard get before encloser seek.** A stored `*.parent` proves that `parent` exists, so the
   usual wildcard answer needs one seek, for the query name. A test fixes the read counts.
 - **A seek that reaches its tombstone limit is SERVFAIL.** Either guess (NXDOMAIN or NODATA) can be
-  wrong, and resolvers cache it; after SERVFAIL they try another server.
+  wrong, and resolvers cache it; after SERVFAIL they try another server. See also dns-tombstones.md.
 - **A chain stops at a hosted child zone.** The parent has no keys for the child's names, so
   following the chain would give NXDOMAIN for a name that exists.
 - **No response cache.** It would need invalidation on every applied batch, and the measured rate
@@ -43,4 +43,4 @@ closed with replies outstanding. The test of 2,000 pipelined requests found it.
 The route to the client chooses the source of a wildcard socket's reply, and the example configuration
 listens on `0.0.0.0`. A warning in the docs was no fix. The server now also binds each address that the host
 has at start-up. Choosing the source for each datagram would cover addresses that are added later, and was
-not built.
+built later (dns-udp-socket.md).

@@ -61,7 +61,7 @@ dnsperf, four DNS threads, 1,000 queried zones out of 10,000, one warm run of 5 
 machine: 111,000 hits/s at 30 µs of CPU each, and 77,000 NXDOMAIN/s at 43 µs. RocksDB's `Get` is half
 of both. `bench dns` with the whole node pinned to four cores that other processes also used gave
 only 22,000 to 48,000 queries/s. A cache of domain keys and zone metadata in Java could remove about
-a third of the time; it needs invalidation per frame and was not built.
+a third of the time; it was built later (dns-query-cache.md).
 
 ## Layout
 
