@@ -36,13 +36,14 @@ The cost: replies to overlapping queries of one client can swap. The benchmark's
 ## During a sweep
 
 A root that applies 130,000 to 200,000 keys/s also serves the builder's reads, compacts and collects garbage. With
-100,000 queries/s its four cores were about 90% busy, so each burst of other work builds a queue. Windows of 4 s:
+100,000 queries/s its four cores were about 90% busy, so each burst of other work builds a queue. Windows of 4 s, from
+several builds and with the host's load changing, so only large differences count:
 
 | Change | p99 at 100,000/s, ms | Decision |
 | --- | --- | --- |
-| Nice 0 | 9 to 229, in 6 of 13 windows with lost queries | |
-| **Nice -5** | 11, 34, 45, 62, 141; one window with lost queries | Kept |
-| Nice -10 | 3 to 52 | See below |
+| Nice 0 | 9 to 229; lost queries in 4 of 6 windows | |
+| **Nice -5** | 1 to 141; lost queries in 3 of 11 | Kept |
+| Nice -10 | 3 to 52; none lost in 11 | Not kept; see below |
 | Generational Shenandoah | No clear change; the collector used 0.10 cores, not 0.19 | Not kept |
 | One concurrent collector thread | No gain | Not kept |
 | Soft heap limit of 896 MiB, not 512 | 3 to 27; 0.10 cores | Not kept: RSS 1.9 GB, not 1.2 |

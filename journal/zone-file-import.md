@@ -76,3 +76,10 @@ No later snapshot can show the first one's values, so a series of short snapshot
 version instead. Each reads the names in `changes` that lie behind the cursor again, and writes them as a
 sorted patch; sending merges the scan with the patches. The cost is that nothing can be sent until the
 scan ends: for 6M records, the first byte came after 4.1 and 4.6 s of 8.6 and 8.8 s, beside the zone's first sweep.
+
+## Deep names
+
+Importing names of 81 labels took 14 to 44 s for 500,000, against 2 s for other shapes. We suspected the radix sort's common
+prefixes. The profile showed 78% in dnsjava's `Name.toWire`, which builds a suffix for each label and finds each of the suffix's labels
+from the start. With `toWireCanonical`, the upload of 200,000 such names went from 16.4 to 1.6 s, and that of 24-label names from
+2.1 to 1.0 s; single-label names take 0.4 s. AXFR still encodes with `toWire`, and was not timed.

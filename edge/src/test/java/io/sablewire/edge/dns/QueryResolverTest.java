@@ -237,6 +237,14 @@ class QueryResolverTest {
   }
 
   @Test
+  void findsACutAmongTheAncestorsOfADeepName() throws IOException {
+    fixture.addZone(
+        "z.test", "{}", "c.b.a 5 NS ns.other.\nf.e.d.c.b.a 5 A 192.0.2.1\na.a 5 A 192.0.2.2");
+    assertThat(formatSection(fixture.sendQuery("f.e.d.c.b.a.z.test.", Type.A), Section.AUTHORITY))
+        .containsExactly("c.b.a.z.test. 5 NS ns.other.");
+  }
+
+  @Test
   void answersDeepNamesAsIfEveryAncestorWereRead() throws IOException {
     Random random = new Random(1);
     List<String> records = List.of("A 192.0.2.1", "A 192.0.2.2", "NS ns.other.", "DNAME other.");
