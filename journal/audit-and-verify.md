@@ -35,3 +35,25 @@ machine. More builders would not help.
 **A wrong guess in the tests.** `pg_wal_replay_pause()` does not hold under Patroni, which resumes
 replay in its next loop. The test noticed because it counts lagging reads; it now stops the startup
 process instead.
+
+## At 30 million zones
+
+**`verify` ran for over 15 minutes**, at about 23,000 zones/s, and read one 4-core shard while seven were idle. It now lists all
+shards at once, has its threads for each shard, and checks pages of orphan candidates in parallel. With 400,000 zones in 4 shards, all on
+6 cores, three alternating runs took 16.4, 15.4 and 16.7 s before and 13.5, 14.5 and 15.1 s after. Those cores are shared, so this
+cannot show the gain on separate machines. The next limit is the edge node, which opens a RocksDB iterator for each range.
+
+**The backfill took 18.9 minutes against a goal of 15.** CPU time for each zone, without the JIT compiler, on 6 busy cores with 600,000
+zones in tmpfs; one run each:
+
+| | Builder | Root | Zones/s |
+| --- | --- | --- | --- |
+| Commit `297285a` | 132 µs | 143 µs | 11,500 |
+| No range read in a domain's first build; the default SOA and NS are compiled once | 124 µs | 112 µs | 14,600 |
+
+The root's gain is the first change's alone. The builder's is within the noise, although the profile had 13% of the bulk workers' time in
+SOA and NS. A domain without a state has no keys unless the replica is corrupt, and the auditor's repair then has a state and reads the range.
+
+At 33,300 zones/s these costs are 4 cores on the builders and under 4 on a root, so CPU time was probably not the limit on separate
+machines. The edge-log writer sent one frame of 512 KiB, about 500 zones, for each acknowledged request; that fits the measured rate
+at 75 ms a request. It now sends three. The 30M run was not repeated.

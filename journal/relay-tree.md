@@ -68,7 +68,7 @@ an upper bound of the gain. The slowest of 27 such relays still had p99 339 ms, 
 relays in the same run.
 
 A parent now counts as lagging when it *receives* frames 0.6 s late, where it was 1 s of apply lag. The
-throttling test that took 2.2 s was not repeated.
+throttling test that took 2.2 s still took 2.1 s; `joining-nodes.md` has the fix.
 
 ## Two later bugs
 
