@@ -52,6 +52,12 @@ several builds and with the host's load changing, so only large differences coun
 Under a flood that saturated the node, p90 of an edit was 122 and 89 ms at nice 0, 103 and 83 ms at -5, and 165 and
 162 ms at -10; it was 92 ms without the flood, on a cluster with one core.
 
+That test missed a cost. In a headline run on 14 saturated cores, the replication thread waited for a core 3 s in 10.
+The builder's p99 for confirming a batch was 92 ms, against 42 ms with the DNS threads at nice 0, and the headline p99 187
+against 145 ms (one run each). So the replication thread now has nice -5 too, which its frame workers and RocksDB's flush thread
+inherit. With that, five windows had a p99 of 7, 11, 33, 66 and 89 ms, and the last lost 0.6%: within the spread above. The store held
+only the giant in those runs.
+
 We had not suspected `TrimNativeHeapInterval=2000`. During a sweep each trim took 14 to 69 ms, and glibc holds an arena's lock
 while it trims. At 60,000 queries/s, p99 was 0.5 to 14 ms with it and 0.7 to 2.1 ms without it (and with huge pages for
 `malloc`). Edge nodes now trim every 2 minutes.

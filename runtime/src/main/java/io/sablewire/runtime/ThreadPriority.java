@@ -12,6 +12,7 @@ import org.slf4j.LoggerFactory;
 public final class ThreadPriority {
   private static final Logger LOG = LoggerFactory.getLogger(ThreadPriority.class);
   private static final int BACKGROUND_NICE_VALUE = 15;
+  private static final int FOREGROUND_NICE_VALUE = -5;
 
   @SuppressWarnings("restricted")
   private static final MethodHandle SET_PRIORITY =
@@ -28,10 +29,14 @@ public final class ThreadPriority {
   }
 
   /**
-   * Sets the nice value of the calling platform thread. Returns false if it may not: a decrease
-   * needs {@code CAP_SYS_NICE} or a sufficient {@code RLIMIT_NICE}.
+   * Gives the calling platform thread, and those that it starts, three times the default share of a
+   * core. Returns false without {@code CAP_SYS_NICE} or a sufficient {@code RLIMIT_NICE}.
    */
-  public static boolean trySetNiceValue(int niceValue) {
+  public static boolean tryRaiseCurrentThread() {
+    return trySetNiceValue(FOREGROUND_NICE_VALUE);
+  }
+
+  private static boolean trySetNiceValue(int niceValue) {
     try {
       // On Linux, PRIO_PROCESS (0) with who=0 names the calling thread.
       return (int) SET_PRIORITY.invokeExact(0, 0, niceValue) == 0;

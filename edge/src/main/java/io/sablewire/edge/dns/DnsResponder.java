@@ -19,8 +19,6 @@ import org.xbill.DNS.Type;
 /** Answers each query authoritatively from one store snapshot. It never recurses. Thread-safe. */
 public final class DnsResponder implements DnsHandler {
   private static final Logger LOG = LoggerFactory.getLogger(DnsResponder.class);
-  // At -10, a flood of queries doubles the latency of edits.
-  private static final int NICE_VALUE = -5;
   private static final ThreadLocal<ResponseEncoder> ENCODER =
       ThreadLocal.withInitial(ResponseEncoder::new);
 
@@ -43,13 +41,12 @@ public final class DnsResponder implements DnsHandler {
     responses.initLabelValues(Rcode.string(Rcode.SERVFAIL));
   }
 
-  /** Queries go before sweeps and garbage collection (journal/dns-udp-socket.md). */
+  /** Queries go before garbage collection and store reads (journal/dns-udp-socket.md). */
   @Override
   public void initializeUdpThread() {
-    if (!ThreadPriority.trySetNiceValue(NICE_VALUE) && logLimiter.tryAcquire()) {
+    if (!ThreadPriority.tryRaiseCurrentThread() && logLimiter.tryAcquire()) {
       LOG.info(
-          "DNS threads keep the default priority: niceValue={} needs CAP_SYS_NICE or RLIMIT_NICE",
-          NICE_VALUE);
+          "DNS threads keep the default priority: raising it needs CAP_SYS_NICE or RLIMIT_NICE");
     }
   }
 

@@ -8,6 +8,7 @@ import io.sablewire.edge.replica.LogCursor;
 import io.sablewire.edge.replica.PriorityBatches;
 import io.sablewire.edge.replica.ReplicaException;
 import io.sablewire.runtime.Backoff;
+import io.sablewire.runtime.ThreadPriority;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -55,6 +56,8 @@ public final class Replicator {
 
   /** Replicates until interrupted. */
   public void runReplication() throws InterruptedException {
+    // Like the DNS threads, which would otherwise delay every change on a busy node.
+    ThreadPriority.tryRaiseCurrentThread();
     while (!Thread.interrupted()) {
       try {
         replicateFrames();
