@@ -212,7 +212,7 @@ lost its disk only while its peers had no fault. A loop restarted processes that
 
 | Seed | Commit | Faults | Saved writes | Reads | Result |
 | --- | --- | --- | --- | --- | --- |
-| 71 | a7022eb | 68 | 46,816 | 311,129 | RECOVERY: no primary for 203 s. The checker never ended, so the history is truncated and was **not analyzed**. `verify` found no difference |
+| 71 | a7022eb | 68 | 46,816 | 311,129 | RECOVERY: no primary for 203 s. The checker never ended, so the history is truncated and got only the order checks below. They and `verify` passed |
 | 72 | a7022eb | 149 | 152,895 | 746,038 | RECOVERY 5,546, and ISOLATION from the same delay: almost no write succeeded for 7 minutes after a power loss of everything. No other violation; before that power loss, the longest time to visible was 41 s |
 
 | Finding | Cause | Fix |
@@ -227,3 +227,29 @@ Our first guess about the handshakes was that the checker had starved itself aga
 saturated, and c2a289f limited the timed edits to 128 connections. That would have hidden a real bug, and e5014f4 removed the limit. A C
 client that used half of its own core showed the collapse against a cold API node on one core: of 800 clients with
 timeouts of 1 s and a backoff of 2 s, 6 were served in 30 s. 200 clients were all served in 10 s. With ba9fba7, so were 800 and 1,750.
+
+### The run after those fixes
+
+Seed 81 ran on d9ad9b1 with the same machines and flags; two edge nodes were told that they had four processors, so that they ran
+several DNS threads. It had 197 random faults, 4 to 9 s apart, and 4 kills of the primary, three of them while another node was rewinding or
+copying from it. By role: databases and etcd 55, roots 39, brokers 37, relays 31, builders 19, API nodes 16, and 4 power losses of whole groups.
+**It failed.** Both database outages were ended by hand before the checker's limit of 3 minutes, so the history itself does not show them as violations.
+
+| Finding | Cause | Ended by |
+| --- | --- | --- |
+| No write for 99 s | The script listed the primary's processes 8 s before it killed them, on a busy core, and so missed seven new backends. They waited in `COMMIT` for a lock of a dead process and kept the shared memory segment, so PostgreSQL could not start, also after a restart of the node. The launcher finds only the children of a living postmaster. The third node was half-copied, so the guard rightly refused | Killing the seven. The guard then promoted, with the half-copied node abstaining: the fix of 43b2f4b works |
+| No write for 151 s | `pg_rewind` succeeded and its marker was removed just as all databases lost power. A rewound server accepts no connection until it has streamed WAL up to its minimum recovery point, so it could neither be compared nor abstain | Writing the marker by hand; a primary followed within 1 s. Our review of 43b2f4b had missed this case |
+| Nothing was built from the power loss of everything until the machines' budget ended, 177 s later | Both builders had found the group coordinator and waited to join, without a warning. `__consumer_offsets` is not flushed, and its replicas ended at offsets 0, 19,238 and 41,827 after two power losses. Our guess is a wait that `max.poll.interval.ms`, 300 s, bounds; this was not reproduced | Not ended |
+
+The API's TLS fix held: writes resumed after both outages and after the power loss of everything.
+
+The checker needs the final database state, so it could not analyze this history, and `verify` timed out. A separate script checked the
+readable part, 185,706 saved writes and 828,973 reads, without a model of the zones:
+
+- No two saved writes have the same version, and a later write has a higher one. A commit that a failover lost would usually break this.
+- No node's version falls, `min_sequence` holds, and no more nodes than declared are behind after each of 26,975 `in_sync` replies.
+- Outside the giant, 410,904 reads equal an earlier read of the same name and version.
+
+It found nothing, here or in seed 71. With every 500th version of seed 71 changed, all of its checks but that of `min_sequence`, which
+the change does not touch, failed. `DURABLE`, `FINAL_BYTES`, `EXACT`, `ATOMIC`, `ZONE_ID` and `NO_EARLY_DENIAL` were therefore
+not checked against the model on d9ad9b1. Next time, leave five minutes of budget after the last fault.

@@ -41,7 +41,8 @@ version" and "next counter", are each caught within 0.2 s.
 **A second million.** Of seeds 1,000,000 to 1,999,999, seed 1489215 failed `Progress` on a7022eb. The model was wrong: its scanner
 queued 2,636 ranges, where a builder node allows 32 for each sweep, and the queue was still draining at the limit of 50,000
 steps. With a higher limit the seed passed. The limit stayed, and the model now queues at most 128 (88d659a; checked by a second model).
-The same million then passed, in 27 minutes on two busy cores. `FrameFuzzTest` passed 1,000,000 iterations with seed 71 on a7022eb.
+The same million then passed, in 27 minutes on two busy cores, and seeds 0 to 999,999 passed on d9ad9b1.
+`FrameFuzzTest` passed 1,000,000 iterations with seed 71 on a7022eb.
 
 **Narrowed rules that change no byte.** Creation, deletion, status and unknown settings leave the right
 bytes even with a narrower rule, so `ExactBytes` could not fail for them. The random-history test now also
