@@ -70,6 +70,11 @@ the witness has left the old primary, which therefore cannot commit. That is wha
   out of the comparison. The first version of that was unsafe, as the independent review showed: our own rewind is one loss of data, and
   an old disk on its source a second. So the flushed marker holds the source's position, which the candidate must reach. Copying a
   standby that has reached that position would also work, but keeps the shard down for a whole copy.
+- The next run on separate machines found two more states that needed an operator. A rewind had succeeded when all three nodes lost
+  power. That server accepts no connection until it has streamed more WAL, so the election again waited for it. The marker now lasts
+  until the first connection, and the node copies again if the timeline has changed meanwhile. And seven backends survived a killed
+  postmaster, waiting for a dead process's lock, and kept the shared memory that a new server checks for. The watcher now kills such
+  backends. Both fixes ran on one machine only.
 
 ## Kafka controllers and etcd
 

@@ -73,7 +73,7 @@ def run_patroni(shard: Shard, heartbeat_pipe: int) -> None:
         shard.mark_incomplete(source)
         has_succeeded: bool = operation()
         if has_succeeded:
-            shard.mark_complete()
+            shard.mark_unreplayed()
         return has_succeeded
 
     def run_marked_rewind(rewind: Any, source: dict[str, Any]) -> bool:

@@ -44,10 +44,10 @@ def check_promotion(shard: Shard) -> bool:
     override_file = shard.config_file.with_name("force-promotion")
     if override_file.exists():
         override_file.unlink()
-        shard.mark_complete()
+        shard.remove_marker(shard.incomplete_marker)
         log(f"promotion allowed by {override_file}")
         return True
-    if shard.read_discarded_position():
+    if shard.incomplete_marker.exists():
         log("promotion refused: a rewind or a copy of this node has not finished")
         return False
     states: dict[str, Peer] = dict.fromkeys(shard.peers)

@@ -54,6 +54,8 @@ class Shard:
         self.data_directory = Path(self.config["postgresql"]["data_dir"])
         # Exists from the start of a rewind or a copy until one succeeds. Holds a position.
         self.incomplete_marker = config_file.with_name("incomplete-data")
+        # The same file from then until the server has replayed enough WAL to accept a connection.
+        self.unreplayed_marker = config_file.with_name("unreplayed-data")
 
     def format_address(self, name: str) -> str:
         return "{host}:{port}".format(**self.members[name])
@@ -63,9 +65,10 @@ class Shard:
 
     def read_discarded_position(self) -> Position | None:
         """Returns None if the data is usable, or else a bound on the commits that it held."""
-        with suppress(FileNotFoundError):
-            timeline, lsn = json.loads(self.incomplete_marker.read_text())
-            return timeline, lsn
+        for marker in (self.incomplete_marker, self.unreplayed_marker):
+            with suppress(FileNotFoundError):
+                timeline, lsn = json.loads(marker.read_text())
+                return timeline, lsn
         return None if (self.data_directory / "PG_VERSION").exists() else (0, 0)
 
     def mark_incomplete(self, source: str) -> None:
@@ -81,8 +84,12 @@ class Shard:
         new_marker.replace(self.incomplete_marker)
         self.flush_directory()
 
-    def mark_complete(self) -> None:
-        self.incomplete_marker.unlink(missing_ok=True)
+    def mark_unreplayed(self) -> None:
+        self.incomplete_marker.replace(self.unreplayed_marker)
+        self.flush_directory()
+
+    def remove_marker(self, marker: Path) -> None:
+        marker.unlink(missing_ok=True)
         self.flush_directory()
 
     def flush_directory(self) -> None:

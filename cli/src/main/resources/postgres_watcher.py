@@ -70,6 +70,41 @@ def has_lost_wal(shard: Shard) -> bool:
     return False
 
 
+def remove_replayed_marker(shard: Shard) -> None:
+    while True:
+        time.sleep(POLL_SECONDS * 2)
+        if shard.unreplayed_marker.exists() and shard.read_state(shard.name):
+            with suppress(OSError):
+                shard.remove_marker(shard.unreplayed_marker)
+
+
+def is_replay_overtaken(shard: Shard) -> bool:
+    """Returns whether a later timeline may have forked before the WAL that this node awaits."""
+    position = shard.read_discarded_position() if shard.unreplayed_marker.exists() else None
+    return position is not None and any(
+        peer and not peer.is_standby and peer.position[0] > position[0]
+        for peer in shard.read_peers())
+
+
+def kill_orphaned_backends(shard: Shard) -> None:
+    """A backend that awaits a killed process's lock never ends, and blocks every restart."""
+    data_directory = str(shard.data_directory.resolve())
+
+    def is_in_data_directory(pid: str) -> bool:
+        with suppress(OSError):
+            return os.readlink(f"/proc/{pid}/cwd") == data_directory
+        return False
+
+    while True:
+        time.sleep(PEER_CHECK_SECONDS * shard.timeout_factor)
+        for pid in filter(is_in_data_directory, filter(str.isdigit, os.listdir("/proc"))):
+            with suppress(OSError):
+                is_backend = Path(f"/proc/{pid}/cmdline").read_bytes().startswith(b"postgres: ")
+                if is_backend and not is_in_data_directory(read_status(int(pid))[1]):
+                    log(f"killing pid={pid}, which outlived its postmaster")
+                    os.kill(int(pid), signal.SIGKILL)
+
+
 def reinitialize_broken_standby(shard: Shard) -> None:
     """Has Patroni copy the primary again, which it never decides by itself.
 
@@ -79,6 +114,8 @@ def reinitialize_broken_standby(shard: Shard) -> None:
         time.sleep(PEER_CHECK_SECONDS * shard.timeout_factor)
         if shard.incomplete_marker.exists():
             log("a rewind or a copy has not finished; reinitializing unless it is running")
+        elif is_replay_overtaken(shard):
+            log("the primary changed before this node had replayed its copy; reinitializing")
         elif has_lost_wal(shard):
             log("the primary has removed WAL that this standby needs; reinitializing")
         else:
@@ -107,15 +144,21 @@ def stop_deposed_primary(shard: Shard) -> None:
                     stop_postgres(shard)
 
 
+def read_status(pid: int) -> list[str]:
+    """Returns the process's state, its parent's pid and further fields."""
+    return Path(f"/proc/{pid}/stat").read_text().rpartition(") ")[2].split()
+
+
 def is_suspended(pid: int) -> bool:
     with suppress(OSError):
-        return Path(f"/proc/{pid}/stat").read_text().rpartition(") ")[2][0] == "T"
+        return read_status(pid)[0] == "T"
     return False
 
 
 def watch_patroni(shard: Shard, patroni_pid: int, heartbeat_pipe: int) -> None:
     """Without Patroni, a deposed primary would keep accepting connections that can never commit."""
-    for target in (maintain_marker, reinitialize_broken_standby, stop_deposed_primary):
+    for target in (maintain_marker, remove_replayed_marker, kill_orphaned_backends,
+                   reinitialize_broken_standby, stop_deposed_primary):
         threading.Thread(target=target, args=(shard,), daemon=True).start()
     threading.Thread(target=run_writeback, args=(shard.data_directory,), daemon=True).start()
     last_running_time = time.monotonic()

@@ -1,9 +1,11 @@
 package io.sablewire.systemtests;
 
 import static io.sablewire.systemtests.harness.TestCluster.TIMEOUT;
+import static java.util.Comparator.comparingLong;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.sablewire.cli.launch.Commands;
 import io.sablewire.cli.launch.DatabaseDriver;
 import io.sablewire.systemtests.harness.EditLoad;
 import io.sablewire.systemtests.harness.TestCluster;
@@ -78,6 +80,23 @@ class ServerFailoverTest {
     cluster.startNode(oldPrimary);
 
     assertThat(waitForPrimary()).isNotEqualTo(oldPrimary);
+  }
+
+  @Test
+  void restartsServerWhoseBackendOutlivedThePostmaster() throws Exception {
+    String standby = listOtherDatabases(waitForPrimary()).getFirst();
+    Path pidFile = cluster.getDataDirectory(standby).resolve("postmaster.pid");
+    ProcessHandle postmaster =
+        ProcessHandle.of(Long.parseLong(Files.readAllLines(pidFile).getFirst())).orElseThrow();
+    ProcessHandle backend =
+        postmaster.children().min(comparingLong(ProcessHandle::pid)).orElseThrow();
+    Commands.sendSignal("STOP", List.of(backend.pid()));
+    postmaster.destroyForcibly();
+
+    await()
+        .atMost(TIMEOUT)
+        .until(() -> cluster.readLog(standby).contains("killing pid=" + backend.pid()));
+    await().atMost(TIMEOUT).until(() -> cluster.isNodeReady(standby));
   }
 
   @Test
@@ -164,7 +183,7 @@ class ServerFailoverTest {
     String standby = listOtherDatabases(waitForPrimary()).getFirst();
     Path staleFile = Files.createFile(cluster.getDataDirectory(standby).resolve("stale"));
     cluster.killNode(standby);
-    Path marker = markIncomplete(standby, "[1, 0]");
+    Path marker = writeMarker(standby, "incomplete-data", "[1, 0]");
     cluster.startNode(standby);
     assertThat(marker).doesNotExist();
 
@@ -173,8 +192,8 @@ class ServerFailoverTest {
 
   /** The third node can copy only a primary, so the election must not wait for its data. */
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void electsPrimaryAfterRestartWhileOneNodeHasNoUsableData(boolean isHalfCopied) throws Exception {
+  @ValueSource(strings = {"", "incomplete-data", "unreplayed-data"})
+  void electsPrimaryAfterRestartWhileOneNodeHasNoUsableData(String marker) throws Exception {
     String primary = waitForPrimary();
     String lagging = listOtherDatabases(primary).getFirst();
     String broken = listOtherDatabases(primary).getLast();
@@ -182,14 +201,14 @@ class ServerFailoverTest {
     load.waitForMoreSavedEdits();
     cluster.killNode(broken);
     cluster.killNode(primary);
-    if (isHalfCopied) {
+    if (!marker.isEmpty()) {
       // As if the node that it copied had returned with an old disk.
-      markIncomplete(broken, "[1000, 0]");
+      writeMarker(broken, marker, "[1000, 0]");
       Files.delete(cluster.getDataDirectory(broken).resolve("global/pg_control"));
       cluster.startNodeWithoutWaiting(broken);
       startUntilPromotionIsRefused(List.of(primary, lagging));
       assertThat(listPrimaries()).isEmpty();
-      markIncomplete(broken, "[1, 0]");
+      writeMarker(broken, marker, "[1, 0]");
     } else {
       cluster.emptyDataDirectory(broken);
     }
@@ -234,8 +253,8 @@ class ServerFailoverTest {
     await().atMost(TIMEOUT).until(() -> cluster.isNodeReady("coordinator-1"));
   }
 
-  private static Path markIncomplete(String node, String position) throws Exception {
-    return Files.writeString(cluster.getContext(node).resolveFile("incomplete-data"), position);
+  private static Path writeMarker(String node, String name, String position) throws Exception {
+    return Files.writeString(cluster.getContext(node).resolveFile(name), position);
   }
 
   private static Uuid findVoterDirectoryId(int nodeId) throws Exception {
