@@ -47,3 +47,17 @@ The remedies were measured together. `bench headline --records 20M --rate 300` o
 | `43b2f4b` | 59, 73, 47 | 40, 47, 36 | 38, 42, 40 |
 
 The cost: an import writes its spill file to disk, and standbys write new pages twice.
+
+## What remains
+
+At full size the headline p99 went from 89, 92 and 107 ms to 69, 78 and 98 ms, and the upload's from 412 to 511 ms to 86 to 320 ms.
+Two of four uploads still had a stall of 1.5 s or more.
+
+**One run had a p99 of 5.8 s.** Only its stage histograms exist. The mean write took 68 ms instead of 13, which fits one stop of
+about 5 s before the commit; publishing and the later stages were normal. The suspects are a needless failover after a stall of etcd's
+disk or of the host, and a stop of both standbys. We repeated the seed on another machine with logs, a flush probe and a sampler of
+PostgreSQL's wait events. From the upload on, no query took 250 ms and no flush more than 50 ms. Whether the changes above cause such a stop is not known.
+
+That run showed one more deletion: at each restartpoint a standby removes about 490 WAL files, 1 GB, where the primary recycles them.
+It caused no slow flush there. The rest of the gap to 45 ms is the edge log, 13 / 37 ms, and the giant's own queues
+([sweep-pipelining.md](sweep-pipelining.md)).
