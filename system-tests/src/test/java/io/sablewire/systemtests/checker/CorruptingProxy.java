@@ -26,7 +26,9 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 import org.xbill.DNS.Message;
@@ -52,6 +54,10 @@ final class CorruptingProxy implements AutoCloseable {
   private final Cluster.Node edge;
   private final HttpCaller http;
   private final HttpServer httpServer;
+  // Virtual threads would share two carriers, which the checker's platform threads can starve.
+  private final ExecutorService executor = Executors.newCachedThreadPool();
+  // Clients retry after a timeout, so without a limit their abandoned requests accumulate here.
+  private final Semaphore requestPermits = new Semaphore(128);
   private final DatagramSocket dnsSocket;
   private final Map<String, Reply> oldReplies = new ConcurrentHashMap<>();
   private final Map<Record, Message> oldAnswers = new HashMap<>();
@@ -66,7 +72,7 @@ final class CorruptingProxy implements AutoCloseable {
     http = new HttpCaller(cluster, Thread::startVirtualThread);
     InetSocketAddress anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     httpServer = HttpServer.create(anyPort, 1024);
-    httpServer.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
+    httpServer.setExecutor(executor);
     httpServer.createContext("/", this::handleRequest);
     httpServer.start();
     dnsSocket = new DatagramSocket(anyPort);
@@ -91,22 +97,34 @@ final class CorruptingProxy implements AutoCloseable {
     httpServer.stop(0);
     dnsSocket.close();
     http.close();
+    executor.shutdownNow();
   }
 
   private void handleRequest(HttpExchange exchange) throws IOException {
     try (exchange) {
       String target = exchange.getRequestURI().toString();
       String body = new String(exchange.getRequestBody().readAllBytes(), UTF_8);
-      Reply reply =
-          target.matches("/v1/(zones|accounts).*")
-              ? callApi(exchange.getRequestMethod(), target, body)
-              : callEdge(target);
+      Reply reply = routeRequest(exchange.getRequestMethod(), target, body);
       byte[] bytes = reply.body().getBytes(UTF_8);
       reply.headers().forEach(exchange.getResponseHeaders()::add);
       exchange.sendResponseHeaders(reply.status(), bytes.length == 0 ? -1 : bytes.length);
       exchange.getResponseBody().write(bytes);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
+    }
+  }
+
+  private Reply routeRequest(String method, String target, String body)
+      throws IOException, InterruptedException {
+    if (!requestPermits.tryAcquire()) {
+      return new Reply(429, Map.of(), "{}", History.readClock());
+    }
+    try {
+      return target.matches("/v1/(zones|accounts).*")
+          ? callApi(method, target, body)
+          : callEdge(target);
+    } finally {
+      requestPermits.release();
     }
   }
 
