@@ -28,6 +28,10 @@ import picocli.CommandLine;
 
 /** Shows that each check of the history checker can fail. */
 class PlantedBugTest {
+  /** The runs and their proxies share this process, which must not be what times them out. */
+  private static final int PARALLEL_RUN_COUNT =
+      Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
+
   private static TestCluster cluster;
   @TempDir Path directory;
 
@@ -45,7 +49,7 @@ class PlantedBugTest {
   @Test
   void findsEachPlantedBugAndNothingWithoutOne() throws Exception {
     Map<PlantedBug, Future<Set<Promise>>> results = new EnumMap<>(PlantedBug.class);
-    try (ExecutorService executor = Executors.newFixedThreadPool(4)) {
+    try (ExecutorService executor = Executors.newFixedThreadPool(PARALLEL_RUN_COUNT)) {
       Future<Set<Promise>> control = executor.submit(() -> runChecker(null, 4, new StringWriter()));
       for (PlantedBug bug : List.of(PlantedBug.values()).reversed()) {
         results.put(bug, executor.submit(() -> runChecker(bug, 4, new StringWriter())));
