@@ -110,3 +110,19 @@ Its gain was lost in the noise of `local status`, which spends about 2.5 s on lo
 
 `PlantedBugTest` had a race of its own. Its false `in_sync` shows only while a sweep is open, which was 3 s, and one status request
 waits for 1 s. Two runs found 2 and 0 violations. With a sweep of 10 s, one run found 7.
+
+## Runs after those changes
+
+`BenchmarkTest` failed once, when a cold API node refused 74 requests. New clusters now warm up too (journal/recovery.md).
+`PromisesTest` passed three times out of three, in 237 to 252 s.
+
+A full run on d9ad9b1 took 39 minutes and failed one test of 672: `PlantedBugTest` ran out of file descriptors. Its four
+checkers and their proxies share one process. With the blocking client every attempt reaches the proxy, which is starved too
+and forwards requests whose clients have left. The blocking client probably caused this failure; the class had passed before it.
+
+| `PlantedBugTest` on two cores | Result |
+| --- | --- |
+| A proxy on platform threads, with at most 128 requests | Stopped after 6 minutes with 2 of 17 checks done. The API node replied in 37 ms on average |
+| The same, and one check at a time for each two cores, up to four | Passed in 238 s, once. The false `in_sync` was found 64 times |
+
+The whole suite has not been run again since, so it has still had no clean run on two cores.
