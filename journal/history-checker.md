@@ -253,3 +253,40 @@ readable part, 185,706 saved writes and 828,973 reads, without a model of the zo
 It found nothing, here or in seed 71. With every 500th version of seed 71 changed, all of its checks but that of `min_sequence`, which
 the change does not touch, failed. `DURABLE`, `FINAL_BYTES`, `EXACT`, `ATOMIC`, `ZONE_ID` and `NO_EARLY_DENIAL` were therefore
 not checked against the model on d9ad9b1. Next time, leave five minutes of budget after the last fault.
+
+## The check of 924328c, on one machine
+
+Seed 91 ran for 480 s with the default workload on 10 cores of a busy host, with 18 nodes and data in memory, so without real flushes.
+Every kind of fault was enabled, but recovery was slow and only 11 faults fitted: 3 pauses, 2 old disks (one of the primary), 2 kills of a whole role,
+2 rolling restarts, a kill and an empty broker disk. It found no violation in 198,184 saved writes and 905,247 reads, and `verify` found
+91,477 identical keys on five nodes after a restart. No builder exceeded the new poll interval.
+Seed 92 ran for 150 s with a lighter load and only the kinds that seed 91 had missed. It reached `relay_kill`, `relay_parent_loss`, `failing_build` and both
+`retention` faults, and also passed, with 49,691 saved writes and 177,210 reads. `relay_old_disk`, `lagging_standby` and `unreadable_event` did not run on this commit.
+Neither run reached the two new paths of the database guard.
+
+### Why no builder joined
+
+| Experiment, with three brokers and two builders | Time until both builders own partitions |
+| --- | --- |
+| Kill all five, truncate `__consumer_offsets` to 0 to 99% of its length, start all; `max.poll.interval.ms=300000`; 8 trials | 21 to 33 s, including the brokers' start |
+| The same without truncation, with a slower load of a 10 MB log; 3 trials | 23 to 30 s |
+| Kill the builders and move the leader of that log from broker A to B, back, and to B again within 1 s; 300 s | 308 s |
+| The same with 10 s, the value of 924328c | 16 and 18 s |
+
+So the rollback was a wrong guess, as was a failed write of the group, which the brokers would have logged. We did not aim a truncation at a rebalance.
+The INFO logs of the first trials showed that a restart of all brokers often makes one load, unload and load that partition within 1 s.
+In Kafka 4.4.0, `CoordinatorRuntime` completes a load on whichever context the partition has by then, and compares no epoch.
+The first load thus activates the second's still empty state, and `onLoaded` starts no session timer. The dead members are replayed
+afterwards and never expire, so the next rebalance waits for their stored `max.poll.interval.ms`. The only trace is at INFO:
+`Ignored load completion from __consumer_offsets-0 because context is in ACTIVE state`.
+
+To force it, we padded the log to 113,000 records, excluded the coordinator's classes from JIT compilation, and used preferred leader elections.
+It then occurred in 3 of 3 attempts, and never by itself in the 11 restarts. It matches seed 81: no warning, both heartbeat threads
+disabled as during a join, and 41,827 records to load on one cold core. Those brokers logged only warnings, so this is not proof.
+
+### Review of the guard
+
+`synchronous_standby_names` is static, and a node with `unreplayed-data` runs a server. So it can acknowledge commits beyond the marker's position
+until the watcher's next connection removes the marker. After a crash in that window it reports the old position for as long as it replays, where it used to
+report nothing. With the primary's disk lost and the third node behind, the guard would promote that node. This comes from reading the code, and is open.
+Reporting the end of the local WAL, if that is later than the marker, would close it. The killing of orphaned backends gave no finding.
