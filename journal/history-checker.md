@@ -288,5 +288,5 @@ disabled as during a join, and 41,827 records to load on one cold core. Those br
 
 `synchronous_standby_names` is static, and a node with `unreplayed-data` runs a server. So it can acknowledge commits beyond the marker's position
 until the watcher's next connection removes the marker. After a crash in that window it reports the old position for as long as it replays, where it used to
-report nothing. With the primary's disk lost and the third node behind, the guard would promote that node. This comes from reading the code, and is open.
-Reporting the end of the local WAL, if that is later than the marker, would close it. The killing of orphaned backends gave no finding.
+report nothing. With the primary's disk lost and the third node behind, the guard would promote that node. This comes from reading the code.
+Such a node now streams under a name that does not count for commits. Reporting the end of its WAL instead could name a position that no survivor has. The killing of orphaned backends gave no finding.

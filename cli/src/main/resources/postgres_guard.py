@@ -40,12 +40,14 @@ def run_patroni(shard: Shard, heartbeat_pipe: int) -> None:
     from patroni.ha import Ha
     from patroni.postgresql import Postgresql
     from patroni.postgresql.bootstrap import Bootstrap
+    from patroni.postgresql.config import ConfigHandler
     from patroni.postgresql.rewind import Rewind
     from patroni.request import PatroniRequest
 
     run_rewind = Rewind.pg_rewind
     run_copy = Bootstrap.clone
     start_server = Postgresql.start
+    get_conninfo = ConfigHandler.primary_conninfo_params
     get_status = RestApiHandler.get_postgresql_status
     send_request = PatroniRequest.request
     fetch_statuses = Ha.fetch_nodes_statuses
@@ -88,12 +90,20 @@ def run_patroni(shard: Shard, heartbeat_pipe: int) -> None:
         """Patroni would start a half-rewound directory."""
         return not shard.incomplete_marker.exists() and start_server(*arguments, **options)
 
+    def get_marked_conninfo(*arguments: Any) -> Any:
+        """A marker bounds this node's commits, so it streams under a name that is not counted."""
+        conninfo = get_conninfo(*arguments)
+        if conninfo and shard.unreplayed_marker.exists():
+            conninfo["application_name"] = f"{shard.name}-unreplayed"
+        return conninfo
+
     def get_extended_status(*arguments: Any) -> dict[str, Any]:
         return {**get_status(*arguments), "discarded_position": shard.read_discarded_position()}
 
     Rewind.pg_rewind = run_marked_rewind
     Bootstrap.clone = run_marked_copy
     Postgresql.start = start_complete_server
+    ConfigHandler.primary_conninfo_params = get_marked_conninfo
     RestApiHandler.get_postgresql_status = get_extended_status
     PatroniRequest.request = send_request_with_timeout
     Ha.fetch_nodes_statuses = fetch_current_statuses

@@ -183,9 +183,18 @@ class ServerFailoverTest {
     String standby = listOtherDatabases(waitForPrimary()).getFirst();
     Path staleFile = Files.createFile(cluster.getDataDirectory(standby).resolve("stale"));
     cluster.killNode(standby);
+    int logLength = cluster.readLog(standby).length();
     Path marker = writeMarker(standby, "incomplete-data", "[1, 0]");
     cluster.startNode(standby);
     assertThat(marker).doesNotExist();
+    // The copy streamed under another name until it was replayed, and now counts for commits.
+    String renaming = "application_name=" + standby + " ";
+    await()
+        .atMost(TIMEOUT)
+        .until(() -> cluster.readLog(standby).substring(logLength).contains(renaming));
+    String url = TestDatabases.formatUrl(cluster.readFile(), waitForPrimary());
+    String query = "SELECT count(*) FROM pg_stat_replication WHERE sync_state = 'quorum'";
+    await().atMost(TIMEOUT).until(() -> TestDatabases.runSql(url, query).equals("2"));
 
     assertThat(staleFile).doesNotExist();
   }
