@@ -239,7 +239,7 @@ copying from it. By role: databases and etcd 55, roots 39, brokers 37, relays 31
 | --- | --- | --- |
 | No write for 99 s | The script listed the primary's processes 8 s before it killed them, on a busy core, and so missed seven new backends. They waited in `COMMIT` for a lock of a dead process and kept the shared memory segment, so PostgreSQL could not start, also after a restart of the node. The launcher finds only the children of a living postmaster. The third node was half-copied, so the guard rightly refused | Killing the seven. The guard then promoted, with the half-copied node abstaining: the fix of 43b2f4b works |
 | No write for 151 s | `pg_rewind` succeeded and its marker was removed just as all databases lost power. A rewound server accepts no connection until it has streamed WAL up to its minimum recovery point, so it could neither be compared nor abstain | Writing the marker by hand; a primary followed within 1 s. Our review of 43b2f4b had missed this case |
-| Nothing was built from the power loss of everything until the machines' budget ended, 177 s later | Both builders had found the group coordinator and waited to join, without a warning. The coordinator had loaded, because the outbox logged no failure to read the group's offsets. `__consumer_offsets` is not flushed, and its replicas ended at offsets 0, 19,238 and 41,827 after two power losses. Our guess is a wait that `max.poll.interval.ms`, 300 s, bounds; this was not reproduced | Not ended |
+| Nothing was built from the power loss of everything until the run had to end, 177 s later | Both builders had found the group coordinator and waited to join, without a warning. The coordinator had loaded, because the outbox logged no failure to read the group's offsets. `__consumer_offsets` is not flushed, and its replicas ended at offsets 0, 19,238 and 41,827 after two power losses. Our guess is a wait that `max.poll.interval.ms`, 300 s, bounds; this was not reproduced | Not ended |
 
 The API's TLS fix held: writes resumed after both outages and after the power loss of everything.
 
@@ -252,7 +252,7 @@ readable part, 185,706 saved writes and 828,973 reads, without a model of the zo
 
 It found nothing, here or in seed 71. With every 500th version of seed 71 changed, all of its checks but that of `min_sequence`, which
 the change does not touch, failed. `DURABLE`, `FINAL_BYTES`, `EXACT`, `ATOMIC`, `ZONE_ID` and `NO_EARLY_DENIAL` were therefore
-not checked against the model on d9ad9b1. Next time, leave five minutes of budget after the last fault.
+not checked against the model on d9ad9b1. Next time, leave five minutes after the last fault.
 
 ## The check of 924328c, on one machine
 

@@ -54,7 +54,7 @@ the send window keeps at the parent: a slow site would change parents throughout
   93 to 99% CPU then, and at 55 to 80% in the rest of the upload, which delayed nothing. The root retransmitted nothing.
 - Nine of 15 nodes chose the same one of three sources. Their probes were probably too noisy for a margin of 8 ms; it is now 20 ms (not measured).
 - The slow samples of the rewrite were on a machine whose five relays had saturated its eight cores.
-- **The join missed the rewrite.** `bench` needed 74 s instead of 39 to reach its warm-up, and the budget did not allow waiting.
+- **The join missed the rewrite.** `bench` needed 74 s instead of 39 to reach its warm-up, and the run could not be extended.
 - With the default 1,024 connections and TLS, the warm-up bursts of a cold 2-core generator timed out, and that run
   took 150 s longer and is not published. The others used 256.
 - The canary's poller reported a few decreasing values. Its queries overlap, and several threads now answer one socket, so
