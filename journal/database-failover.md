@@ -75,6 +75,11 @@ the witness has left the old primary, which therefore cannot commit. That is wha
   until the first connection, and the node copies again if the timeline has changed meanwhile. And seven backends survived a killed
   postmaster, waiting for a dead process's lock, and kept the shared memory that a new server checks for. The watcher now kills such
   backends. Both fixes ran on one machine only.
+- **Open.** A checker run on 6313853 restarted the primary with an old disk. Patroni's single-user crash recovery wrote WAL of its own,
+  below the next timeline's switchpoint. The lock holder was promoted 0.25 s later, so Patroni skipped the rewind and started a
+  standby, for which it rewinds only above the switchpoint. Replay then stopped at that WAL while the received position, which the guard
+  trusts, went on. Untested remedies: skip the single-user recovery; or mark the node until it has been rewound; and copy a standby
+  whose replay is stuck. The review also noted that `remove_marker` unlinks before its flush, so a marker could return after a power loss.
 
 ## Kafka controllers and etcd
 
