@@ -75,11 +75,37 @@ the witness has left the old primary, which therefore cannot commit. That is wha
   until the first connection, and the node copies again if the timeline has changed meanwhile. And seven backends survived a killed
   postmaster, waiting for a dead process's lock, and kept the shared memory that a new server checks for. The watcher now kills such
   backends. Both fixes ran on one machine only.
-- **Open.** A checker run on 6313853 restarted the primary with an old disk. Patroni's single-user crash recovery wrote WAL of its own,
-  below the next timeline's switchpoint. The lock holder was promoted 0.25 s later, so Patroni skipped the rewind and started a
-  standby, for which it rewinds only above the switchpoint. Replay then stopped at that WAL while the received position, which the guard
-  trusts, went on. Untested remedies: skip the single-user recovery; or mark the node until it has been rewound; and copy a standby
-  whose replay is stuck. The review also noted that `remove_marker` unlinks before its flush, so a marker could return after a power loss.
+
+## WAL that a node writes without a promotion
+
+A checker run on 6313853 restarted the primary with an old disk. Patroni's single-user crash recovery wrote a checkpoint below
+the next timeline's switchpoint, and the node started as a standby without a rewind. Replay stopped at that record, while the
+received position, which the guard trusted, went on. The test for it found worse on 6b76546: Patroni's recovery also switches to a
+new segment, so the old disk had the highest position (0/14000A0 against 0/1206300), passed the comparison of all three nodes, and
+was promoted without the saved edits. One old disk was enough.
+
+| Option | Result |
+| --- | --- |
+| Mark the node until it has been rewound | Rejected by reading. `pg_rewind` does nothing for a target that ends before the switchpoint, and the node could not take part in an election |
+| **No single-user recovery, except under the rewind's marker** | A crashed primary recovers as a standby, which writes no WAL, and Patroni rewinds it if it has replayed past the switchpoint. All WAL of a timeline then comes from one server. A cleanly stopped primary's last checkpoint is part of that WAL |
+| Compare replayed positions only | Unsafe: a witness with a slow or stuck replay would hide commits that it acknowledged |
+| Require that the candidate's replayed and received positions are equal | Never true after a partial record, which 6 of 11 primaries left that were killed while writing 8 MB records |
+| **The candidate has replayed all, or `pg_waldump` finds no complete record after its replay position** | Those 6 promotions were allowed. The wait event, which the guard used before, is the same for a stuck replay and a finished one |
+
+- A witness counts with its received position. `IDENTIFY_SYSTEM` understates that during the replay after a restart, and
+  while the node receives a later timeline than it replays. Such a node is no witness until that ends.
+- A standby whose replay fails at one position in ten checks, while its primary is ahead, copies the primary. This replaced the
+  query for removed WAL. Only failed attempts count, so a slow disk or link starts no copy.
+- The kills above exposed a stall in PostgreSQL 15.18. If the old timeline ends within a record exactly at a segment boundary, a
+  standby asks the new primary for the next segment and gets `requested starting point ... is ahead of the WAL flush position`. No
+  commit is possible, so the primary does not get there. With the copy, commits resumed after 11.8 s on an almost empty
+  database. The standby now has the primary switch segments: 3.3 and 3.2 s. No system test builds this state.
+- A former primary now streams before its rewind, and so learns of the next timeline. PostgreSQL refuses to start with a history file
+  that forks before its replay position, and without a primary no rewind would follow. The guard removes such files before a start.
+- The watcher removed the `unreplayed-data` marker, and Patroni could act on that before the flush. Patroni's own thread now removes it
+  before a cycle, and the promotion check does before it allows.
+- **Open, found by reading.** If a promoted node fails before any other has seen its timeline, and a demoted primary is then promoted,
+  both choose the same timeline id. The first node is copied again once its replay is stuck, but until then its position is not comparable.
 
 ## Kafka controllers and etcd
 

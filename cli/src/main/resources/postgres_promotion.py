@@ -4,9 +4,13 @@ A commit is on the primary and on at least one standby, so any two nodes hold ev
 unless one of them has lost data.
 """
 
+import subprocess
 import threading
 import time
+from contextlib import closing, suppress
+from pathlib import Path
 
+import psycopg2
 from postgres_shard import POLL_SECONDS, Position, ServerState, Shard, log
 
 PROMOTION_TIMEOUT_SECONDS = 5
@@ -21,7 +25,7 @@ def is_promotion_safe(address: str, own: ServerState, peers: list[Peer]) -> bool
     witnesses = [
         peer for peer in peers
         if isinstance(peer, ServerState) and peer.is_standby and peer.upstreams <= {address}
-        and peer.position <= own.position
+        and peer.covers_all_wal and peer.position <= own.position
     ]
     if own.is_caught_up and any(witness.is_caught_up for witness in witnesses):
         return True
@@ -30,7 +34,27 @@ def is_promotion_safe(address: str, own: ServerState, peers: list[Peer]) -> bool
     # candidate must have what it discarded, and at most one may have lost an unknown amount.
     covered = [peer for peer in peers if isinstance(peer, tuple) and peer <= own.position]
     compared_count = len(witnesses) + len(covered) - max(0, covered.count((0, 0)) - 1)
-    return compared_count == len(peers) and all(peer.has_replayed_all for peer in witnesses)
+    return compared_count == len(peers)
+
+
+def has_replayed_all(shard: Shard, own: ServerState) -> bool:
+    """Returns whether replay has reached own.position, or only a partial record is left."""
+    timeline, lsn = own.position
+    if not own.covers_all_wal or own.replayed_lsn == lsn:
+        return own.covers_all_wal
+    # A stuck replay also waits for WAL, so only the WAL itself tells the two apart.
+    start, end = ("%X/%X" % divmod(value, 1 << 32) for value in (own.replayed_lsn, lsn))
+    result = subprocess.run(
+        [Path(shard.config["postgresql"]["bin_dir"], "pg_waldump"), "--limit=1",
+         f"--path={shard.data_directory}", f"--timeline={timeline}", f"--start={start}",
+         f"--end={end}"], env={"LC_ALL": "C"}, capture_output=True, text=True)
+    return "could not find a valid record" in result.stderr
+
+
+def resume_replay(shard: Shard) -> None:
+    """Patroni ends a pause of replay only on a standby that does not hold the leader lock."""
+    with suppress(psycopg2.Error), closing(shard.connect(shard.name)) as connection:
+        connection.cursor().execute("SELECT pg_wal_replay_resume()")
 
 
 def read_peer(shard: Shard, name: str) -> Peer:
@@ -66,8 +90,11 @@ def check_promotion(shard: Shard) -> bool:
         peers = list(states.values())
         own = shard.read_state(shard.name)
         if own and is_promotion_safe(shard.format_address(shard.name), own, peers):
-            log(f"promotion allowed: own={own} peers={peers}")
-            return True
+            if has_replayed_all(shard, own):
+                shard.remove_marker(shard.unreplayed_marker)
+                log(f"promotion allowed: own={own} peers={peers}")
+                return True
+            resume_replay(shard)
         time.sleep(POLL_SECONDS)
     log(f"promotion refused: own={own} peers={states}")
     return False

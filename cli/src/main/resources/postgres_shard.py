@@ -15,6 +15,7 @@ import urllib3
 
 CAUGHT_UP_MARKER = "guard-caught-up"
 POLL_SECONDS = 0.05
+PEER_CHECK_SECONDS = 3
 
 Position = tuple[int, int]
 """A timeline and an LSN."""
@@ -22,11 +23,13 @@ Position = tuple[int, int]
 STATE_QUERY = """
 SELECT pg_is_in_recovery(),
        EXISTS (SELECT FROM pg_stat_activity WHERE application_name = %s),
-       EXISTS (SELECT FROM pg_stat_activity WHERE backend_type = 'startup'
-               AND wait_event IN ('RecoveryRetrieveRetryInterval', 'RecoveryWalStream')),
+       (SELECT wait_event FROM pg_stat_activity WHERE backend_type = 'startup'),
+       coalesce(pg_last_wal_replay_lsn() - '0/0', 0)::bigint,
+       coalesce(pg_last_wal_receive_lsn() - '0/0', 0)::bigint,
        current_setting('primary_conninfo'),
        (SELECT coalesce(sender_host || ':' || sender_port, 'connecting')
-        FROM pg_stat_wal_receiver)
+        FROM pg_stat_wal_receiver),
+       ARRAY (SELECT application_name FROM pg_stat_replication WHERE state = 'streaming')
 """
 
 
@@ -34,11 +37,19 @@ SELECT pg_is_in_recovery(),
 class ServerState:
     is_standby: bool
     is_caught_up: bool
-    has_replayed_all: bool
     upstreams: frozenset[str]
     """The configured primary and the connected one, as HOST:PORT."""
+    streaming_names: frozenset[str]
+    """The application names of the standbys that stream from this server."""
     position: Position
-    """The end of the flushed WAL."""
+    """The end of the flushed WAL, as far as the server knows it on the timeline of its replay."""
+    covers_all_wal: bool
+    """False if a standby may hold WAL after position: from an earlier run, or a later timeline."""
+    received_lsn: int
+    """The end of the WAL received in this run, or the start of the last request for WAL."""
+    replayed_lsn: int
+    is_retrying_replay: bool
+    """Whether the last attempt to get the next record has failed."""
 
 
 class Shard:
@@ -121,6 +132,16 @@ class Shard:
         connection.autocommit = True
         return connection
 
+    def find_upstream(self, own: ServerState) -> str | None:
+        names = (name for name in self.peers if own.upstreams == {self.format_address(name)})
+        return next(names, None)
+
+    def read_upstream_primary(self, own: ServerState) -> ServerState | None:
+        """Returns the state of the server that own follows, if that is a running primary."""
+        name = self.find_upstream(own)
+        state = self.read_state(name) if name else None
+        return state if state and not state.is_standby else None
+
     def read_peers(self) -> list[ServerState | None]:
         return [self.read_state(name) for name in self.peers]
 
@@ -129,7 +150,8 @@ class Shard:
             with closing(self.connect(name, replication="database")) as connection:
                 cursor = connection.cursor()
                 cursor.execute(STATE_QUERY, (CAUGHT_UP_MARKER,))
-                is_standby, is_caught_up, has_replayed_all, conninfo, sender = cursor.fetchone()
+                (is_standby, is_caught_up, wait_event, replayed_lsn, received_lsn, conninfo, sender,
+                 streaming_names) = cursor.fetchone()
                 # Read last: once a server has no upstream, its position is final.
                 cursor.execute("IDENTIFY_SYSTEM")
                 _, timeline, lsn, _ = cursor.fetchone()
@@ -140,8 +162,14 @@ class Shard:
             upstreams.add("{host}:{port}".format(**psycopg2.extensions.parse_dsn(conninfo)))
         high, low = lsn.split("/")
         position = (int(timeline), int(high, 16) << 32 | int(low, 16))
+        is_retrying_replay = wait_event == "RecoveryRetrieveRetryInterval"
+        # A standby starts to receive only after it has replayed all WAL of earlier runs.
+        covers_all_wal = received_lsn == position[1] or (
+            received_lsn < position[1] == replayed_lsn
+            and (is_retrying_replay or wait_event == "RecoveryWalStream"))
         return ServerState(
-            is_standby, is_caught_up, has_replayed_all, frozenset(upstreams), position)
+            is_standby, is_caught_up, frozenset(upstreams), frozenset(streaming_names), position,
+            covers_all_wal, received_lsn, replayed_lsn, is_retrying_replay)
 
 
 def log(message: str) -> None:

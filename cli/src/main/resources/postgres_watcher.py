@@ -9,30 +9,30 @@ from contextlib import closing, suppress
 from pathlib import Path
 
 import psycopg2
-from postgres_shard import CAUGHT_UP_MARKER, POLL_SECONDS, Shard, log
+from postgres_repair import repair_stuck_replay, repair_unusable_copy
+from postgres_shard import CAUGHT_UP_MARKER, PEER_CHECK_SECONDS, POLL_SECONDS, Shard, log
 from postgres_writeback import run_writeback
 
 WATCH_SECONDS = 0.1
 FREEZE_TIMEOUT_SECONDS = 1
 PRIMARY_FREEZE_TIMEOUT_SECONDS = 2.5
-PEER_CHECK_SECONDS = 3
 CYCLE_TIMEOUT_SECONDS = 60
 
 
 def wait_until_caught_up(shard: Shard) -> None:
-    """Returns when this server is the primary or has all WAL that its primary had at one time."""
+    """Returns when this server is the primary, or has replayed its past and counts for commits."""
     target = None
     while True:
         time.sleep(POLL_SECONDS * 2)
         own = shard.read_state(shard.name)
-        if own and (not own.is_standby or (target and own.position >= target)):
+        if own and not own.is_standby:
             return
-        for peer in shard.peers:
-            if own and own.upstreams == {shard.format_address(peer)}:
-                primary = shard.read_state(peer)
-                if primary and not primary.is_standby:
-                    if not target or target[0] != primary.position[0]:
-                        target = primary.position
+        if own and (primary := shard.read_upstream_primary(own)):
+            if not target or target[0] != primary.position[0]:
+                target = primary.position
+            is_counted = shard.name in primary.streaming_names
+            if is_counted and (own.position[0], own.replayed_lsn) >= target:
+                return
 
 
 def maintain_marker(shard: Shard) -> None:
@@ -44,6 +44,8 @@ def maintain_marker(shard: Shard) -> None:
     wait_until_caught_up(shard)
     while True:
         time.sleep(POLL_SECONDS * 2)
+        if shard.unreplayed_marker.exists():
+            continue
         with suppress(psycopg2.Error):
             with closing(shard.connect(shard.name, application_name=CAUGHT_UP_MARKER)) as session:
                 log("caught up")
@@ -51,39 +53,6 @@ def maintain_marker(shard: Shard) -> None:
                     # An idle session holds no snapshot, which would stop the pruning of hot rows.
                     select.select([session], [], [])
                     session.poll()
-
-
-def has_lost_wal(shard: Shard) -> bool:
-    """Returns whether this standby needs WAL that its primary has already removed."""
-    own = shard.read_state(shard.name)
-    if not own or not own.is_standby or not own.has_replayed_all:
-        return False
-    for peer in shard.peers:
-        if own.upstreams == {shard.format_address(peer)}:
-            with suppress(psycopg2.Error), closing(shard.connect(peer)) as connection:
-                cursor = connection.cursor()
-                cursor.execute(
-                    "SELECT min(substr(name, 9)) > substr(pg_walfile_name('0/1'::pg_lsn + %s), 9)"
-                    " FROM pg_ls_waldir() WHERE name ~ '^[0-9A-F]{24}$'"
-                    " HAVING NOT pg_is_in_recovery()", (own.position[1],))
-                return bool(cursor.fetchall() == [(True,)])
-    return False
-
-
-def remove_replayed_marker(shard: Shard) -> None:
-    while True:
-        time.sleep(POLL_SECONDS * 2)
-        if shard.unreplayed_marker.exists() and shard.read_state(shard.name):
-            with suppress(OSError):
-                shard.remove_marker(shard.unreplayed_marker)
-
-
-def is_replay_overtaken(shard: Shard) -> bool:
-    """Returns whether a later timeline may have forked before the WAL that this node awaits."""
-    position = shard.read_discarded_position() if shard.unreplayed_marker.exists() else None
-    return position is not None and any(
-        peer and not peer.is_standby and peer.position[0] > position[0]
-        for peer in shard.read_peers())
 
 
 def kill_orphaned_backends(shard: Shard) -> None:
@@ -103,24 +72,6 @@ def kill_orphaned_backends(shard: Shard) -> None:
                 if is_backend and not is_in_data_directory(read_status(int(pid))[1]):
                     log(f"killing pid={pid}, which outlived its postmaster")
                     os.kill(int(pid), signal.SIGKILL)
-
-
-def reinitialize_broken_standby(shard: Shard) -> None:
-    """Has Patroni copy the primary again, which it never decides by itself.
-
-    Patroni refuses while there is no leader, or while a rewind or a copy is running.
-    """
-    while True:
-        time.sleep(PEER_CHECK_SECONDS * shard.timeout_factor)
-        if shard.incomplete_marker.exists():
-            log("a rewind or a copy has not finished; reinitializing unless it is running")
-        elif is_replay_overtaken(shard):
-            log("the primary changed before this node had replayed its copy; reinitializing")
-        elif has_lost_wal(shard):
-            log("the primary has removed WAL that this standby needs; reinitializing")
-        else:
-            continue
-        shard.call_patroni(shard.name, "POST", "/reinitialize")
 
 
 def stop_postgres(shard: Shard) -> None:
@@ -157,8 +108,8 @@ def is_suspended(pid: int) -> bool:
 
 def watch_patroni(shard: Shard, patroni_pid: int, heartbeat_pipe: int) -> None:
     """Without Patroni, a deposed primary would keep accepting connections that can never commit."""
-    for target in (maintain_marker, remove_replayed_marker, kill_orphaned_backends,
-                   reinitialize_broken_standby, stop_deposed_primary):
+    for target in (maintain_marker, kill_orphaned_backends, repair_stuck_replay,
+                   repair_unusable_copy, stop_deposed_primary):
         threading.Thread(target=target, args=(shard,), daemon=True).start()
     threading.Thread(target=run_writeback, args=(shard.data_directory,), daemon=True).start()
     last_running_time = time.monotonic()

@@ -7,6 +7,8 @@ import static org.awaitility.Awaitility.await;
 
 import io.sablewire.cli.launch.Commands;
 import io.sablewire.cli.launch.DatabaseDriver;
+import io.sablewire.cli.launch.DatabaseUser;
+import io.sablewire.cli.launch.Installation;
 import io.sablewire.systemtests.harness.EditLoad;
 import io.sablewire.systemtests.harness.TestCluster;
 import io.sablewire.systemtests.harness.TestDatabases;
@@ -131,6 +133,27 @@ class ServerFailoverTest {
     assertThat(listPrimaries()).isEmpty();
   }
 
+  /** Crash recovery outside standby mode would append WAL that the other nodes do not have. */
+  @Test
+  void replaysWithoutCopyWhenPrimaryReturnsWithOldDiskBeforeElection() throws Exception {
+    String oldPrimary = waitForPrimary();
+    Path oldDisk = cluster.backUpDatabase(oldPrimary);
+    Path staleFile = Files.createFile(oldDisk.resolve("stale")).getFileName();
+    load.waitForMoreSavedEdits();
+    for (String node : DATABASES) {
+      cluster.killNode(node);
+    }
+    cluster.replaceDataDirectory(oldPrimary, oldDisk);
+    cluster.startNodeWithoutWaiting(oldPrimary);
+    waitUntilTrue(oldPrimary, "SELECT pg_is_in_recovery()");
+
+    cluster.startAll();
+
+    waitUntilReplayed(oldPrimary);
+    assertThat(Files.deleteIfExists(cluster.getDataDirectory(oldPrimary).resolve(staleFile)))
+        .isTrue();
+  }
+
   @Test
   void electsNewerTimelineOverFormerPrimaryWithHigherLsn() throws Exception {
     String diverged = waitForPrimary();
@@ -178,6 +201,35 @@ class ServerFailoverTest {
     assertThat(cluster.readLog(standby)).contains("reinitializing");
   }
 
+  /** The others can stream the stuck standby's WAL, and so replay the commits that it cannot. */
+  @Test
+  void promotesAnotherNodeWhenTheMostAdvancedCannotReplay() throws Exception {
+    String primary = waitForPrimary();
+    String stuck = listOtherDatabases(primary).getFirst();
+    String lagging = listOtherDatabases(primary).getLast();
+    Path oldDisk = cluster.backUpDatabase(primary);
+    cluster.killNode(lagging);
+    load.waitForMoreSavedEdits();
+    cluster.stopNode(stuck);
+    int logLength = cluster.readLog(stuck).length();
+    appendOwnWal(stuck);
+    runSql(
+        primary,
+        "SET synchronous_commit = local;"
+            + " SELECT pg_logical_emit_message(true, '', '') FROM generate_series(1, 1000)");
+    cluster.startNodeWithoutWaiting(stuck);
+    waitUntilTrue(stuck, "SELECT pg_last_wal_receive_lsn() > pg_last_wal_replay_lsn()");
+
+    cluster.killNode(primary);
+    cluster.replaceDataDirectory(primary, oldDisk);
+    cluster.startAll();
+
+    assertThat(waitForPrimary()).isNotEqualTo(stuck);
+    assertThat(cluster.readLog(stuck).substring(logLength))
+        .contains("promotion refused", "replay is stuck");
+    waitUntilReplayed(stuck);
+  }
+
   @Test
   void copiesPrimaryAgainAfterUnfinishedRewind() throws Exception {
     String standby = listOtherDatabases(waitForPrimary()).getFirst();
@@ -188,14 +240,13 @@ class ServerFailoverTest {
     cluster.startNode(standby);
     assertThat(marker).doesNotExist();
     // The copy streamed under another name until it was replayed, and now counts for commits.
-    String renaming = "application_name=" + standby + " ";
-    await()
-        .atMost(TIMEOUT)
-        .until(() -> cluster.readLog(standby).substring(logLength).contains(renaming));
-    String url = TestDatabases.formatUrl(cluster.readFile(), waitForPrimary());
-    String query = "SELECT count(*) FROM pg_stat_replication WHERE sync_state = 'quorum'";
-    await().atMost(TIMEOUT).until(() -> TestDatabases.runSql(url, query).equals("2"));
-
+    assertThat(cluster.readLog(standby).substring(logLength))
+        .contains("application_name=" + standby + " ");
+    assertThat(
+            runSql(
+                waitForPrimary(),
+                "SELECT count(*) FROM pg_stat_replication WHERE sync_state = 'quorum'"))
+        .isEqualTo("2");
     assertThat(staleFile).doesNotExist();
   }
 
@@ -260,6 +311,31 @@ class ServerFailoverTest {
     cluster.killNode("coordinator-2");
     load.waitForMoreSavedEdits();
     await().atMost(TIMEOUT).until(() -> cluster.isNodeReady("coordinator-1"));
+  }
+
+  private static String runSql(String node, String sql) throws Exception {
+    return TestDatabases.runSql(TestDatabases.formatUrl(cluster.readFile(), node), sql);
+  }
+
+  /** Ends the recovery of a stopped standby with a checkpoint, on the primary's timeline. */
+  private static void appendOwnWal(String standby) throws Exception {
+    Path directory = cluster.getDataDirectory(standby);
+    Files.delete(directory.resolve("standby.signal"));
+    String postgres = Installation.findPostgresProgram("postgres");
+    Commands.run(
+        Commands.concatenate(
+            DatabaseUser.prepareCommandPrefix(directory, List.of()),
+            List.of(postgres, "--single", "-D", directory.toString(), "postgres")),
+        "");
+  }
+
+  private static void waitUntilReplayed(String standby) throws Exception {
+    String lsn = runSql(waitForPrimary(), "SELECT pg_current_wal_flush_lsn()");
+    waitUntilTrue(standby, "SELECT pg_last_wal_replay_lsn() >= '" + lsn + "'");
+  }
+
+  private static void waitUntilTrue(String node, String query) {
+    await(query).atMost(TIMEOUT).ignoreExceptions().until(() -> runSql(node, query).equals("t"));
   }
 
   private static Path writeMarker(String node, String name, String position) throws Exception {

@@ -19,7 +19,10 @@ record PatroniConfig(NodeContext context) {
   private static final List<String> SCRIPT_FILES =
       List.of(
           GUARD_FILE,
+          "postgres_election.py",
           "postgres_promotion.py",
+          "postgres_recovery.py",
+          "postgres_repair.py",
           "postgres_shard.py",
           "postgres_watcher.py",
           "postgres_writeback.py");

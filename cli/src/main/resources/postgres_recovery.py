@@ -1,0 +1,88 @@
+"""Changes how Patroni recovers, rewinds, copies and starts a data directory.
+
+Only a promoted server, or one that carries the incomplete marker, writes WAL. Any other writer
+would fork a timeline without changing its id, which neither Patroni nor pg_rewind detects.
+"""
+
+from collections.abc import Callable
+from typing import Any
+
+from patroni.ha import Ha
+from patroni.postgresql import Postgresql
+from patroni.postgresql.bootstrap import Bootstrap
+from patroni.postgresql.config import ConfigHandler
+from patroni.postgresql.misc import parse_history
+from patroni.postgresql.rewind import Rewind
+from postgres_shard import Shard, log
+
+
+def remove_unreachable_timelines(shard: Shard, server: Any) -> None:
+    """PostgreSQL does not start if it has replayed past the fork of a timeline that it knows."""
+    _, timeline, lsn = Rewind(server)._get_local_timeline_lsn_from_controldata()
+    for path in shard.data_directory.glob("pg_wal/*.history"):
+        if lsn is not None and int(path.stem, 16) > timeline:
+            switchpoints = {parent: end for parent, end, _ in parse_history(path.read_text())}
+            if switchpoints.get(timeline, 0) < lsn:
+                log(f"removing {path.name}, which forks before timeline={timeline} lsn={lsn}")
+                path.unlink()
+
+
+def patch_recovery(shard: Shard) -> None:
+    run_rewind = Rewind.pg_rewind
+    run_copy = Bootstrap.clone
+    start_server = Postgresql.start
+    get_conninfo = ConfigHandler.primary_conninfo_params
+    run_cycle = Ha.run_cycle
+
+    def replace_data(source: str, operation: Callable[[], Any]) -> bool:
+        """Patroni's source holds the leader lock, but may be a standby that is not promoted."""
+        # Patroni removes the data after a result of False, but only retries after an exception.
+        shard.mark_incomplete(source)
+        has_succeeded: bool = operation()
+        if has_succeeded:
+            shard.mark_unreplayed()
+        return has_succeeded
+
+    def recover_and_rewind(rewind: Any, source: dict[str, Any]) -> Any:
+        """pg_rewind's own crash recovery fails on a standby."""
+        if not rewind._postgresql.controldata()["Database cluster state"].startswith("shut down"):
+            rewind.ensure_clean_shutdown()
+        return run_rewind(rewind, source)
+
+    def run_marked_rewind(rewind: Any, source: dict[str, Any]) -> bool:
+        names = {shard.format_address(name): name for name in shard.peers}
+        name = names["{host}:{port}".format(**source)]
+        return replace_data(name, lambda: recover_and_rewind(rewind, source))
+
+    def run_marked_copy(bootstrap: Any, source: Any) -> bool:
+        return replace_data(source.name, lambda: run_copy(bootstrap, source))
+
+    def start_complete_server(server: Any, *arguments: Any, **options: Any) -> Any:
+        """Patroni would start a half-rewound directory."""
+        if shard.incomplete_marker.exists():
+            return False
+        remove_unreachable_timelines(shard, server)
+        return start_server(server, *arguments, **options)
+
+    def get_marked_conninfo(*arguments: Any) -> Any:
+        """A marker bounds this node's commits, so it streams under a name that is not counted."""
+        conninfo = get_conninfo(*arguments)
+        if conninfo and shard.unreplayed_marker.exists():
+            conninfo["application_name"] = f"{shard.name}-unreplayed"
+        return conninfo
+
+    def run_cycle_after_unmarking(election: Any) -> Any:
+        """The removal is durable before the cycle, in the same thread, acts on it."""
+        if shard.unreplayed_marker.exists() and shard.read_state(shard.name):
+            shard.remove_marker(shard.unreplayed_marker)
+        return run_cycle(election)
+
+    # The previous process may have ended between a removal and its flush.
+    shard.flush_directory()
+    # A crashed primary recovers as a standby, which writes no WAL, not in single-user mode.
+    Ha._handle_crash_recovery = lambda _: None
+    Ha.run_cycle = run_cycle_after_unmarking
+    Rewind.pg_rewind = run_marked_rewind
+    Bootstrap.clone = run_marked_copy
+    Postgresql.start = start_complete_server
+    ConfigHandler.primary_conninfo_params = get_marked_conninfo
