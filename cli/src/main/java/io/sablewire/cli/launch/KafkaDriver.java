@@ -63,7 +63,8 @@ public record KafkaDriver(NodeContext context) implements RoleDriver {
       formatStorage(configFile, isBootstrap);
     }
     return Commands.concatenate(
-        context.createJavaCommand("kafka.Kafka", 1024), List.of(configFile.toString()));
+        context.createJavaCommand(KafkaBroker.class.getName(), 1024),
+        List.of(configFile.toString()));
   }
 
   @Override
