@@ -77,9 +77,8 @@ public final class FrameCache implements AutoCloseable {
     }
   }
 
-  /** Publishes and stores the frames that follow {@code position}. */
-  public void appendFrames(long position, List<byte[]> frames) {
-    publishFrames(position, frames);
+  /** Stores the published frames that follow {@code position}. */
+  public void storeFrames(long position, List<byte[]> frames) {
     try (WriteBatch writes = new WriteBatch()) {
       for (int i = 0; i < frames.size(); i++) {
         writes.put(Longs.toByteArray(position + i + 1), frames.get(i));

@@ -86,9 +86,13 @@ public final class Replicator {
     }
     if (!poll.frames().isEmpty()) {
       // Frames are committed, so children get them before this node has applied them.
-      frameCache.appendFrames(cursor.position(), poll.frames());
+      frameCache.publishFrames(cursor.position(), poll.frames());
       applyStartNanos = System.nanoTime();
-      store.applyFrames(poll.frames(), this::handleAppliedFrame);
+      try {
+        store.applyFrames(poll.frames(), this::handleAppliedFrame);
+      } finally {
+        frameCache.storeFrames(cursor.position(), poll.frames());
+      }
       backoff.reset();
     }
     if (barrier != null && barrier.checkReady(store.getCursor().position(), status.isLagging())) {
