@@ -38,8 +38,8 @@ the witness has left the old primary, which therefore cannot commit. That is wha
   owner, and is used instead. This was not reproduced.
 - `failsafe_mode` deadlocked the old-disk test. A candidate that the guard refused had held the lock
   for a few seconds and removed the absent primary from the failsafe list. When the primary
-  returned, it was the most advanced node and was barred from the election. The mode is off; the
-  cost is that writes stop when etcd loses its quorum.
+  returned, it was the most advanced node and was barred from the election. The mode is off; see
+  "Stalls of etcd and of the host" for what replaces it.
 - Patroni's election compares LSNs without timelines, so a diverged former primary with a higher LSN
   would block the nodes of the newer timeline. Found by reading; the guard hides such a node from
   the election, and a test builds the case.
@@ -106,6 +106,38 @@ was promoted without the saved edits. One old disk was enough.
   before a cycle, and the promotion check does before it allows.
 - **Open, found by reading.** If a promoted node fails before any other has seen its timeline, and a demoted primary is then promoted,
   both choose the same timeline id. The first node is copied again once its replay is stuck, but until then its position is not comparable.
+
+## Stalls of etcd and of the host
+
+In one of four full-size benchmark runs, writes stopped for about 5 s with no fault injected, on a machine with disk stalls of about
+1.5 s. Its logs are lost, so the cause is unproven. To see what a stall costs, four clients wrote through the API every 20 ms to
+`local up --small --standbys 2` on six cores, with the data in memory, while processes got SIGSTOP and SIGCONT. The figure is the longest
+gap between saves in seconds, for two runs; P marks a promotion. "Before" is 6372d6a.
+
+| Stall, s | All etcd, before | After | etcd leader, before | After | All database and etcd, before | After |
+| --- | --- | --- | --- | --- | --- | --- |
+| 0.5 | 0.03, 0.04 | 0.03, 0.04 | 0.03, 0.03 | 0.03, 0.03 | 0.53, 0.51 | 0.51, 0.52 |
+| 1 | 0.03, 0.03 | 0.04, 0.03 | 0.03, 0.02 | 0.03, 0.03 | 1.03, 1.03 | 1.02, 1.01 |
+| 1.5 | 0.04, 0.03 | 0.03, 0.03 | 0.03, 0.03 | 0.03, 0.02 | 1.53, 1.52 | 1.52, 1.53 |
+| 2 | **1.07**, 0.03 | 0.03, 0.04 | 0.03, 0.03 | 0.03, 0.03 | 2.02, 2.04 | 2.03, 2.02 |
+| 3 | 0.04, **1.06** | 0.03, 0.03 | 0.03, **0.75** | 0.03, 0.03 | **3.25 P, 3.07 P** | 3.07, 3.05 |
+| 6 | **1.34 P, 1.32 P** | 0.03, 0.03 | 0.04, 0.04 | 0.03, 0.04 | **9.62 P, 13.22 P** | 6.12, 6.10 |
+| 15, one run | | 0.04 | | | | 15.13 |
+
+After the change, no run had a promotion or a restart. Real failover took as long as before: 2.7, 3.3, 2.6 s before and 3.2, 2.6, 2.6 s
+after SIGKILL of the primary; 3.9, 2.9, 3.1 s and 3.4, 2.6, 3.4 s after SIGSTOP.
+
+| Cause | Rows | Change |
+| --- | --- | --- |
+| A standby that saw no leader key left the primary until its next cycle, although the primary had just answered its election request | The gaps of about 1 s | It keeps its upstream. This uses the answers of the election, so a real failover sends no further request |
+| The primary demoted itself when etcd did not answer | All etcd, 6 s | It stays while a standby confirms within 0.5 s that it follows, unless the lock names another node |
+| The watcher stopped a primary after a freeze of 2.5 s, in case it was deposed | All, 3 and 6 s | Removed. A deposed primary cannot commit, clients choose the highest timeline, and Patroni's next cycle or the watcher stops it |
+
+The changes were measured together; the rows follow from the logs' counts of restarts and removed upstreams.
+A longer `ttl` would lengthen every failover. `failsafe_mode` needs every member to answer, and deadlocked as described above.
+
+The guess that a stall of 1 to 1.5 s explains the 5 s was not confirmed: it cost no more than its length. A freeze of more than 2.5 s
+did cause a failover, which added up to 7 s.
 
 ## Kafka controllers and etcd
 

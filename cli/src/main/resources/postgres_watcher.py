@@ -15,7 +15,6 @@ from postgres_writeback import run_writeback
 
 WATCH_SECONDS = 0.1
 FREEZE_TIMEOUT_SECONDS = 1
-PRIMARY_FREEZE_TIMEOUT_SECONDS = 2.5
 CYCLE_TIMEOUT_SECONDS = 60
 
 
@@ -112,7 +111,8 @@ def watch_patroni(shard: Shard, patroni_pid: int, heartbeat_pipe: int) -> None:
                    repair_unusable_copy, stop_deposed_primary):
         threading.Thread(target=target, args=(shard,), daemon=True).start()
     threading.Thread(target=run_writeback, args=(shard.data_directory,), daemon=True).start()
-    last_running_time = time.monotonic()
+    # A freeze of the whole machine adds to neither sum.
+    suspended_seconds = 0.0
     # Counts only the time in which both processes ran, from Patroni's first cycle on.
     silent_seconds: float | None = None
     poll_seconds = WATCH_SECONDS * shard.timeout_factor
@@ -121,14 +121,12 @@ def watch_patroni(shard: Shard, patroni_pid: int, heartbeat_pipe: int) -> None:
             if not os.read(heartbeat_pipe, 4096):
                 break
             silent_seconds = 0
-        frozen_seconds = (time.monotonic() - last_running_time) / shard.timeout_factor
-        # After the whole machine was frozen, the leader lock may belong to another node.
-        if shard.is_primary() and frozen_seconds > PRIMARY_FREEZE_TIMEOUT_SECONDS:
-            stop_postgres(shard)
-        if not is_suspended(patroni_pid):
-            last_running_time = time.monotonic()
+        if is_suspended(patroni_pid):
+            suspended_seconds += poll_seconds
+        else:
+            suspended_seconds = 0
             silent_seconds = None if silent_seconds is None else silent_seconds + poll_seconds
-        elif frozen_seconds > FREEZE_TIMEOUT_SECONDS:
+        if suspended_seconds > FREEZE_TIMEOUT_SECONDS * shard.timeout_factor:
             stop_postgres(shard)
         if silent_seconds and silent_seconds > CYCLE_TIMEOUT_SECONDS * shard.timeout_factor:
             log(f"Patroni completed no cycle for {silent_seconds:.0f} s; killing the node")

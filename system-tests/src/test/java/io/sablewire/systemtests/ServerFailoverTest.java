@@ -1,19 +1,21 @@
 package io.sablewire.systemtests;
 
 import static io.sablewire.systemtests.harness.TestCluster.TIMEOUT;
+import static io.sablewire.systemtests.harness.TestShard.DATABASES;
 import static java.util.Comparator.comparingLong;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.sablewire.cli.launch.Commands;
-import io.sablewire.cli.launch.DatabaseDriver;
-import io.sablewire.cli.launch.DatabaseUser;
-import io.sablewire.cli.launch.Installation;
+import io.sablewire.cli.launch.JsonFiles;
 import io.sablewire.systemtests.harness.EditLoad;
 import io.sablewire.systemtests.harness.TestCluster;
 import io.sablewire.systemtests.harness.TestDatabases;
+import io.sablewire.systemtests.harness.TestShard;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.common.Uuid;
@@ -28,10 +30,16 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Fails replicated servers under load. After each test, every saved edit must be served. */
 class ServerFailoverTest {
-  private static final List<String> DATABASES = List.of("database-1", "database-2", "database-3");
+  private static final List<String> COORDINATORS =
+      List.of("coordinator-1", "coordinator-2", "coordinator-3");
+  private static final String QUORUM_SIZE_QUERY =
+      "SELECT count(*) FROM pg_stat_replication WHERE sync_state = 'quorum'";
+  private static final String DISRUPTION_PATTERN =
+      "selected new timeline|shutdown request|\"primary_conninfo\" removed";
 
   @AutoClose private static TestCluster cluster;
   @AutoClose private EditLoad load;
+  private final TestShard shard = new TestShard(cluster);
 
   @BeforeAll
   static void startCluster() {
@@ -57,19 +65,19 @@ class ServerFailoverTest {
 
   @Test
   void promotesStandbyAndCopiesEmptiedPrimaryBack() throws Exception {
-    String oldPrimary = waitForPrimary();
+    String oldPrimary = shard.waitForPrimary();
 
     cluster.killNode(oldPrimary);
     load.waitForMoreSavedEdits();
     cluster.emptyDataDirectory(oldPrimary);
     cluster.startNode(oldPrimary);
 
-    assertThat(waitForPrimary()).isNotEqualTo(oldPrimary);
+    assertThat(shard.waitForPrimary()).isNotEqualTo(oldPrimary);
   }
 
   @Test
   void restartsNodeWhosePostgresOutlivedPatroniAndGuard() throws Exception {
-    String oldPrimary = waitForPrimary();
+    String oldPrimary = shard.waitForPrimary();
     String guardScript = cluster.getContext(oldPrimary).resolveFile("postgres_guard.py").toString();
     long patroniPid = cluster.readFile().findNode(oldPrimary).pid();
     ProcessHandle.allProcesses()
@@ -77,16 +85,16 @@ class ServerFailoverTest {
         .filter(process -> process.info().commandLine().orElse("").contains(guardScript))
         .forEach(ProcessHandle::destroyForcibly);
     cluster.killNode(oldPrimary);
-    await().atMost(TIMEOUT).until(() -> listPrimaries().size() == 2);
+    await().atMost(TIMEOUT).until(() -> shard.listPrimaries().size() == 2);
 
     cluster.startNode(oldPrimary);
 
-    assertThat(waitForPrimary()).isNotEqualTo(oldPrimary);
+    assertThat(shard.waitForPrimary()).isNotEqualTo(oldPrimary);
   }
 
   @Test
   void restartsServerWhoseBackendOutlivedThePostmaster() throws Exception {
-    String standby = listOtherDatabases(waitForPrimary()).getFirst();
+    String standby = shard.listOtherDatabases(shard.waitForPrimary()).getFirst();
     Path pidFile = cluster.getDataDirectory(standby).resolve("postmaster.pid");
     ProcessHandle postmaster =
         ProcessHandle.of(Long.parseLong(Files.readAllLines(pidFile).getFirst())).orElseThrow();
@@ -103,21 +111,21 @@ class ServerFailoverTest {
 
   @Test
   void replacesFrozenPrimaryWhichThenRejoins() throws Exception {
-    String oldPrimary = waitForPrimary();
+    String oldPrimary = shard.waitForPrimary();
 
     cluster.pauseNode(oldPrimary);
-    await().atMost(TIMEOUT).until(() -> !waitForPrimary().equals(oldPrimary));
+    await().atMost(TIMEOUT).until(() -> !shard.waitForPrimary().equals(oldPrimary));
     load.waitForMoreSavedEdits();
     cluster.resumeNode(oldPrimary);
     cluster.startNode(oldPrimary);
 
-    assertThat(waitForPrimary()).isNotEqualTo(oldPrimary);
+    assertThat(shard.waitForPrimary()).isNotEqualTo(oldPrimary);
   }
 
   @Test
   void refusesPromotionWhileOnlyNodesWithoutSavedEditsRun() throws Exception {
-    String primary = waitForPrimary();
-    List<String> standbys = listOtherDatabases(primary);
+    String primary = shard.waitForPrimary();
+    List<String> standbys = shard.listOtherDatabases(primary);
     String lagging = standbys.getFirst();
     String rolledBack = standbys.getLast();
     cluster.stopNode(lagging);
@@ -128,15 +136,15 @@ class ServerFailoverTest {
     cluster.killNode(primary);
     cluster.killNode(rolledBack);
     cluster.replaceDataDirectory(rolledBack, oldDisk);
-    startUntilPromotionIsRefused(standbys);
+    shard.startUntilPromotionIsRefused(standbys);
 
-    assertThat(listPrimaries()).isEmpty();
+    assertThat(shard.listPrimaries()).isEmpty();
   }
 
   /** Crash recovery outside standby mode would append WAL that the other nodes do not have. */
   @Test
   void replaysWithoutCopyWhenPrimaryReturnsWithOldDiskBeforeElection() throws Exception {
-    String oldPrimary = waitForPrimary();
+    String oldPrimary = shard.waitForPrimary();
     Path oldDisk = cluster.backUpDatabase(oldPrimary);
     Path staleFile = Files.createFile(oldDisk.resolve("stale")).getFileName();
     load.waitForMoreSavedEdits();
@@ -145,19 +153,19 @@ class ServerFailoverTest {
     }
     cluster.replaceDataDirectory(oldPrimary, oldDisk);
     cluster.startNodeWithoutWaiting(oldPrimary);
-    waitUntilTrue(oldPrimary, "SELECT pg_is_in_recovery()");
+    shard.waitUntilTrue(oldPrimary, "SELECT pg_is_in_recovery()");
 
     cluster.startAll();
 
-    waitUntilReplayed(oldPrimary);
+    shard.waitUntilReplayed(oldPrimary);
     assertThat(Files.deleteIfExists(cluster.getDataDirectory(oldPrimary).resolve(staleFile)))
         .isTrue();
   }
 
   @Test
   void electsNewerTimelineOverFormerPrimaryWithHigherLsn() throws Exception {
-    String diverged = waitForPrimary();
-    List<String> standbys = listOtherDatabases(diverged);
+    String diverged = shard.waitForPrimary();
+    List<String> standbys = shard.listOtherDatabases(diverged);
     for (String standby : standbys) {
       cluster.killNode(standby);
     }
@@ -165,25 +173,37 @@ class ServerFailoverTest {
         TestDatabases.formatUrl(cluster.readFile(), diverged),
         "SELECT pg_logical_emit_message(false, '', ''), pg_switch_wal() FROM generate_series(1, 3)");
     cluster.killNode(diverged);
-    startUntilPromotionIsRefused(standbys);
+    shard.startUntilPromotionIsRefused(standbys);
     for (String standby : standbys) {
       Files.createFile(cluster.getContext(standby).resolveFile("force-promotion"));
     }
     load.waitForMoreSavedEdits();
+    String promoted = shard.waitForPrimary();
+    String historyFile =
+        shard.runSql(
+            promoted, "SELECT 'pg_wal/' || max(name) FROM pg_ls_waldir() WHERE name ~ 'history'");
     for (String standby : standbys) {
       cluster.killNode(standby);
       Files.deleteIfExists(cluster.getContext(standby).resolveFile("force-promotion"));
     }
 
+    // As if it had streamed from the new primary, which failed before the rewind.
+    cluster.startNodeWithoutWaiting(diverged);
+    shard.waitUntilTrue(diverged, "SELECT pg_is_in_recovery()");
+    cluster.killNode(diverged);
+    Files.copy(
+        cluster.getDataDirectory(promoted).resolve(historyFile),
+        cluster.getDataDirectory(diverged).resolve(historyFile));
+
     cluster.startAll();
 
-    assertThat(waitForPrimary()).isIn(standbys);
+    assertThat(shard.waitForPrimary()).isIn(standbys);
   }
 
   @Test
   void copiesPrimaryAgainWhenOldDiskNeedsRemovedWal() throws Exception {
-    String primary = waitForPrimary();
-    String standby = listOtherDatabases(primary).getFirst();
+    String primary = shard.waitForPrimary();
+    String standby = shard.listOtherDatabases(primary).getFirst();
     Path oldDisk = cluster.backUpDatabase(standby);
     String url = TestDatabases.formatUrl(cluster.readFile(), primary);
     String oldestWalQuery =
@@ -204,49 +224,77 @@ class ServerFailoverTest {
   /** The others can stream the stuck standby's WAL, and so replay the commits that it cannot. */
   @Test
   void promotesAnotherNodeWhenTheMostAdvancedCannotReplay() throws Exception {
-    String primary = waitForPrimary();
-    String stuck = listOtherDatabases(primary).getFirst();
-    String lagging = listOtherDatabases(primary).getLast();
+    String primary = shard.waitForPrimary();
+    String stuck = shard.listOtherDatabases(primary).getFirst();
+    String lagging = shard.listOtherDatabases(primary).getLast();
     Path oldDisk = cluster.backUpDatabase(primary);
     cluster.killNode(lagging);
     load.waitForMoreSavedEdits();
     cluster.stopNode(stuck);
     int logLength = cluster.readLog(stuck).length();
-    appendOwnWal(stuck);
-    runSql(
+    shard.appendOwnWal(stuck);
+    shard.runSql(
         primary,
         "SET synchronous_commit = local;"
             + " SELECT pg_logical_emit_message(true, '', '') FROM generate_series(1, 1000)");
     cluster.startNodeWithoutWaiting(stuck);
-    waitUntilTrue(stuck, "SELECT pg_last_wal_receive_lsn() > pg_last_wal_replay_lsn()");
+    shard.waitUntilTrue(stuck, "SELECT pg_last_wal_receive_lsn() > pg_last_wal_replay_lsn()");
 
     cluster.killNode(primary);
     cluster.replaceDataDirectory(primary, oldDisk);
     cluster.startAll();
 
-    assertThat(waitForPrimary()).isNotEqualTo(stuck);
+    assertThat(shard.waitForPrimary()).isNotEqualTo(stuck);
     assertThat(cluster.readLog(stuck).substring(logLength))
         .contains("promotion refused", "replay is stuck");
-    waitUntilReplayed(stuck);
+    shard.waitUntilReplayed(stuck);
+  }
+
+  @Test
+  void countsNoUnreplayedStandbyForCommits() throws Exception {
+    String primary = shard.waitForReplicatedPrimary();
+    String standby = shard.listOtherDatabases(primary).getFirst();
+    // No backup started at this checkpoint, so replay never finds the end of one.
+    String label =
+        shard.runSql(
+            primary,
+            """
+            CHECKPOINT;
+            SELECT format(E'START WAL LOCATION: %s (file %s)\\nCHECKPOINT LOCATION: %s',
+              redo_lsn, redo_wal_file, checkpoint_lsn) FROM pg_control_checkpoint()
+            """);
+    shard.waitUntilReplayed(standby);
+    cluster.killNode(standby);
+    Files.writeString(
+        cluster.getDataDirectory(standby).resolve("backup_label"),
+        label + "\nBACKUP METHOD: streamed\n");
+    Path marker = shard.writeMarker(standby, "unreplayed-data", "[1000, 0]");
+
+    cluster.startNodeWithoutWaiting(standby);
+    load.waitForMoreSavedEdits();
+    String lsn = shard.runSql(primary, "SELECT pg_current_wal_flush_lsn()");
+    shard.waitUntilTrue(
+        primary, "SELECT count(*) = 2 FROM pg_stat_replication WHERE flush_lsn >= '" + lsn + "'");
+
+    assertThat(shard.runSql(primary, QUORUM_SIZE_QUERY)).isEqualTo("1");
+    cluster.killNode(standby);
+    Files.delete(marker);
+    cluster.emptyDataDirectory(standby);
   }
 
   @Test
   void copiesPrimaryAgainAfterUnfinishedRewind() throws Exception {
-    String standby = listOtherDatabases(waitForPrimary()).getFirst();
+    String standby = shard.listOtherDatabases(shard.waitForPrimary()).getFirst();
     Path staleFile = Files.createFile(cluster.getDataDirectory(standby).resolve("stale"));
     cluster.killNode(standby);
     int logLength = cluster.readLog(standby).length();
-    Path marker = writeMarker(standby, "incomplete-data", "[1, 0]");
+    Path marker = shard.writeMarker(standby, "incomplete-data", "[1, 0]");
     cluster.startNode(standby);
     assertThat(marker).doesNotExist();
     // The copy streamed under another name until it was replayed, and now counts for commits.
     assertThat(cluster.readLog(standby).substring(logLength))
         .contains("application_name=" + standby + " ");
-    assertThat(
-            runSql(
-                waitForPrimary(),
-                "SELECT count(*) FROM pg_stat_replication WHERE sync_state = 'quorum'"))
-        .isEqualTo("2");
+    assertThat(shard.runSql(shard.waitForPrimary(), QUORUM_SIZE_QUERY)).isEqualTo("2");
     assertThat(staleFile).doesNotExist();
   }
 
@@ -254,21 +302,21 @@ class ServerFailoverTest {
   @ParameterizedTest
   @ValueSource(strings = {"", "incomplete-data", "unreplayed-data"})
   void electsPrimaryAfterRestartWhileOneNodeHasNoUsableData(String marker) throws Exception {
-    String primary = waitForPrimary();
-    String lagging = listOtherDatabases(primary).getFirst();
-    String broken = listOtherDatabases(primary).getLast();
+    String primary = shard.waitForPrimary();
+    String lagging = shard.listOtherDatabases(primary).getFirst();
+    String broken = shard.listOtherDatabases(primary).getLast();
     cluster.killNode(lagging);
     load.waitForMoreSavedEdits();
     cluster.killNode(broken);
     cluster.killNode(primary);
     if (!marker.isEmpty()) {
       // As if the node that it copied had returned with an old disk.
-      writeMarker(broken, marker, "[1000, 0]");
+      shard.writeMarker(broken, marker, "[1000, 0]");
       Files.delete(cluster.getDataDirectory(broken).resolve("global/pg_control"));
       cluster.startNodeWithoutWaiting(broken);
-      startUntilPromotionIsRefused(List.of(primary, lagging));
-      assertThat(listPrimaries()).isEmpty();
-      writeMarker(broken, marker, "[1, 0]");
+      shard.startUntilPromotionIsRefused(List.of(primary, lagging));
+      assertThat(shard.listPrimaries()).isEmpty();
+      shard.writeMarker(broken, marker, "[1, 0]");
     } else {
       cluster.emptyDataDirectory(broken);
     }
@@ -277,22 +325,52 @@ class ServerFailoverTest {
   }
 
   @Test
-  void promotesAgainAfterDemotionWhileOneStandbyIsDown() throws Exception {
-    String primary = waitForPrimary();
-    List<String> coordinators = List.of("coordinator-1", "coordinator-2");
-    cluster.killNode(listOtherDatabases(primary).getFirst());
-    for (String node : coordinators) {
-      cluster.pauseNode(node);
-    }
-    try {
-      await().atMost(TIMEOUT).until(() -> listPrimaries().isEmpty());
-    } finally {
-      for (String node : coordinators) {
-        cluster.resumeNode(node);
-      }
-    }
+  void keepsPrimaryAndSavesEditsWhileCoordinatorsArePaused() throws Throwable {
+    String primary = shard.waitForReplicatedPrimary();
+    long skipCount = shard.countLogLines("not demoting");
+    long disruptionCount = shard.countLogLines(DISRUPTION_PATTERN);
 
-    waitForPrimary();
+    shard.runWhilePaused(
+        COORDINATORS,
+        () -> {
+          await().atMost(TIMEOUT).until(() -> shard.countLogLines("not demoting") > skipCount);
+          load.waitForMoreSavedEdits();
+        });
+    shard.waitUntilLeaderIsFollowed(primary);
+
+    assertThat(shard.countLogLines(DISRUPTION_PATTERN)).isEqualTo(disruptionCount);
+  }
+
+  @Test
+  void keepsPrimaryAfterAllServersWereFrozenForLongerThanTheLockLasts() throws Exception {
+    String primary = shard.waitForReplicatedPrimary();
+    long disruptionCount = shard.countLogLines(DISRUPTION_PATTERN);
+    Path configFile = cluster.getContext(primary).resolveFile("patroni.yml");
+    long factor = JsonFiles.read(configFile, JsonNode.class).at("/guard/timeout_factor").asLong();
+    List<Long> pids = shard.listPids(Commands.concatenate(DATABASES, COORDINATORS));
+
+    Commands.sendSignal("STOP", pids);
+    try {
+      Thread.sleep(Duration.ofSeconds(3 * factor));
+    } finally {
+      Commands.sendSignal("CONT", pids);
+    }
+    shard.waitUntilLeaderIsFollowed(primary);
+
+    assertThat(shard.countLogLines(DISRUPTION_PATTERN)).isEqualTo(disruptionCount);
+  }
+
+  /** The guard stops PostgreSQL under a paused Patroni, which leaves the primary no standby. */
+  @Test
+  void promotesAgainAfterDemotionWhileOneStandbyIsDown() throws Throwable {
+    List<String> standbys = shard.listOtherDatabases(shard.waitForPrimary());
+    cluster.killNode(standbys.getFirst());
+
+    shard.runWhilePaused(
+        List.of("coordinator-1", "coordinator-2", standbys.getLast()),
+        () -> await().atMost(TIMEOUT).until(() -> shard.listPrimaries().isEmpty()));
+
+    shard.waitForPrimary();
     load.waitForMoreSavedEdits();
   }
 
@@ -313,35 +391,6 @@ class ServerFailoverTest {
     await().atMost(TIMEOUT).until(() -> cluster.isNodeReady("coordinator-1"));
   }
 
-  private static String runSql(String node, String sql) throws Exception {
-    return TestDatabases.runSql(TestDatabases.formatUrl(cluster.readFile(), node), sql);
-  }
-
-  /** Ends the recovery of a stopped standby with a checkpoint, on the primary's timeline. */
-  private static void appendOwnWal(String standby) throws Exception {
-    Path directory = cluster.getDataDirectory(standby);
-    Files.delete(directory.resolve("standby.signal"));
-    String postgres = Installation.findPostgresProgram("postgres");
-    Commands.run(
-        Commands.concatenate(
-            DatabaseUser.prepareCommandPrefix(directory, List.of()),
-            List.of(postgres, "--single", "-D", directory.toString(), "postgres")),
-        "");
-  }
-
-  private static void waitUntilReplayed(String standby) throws Exception {
-    String lsn = runSql(waitForPrimary(), "SELECT pg_current_wal_flush_lsn()");
-    waitUntilTrue(standby, "SELECT pg_last_wal_replay_lsn() >= '" + lsn + "'");
-  }
-
-  private static void waitUntilTrue(String node, String query) {
-    await(query).atMost(TIMEOUT).ignoreExceptions().until(() -> runSql(node, query).equals("t"));
-  }
-
-  private static Path writeMarker(String node, String name, String position) throws Exception {
-    return Files.writeString(cluster.getContext(node).resolveFile(name), position);
-  }
-
   private static Uuid findVoterDirectoryId(int nodeId) throws Exception {
     try (Admin admin =
         Admin.create(cluster.readFile().createKafkaOptions().createAdminProperties("test"))) {
@@ -351,39 +400,5 @@ class ServerFailoverTest {
           .orElseThrow()
           .replicaDirectoryId();
     }
-  }
-
-  private static void startUntilPromotionIsRefused(List<String> nodes) throws Exception {
-    long refusalCount = countRefusals();
-    for (String node : nodes) {
-      cluster.startNodeWithoutWaiting(node);
-    }
-    await().atMost(TIMEOUT).until(() -> countRefusals() > refusalCount);
-  }
-
-  private static List<String> listOtherDatabases(String node) {
-    return DATABASES.stream().filter(name -> !name.equals(node)).toList();
-  }
-
-  private static long countRefusals() throws Exception {
-    long count = 0;
-    for (String node : DATABASES) {
-      count +=
-          cluster.readLog(node).lines().filter(line -> line.contains("promotion refused")).count();
-    }
-    return count;
-  }
-
-  private static List<String> listPrimaries() {
-    return DATABASES.stream()
-        .filter(name -> new DatabaseDriver(cluster.getContext(name)).isPrimary())
-        .toList();
-  }
-
-  private static String waitForPrimary() {
-    return await()
-        .atMost(TIMEOUT)
-        .until(ServerFailoverTest::listPrimaries, primaries -> primaries.size() == 1)
-        .getFirst();
   }
 }

@@ -1,0 +1,130 @@
+package io.sablewire.systemtests.harness;
+
+import static io.sablewire.systemtests.harness.TestCluster.TIMEOUT;
+import static org.awaitility.Awaitility.await;
+
+import io.sablewire.cli.launch.Commands;
+import io.sablewire.cli.launch.DatabaseDriver;
+import io.sablewire.cli.launch.DatabaseUser;
+import io.sablewire.cli.launch.Installation;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.function.Executable;
+
+/** Observes and disturbs the three database nodes of a cluster with one shard. */
+public record TestShard(TestCluster cluster) {
+  public static final List<String> DATABASES = List.of("database-1", "database-2", "database-3");
+
+  public String runSql(String node, String sql) throws Exception {
+    return TestDatabases.runSql(TestDatabases.formatUrl(cluster.readFile(), node), sql);
+  }
+
+  /** Ends the recovery of a stopped standby with a checkpoint, on the primary's timeline. */
+  public void appendOwnWal(String standby) throws Exception {
+    Path directory = cluster.getDataDirectory(standby);
+    Files.delete(directory.resolve("standby.signal"));
+    String postgres = Installation.findPostgresProgram("postgres");
+    Commands.run(
+        Commands.concatenate(
+            DatabaseUser.prepareCommandPrefix(directory, List.of()),
+            List.of(postgres, "--single", "-D", directory.toString(), "postgres")),
+        "");
+  }
+
+  public void waitUntilReplayed(String standby) throws Exception {
+    String lsn = runSql(waitForPrimary(), "SELECT pg_current_wal_flush_lsn()");
+    waitUntilTrue(standby, "SELECT pg_last_wal_replay_lsn() >= '" + lsn + "'");
+  }
+
+  /** A former primary is ready before its rewind, which restarts it. */
+  public String waitForReplicatedPrimary() throws Exception {
+    String primary = waitForPrimary();
+    for (String standby : listOtherDatabases(primary)) {
+      waitUntilReplayed(standby);
+    }
+    return primary;
+  }
+
+  public void waitUntilTrue(String node, String query) {
+    await(query).atMost(TIMEOUT).ignoreExceptions().until(() -> runSql(node, query).equals("t"));
+  }
+
+  public Path writeMarker(String node, String name, String position) throws Exception {
+    return Files.writeString(cluster.getContext(node).resolveFile(name), position);
+  }
+
+  public void startUntilPromotionIsRefused(List<String> nodes) throws Exception {
+    long refusalCount = countLogLines("promotion refused");
+    for (String node : nodes) {
+      cluster.startNodeWithoutWaiting(node);
+    }
+    await().atMost(TIMEOUT).until(() -> countLogLines("promotion refused") > refusalCount);
+  }
+
+  public List<String> listOtherDatabases(String node) {
+    return DATABASES.stream().filter(name -> !name.equals(node)).toList();
+  }
+
+  public long countLogLines(String pattern) throws Exception {
+    long count = 0;
+    for (String node : DATABASES) {
+      count += cluster.readLog(node).lines().filter(Pattern.compile(pattern).asPredicate()).count();
+    }
+    return count;
+  }
+
+  /**
+   * Returns after two further cycles in which each standby found {@code leader} holding the lock.
+   */
+  public void waitUntilLeaderIsFollowed(String leader) throws Exception {
+    for (String standby : listOtherDatabases(leader)) {
+      String pattern =
+          Pattern.quote("(" + standby + "), a secondary, and following a leader (" + leader + ")");
+      long cycleCount = countLogLines(pattern);
+      await().atMost(TIMEOUT).until(() -> countLogLines(pattern) >= cycleCount + 2);
+    }
+  }
+
+  public void runWhilePaused(List<String> nodes, Executable action) throws Throwable {
+    try {
+      for (String node : nodes) {
+        cluster.pauseNode(node);
+      }
+      action.execute();
+    } finally {
+      for (String node : nodes) {
+        cluster.resumeNode(node);
+      }
+    }
+  }
+
+  /** Returns the pids of the processes that name a node's directory, and of their children. */
+  public List<Long> listPids(List<String> nodes) {
+    List<String> directories =
+        nodes.stream().map(node -> cluster.getContext(node).getDirectory() + "/").toList();
+    return ProcessHandle.allProcesses()
+        .filter(
+            process ->
+                directories.stream().anyMatch(process.info().commandLine().orElse("")::contains))
+        .flatMap(process -> Stream.concat(Stream.of(process), process.children()))
+        .map(ProcessHandle::pid)
+        .distinct()
+        .toList();
+  }
+
+  public List<String> listPrimaries() {
+    return DATABASES.stream()
+        .filter(name -> new DatabaseDriver(cluster.getContext(name)).isPrimary())
+        .toList();
+  }
+
+  public String waitForPrimary() {
+    return await()
+        .atMost(TIMEOUT)
+        .until(this::listPrimaries, primaries -> primaries.size() == 1)
+        .getFirst();
+  }
+}
