@@ -139,6 +139,10 @@ A longer `ttl` would lengthen every failover. `failsafe_mode` needs every member
 The guess that a stall of 1 to 1.5 s explains the 5 s was not confirmed: it cost no more than its length. A freeze of more than 2.5 s
 did cause a failover, which added up to 7 s.
 
+Both sets of changes were checked on 9695a17, with the data in memory. The history checker found no violation with database faults:
+seed 1250 (6 faults, four cores, tripled timeouts) and seed 1251 (15 faults, `--small`, six cores). Three primaries killed in
+`bench fault --small --rate=3000` delayed no change by more than 4.0 s. No run had separate machines or a network partition.
+
 ## Kafka controllers and etcd
 
 Neither can tell that its disk is an old copy. At every start the launcher therefore discards the
