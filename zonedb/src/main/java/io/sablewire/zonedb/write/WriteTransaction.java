@@ -208,8 +208,9 @@ public final class WriteTransaction implements AutoCloseable {
     for (int i = 0; i < names.size() && !results.isTruncated; i++) {
       ZoneRow row = rows.storedZones.get(names.get(i).zoneId());
       DnsName name = names.get(i).name();
+      // A name that has rows is in no segment.
       if (row != null
-          && !SegmentStore.isPacked(row.zone().generation())
+          && !(SegmentStore.isPacked(row.zone().generation()) && results.rrsetsByQuery.get(i).isEmpty())
           && unescapedDomains.contains(row.zone().domain())
           && name.isWithin(row.zone().domain())) {
         rows.storedNames.put(
