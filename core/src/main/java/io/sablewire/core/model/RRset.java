@@ -72,14 +72,29 @@ public record RRset(int type, int ttl, Bytes encodedRdata) {
     return (encoded[offset] & 0xff) << 8 | (encoded[offset + 1] & 0xff);
   }
 
+  /** Receives one record's RDATA, which it must not modify, and returns whether to continue. */
+  @FunctionalInterface
+  public interface RdataVisitor {
+    boolean visitRdata(byte[] bytes, int start, int end);
+  }
+
+  /** Visits the records in order without copying them. Returns false if the visitor stopped. */
+  public boolean visitRecords(RdataVisitor visitor) {
+    byte[] encoded = encodedRdata.array();
+    for (int end = 0; end < encoded.length; ) {
+      int start = end + 2;
+      end = start + readLength(encoded, end);
+      if (!visitor.visitRdata(encoded, start, end)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   /** Returns each record's RDATA. */
   public List<Bytes> rdata() {
     List<Bytes> records = new ArrayList<>(1);
-    for (int offset = 0; offset < encodedRdata.length(); ) {
-      int end = offset + 2 + readLength(encodedRdata.array(), offset);
-      records.add(encodedRdata.slice(offset + 2, end));
-      offset = end;
-    }
+    visitRecords((_, start, end) -> records.add(encodedRdata.slice(start, end)));
     return records;
   }
 }

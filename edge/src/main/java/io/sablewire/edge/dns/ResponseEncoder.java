@@ -87,26 +87,30 @@ final class ResponseEncoder {
   /** Writes the whole RRset, or returns false and leaves the message as it was. */
   private boolean writeEntry(Response.Entry entry, int maxBytes) {
     int entryStart = buffer.position();
-    int type = entry.rrset().type();
-    int recordCount = 0;
-    // RRset.rdata would copy every record, although few of a large RRset fit a datagram.
-    byte[] records = entry.rrset().encodedRdata().array();
-    for (int end = 0; end < records.length; ) {
-      int start = end + Character.BYTES;
-      end = start + Chars.fromBytes(records[end], records[end + 1]);
-      writeName(entry.owner(), 0);
-      buffer.putChar((char) type).putChar((char) DClass.IN).putInt(entry.ttl()).putChar((char) 0);
-      int rdataStart = buffer.position();
-      writeRdata(type, records, start, end);
-      buffer.putChar(rdataStart - Character.BYTES, (char) (buffer.position() - rdataStart));
-      if (buffer.position() > maxBytes) {
-        buffer.position(entryStart);
-        return false;
-      }
-      recordCount++;
+    int previousCount = recordCounts[entry.section()];
+    boolean fits =
+        entry
+            .rrset()
+            .visitRecords(
+                (records, start, end) -> {
+                  writeRecord(entry, records, start, end);
+                  return buffer.position() <= maxBytes;
+                });
+    if (!fits) {
+      buffer.position(entryStart);
+      recordCounts[entry.section()] = previousCount;
     }
-    recordCounts[entry.section()] += recordCount;
-    return true;
+    return fits;
+  }
+
+  private void writeRecord(Response.Entry entry, byte[] records, int start, int end) {
+    int type = entry.rrset().type();
+    writeName(entry.owner(), 0);
+    buffer.putChar((char) type).putChar((char) DClass.IN).putInt(entry.ttl()).putChar((char) 0);
+    int rdataStart = buffer.position();
+    writeRdata(type, records, start, end);
+    buffer.putChar(rdataStart - Character.BYTES, (char) (buffer.position() - rdataStart));
+    recordCounts[entry.section()]++;
   }
 
   /** Compresses names only in types of RFC 1035, as RFC 3597 section 4 requires. */
