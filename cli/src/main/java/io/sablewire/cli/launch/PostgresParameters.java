@@ -38,8 +38,10 @@ final class PostgresParameters {
     parameters.put("backend_flush_after", "256kB");
     parameters.put("autovacuum_naptime", "10s");
     // After a checkpoint, vacuum logs every page that it marks, and commits wait behind that WAL.
-    // This limit allows about 20 MB/s. See journal/giant-zones.md.
+    // A page that is already dirty costs only its hits. These two allow 20 to 35 MB/s, which the
+    // standbys can follow. See journal/disk-stalls.md.
     parameters.put("autovacuum_vacuum_cost_limit", 200);
+    parameters.put("vacuum_cost_page_hit", 10);
     parameters.put("log_checkpoints", "off");
     // A client on a failed machine must not keep its row locks.
     parameters.put("tcp_keepalives_idle", 2 * factor);

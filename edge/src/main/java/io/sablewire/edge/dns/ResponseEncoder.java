@@ -1,6 +1,5 @@
 package io.sablewire.edge.dns;
 
-import com.google.common.primitives.Chars;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.xbill.DNS.DClass;

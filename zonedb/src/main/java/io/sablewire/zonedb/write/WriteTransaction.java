@@ -210,7 +210,8 @@ public final class WriteTransaction implements AutoCloseable {
       DnsName name = names.get(i).name();
       // A name that has rows is in no segment.
       if (row != null
-          && !(SegmentStore.isPacked(row.zone().generation()) && results.rrsetsByQuery.get(i).isEmpty())
+          && !(SegmentStore.isPacked(row.zone().generation())
+              && results.rrsetsByQuery.get(i).isEmpty())
           && unescapedDomains.contains(row.zone().domain())
           && name.isWithin(row.zone().domain())) {
         rows.storedNames.put(
