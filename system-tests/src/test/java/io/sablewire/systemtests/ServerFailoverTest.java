@@ -122,6 +122,32 @@ class ServerFailoverTest {
     assertThat(shard.waitForPrimary()).isNotEqualTo(oldPrimary);
   }
 
+  /** The other nodes would rewind to the resumed primary if it took the free lock. */
+  @Test
+  void demotesFrozenPrimaryThatResumesWhileItsSuccessorIsDown() throws Exception {
+    String oldPrimary = shard.waitForReplicatedPrimary();
+    List<String> standbys = shard.listOtherDatabases(oldPrimary);
+    List<Long> pids = shard.listPids(List.of(oldPrimary));
+    long refusalCount;
+
+    Commands.sendSignal("STOP", pids);
+    try {
+      await().atMost(TIMEOUT).until(() -> !shard.waitForPrimary().equals(oldPrimary));
+      load.waitForMoreSavedEdits();
+      for (String standby : standbys) {
+        cluster.killNode(standby);
+      }
+      refusalCount = shard.countLogLines("promotion refused");
+      // Longer than the leader lock's time to live.
+      Thread.sleep(Duration.ofSeconds(3 * readTimeoutFactor()));
+    } finally {
+      Commands.sendSignal("CONT", pids);
+    }
+
+    await().atMost(TIMEOUT).until(() -> shard.countLogLines("promotion refused") > refusalCount);
+    assertThat(shard.listPrimaries()).isEmpty();
+  }
+
   @Test
   void refusesPromotionWhileOnlyNodesWithoutSavedEditsRun() throws Exception {
     String primary = shard.waitForPrimary();
@@ -345,13 +371,11 @@ class ServerFailoverTest {
   void keepsPrimaryAfterAllServersWereFrozenForLongerThanTheLockLasts() throws Exception {
     String primary = shard.waitForReplicatedPrimary();
     long disruptionCount = shard.countLogLines(DISRUPTION_PATTERN);
-    Path configFile = cluster.getContext(primary).resolveFile("patroni.yml");
-    long factor = JsonFiles.read(configFile, JsonNode.class).at("/guard/timeout_factor").asLong();
     List<Long> pids = shard.listPids(Commands.concatenate(DATABASES, COORDINATORS));
 
     Commands.sendSignal("STOP", pids);
     try {
-      Thread.sleep(Duration.ofSeconds(3 * factor));
+      Thread.sleep(Duration.ofSeconds(3 * readTimeoutFactor()));
     } finally {
       Commands.sendSignal("CONT", pids);
     }
@@ -389,6 +413,11 @@ class ServerFailoverTest {
     cluster.killNode("coordinator-2");
     load.waitForMoreSavedEdits();
     await().atMost(TIMEOUT).until(() -> cluster.isNodeReady("coordinator-1"));
+  }
+
+  private static long readTimeoutFactor() throws Exception {
+    Path configFile = cluster.getContext(DATABASES.getFirst()).resolveFile("patroni.yml");
+    return JsonFiles.read(configFile, JsonNode.class).at("/guard/timeout_factor").asLong();
   }
 
   private static Uuid findVoterDirectoryId(int nodeId) throws Exception {
