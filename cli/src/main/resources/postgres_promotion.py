@@ -14,6 +14,7 @@ import psycopg2
 from postgres_shard import POLL_SECONDS, Position, ServerState, Shard, log
 
 PROMOTION_TIMEOUT_SECONDS = 5
+WAL_PAGE_BYTES = 8192
 
 Peer = ServerState | Position | None
 """A peer's state; or, if it has no usable data, its discarded position; or no answer."""
@@ -37,11 +38,18 @@ def is_promotion_safe(address: str, own: ServerState, peers: list[Peer]) -> bool
     return compared_count == len(peers)
 
 
-def has_replayed_all(shard: Shard, own: ServerState) -> bool:
+def has_replayed_all(shard: Shard, own: ServerState, peers: list[Peer]) -> bool:
     """Returns whether replay has reached own.position, or only a partial record is left."""
     timeline, lsn = own.position
     if not own.covers_all_wal or own.replayed_lsn == lsn:
         return own.covers_all_wal
+    # pg_waldump reports a damaged record like a partial one. A primary splits a record only at a
+    # page boundary, and no peer can have replayed a record that is partial here.
+    if lsn % WAL_PAGE_BYTES or any(
+            isinstance(peer, ServerState) and peer.position <= own.position
+            and (peer.position[0], peer.replayed_lsn) > (timeline, own.replayed_lsn)
+            for peer in peers):
+        return False
     # A stuck replay also waits for WAL, so only the WAL itself tells the two apart.
     start, end = ("%X/%X" % divmod(value, 1 << 32) for value in (own.replayed_lsn, lsn))
     result = subprocess.run(
@@ -90,7 +98,7 @@ def check_promotion(shard: Shard) -> bool:
         peers = list(states.values())
         own = shard.read_state(shard.name)
         if own and is_promotion_safe(shard.format_address(shard.name), own, peers):
-            if has_replayed_all(shard, own):
+            if has_replayed_all(shard, own, peers):
                 shard.remove_marker(shard.unreplayed_marker)
                 log(f"promotion allowed: own={own} peers={peers}")
                 return True
