@@ -24,6 +24,7 @@ record PatroniConfig(NodeContext context) {
           "postgres_recovery.py",
           "postgres_repair.py",
           "postgres_shard.py",
+          "postgres_timeline.py",
           "postgres_watcher.py",
           "postgres_writeback.py");
 
