@@ -19,7 +19,7 @@ public record Cluster(
     List<Node> nodes) {
   public static final String FILE_NAME = "cluster.json";
 
-  /** The addresses that a node's role does not have are null. */
+  /** The members that a node's role does not have are null. */
   public record Node(
       String name,
       String role,
@@ -27,7 +27,8 @@ public record Cluster(
       String dataDirectory,
       String adminUrl,
       String dnsAddress,
-      @Nullable String dnsUpdateAddress) {}
+      @Nullable String dnsUpdateAddress,
+      @Nullable Integer shard) {}
 
   public static Cluster readFile(Path directory) throws IOException {
     return JsonMapper.builder()

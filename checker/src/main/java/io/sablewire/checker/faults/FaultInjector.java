@@ -21,12 +21,14 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.ExecutionException;
 
 /** Injects one fault at a time, and waits for recovery before the next. */
 public final class FaultInjector {
   private static final Duration INTERVAL = Duration.ofSeconds(2);
+  private static final Duration MAX_LEADER_LOCK_TTL = Duration.ofSeconds(6);
 
   private record Target(FaultKind kind, String role) {}
 
@@ -83,7 +85,7 @@ public final class FaultInjector {
   /** A node's data can be destroyed only while other nodes have it. */
   private static int getMinNodeCount(FaultKind kind, String role) {
     return switch (kind) {
-      case EMPTY_DISK, OLD_DISK, LAGGING_STANDBY -> 3;
+      case EMPTY_DISK, OLD_DISK, LAGGING_STANDBY, STALE_PRIMARY -> 3;
       case RETENTION -> role.equals("edge") ? 3 : 1;
       case KILL,
           PAUSE,
@@ -106,7 +108,8 @@ public final class FaultInjector {
       throws IOException, SQLException, ExecutionException, InterruptedException {
     List<Node> candidates = listCandidates(target);
     List<String> primaries = target.role().equals("database") ? nodes.listPrimaries() : List.of();
-    boolean isPrimary = !primaries.isEmpty() && random.nextInt(3) > 0;
+    boolean isPrimary =
+        !primaries.isEmpty() && (random.nextInt(3) > 0 || target.kind() == FaultKind.STALE_PRIMARY);
     Node node =
         pickElement(
             random,
@@ -173,6 +176,11 @@ public final class FaultInjector {
         }
       }
       case LAGGING_STANDBY -> dataFaults.pauseReplay(random, downtime);
+      case STALE_PRIMARY -> {
+        pauseNodes(List.of(node), downtime, () -> killPeersAfterFailover(node));
+        Thread.sleep(INTERVAL);
+        nodes.runLocalCommand("up");
+      }
       case RETENTION -> expireLog(node, downtime);
       case UNREADABLE_EVENT -> dataFaults.publishUnreadableEvents(random);
       case FAILING_BUILD -> dataFaults.failBuilds(downtime);
@@ -193,6 +201,24 @@ public final class FaultInjector {
     } finally {
       LocalNodes.sendSignal("CONT", processes);
     }
+  }
+
+  /** Lets the successor of {@code oldPrimary} commit, and returns after its lock has expired. */
+  private boolean killPeersAfterFailover(Node oldPrimary) throws IOException, InterruptedException {
+    List<Node> peers =
+        nodes.findNodes(oldPrimary.role()).stream()
+            .filter(peer -> !peer.name().equals(oldPrimary.name()))
+            .filter(peer -> Objects.equals(peer.shard(), oldPrimary.shard()))
+            .toList();
+    List<String> peerNames = peers.stream().map(Node::name).toList();
+    Retries.waitUntil(
+        "a primary among nodes=" + peerNames,
+        Retries.RECOVERY_TIMEOUT,
+        () -> !Collections.disjoint(nodes.listPrimaries(), peerNames));
+    Thread.sleep(INTERVAL);
+    nodes.killNodes(peers);
+    Thread.sleep(MAX_LEADER_LOCK_TTL.plus(INTERVAL));
+    return true;
   }
 
   private static Path resolveCopy(Node node) {

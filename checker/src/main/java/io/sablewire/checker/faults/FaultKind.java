@@ -11,6 +11,8 @@ public enum FaultKind {
   KILL_ROLE("api", "builder", "edge", "log", "database", "coordinator"),
   ROLLING_RESTART("api", "builder", "edge", "log", "database"),
   LAGGING_STANDBY("database"),
+  /** A paused primary resumes after it was replaced, while the other two nodes are down. */
+  STALE_PRIMARY("database"),
   /** Deletes the log that the role consumes while it is not consuming. */
   RETENTION("builder", "edge"),
   UNREADABLE_EVENT("builder"),

@@ -98,6 +98,12 @@ public record LocalNodes(Path directory) {
     if (Files.exists(postmasterFile)) {
       processIds.add(Long.parseLong(Files.readAllLines(postmasterFile).getFirst()));
     }
+    // So is the guard's watcher, which would stop the PostgreSQL of a paused node.
+    String guardScript =
+        Path.of(node.dataDirectory()).resolveSibling("postgres_guard.py") + " run ";
+    ProcessHandle.allProcesses()
+        .filter(process -> process.info().commandLine().orElse("").contains(guardScript))
+        .forEach(process -> processIds.add(process.pid()));
     return processIds.stream()
         .flatMap(processId -> ProcessHandle.of(processId).stream())
         .flatMap(process -> Stream.concat(Stream.of(process), process.descendants()))
