@@ -19,12 +19,13 @@ from postgres_shard import Shard, log
 def remove_unreachable_timelines(shard: Shard, server: Any) -> None:
     """PostgreSQL does not start if it has replayed past the fork of a timeline that it knows."""
     _, timeline, lsn = Rewind(server)._get_local_timeline_lsn_from_controldata()
-    for path in shard.data_directory.glob("pg_wal/*.history"):
-        if lsn is not None and int(path.stem, 16) > timeline:
-            switchpoints = {parent: end for parent, end, _ in parse_history(path.read_text())}
-            if switchpoints.get(timeline, 0) < lsn:
-                log(f"removing {path.name}, which forks before timeline={timeline} lsn={lsn}")
-                path.unlink()
+    for path in sorted(shard.data_directory.glob("pg_wal/*.history"), reverse=True):
+        switchpoints = {parent: end for parent, end, _ in parse_history(path.read_text())}
+        # PostgreSQL reads only the newest file, but finds it only if none before it is missing.
+        if lsn is None or int(path.stem, 16) <= timeline or switchpoints.get(timeline, 0) >= lsn:
+            return
+        log(f"removing {path.name}, which forks before timeline={timeline} lsn={lsn}")
+        path.unlink()
 
 
 def patch_recovery(shard: Shard) -> None:

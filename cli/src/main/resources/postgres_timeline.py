@@ -9,22 +9,24 @@ from typing import Any
 from etcd import EtcdKeyNotFound
 from patroni.ha import Ha
 from patroni.postgresql import Postgresql
+from patroni.postgresql.misc import fsync_dir
 from postgres_shard import Shard, log
 
 LAST_TIMELINE_KEY = "last-timeline"
 
 
-def reserve_timeline(store: Any, known_timeline: int) -> int:
-    """Raises if another member reserves one at the same time."""
-    path = store.client_path(LAST_TIMELINE_KEY)
+def read_last_timeline(store: Any) -> int:
     try:
-        reserved = store.retry(store._client.read, path, quorum=True).value
-        condition = {"prevValue": reserved}
+        path = store.client_path(LAST_TIMELINE_KEY)
+        return int(store.retry(store._client.read, path, quorum=True).value)
     except EtcdKeyNotFound:
-        reserved, condition = 0, {"prevExist": False}
-    timeline = max(int(reserved), known_timeline) + 1
-    store.retry(store._client.write, path, timeline, **condition)
-    return timeline
+        return 0
+
+
+def reserve_timeline(store: Any, last_timeline: int, timeline: int) -> None:
+    """Raises if another member has reserved a timeline after last_timeline."""
+    condition = {"prevValue": last_timeline} if last_timeline else {"prevExist": False}
+    store.retry(store._client.write, store.client_path(LAST_TIMELINE_KEY), timeline, **condition)
 
 
 def patch_timeline_selection(shard: Shard) -> None:
@@ -38,15 +40,19 @@ def patch_timeline_selection(shard: Shard) -> None:
         create_election(election, patroni)
 
     def check_and_reserve(server: Any) -> bool:
+        # Read first, so that another promotion during or after the check makes this one fail.
+        last_timeline = read_last_timeline(store)
         if not run_promotion_check(server):
             return False
         wal_directory = shard.data_directory / "pg_wal"
         own_timeline = server.get_replica_timeline()
         known_timelines = [int(path.stem, 16) for path in wal_directory.glob("*.history")]
-        timeline = reserve_timeline(store, max([own_timeline, *known_timelines]))
+        timeline = max(last_timeline, own_timeline, *known_timelines) + 1
+        reserve_timeline(store, last_timeline, timeline)
         # An empty history file is the parent of no timeline, so no server follows it.
         for skipped in range(own_timeline + 1, timeline):
             (wal_directory / f"{skipped:08X}.history").touch()
+        fsync_dir(wal_directory)
         log(f"reserved timeline={timeline}")
         return True
 
