@@ -1,8 +1,6 @@
 package io.sablewire.edge.replica;
 
-import com.google.common.collect.Comparators;
 import com.google.common.collect.EnumMultiset;
-import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
 import io.sablewire.core.keys.KeyRange;
 import io.sablewire.core.model.DnsName;
@@ -17,7 +15,6 @@ import io.sablewire.store.format.StoreCodec;
 import io.sablewire.store.proto.LogFormat.Batch;
 import io.sablewire.store.proto.LogFormat.State;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,7 +29,6 @@ import org.slf4j.LoggerFactory;
  */
 final class BatchGroup {
   private static final Logger LOG = LoggerFactory.getLogger(BatchGroup.class);
-  private static final int MIN_DIVIDED_MUTATIONS = 1024;
 
   final WriteBatch writes;
   final Map<DnsName, DomainState> acceptedStates = new HashMap<>();
@@ -40,11 +36,6 @@ final class BatchGroup {
   final Multiset<ScopeKind> newBuilds = EnumMultiset.create(ScopeKind.class);
   int rejectedCount;
   int malformedCount;
-
-  /** The mutations that are not in {@link #writes}, and must be written before them. */
-  List<List<Mutation>> slices = List.of();
-
-  private int maxSliceCount = 1;
 
   private final List<List<Mutation>> batchMutations = new ArrayList<>();
   private final List<Mutation> cachedKeyMutations = new ArrayList<>();
@@ -67,9 +58,7 @@ final class BatchGroup {
     this.writes = writes;
   }
 
-  /** The mutations of a lone batch are divided into at most {@code threadCount} slices. */
-  void addBatches(List<Batch> messages, int threadCount) {
-    maxSliceCount = messages.size() == 1 ? threadCount : 1;
+  void addBatches(List<Batch> messages) {
     for (Batch message : messages) {
       try {
         addBatch(message);
@@ -110,12 +99,12 @@ final class BatchGroup {
       if (QueryCache.isAffectedBy(mutation)) {
         cachedKeyMutations.add(mutation);
       }
-    }
-    if (maxSliceCount > 1 && isDivisible(batch.mutations())) {
-      slices =
-          Lists.partition(batch.mutations(), Math.ceilDiv(batch.mutations().size(), maxSliceCount));
-    } else {
-      addMutations(batch.mutations(), writes);
+      switch (mutation) {
+        case Mutation.Put put -> writes.put(put.key().array(), put.value().array());
+        case Mutation.Delete delete -> writes.delete(delete.key().array());
+        case Mutation.DeleteRange(KeyRange range) ->
+            writes.deleteRange(range.from().array(), range.to().array());
+      }
     }
     DomainState state = batch.state();
     writes.put(
@@ -138,34 +127,5 @@ final class BatchGroup {
     acceptedStates.put(domain, state);
     acceptedBatches.add(message);
     batchMutations.add(batch.mutations());
-  }
-
-  /** Returns whether the mutations are many, and their order has no effect. */
-  private static boolean isDivisible(List<Mutation> mutations) {
-    return mutations.size() >= MIN_DIVIDED_MUTATIONS
-        && mutations.stream().noneMatch(Mutation.DeleteRange.class::isInstance)
-        && Comparators.isInStrictOrder(mutations, Comparator.comparing(Mutation::key));
-  }
-
-  /** Writes one of {@link #slices}. Calls may be concurrent. */
-  void writeSlice(int index) {
-    try (WriteBatch sliceWrites = new WriteBatch()) {
-      addMutations(slices.get(index), sliceWrites);
-      replica.writeBatch(sliceWrites);
-    } catch (RocksDBException e) {
-      throw replica.recordFailure("write position=" + position, e);
-    }
-  }
-
-  private static void addMutations(List<Mutation> mutations, WriteBatch target)
-      throws RocksDBException {
-    for (Mutation mutation : mutations) {
-      switch (mutation) {
-        case Mutation.Put put -> target.put(put.key().array(), put.value().array());
-        case Mutation.Delete delete -> target.delete(delete.key().array());
-        case Mutation.DeleteRange(KeyRange range) ->
-            target.deleteRange(range.from().array(), range.to().array());
-      }
-    }
   }
 }

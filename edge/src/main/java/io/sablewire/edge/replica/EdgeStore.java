@@ -2,13 +2,11 @@ package io.sablewire.edge.replica;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.ImmutableMultiset;
 import io.sablewire.core.model.DnsName;
 import io.sablewire.core.store.DomainState;
 import io.sablewire.edge.dns.DnsSnapshot;
 import io.sablewire.edge.dns.DnsStore;
 import io.sablewire.store.ThresholdWaiters;
-import io.sablewire.store.proto.LogFormat.LogRecord;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -67,10 +65,6 @@ public final class EdgeStore implements DnsStore, AutoCloseable {
    * Those domains then hold what they will hold when the cursor reaches that position.
    */
   public AppliedFrame applyPriorityBatches(PriorityBatches batches) {
-    if (requireNonNull(replica).hasPartialBatch) {
-      return new AppliedFrame(
-          LogRecord.getDefaultInstance(), List.of(), ImmutableMultiset.of(), List.of(), 0, 0);
-    }
     priorityPosition = Math.max(priorityPosition, batches.position());
     try (PreparedFrame prepared = new PreparedFrame(requireNonNull(replica), batches)) {
       AppliedFrame applied = prepared.commitFrame();

@@ -28,8 +28,7 @@ import org.slf4j.LoggerFactory;
  * the frame, so malformed content is skipped identically on every node.
  *
  * <p>A frame of many domains is split by domain among threads, and the cursor is written last.
- * Domains share no keys, and after a crash {@link BatchGroup} skips those that were written. One
- * large batch is split by key, and its state is written with the cursor.
+ * Domains share no keys, and after a crash {@link BatchGroup} skips those that were written.
  */
 final class PreparedFrame implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(PreparedFrame.class);
@@ -88,19 +87,14 @@ final class PreparedFrame implements AutoCloseable {
   AppliedFrame commitFrame() {
     if (groups.size() > 1) {
       runInParallel(
-          groups.size(),
           index -> {
             groups.get(index).invalidateQueryCache();
             replica.writeBatch(groups.get(index).writes);
           });
     } else {
-      BatchGroup group = groups.getFirst();
-      group.invalidateQueryCache();
-      replica.hasPartialBatch = !group.slices.isEmpty();
-      runInParallel(group.slices.size(), group::writeSlice);
+      groups.getFirst().invalidateQueryCache();
     }
     replica.commitBatch(cursorWrites, cursor);
-    replica.hasPartialBatch = false;
     List<Batch> acceptedBatches = new ArrayList<>();
     Multiset<ScopeKind> newBuilds = EnumMultiset.create(ScopeKind.class);
     int rejectedCount = 0;
@@ -165,20 +159,14 @@ final class PreparedFrame implements AutoCloseable {
       int hash = batch.getState().getDomain().hashCode();
       groupBatches.get(Math.floorMod(hash, groupCount)).add(batch);
     }
-    // Only a frame is applied again after a crash, which completes its slices.
-    int threadCount = groupCount == 1 && position == cursor.position() ? MAX_GROUP_COUNT : 1;
-    runInParallel(
-        groupCount, index -> groups.get(index).addBatches(groupBatches.get(index), threadCount));
+    runInParallel(index -> groups.get(index).addBatches(groupBatches.get(index)));
     groups.forEach(group -> acceptedStates.putAll(group.acceptedStates));
   }
 
-  /**
-   * Runs {@code task} for each index below {@code count}, and returns or throws once all have
-   * ended.
-   */
-  private static void runInParallel(int count, IntConsumer task) {
-    CompletableFuture<?>[] results = new CompletableFuture<?>[count];
-    for (int i = count - 1; i >= 0; i--) {
+  /** Runs {@code task} for each group's index, and returns or throws once all have ended. */
+  private void runInParallel(IntConsumer task) {
+    CompletableFuture<?>[] results = new CompletableFuture<?>[groups.size()];
+    for (int i = groups.size() - 1; i >= 0; i--) {
       int index = i;
       Executor executor = index == 0 ? Runnable::run : FrameApplier.WORKERS;
       results[index] = CompletableFuture.runAsync(() -> task.accept(index), executor);

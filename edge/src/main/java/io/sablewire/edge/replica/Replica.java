@@ -41,9 +41,6 @@ public final class Replica implements AutoCloseable {
   /** Differs for each opening, because only then are table file names never reused. */
   final String instanceId = UUID.randomUUID().toString();
 
-  /** Whether a failed frame has written a part of a batch. No other commit may publish that. */
-  boolean hasPartialBatch;
-
   private final RocksSettings settings;
   private final List<ColumnFamilyHandle> handles = new ArrayList<>();
   // One party for each snapshot that is not released, and one for close().

@@ -108,19 +108,6 @@ final class EdgeStoreTest {
   }
 
   @Test
-  void appliesALargeBatchInSlicesUnlessItsOrderMatters() {
-    List<Mutation> puts = createPuts(1, 2001, 8);
-    applyBatches(createBatch("a.test", 1, puts));
-    reopenStore();
-    assertThat(listKeys()).isEqualTo(puts.stream().map(Mutation::key).toList());
-
-    List<Mutation> putsThenDeletes = new ArrayList<>(puts);
-    puts.reversed().forEach(put -> putsThenDeletes.add(new Mutation.Delete(put.key())));
-    applyBatches(createBatch("a.test", 2, putsThenDeletes));
-    assertThat(listKeys()).isEmpty();
-  }
-
-  @Test
   void appliesPriorityBatchesOnlyToDomainsThatLackNoEarlierBatch() {
     EdgeBatch small = createBatch("a.test", 1, createPuts(1, 1, 8));
     EdgeBatch afterBulk =
