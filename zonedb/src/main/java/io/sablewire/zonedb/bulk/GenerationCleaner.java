@@ -49,6 +49,7 @@ public final class GenerationCleaner {
 
   private final Shard shard;
   private final Duration importExpiry;
+  private boolean hasSeveralGenerations;
   private final Table rrsets = new Table("rrsets", "generation", "name_key");
   private final Table segments = new Table("name_segments", "generation", "last_key");
   private final Table recordIds = new Table("record_ids", "zone_id", "name_key");
@@ -58,14 +59,18 @@ public final class GenerationCleaner {
     this.importExpiry = importExpiry;
   }
 
-  /** Cleans until the thread is interrupted, and is idle for at least half of the time. */
+  /**
+   * Cleans until the thread is interrupted. Its WAL slows every commit, so it works a fifth of the
+   * time, or half of the time while several generations wait (journal/disk-stalls.md).
+   */
   public void runCleanup() throws InterruptedException {
     while (true) {
       long startNanos = System.nanoTime();
       Duration delay = IDLE_INTERVAL;
       try {
         if (cleanBatch()) {
-          delay = Duration.ofNanos(System.nanoTime() - startNanos);
+          delay =
+              Duration.ofNanos((System.nanoTime() - startNanos) * (hasSeveralGenerations ? 1 : 4));
         }
       } catch (SQLException e) {
         LOG.warn("Cannot clean generations of shard={}: {}", shard.getIndex(), e.toString());
@@ -79,6 +84,7 @@ public final class GenerationCleaner {
     try (Connection connection = shard.getPrimaryConnection(PROFILE)) {
       connection.setAutoCommit(false);
       List<Retired> generations = lockGenerations(connection);
+      hasSeveralGenerations = generations.size() > 1;
       int rowBudget = MAX_ROWS_PER_BATCH;
       List<Long> emptied = new ArrayList<>();
       for (Retired retired : generations) {
