@@ -31,3 +31,15 @@ up to 2. An earlier comparison at a load average of 38 to 83 favoured no hints, 
 
 A clean comparison, `bench steady` on `46d829b` in three alternating rounds without steal, gave p50 / p99 of 19.2 / 30,
 17.7 / 28 and 17.1 / 34 ms with hints, and 20.9 / 37, 20.9 / 36 and 19.3 / 39 ms without. Hints gain 2 to 3 ms and stay on.
+
+## The driver's wait
+
+A trace of the scheduler showed the listener wake for a hint, sleep for 1.15 ms and only then queue it. After a notification,
+pgjdbc 42.7 reads with a 1 ms timeout to see whether more follow, and starts again if one does. Under load it therefore returns only at a gap
+of 1 ms. It means to do this once a second, but does not record the time when the read times out.
+
+`HintChannel` sets that time by reflection. A socket factory that fails such reads at once would use only public API, but needs
+wrappers for the socket and its stream; a second driver would need its own TLS and failover settings. Neither was built.
+
+At 920 changes/s, the part of the median that no stage accounts for fell from 6.3 and 4.8 ms to 3.4 and 4.0 ms, in two windows each. Beside a rewrite,
+[alternating within a run](sweep-pipelining.md#alternating-within-one-rewrite), the wait added 11 ± 4% and 4 ± 2% to small zones' median.

@@ -104,13 +104,11 @@ was promoted without the saved edits. One old disk was enough.
   that forks before its replay position, and without a primary no rewind would follow. The guard removes such files before a start.
 - The watcher removed the `unreplayed-data` marker, and Patroni could act on that before the flush. Patroni's own thread now removes it
   before a cycle, and the promotion check does before it allows.
-- **Open, found by reading.** If a promoted node fails before any other has seen its timeline, and a demoted primary is then promoted,
-  both choose the same timeline id. The first node is copied again once its replay is stuck, but until then its position is not comparable.
 
 ## Stalls of etcd and of the host
 
 In one of four full-size benchmark runs, writes stopped for about 5 s with no fault injected, on a machine with disk stalls of about
-1.5 s. Its logs are lost, so the cause is unproven. To see what a stall costs, four clients wrote through the API every 20 ms to
+1.5 s. Its logs are lost, and the likely cause turned out to be [vacuum](disk-stalls.md#vacuum-after-a-checkpoint). To see what a stall costs, four clients wrote through the API every 20 ms to
 `local up --small --standbys 2` on six cores, with the data in memory, while processes got SIGSTOP and SIGCONT. The figure is the longest
 gap between saves in seconds, for two runs; P marks a promotion. "Before" is 6372d6a.
 
@@ -142,6 +140,22 @@ did cause a failover, which added up to 7 s.
 Both sets of changes were checked on 9695a17, with the data in memory. The history checker found no violation with database faults:
 seed 1250 (6 faults, four cores, tripled timeouts) and seed 1251 (15 faults, `--small`, six cores). Three primaries killed in
 `bench fault --small --rate=3000` delayed no change by more than 4.0 s. No run had separate machines or a network partition.
+
+## Three ways to lose a commit that the review reproduced
+
+The checker's runs had passed. The independent review then built each case by hand on 6d40d12, and each lost an acknowledged commit.
+
+| Case | Options | Choice |
+| --- | --- | --- |
+| **A deposed primary takes the free lock.** Its whole machine was frozen, its successor committed and failed, and on their return the others rewound to it. Removing the freeze timeout had opened this; the tests' pause had missed it by sparing the watcher | Restore the timeout: it causes needless failovers and races with Patroni. Require that both standbys follow: a new shard without standbys could never get its lock back. Refuse to rewind to a lower timeline: a later timeline without commits must be rewound | A candidate writes its name to a key that never expires. A primary creates or renews the lock only while that name is its own |
+| **Two promotions take one timeline id.** The first node failed before its witness saw the id, returned with more WAL, and won a later election | Compare history files: they can be identical. Mark a promoted node until a standby has its WAL: leaves a window | The candidate reserves the id in etcd, and writes empty history files for skipped ids, which makes PostgreSQL choose it |
+| **A damaged record passes for a partial one.** `pg_waldump` reports both alike | Parse the record's length: the damage may be there too | A partial record must end at a page boundary, and no peer may have replayed further |
+
+The timeline fix had two faults of its own, which the review also found. The guard removed the empty files at every start, so a restarted standby
+did not find the later timeline, understated its position, and a commit was lost; it now removes only files above the newest reachable one. And the
+id was reserved after the check, so a candidate that froze between them could outrank a primary elected meanwhile; the key is now read before the check and compared when written.
+
+Damage is still missed in WAL that ends exactly at a page boundary, if no reachable peer has replayed it.
 
 ## Kafka controllers and etcd
 

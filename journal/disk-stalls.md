@@ -48,16 +48,39 @@ The remedies were measured together. `bench headline --records 20M --rate 300` o
 
 The cost: an import writes its spill file to disk, and standbys write new pages twice.
 
-## What remains
+At full size the headline p99 went from 89, 92 and 107 ms to 69, 78 and 98 ms. **A fourth run had a p99 of 5.8 s**, and two of four uploads
+had a stall of 1.5 s or more.
 
-At full size the headline p99 went from 89, 92 and 107 ms to 69, 78 and 98 ms, and the upload's from 412 to 511 ms to 86 to 320 ms.
-Two of four uploads still had a stall of 1.5 s or more.
+## Vacuum after a checkpoint
 
-**One run had a p99 of 5.8 s.** Only its stage histograms exist. The mean write took 68 ms instead of 13, which fits one stop of
-about 5 s before the commit; publishing and the later stages were normal. The suspects are a needless failover after a stall of etcd's
-disk or of the host, and a stop of both standbys. We repeated the seed on another machine with logs, a flush probe and a sampler of
-PostgreSQL's wait events. From the upload on, no query took 250 ms and no flush more than 50 ms. Whether the changes above cause such a stop is not known.
+Of the 5.8 s run only the stage histograms exist, and they fit one stop of about 5 s before the commit. We suspected a needless failover, but
+injected stalls of etcd or the host of up to 2 s caused none ([database-failover.md](database-failover.md)). A repeat with the same seed had no stall.
 
-That run showed one more deletion: at each restartpoint a standby removes about 490 WAL files, 1 GB, where the primary recycles them.
-It caused no slow flush there. The rest of the gap to 45 ms is the edge log, 13 / 37 ms, and the giant's own queues
-([sweep-pipelining.md](sweep-pipelining.md)).
+A later run, with PostgreSQL's wait events sampled, had a stall of 0.8 s in the upload. It began with a checkpoint. Commits waited for the standbys,
+whose receivers were busy creating WAL segments, while no flush of the probe took over 21 ms. So there was too much WAL, not a blocked disk.
+
+With checksums, vacuum logs a full image of each page that it marks after a checkpoint has begun. We had limited that with
+`autovacuum_vacuum_cost_limit` ([giant-zones.md](giant-zones.md)), and measured the limit on clean pages. But **a page that is already dirty costs
+only its buffer hits**, and an import leaves up to a gigabyte of them. Nothing makes vacuum wait for a standby, so the lag grows for as long as it runs.
+
+To reproduce it, we filled a table of 829 MB, started a spread checkpoint and vacuumed with autovacuum's settings, beside `bench steady`:
+
+| `vacuum_cost_page_hit` | WAL, MB/s | A probe's commits, p99 / maximum, ms |
+| --- | --- | --- |
+| 1, the default | 153, 209, 195 | 768 / 1,211; 1,115 / 1,115; 788 / 888 |
+| **10** | 34 | 9 / 36 |
+
+The benchmark beside these four vacuums had a p99 of 2.4 s, because a write can wait for several such commits. With 625 MB and no load, 5 gave 63 MB/s and 20 gave 17.
+The cost: vacuum reads cached pages ten times more slowly, at most 80 MB/s. Uncached pages cost as before.
+
+This explains stalls that come a few seconds after a checkpoint begins, and only if a vacuum meets dirty pages then. It is our best explanation for the
+5.8 s, but not a proof.
+
+## Removing the old generation
+
+A trace of the block device during a rewrite showed PostgreSQL writing 190 MB/s, against 75 for three RocksDB replicas and 19 for three brokers. Deleting
+the replaced generation logs each of its pages, and each standby also fills new WAL segments with zeros. Pausing the removal in alternate slots lowered every
+zone's median by 8% ([sweep-pipelining.md](sweep-pipelining.md#alternating-within-one-rewrite)).
+
+A cleaner now works a fifth of the time instead of half, unless several generations wait. That setting's own gain was not measured; it is below the 8%.
+Space becomes reusable later by the same factor of 2.5. Waiting for the end of the sweep would keep two generations for as long as a sweep is delayed.

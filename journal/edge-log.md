@@ -68,6 +68,34 @@ recovery was rejected on paper: a restarted node cannot know what it served, so 
 database, open sweeps included. `num.replica.fetchers=16` gave medians of 17.8, 17.5 and 16.5 ms against 19.2, 17.7 and 17.1 with
 2, which is within the spread.
 
+## One flush instead of five
+
+Kafka rebuilds the indexes of every segment from the recovery point on after an unclean shutdown, so flushing those of the active
+segment gains nothing. We run the broker from our own class path, and `KafkaBroker` changes one class at load time: an index is
+flushed when it is trimmed, that is when its segment is rolled, recovered, compacted or closed, and not before. Unlike with `chattr +S`,
+the records' durability does not rest on the change: an unchanged broker is only slower.
+
+Flushing an index only when it has changed would need no argument about recovery. But bulk appends change it every time unless
+`index.interval.bytes` is megabytes, and then each fetch scans thousands of batches. Not built.
+
+`bench steady`, warm clusters, 24 cores of a contended host, windows of 10 or 12 s. The commit stage shows the host's state.
+
+| | Edge log, mean ms | Commit, mean ms | Total p50, ms |
+| --- | --- | --- | --- |
+| Five flushes | 13.1, 11.7, 16.3 | 3.0, 2.9, 3.3 | 26.1, 24.0, 30.7 |
+| **One flush** | 8.9, 6.8 | 2.7, 2.5 | 21.1, 16.7 |
+
+The first version changed nothing and gave two of the slow windows above: chaining two filtered `ClassTransform`s with `andThen` applied
+neither. A wall-clock profile still showed the index flushes. The test now counts flushed files with Flight Recorder.
+The independent review zeroed, scrambled, truncated and deleted the active indexes of killed brokers, and all recovered. No real power loss was tried.
+
+## What gained nothing after that
+
+| Option | Result | Decision |
+| --- | --- | --- |
+| `acks=1`, so that a request need not wait for the previous one's replication; the store read gives the outcome | 920 changes/s: p50 16.5, 16.0 and 15.7 ms against 17.5. Beside a rewrite: +5 ± 4% | A deposed leader's offsets would need their own handling. The followers' serial fetch and flush is the limit. Not kept |
+| The edge log's leader leads no change-log partition | Edge log 3.9 to 5.1 times the build's time, against 4.0 and 4.5; the host moved p50 from 8.4 to 19 ms meanwhile | Not kept |
+
 ## A Raft log
 
 Commit `3a64198` has the prototype (`benchmarks/raft-log-prototype`), and the next commit removes it. It times 200-byte entries

@@ -81,4 +81,26 @@ one build at a time. Three changes shorten the rest; **their gains are within th
 
 - A build hashed all 8,192 keys in flight to overlay its few. It now searches them, and a range's build overlaps its two reads.
 - An edit behind two ranges could miss a request of the edge log. It now lifts that request's limit on bulk data.
-- An edge node writes a range on up to four threads. On saturated cores the p99 of an apply was 19 ms before and 20 ms after.
+- An edge node wrote a range on up to four threads (commit `20c07ff`). On saturated cores the p99 of an apply was 19 ms before and 20 ms after.
+  It was removed after the runs below.
+
+## Alternating within one rewrite
+
+The host moves a run's median by a factor of two, which hides any gain of 10% between runs. So a throwaway build switched each option on or off
+for every slot of 1 or 2 s, independently and in all processes at once, during `bench headline --zones 50k` on 26 cores. A regression over the
+slots gives each option's effect on the median, with its standard error. Run 1 had 60M records and 90 slots. Run 2 had 40M and 191, with steal
+as a further variable.
+
+| Option | Small zones, run 1; run 2 | The giant | Sweep rate | Decision |
+| --- | --- | --- | --- | --- |
+| A range is applied on one thread | -2 ± 4%; -3 ± 2% | -4 ± 5%; -3 ± 3% | +5%; +4% | Threads removed |
+| Confirmations are not combined | +11 ± 4% | +12 ± 5% | -8% | Combining kept |
+| Ranges of 2,048 keys | -17 ± 4%; -9 ± 2% | -18 ± 5%; -10 ± 3% | -30%; -36% | Stays 4,096; `--sweep-range` |
+| Three ranges in flight | +11 ± 4% | +12 ± 5% | +23% | Stays two |
+| The old generation's removal is paused | -8 ± 2% | -8 ± 3% | +7% | [Slowed](disk-stalls.md#removing-the-old-generation) |
+| An unpacked name is read again under the lock | -7 ± 4%; -1 ± 2% | -8 ± 5%; +2 ± 3% | +10%; +1% | No gain shown; the prefetch is one condition, and kept |
+| Frames are stored before they are applied | +5 ± 4%; +2 ± 2% | +5 ± 5%; +2 ± 3% | -5%; -2% | No gain shown; stored afterward |
+
+Range size and window move along one line: latency follows the sweep's rate, however that rate is reached. In run 2, one core of steal
+added 28% to the median, more than any option. An edit to the giant still waits for the ranges ahead of it in its domain's chain. A separate
+chain for ranges would need a new state format and a guard on keys, and was not built.
