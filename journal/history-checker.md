@@ -290,3 +290,59 @@ disabled as during a join, and 41,827 records to load on one cold core. Those br
 until the watcher's next connection removes the marker. After a crash in that window it reports the old position for as long as it replays, where it used to
 report nothing. With the primary's disk lost and the third node behind, the guard would promote that node. This comes from reading the code.
 Such a node now streams under a name that does not count for commits. Reporting the end of its WAL instead could name a position that no survivor has. The killing of orphaned backends gave no finding.
+
+## Review of the failover changes after 6b76546
+
+All of this ran on six cores of a busy host, with data in memory and up to four clusters at once. [Guarantees](../docs/guarantees.md#results)
+lists the checker's runs. On 6d40d12, 24 random database and etcd faults found nothing, including seed 1250, which had failed on 6313853.
+Reading the guard beside Patroni's source then gave three sequences that lose a commit, and each did so in its first staged attempt.
+The fix for the second added a fourth.
+
+| Sequence | Why the commit was lost | Commit |
+| --- | --- | --- |
+| Freeze the primary; its successor commits; kill the other two; resume it; start them | 9695a17 had removed the freeze timeout, because "a deposed primary cannot commit". But a running primary takes a free lock without a promotion check, and Patroni rewinds a node whose timeline is *later* than the leader's. With only the successor killed, nothing committed for the 50 s that we watched | 6d40d12 |
+| Stall C's replay; demote A; B is promoted, writes WAL and is killed; A is promoted and commits; B returns; restart A | Both took timeline 3, so Patroni saw no need to rewind, and the repair of a stuck replay ignores a standby that is ahead of its primary. B then won with its higher LSN | 6d40d12 |
+| Change one byte of a standby's unreplayed WAL; kill the primary | `pg_waldump` reports a damaged record like a partial one. The witness had replayed the commit, and was rewound | 6d40d12 |
+| Skip a timeline id; commit; kill all three; empty the primary | The standby's control file still named the old timeline, so the guard removed the empty history file of the skipped id. PostgreSQL probes consecutive ids and so missed the new timeline's WAL | 4a3f22f |
+
+On 4a3f22f a candidate that froze after its check also reserved a higher id than the primary elected meanwhile. Patroni cancelled
+its promotion within the same second, so no loss was shown; c961d41 reads the counter before the check.
+On c961d41 all these sequences kept the commit. Six primaries killed while writing 8 MB records each left 2 to 8 MB of a partial record, and
+their successors committed after 2.1 to 3.7 s, so the stricter rule still promotes. A first version of that experiment killed after a fixed delay, and left no partial record.
+
+Both new system tests fail without their fix. Run in sequence on c961d41, they stalled the shard: the damaged byte of the first had spread, because
+streaming restarts at a segment's beginning. After the second had killed all nodes and emptied one, another could not replay to a consistent state,
+and the guard refused every promotion. Nothing wrong was promoted. That is a damaged record and a lost disk within one checkpoint interval, and stays open;
+the first test now ends with checkpoints.
+
+**Why the checker had missed the first.** Its pause did not reach the guard's detached watcher, which then stopped PostgreSQL, so no paused
+primary had ever resumed as one. Signals now reach the watcher. `stale_primary` stages the rest, and on 6d40d12 gave DURABLE 109,
+NO_DRIFT 127 and RECOVERY 18,363. Seeds 1250 and 7301 ran with the old pause.
+
+### Deferred index flushes
+
+In Kafka 4.4.0's source, a roll, a compaction, a recovery and a clean stop all trim the indexes, which now flushes them. After any other stop,
+the segment of the recovery point and all later ones are reindexed. A truncation makes its segment the last one, which is among those.
+
+Under the checker's load (seed 7304, three brokers, segments of 1 MB), all brokers were killed four times, and both indexes of the edge log's active
+segment were zeroed, randomized, cut to 13 bytes or deleted on each. A clean stop followed. Each time all earlier records, 3,562 to 5,299, were
+read back unchanged, and 100 seeks by offset and by time were right. The checker and `verify` passed, with 21,352 saved writes.
+No unflushed write was really dropped, and no truncation was staged.
+
+### Other changes
+
+| Change | Result of reading |
+| --- | --- |
+| Frames are stored after they are applied | No wrong answer. While only the frame cache fails to write, published frames are never evicted from memory, and its exception hides one from the replica |
+| Prefetched rows of a packed zone | Right, since a name is in a segment or in rows, and the rows are read under the domain's lock |
+| Hints without the driver's wait; one loop over an RRset's records | No finding |
+| Copying a standby whose replay is stuck | It needs a running primary that is further, and records that position first. Commits that only these two had have one copy until it ends |
+| A primary that runs without etcd | A promotion needs both standbys, and the candidate replays all that it acknowledged, so two primaries cannot both commit. Builders pass the replication barrier as before |
+
+| Changed test | Verdict |
+| --- | --- |
+| `promotesAgainAfterDemotionWhileOneStandbyIsDown` | As strict. It must now pause the second standby to cause the demotion, and still needs a promotion with one node down. It covers less: that a primary steps down when only etcd is lost is no longer the product's behavior |
+| `electsNewerTimelineOverFormerPrimaryWithHigherLsn` | Stricter: the same assertion, with an unreachable history file added |
+| `copiesPrimaryAgainAfterUnfinishedRewind` | Stricter: what it awaited must now hold as soon as the node is ready |
+| Fault commands in their own session | As strict: no fault, timeout or check changed. A node restarts sooner on saturated cores |
+| `PlantedBugTest` with a sweep rate of 3,000 | The same assertions. It shows that a false `in_sync` is caught during a sweep of 10 s, and no longer of 3 s; the control run has no sweep that the rate affects |

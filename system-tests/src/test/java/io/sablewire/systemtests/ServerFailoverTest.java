@@ -276,6 +276,61 @@ class ServerFailoverTest {
     shard.waitUntilReplayed(stuck);
   }
 
+  /** The standby restarts before its control file names the new timeline. */
+  @Test
+  void skipsReservedTimelineAndKeepsCommitsAfterTheGap() throws Exception {
+    String oldPrimary = shard.waitForReplicatedPrimary();
+    int unusedTimeline = shard.reserveTimeline();
+
+    cluster.killNode(oldPrimary);
+    await().atMost(TIMEOUT).until(() -> !shard.waitForPrimary().equals(oldPrimary));
+    String primary = shard.waitForPrimary();
+    assertThat(Integer.parseInt(shard.readWalFileName(primary), 0, 8, 16))
+        .isGreaterThan(unusedTimeline);
+    load.waitForMoreSavedEdits();
+
+    for (String node : shard.listOtherDatabases(oldPrimary)) {
+      cluster.killNode(node);
+    }
+    cluster.emptyDataDirectory(primary);
+  }
+
+  @Test
+  void promotesNoStandbyAtDamagedRecordThatItsWitnessHasReplayed() throws Exception {
+    String primary = shard.waitForReplicatedPrimary();
+    String damaged = shard.listOtherDatabases(primary).getFirst();
+    String witness = shard.listOtherDatabases(primary).getLast();
+    List<Long> startupPids =
+        List.of(shard.findPid(damaged, "startup"), shard.findPid(witness, "startup"));
+    shard.waitUntilTrue(primary, "SELECT (" + QUORUM_SIZE_QUERY + ") = 2");
+
+    try {
+      Commands.sendSignal("STOP", List.of(startupPids.getFirst()));
+      String recordEnd =
+          shard.runSql(primary, "SELECT pg_logical_emit_message(true, '', repeat('x', 100))");
+      load.waitForMoreSavedEdits();
+      shard.waitUntilReplayed(witness);
+      // Without its startup process the witness cannot reconnect, and so falls behind.
+      Commands.sendSignal("STOP", List.of(startupPids.getLast()));
+      Commands.sendSignal("TERM", List.of(shard.findPid(witness, "walreceiver")));
+      load.waitForMoreSavedEdits();
+      shard.damageWal(damaged, recordEnd);
+      cluster.killNode(primary);
+      await().atMost(TIMEOUT).until(() -> shard.listPrimaries().isEmpty());
+    } finally {
+      Commands.sendSignal("CONT", startupPids);
+    }
+
+    assertThat(shard.waitForPrimary()).isEqualTo(witness);
+    // Streaming starts at a segment's beginning, so all nodes may now hold the damaged record.
+    // These checkpoints keep the crash recovery of later tests from reading it.
+    cluster.startAll();
+    shard.runSql(witness, "CHECKPOINT");
+    for (String standby : shard.listOtherDatabases(shard.waitForReplicatedPrimary())) {
+      shard.runSql(standby, "CHECKPOINT");
+    }
+  }
+
   @Test
   void countsNoUnreplayedStandbyForCommits() throws Exception {
     String primary = shard.waitForReplicatedPrimary();

@@ -179,7 +179,9 @@ public final class FaultInjector {
       case STALE_PRIMARY -> {
         pauseNodes(List.of(node), downtime, () -> killPeersAfterFailover(node));
         Thread.sleep(INTERVAL);
-        nodes.runLocalCommand("up");
+        for (Node peer : listPeers(node)) {
+          nodes.startNode(peer);
+        }
       }
       case RETENTION -> expireLog(node, downtime);
       case UNREADABLE_EVENT -> dataFaults.publishUnreadableEvents(random);
@@ -203,13 +205,16 @@ public final class FaultInjector {
     }
   }
 
+  private List<Node> listPeers(Node node) throws IOException {
+    return nodes.findNodes(node.role()).stream()
+        .filter(
+            peer -> !peer.name().equals(node.name()) && Objects.equals(peer.shard(), node.shard()))
+        .toList();
+  }
+
   /** Lets the successor of {@code oldPrimary} commit, and returns after its lock has expired. */
   private boolean killPeersAfterFailover(Node oldPrimary) throws IOException, InterruptedException {
-    List<Node> peers =
-        nodes.findNodes(oldPrimary.role()).stream()
-            .filter(peer -> !peer.name().equals(oldPrimary.name()))
-            .filter(peer -> Objects.equals(peer.shard(), oldPrimary.shard()))
-            .toList();
+    List<Node> peers = listPeers(oldPrimary);
     List<String> peerNames = peers.stream().map(Node::name).toList();
     Retries.waitUntil(
         "a primary among nodes=" + peerNames,

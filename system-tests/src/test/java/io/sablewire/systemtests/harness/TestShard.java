@@ -1,5 +1,6 @@
 package io.sablewire.systemtests.harness;
 
+import static com.google.common.base.Preconditions.checkState;
 import static io.sablewire.systemtests.harness.TestCluster.TIMEOUT;
 import static org.awaitility.Awaitility.await;
 
@@ -7,6 +8,12 @@ import io.sablewire.cli.launch.Commands;
 import io.sablewire.cli.launch.DatabaseDriver;
 import io.sablewire.cli.launch.DatabaseUser;
 import io.sablewire.cli.launch.Installation;
+import java.io.RandomAccessFile;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -32,6 +39,52 @@ public record TestShard(TestCluster cluster) {
             DatabaseUser.prepareCommandPrefix(directory, List.of()),
             List.of(postgres, "--single", "-D", directory.toString(), "postgres")),
         "");
+  }
+
+  public String readWalFileName(String primary) throws Exception {
+    return runSql(primary, "SELECT pg_walfile_name(pg_current_wal_lsn())");
+  }
+
+  /** Inverts a byte of the record that ends at {@code endLsn}, before its alignment padding. */
+  public void damageWal(String standby, String endLsn) throws Exception {
+    String[] location =
+        runSql(
+                waitForPrimary(),
+                "SELECT file_name || ' ' || file_offset FROM pg_walfile_name_offset('%s'::pg_lsn - 8)"
+                    .formatted(endLsn))
+            .split(" ", 2);
+    Path path = cluster.getDataDirectory(standby).resolve("pg_wal", location[0]);
+    try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
+      file.seek(Long.parseLong(location[1]));
+      int value = file.read();
+      file.seek(file.getFilePointer() - 1);
+      file.write(~value);
+    }
+  }
+
+  public long findPid(String node, String backendType) throws Exception {
+    return Long.parseLong(
+        runSql(
+            node, "SELECT pid FROM pg_stat_activity WHERE backend_type = '" + backendType + "'"));
+  }
+
+  /** Reserves the id after the primary's timeline, as a candidate that then fails would. */
+  public int reserveTimeline() throws Exception {
+    int timeline = Integer.parseInt(readWalFileName(waitForPrimary()), 0, 8, 16) + 1;
+    String address = cluster.getContext("coordinator-1").node().formatAddress("client");
+    URI uri =
+        URI.create(
+            "http://%s/v2/keys/service/shard-0/last-timeline?value=%d"
+                .formatted(address, timeline));
+    try (HttpClient http = HttpClient.newHttpClient()) {
+      int status =
+          http.send(
+                  HttpRequest.newBuilder(uri).PUT(BodyPublishers.noBody()).build(),
+                  BodyHandlers.discarding())
+              .statusCode();
+      checkState(status == 200, "PUT uri=%s returned status=%s", uri, status);
+    }
+    return timeline;
   }
 
   public void waitUntilReplayed(String standby) throws Exception {
