@@ -155,6 +155,10 @@ The timeline fix had two faults of its own, which the review also found. The gua
 did not find the later timeline, understated its position, and a commit was lost; it now removes only files above the newest reachable one. And the
 id was reserved after the check, so a candidate that froze between them could outrank a primary elected meanwhile; the key is now read before the check and compared when written.
 
+A CI run then hung on one more state. A node rewound from a primary that was itself a fresh copy and lacked the segment of the fork. It replayed its own diverged
+segment and stuck before it accepted connections, so the check of its replay never saw it. The watcher now also reads the startup process's title, and has the
+primary copied when that process sleeps in one segment for 10 s. Damage that a standby has streamed from a refused candidate is repaired the same way, but only once a primary exists.
+
 Damage is still missed in WAL that ends exactly at a page boundary, if no reachable peer has replayed it.
 
 ## Kafka controllers and etcd

@@ -1,13 +1,17 @@
 """Repairs a standby that cannot replay, which Patroni never does by itself."""
 
+import re
 import time
 from contextlib import closing, suppress
 
+import psutil
 import psycopg2
 from postgres_shard import PEER_CHECK_SECONDS, ServerState, Shard, log
 
 REPLAY_CHECK_SECONDS = 0.5
 MAX_REPLAY_FAILURE_COUNT = 10
+MAX_STARTUP_WAIT_COUNT = 20
+STARTUP_TITLE = re.compile(r"startup (?:recovering|waiting for) [0-9A-F]{8}([0-9A-F]{16})")
 
 ADVANCE_WAL_STATEMENT = """
 DO $$ BEGIN
@@ -55,6 +59,34 @@ def repair_stuck_replay(shard: Shard) -> None:
                 reinitialize(shard, f"replay is stuck at lsn={replayed_lsn}")
             elif replayed_lsn < primary.position[1] <= own.received_lsn:
                 advance_primary(shard, own)
+
+
+def read_awaited_segment(shard: Shard) -> str | None:
+    """Returns the WAL segment in the startup process's title, if that process is sleeping."""
+    with suppress(OSError, ValueError, psutil.Error):
+        for process in psutil.Process(shard.read_postmaster_pid()).children():
+            if title := STARTUP_TITLE.search(" ".join(process.cmdline())):
+                return title[1] if process.status() == psutil.STATUS_SLEEPING else None
+    return None
+
+
+def repair_stuck_startup(shard: Shard) -> None:
+    """Acts when a server that accepts no connection yet keeps waiting for one WAL segment.
+
+    The source of a rewind may lack the segment in which the timelines forked.
+    """
+    last_segment, wait_count = "", 0
+    while True:
+        time.sleep(REPLAY_CHECK_SECONDS * shard.timeout_factor)
+        if shard.is_primary() or shard.read_state(shard.name):
+            last_segment, wait_count = "", 0
+        elif segment := read_awaited_segment(shard):
+            has_primary = any(peer and not peer.is_standby for peer in shard.read_peers())
+            wait_count = wait_count + 1 if has_primary and segment <= last_segment else 0
+            last_segment = max(segment, last_segment)
+            if wait_count >= MAX_STARTUP_WAIT_COUNT:
+                reinitialize(shard, f"startup is stuck in segment={segment}")
+                last_segment, wait_count = "", 0
 
 
 def is_replay_overtaken(shard: Shard) -> bool:

@@ -74,6 +74,9 @@ class Shard:
     def is_primary(self) -> bool:
         return not (self.data_directory / "standby.signal").exists()
 
+    def read_postmaster_pid(self) -> int:
+        return int((self.data_directory / "postmaster.pid").read_text().split("\n")[0])
+
     def read_discarded_position(self) -> Position | None:
         """Returns None if the data is usable, or else a bound on the commits that it held."""
         for marker in (self.incomplete_marker, self.unreplayed_marker):

@@ -9,7 +9,7 @@ from contextlib import closing, suppress
 from pathlib import Path
 
 import psycopg2
-from postgres_repair import repair_stuck_replay, repair_unusable_copy
+from postgres_repair import repair_stuck_replay, repair_stuck_startup, repair_unusable_copy
 from postgres_shard import CAUGHT_UP_MARKER, PEER_CHECK_SECONDS, POLL_SECONDS, Shard, log
 from postgres_writeback import run_writeback
 
@@ -76,7 +76,7 @@ def kill_orphaned_backends(shard: Shard) -> None:
 def stop_postgres(shard: Shard) -> None:
     """Shuts PostgreSQL down immediately, as a failure of the whole machine would."""
     with suppress(OSError, ValueError):
-        pid = int((shard.data_directory / "postmaster.pid").read_text().split("\n")[0])
+        pid = shard.read_postmaster_pid()
         if Path(f"/proc/{pid}/cwd").resolve() == shard.data_directory.resolve():
             os.kill(pid, signal.SIGQUIT)
             os.kill(pid, signal.SIGCONT)
@@ -108,7 +108,7 @@ def is_suspended(pid: int) -> bool:
 def watch_patroni(shard: Shard, patroni_pid: int, heartbeat_pipe: int) -> None:
     """Without Patroni, a deposed primary would keep accepting connections that can never commit."""
     for target in (maintain_marker, kill_orphaned_backends, repair_stuck_replay,
-                   repair_unusable_copy, stop_deposed_primary):
+                   repair_stuck_startup, repair_unusable_copy, stop_deposed_primary):
         threading.Thread(target=target, args=(shard,), daemon=True).start()
     threading.Thread(target=run_writeback, args=(shard.data_directory,), daemon=True).start()
     # A freeze of the whole machine adds to neither sum.

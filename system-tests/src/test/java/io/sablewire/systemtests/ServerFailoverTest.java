@@ -26,6 +26,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Fails replicated servers under load. After each test, every saved edit must be served. */
@@ -226,8 +227,11 @@ class ServerFailoverTest {
     assertThat(shard.waitForPrimary()).isIn(standbys);
   }
 
-  @Test
-  void copiesPrimaryAgainWhenOldDiskNeedsRemovedWal() throws Exception {
+  /** Without any WAL, the server never accepts a connection. */
+  @ParameterizedTest
+  @CsvSource({"true, replay is stuck", "false, startup is stuck"})
+  void copiesPrimaryAgainWhenOldDiskNeedsRemovedWal(boolean hasWal, String expectedReason)
+      throws Exception {
     String primary = shard.waitForPrimary();
     String standby = shard.listOtherDatabases(primary).getFirst();
     Path oldDisk = cluster.backUpDatabase(standby);
@@ -242,9 +246,18 @@ class ServerFailoverTest {
 
     cluster.killNode(standby);
     cluster.replaceDataDirectory(standby, oldDisk);
+    if (!hasWal) {
+      Path walDirectory = cluster.getDataDirectory(standby).resolve("pg_wal");
+      try (var segments = Files.newDirectoryStream(walDirectory, "?".repeat(24))) {
+        for (Path segment : segments) {
+          Files.delete(segment);
+        }
+      }
+    }
+    int logLength = cluster.readLog(standby).length();
     cluster.startNode(standby);
 
-    assertThat(cluster.readLog(standby)).contains("reinitializing");
+    assertThat(cluster.readLog(standby).substring(logLength)).contains(expectedReason);
   }
 
   /** The others can stream the stuck standby's WAL, and so replay the commits that it cannot. */
