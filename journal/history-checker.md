@@ -346,3 +346,9 @@ No unflushed write was really dropped, and no truncation was staged.
 | `copiesPrimaryAgainAfterUnfinishedRewind` | Stricter: what it awaited must now hold as soon as the node is ready |
 | Fault commands in their own session | As strict: no fault, timeout or check changed. A node restarts sooner on saturated cores |
 | `PlantedBugTest` with a sweep rate of 3,000 | The same assertions. It shows that a false `in_sync` is caught during a sweep of 10 s, and no longer of 3 s; the control run has no sweep that the rate affects |
+
+### The repair of a stuck start
+
+f1c5dfa copies the primary when a server that accepts no connection sleeps in one WAL segment for 10 s. By reading, it cannot lose a commit
+unnoticed, because the copy records the primary's position first. It can copy needlessly: on a link that delivers less than a segment in 10 s, or when a server
+that never accepted a connection restarts and replays earlier segments again, since the highest segment seen is kept. It did not fire in seeds 7308 and 7309.
