@@ -77,8 +77,9 @@ public final class FrameCache implements AutoCloseable {
     }
   }
 
-  /** Stores the published frames that follow {@code position}. */
-  public void storeFrames(long position, List<byte[]> frames) {
+  /** Publishes and stores the frames that follow {@code position}. */
+  public void appendFrames(long position, List<byte[]> frames) {
+    publishFrames(position, frames);
     try (WriteBatch writes = new WriteBatch()) {
       for (int i = 0; i < frames.size(); i++) {
         writes.put(Longs.toByteArray(position + i + 1), frames.get(i));

@@ -86,13 +86,9 @@ public final class Replicator {
     }
     if (!poll.frames().isEmpty()) {
       // Frames are committed, so children get them before this node has applied them.
-      frameCache.publishFrames(cursor.position(), poll.frames());
+      frameCache.appendFrames(cursor.position(), poll.frames());
       applyStartNanos = System.nanoTime();
-      try {
-        store.applyFrames(poll.frames(), this::handleAppliedFrame);
-      } finally {
-        frameCache.storeFrames(cursor.position(), poll.frames());
-      }
+      store.applyFrames(poll.frames(), this::handleAppliedFrame);
       backoff.reset();
     }
     if (barrier != null && barrier.checkReady(store.getCursor().position(), status.isLagging())) {
