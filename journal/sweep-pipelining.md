@@ -99,7 +99,7 @@ as a further variable.
 | Three ranges in flight | +11 ± 4% | +12 ± 5% | +23% | Stays two |
 | The old generation's removal is paused | -8 ± 2% | -8 ± 3% | +7% | [Slowed](disk-stalls.md#removing-the-old-generation) |
 | An unpacked name is read again under the lock | -7 ± 4%; -1 ± 2% | -8 ± 5%; +2 ± 3% | +10%; +1% | No gain shown; the prefetch is one condition, and kept |
-| Frames are stored before they are applied | +5 ± 4%; +2 ± 2% | +5 ± 5%; +2 ± 3% | -5%; -2% | No gain shown; stored afterward |
+| Frames are stored before they are applied | +5 ± 4%; +2 ± 2% | +5 ± 5%; +2 ± 3% | -5%; -2% | Stays so. Storing afterward (`20cd039`) showed no gain, and leaked memory if only the cache failed |
 
 Range size and window move along one line: latency follows the sweep's rate, however that rate is reached. In run 2, one core of steal
 added 28% to the median, more than any option. An edit to the giant still waits for the ranges ahead of it in its domain's chain. A separate

@@ -61,12 +61,13 @@ def repair_stuck_replay(shard: Shard) -> None:
                 advance_primary(shard, own)
 
 
-def read_awaited_segment(shard: Shard) -> str | None:
-    """Returns the WAL segment in the startup process's title, if that process is sleeping."""
+def read_startup_progress(shard: Shard) -> tuple[float, str] | None:
+    """Returns the startup process's start time and WAL segment, if that process is sleeping."""
     with suppress(OSError, ValueError, psutil.Error):
         for process in psutil.Process(shard.read_postmaster_pid()).children():
             if title := STARTUP_TITLE.search(" ".join(process.cmdline())):
-                return title[1] if process.status() == psutil.STATUS_SLEEPING else None
+                is_sleeping = process.status() == psutil.STATUS_SLEEPING
+                return (process.create_time(), title[1]) if is_sleeping else None
     return None
 
 
@@ -75,18 +76,18 @@ def repair_stuck_startup(shard: Shard) -> None:
 
     The source of a rewind may lack the segment in which the timelines forked.
     """
-    last_segment, wait_count = "", 0
+    last_progress, wait_count = (0.0, ""), 0
     while True:
         time.sleep(REPLAY_CHECK_SECONDS * shard.timeout_factor)
         if shard.is_primary() or shard.read_state(shard.name):
-            last_segment, wait_count = "", 0
-        elif segment := read_awaited_segment(shard):
+            wait_count = 0
+        elif progress := read_startup_progress(shard):
             has_primary = any(peer and not peer.is_standby for peer in shard.read_peers())
-            wait_count = wait_count + 1 if has_primary and segment <= last_segment else 0
-            last_segment = max(segment, last_segment)
+            wait_count = wait_count + 1 if has_primary and progress <= last_progress else 0
+            last_progress = max(progress, last_progress)
             if wait_count >= MAX_STARTUP_WAIT_COUNT:
-                reinitialize(shard, f"startup is stuck in segment={segment}")
-                last_segment, wait_count = "", 0
+                reinitialize(shard, f"startup is stuck in segment={progress[1]}")
+                wait_count = 0
 
 
 def is_replay_overtaken(shard: Shard) -> bool:
