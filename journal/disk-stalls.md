@@ -74,7 +74,7 @@ The benchmark beside these four vacuums had a p99 of 2.4 s, because a write can 
 The cost: vacuum reads cached pages ten times more slowly, at most 80 MB/s. Uncached pages cost as before.
 
 This explains stalls that come a few seconds after a checkpoint begins, and only if a vacuum meets dirty pages then. It is our best explanation for the
-5.8 s, but not a proof.
+5.8 s, but not a proof. With the limit, two full-size runs had no change slower than 211 ms, and their uploads a p99 of 49 and 48 ms.
 
 ## Removing the old generation
 

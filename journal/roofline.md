@@ -1,21 +1,28 @@
 # Why stages are beyond twice their limit
 
-The figures are in docs/roofline.md. One change takes 7 times its limit at 100 changes/s and 11 times at 920. A cause is
-measured only where this entry gives a number for it.
+The figures are in docs/roofline.md. One change takes 8 times its limit. A cause is measured only where this entry gives a number for it.
+
+A trace of the scheduler at 30 changes/s shows the common cause. A change passes about 35 times from one thread to another. Each woken thread starts on an
+idle virtual CPU and runs for 0.1 to 0.8 ms, and the profile has no hot spot, so we attribute that to cold caches. The limit counts a hot round trip for each stage.
 
 | Stage | Ratio at 920/s | Explanation |
 | --- | --- | --- |
-| Edge log | 20 | Kafka alone needs 2.4 to 2.7 ms to reach three consumers, and 5.1 to 6.2 ms with its flushes ([edge-log.md](edge-log.md)). With one request in flight, a batch also waits for the previous one, so the stage doubles from 100 to 920 changes/s. The 2.5 ms or more between the bare producer and the product is not explained; the product has two producers, and the disk also takes PostgreSQL's flushes |
-| Commit | 3.4 | A one-row insert takes 1.15 ms, so the stage is within twice of what PostgreSQL can do. A change writes several tables |
-| Lock and read; snapshot | 7; 11 | Each is one round trip of 0.1 ms. We take the rest for statement execution; it was not profiled |
-| Change log | 16 | Kafka's replication, as above. Hints take it off the path to the edge |
-| Not timed | about 15 | Includes the hint's `NOTIFY`, the roots' fetch and up to 0.5 ms of polling. It needs its own histograms |
+| Edge log | 13 | About 4.4 ms in the trace: ten threads of the builder and the brokers, and two flushes in series of 0.5 to 0.9 ms. With one request in flight, a batch also waits for the previous one. [edge-log.md](edge-log.md) has what was tried |
+| Commit | 3.7 | 0.75 ms to execute the statements, then the primary's flush and a standby's. A one-row insert takes 1.15 ms |
+| Lock and read; snapshot | 9; 13 | One round trip each, in which PostgreSQL runs for 0.5 to 0.8 ms and the Java thread as long. Plans are cached; the largest symbol has 4% |
+| Change log | 17 | Kafka's replication. Hints take it off the path to the edge |
+| Not timed | 9 | The generator and HTTP; the hint, which passes four threads in about 1 ms; the roots' fetch; up to 0.5 ms of polling. It has no histogram, which hid [the driver's wait](commit-hints.md#the-drivers-wait) |
 
-The edge log is the largest gap. Even without its flush the median was 10.3 ms, so the goal of 8 ms needs a second gain too.
+The edge log is still the largest gap. A [Raft log](edge-log.md#a-raft-log) among the roots would remove most of its threads, but needs a rule for old disks.
 
 Uploads and rewriting sweeps are within 1.3 times of the rate at which one thread appends their bytes to this disk. We did not
 test whether several writers get more. An unchanged sweep takes 3.3 times its CPU limit: it has eight scan threads and used
 10 of 32 cores.
+
+## The headline
+
+The edge log's single flush, the hint's wait, the vacuum limit and the slower removal together took the p99 from 69 to 98 ms to 57 and 60 ms, on different machines.
+The sweep is a closed loop, so part of the gain went to it: 128 s instead of 156 to 164.
 
 ## A wrong guess
 
