@@ -2,12 +2,12 @@
 
 The figures are in docs/roofline.md. One change takes 8 times its limit. A cause is measured only where this entry gives a number for it.
 
-A trace of the scheduler at 30 changes/s shows the common cause. A change passes about 35 times from one thread to another. Each woken thread starts on an
+A trace of the scheduler at 30 changes/s shows the common cause. A change passes about 30 times from one thread to another. Each woken thread starts on an
 idle virtual CPU and runs for 0.1 to 0.8 ms, and the profile has no hot spot, so we attribute that to cold caches. The limit counts a hot round trip for each stage.
 
 | Stage | Ratio at 920/s | Explanation |
 | --- | --- | --- |
-| Edge log | 13 | About 4.4 ms in the trace: ten threads of the builder and the brokers, and two flushes in series of 0.5 to 0.9 ms. With one request in flight, a batch also waits for the previous one. [edge-log.md](edge-log.md) has what was tried |
+| Edge log | 13 | About 4.4 ms in the trace: nine handoffs in the builder and the brokers, and two flushes in series of 0.5 to 0.9 ms. With one request in flight, a batch also waits for the previous one. [edge-log.md](edge-log.md) has what was tried |
 | Commit | 3.7 | 0.75 ms to execute the statements, then the primary's flush and a standby's. A one-row insert takes 1.15 ms |
 | Lock and read; snapshot | 9; 13 | One round trip each, in which PostgreSQL runs for 0.5 to 0.8 ms and the Java thread as long. Plans are cached; the largest symbol has 4% |
 | Change log | 17 | Kafka's replication. Hints take it off the path to the edge |
