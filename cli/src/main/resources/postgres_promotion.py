@@ -4,17 +4,14 @@ A commit is on the primary and on at least one standby, so any two nodes hold ev
 unless one of them has lost data.
 """
 
-import subprocess
 import threading
 import time
 from contextlib import closing, suppress
-from pathlib import Path
 
 import psycopg2
 from postgres_shard import POLL_SECONDS, Position, ServerState, Shard, log
 
 PROMOTION_TIMEOUT_SECONDS = 5
-WAL_PAGE_BYTES = 8192
 
 Peer = ServerState | Position | None
 """A peer's state; or, if it has no usable data, its discarded position; or no answer."""
@@ -43,20 +40,15 @@ def has_replayed_all(shard: Shard, own: ServerState, peers: list[Peer]) -> bool:
     timeline, lsn = own.position
     if not own.covers_all_wal or own.replayed_lsn == lsn:
         return own.covers_all_wal
-    # pg_waldump reports a damaged record like a partial one. A primary splits a record only at a
-    # page boundary, and no peer can have replayed a record that is partial here.
-    if lsn % WAL_PAGE_BYTES or any(
-            isinstance(peer, ServerState) and peer.position <= own.position
-            and (peer.position[0], peer.replayed_lsn) > (timeline, own.replayed_lsn)
-            for peer in peers):
+    # No peer can have replayed a record that is partial here.
+    if any(isinstance(peer, ServerState) and peer.position <= own.position
+           and (peer.position[0], peer.replayed_lsn) > (timeline, own.replayed_lsn)
+           for peer in peers):
         return False
     # A stuck replay also waits for WAL, so only the WAL itself tells the two apart.
-    start, end = ("%X/%X" % divmod(value, 1 << 32) for value in (own.replayed_lsn, lsn))
-    result = subprocess.run(
-        [Path(shard.config["postgresql"]["bin_dir"], "pg_waldump"), "--limit=1",
-         f"--path={shard.data_directory}", f"--timeline={timeline}", f"--start={start}",
-         f"--end={end}"], env={"LC_ALL": "C"}, capture_output=True, text=True)
-    return "could not find a valid record" in result.stderr
+    with suppress(OSError):
+        return shard.open_wal(own).is_partial_record(own.replayed_lsn, lsn)
+    return False
 
 
 def resume_replay(shard: Shard) -> None:

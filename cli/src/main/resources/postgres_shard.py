@@ -12,6 +12,7 @@ from typing import Any
 import psycopg2
 import psycopg2.extensions
 import urllib3
+from postgres_wal import WalReader
 
 CAUGHT_UP_MARKER = "guard-caught-up"
 POLL_SECONDS = 0.05
@@ -29,7 +30,8 @@ SELECT pg_is_in_recovery(),
        current_setting('primary_conninfo'),
        (SELECT coalesce(sender_host || ':' || sender_port, 'connecting')
         FROM pg_stat_wal_receiver),
-       ARRAY (SELECT application_name FROM pg_stat_replication WHERE state = 'streaming')
+       ARRAY (SELECT application_name FROM pg_stat_replication WHERE state = 'streaming'),
+       pg_size_bytes(current_setting('wal_segment_size'))
 """
 
 
@@ -50,6 +52,7 @@ class ServerState:
     replayed_lsn: int
     is_retrying_replay: bool
     """Whether the last attempt to get the next record has failed."""
+    wal_segment_bytes: int
 
 
 class Shard:
@@ -76,6 +79,9 @@ class Shard:
 
     def read_postmaster_pid(self) -> int:
         return int((self.data_directory / "postmaster.pid").read_text().split("\n")[0])
+
+    def open_wal(self, own: ServerState) -> WalReader:
+        return WalReader(self.data_directory / "pg_wal", own.position[0], own.wal_segment_bytes)
 
     def read_discarded_position(self) -> Position | None:
         """Returns None if the data is usable, or else a bound on the commits that it held."""
@@ -154,7 +160,7 @@ class Shard:
                 cursor = connection.cursor()
                 cursor.execute(STATE_QUERY, (CAUGHT_UP_MARKER,))
                 (is_standby, is_caught_up, wait_event, replayed_lsn, received_lsn, conninfo, sender,
-                 streaming_names) = cursor.fetchone()
+                 streaming_names, wal_segment_bytes) = cursor.fetchone()
                 # Read last: once a server has no upstream, its position is final.
                 cursor.execute("IDENTIFY_SYSTEM")
                 _, timeline, lsn, _ = cursor.fetchone()
@@ -172,7 +178,7 @@ class Shard:
             and (is_retrying_replay or wait_event == "RecoveryWalStream"))
         return ServerState(
             is_standby, is_caught_up, frozenset(upstreams), frozenset(streaming_names), position,
-            covers_all_wal, received_lsn, replayed_lsn, is_retrying_replay)
+            covers_all_wal, received_lsn, replayed_lsn, is_retrying_replay, wal_segment_bytes)
 
 
 def log(message: str) -> None:

@@ -10,7 +10,8 @@ from pathlib import Path
 
 import psycopg2
 from postgres_repair import repair_stuck_replay, repair_stuck_startup, repair_unusable_copy
-from postgres_shard import CAUGHT_UP_MARKER, PEER_CHECK_SECONDS, POLL_SECONDS, Shard, log
+from postgres_shard import (
+    CAUGHT_UP_MARKER, PEER_CHECK_SECONDS, POLL_SECONDS, ServerState, Shard, log)
 from postgres_writeback import run_writeback
 
 WATCH_SECONDS = 0.1
@@ -18,7 +19,14 @@ FREEZE_TIMEOUT_SECONDS = 1
 CYCLE_TIMEOUT_SECONDS = 60
 
 
-def wait_until_caught_up(shard: Shard) -> None:
+def has_replayed_local_wal(shard: Shard, own: ServerState) -> bool:
+    """A restarted server takes a damaged record for the end of its WAL, and reports that LSN."""
+    with suppress(OSError):
+        return own.covers_all_wal and not shard.open_wal(own).has_records_after(own.replayed_lsn)
+    return False
+
+
+def wait_until_caught_up(shard: Shard, was_caught_up: bool) -> None:
     """Returns when this server is the primary, or has replayed its past and counts for commits."""
     target = None
     while True:
@@ -32,17 +40,21 @@ def wait_until_caught_up(shard: Shard) -> None:
             is_counted = shard.name in primary.streaming_names
             if is_counted and (own.position[0], own.replayed_lsn) >= target:
                 return
+        elif own and was_caught_up and has_replayed_local_wal(shard, own):
+            return
 
 
 def maintain_marker(shard: Shard) -> None:
     """Holds a session named CAUGHT_UP_MARKER from catch-up until the node restarts.
 
-    A restart of PostgreSQL alone, as in a demotion, cannot bring back an old disk. After a rewind
-    or a copy, the server accepts no connection until it has replayed the WAL of a primary.
+    A restart of PostgreSQL alone, as in a demotion, cannot bring back an old disk, so replaying
+    the local WAL restores the session. After a rewind or a copy, the server accepts no connection
+    until it has replayed the WAL of a primary.
     """
-    wait_until_caught_up(shard)
+    was_caught_up = False
     while True:
-        time.sleep(POLL_SECONDS * 2)
+        wait_until_caught_up(shard, was_caught_up)
+        was_caught_up = True
         if shard.unreplayed_marker.exists():
             continue
         with suppress(psycopg2.Error):

@@ -344,6 +344,44 @@ class ServerFailoverTest {
     }
   }
 
+  /** A partial record also ends at a page boundary, and a restart forgets the received LSN. */
+  @ParameterizedTest
+  @ValueSource(strings = {"CONT", "KILL"})
+  void promotesNoStandbyAtDamagedRecordThatNoPeerHasReplayed(String startupSignal)
+      throws Throwable {
+    String primary = shard.waitForReplicatedPrimary();
+    String damaged = shard.listOtherDatabases(primary).getFirst();
+    String witness = shard.listOtherDatabases(primary).getLast();
+    shard.waitUntilTrue(primary, "SELECT (" + QUORUM_SIZE_QUERY + ") = 2");
+    long damagedStartup = shard.findPid(damaged, "startup");
+    long witnessStartup = shard.findPid(witness, "startup");
+    long refusalCount = shard.countLogLines("promotion refused");
+
+    try {
+      Commands.sendSignal("STOP", List.of(damagedStartup, witnessStartup));
+      Commands.sendSignal("TERM", List.of(shard.findPid(witness, "walreceiver")));
+      shard.waitUntilTrue(primary, "SELECT (" + QUORUM_SIZE_QUERY + ") = 1");
+      String recordEnd =
+          shard.runSql(primary, "SELECT pg_logical_emit_message(true, '', repeat('x', 100))");
+      load.waitForMoreSavedEdits();
+      shard.damageWal(damaged, recordEnd);
+      shard.killPrimaryAtPageBoundary(primary, damaged);
+    } finally {
+      Commands.sendSignal(startupSignal, List.of(damagedStartup));
+      Commands.sendSignal("CONT", List.of(witnessStartup));
+    }
+
+    await()
+        .atMost(TIMEOUT)
+        .until(
+            () ->
+                shard.countLogLines("promotion refused") > refusalCount
+                    || !shard.listPrimaries().isEmpty());
+    assertThat(shard.listPrimaries()).isEmpty();
+    cluster.startAll();
+    assertThat(shard.waitForReplicatedPrimary()).isEqualTo(primary);
+  }
+
   @Test
   void countsNoUnreplayedStandbyForCommits() throws Exception {
     String primary = shard.waitForReplicatedPrimary();

@@ -25,6 +25,7 @@ record PatroniConfig(NodeContext context) {
           "postgres_repair.py",
           "postgres_shard.py",
           "postgres_timeline.py",
+          "postgres_wal.py",
           "postgres_watcher.py",
           "postgres_writeback.py");
 

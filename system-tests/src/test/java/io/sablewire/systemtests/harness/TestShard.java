@@ -62,6 +62,31 @@ public record TestShard(TestCluster cluster) {
     }
   }
 
+  /** Kills the primary when the WAL that its only standby has received ends at a page boundary. */
+  public void killPrimaryAtPageBoundary(String primary, String standby) throws Throwable {
+    String senderRow = " FROM pg_stat_replication WHERE application_name = '" + standby + "'";
+    List<Long> senderPids = List.of(Long.valueOf(runSql(primary, "SELECT pid" + senderRow)));
+    // Only the switch's own WAL may be sent, so the clients that write must not run.
+    runWhilePaused(
+        List.of("api-1", "builder-1"),
+        () -> {
+          await()
+              .atMost(TIMEOUT)
+              .pollInSameThread()
+              .until(
+                  () -> {
+                    Commands.sendSignal("CONT", senderPids);
+                    String lsn = runSql(primary, "SELECT pg_switch_wal()");
+                    waitUntilTrue(standby, "SELECT pg_last_wal_receive_lsn() >= '" + lsn + "'");
+                    Commands.sendSignal("STOP", senderPids);
+                    String condition = "flush_lsn = sent_lsn AND (sent_lsn - '0/0') % 8192 = 0";
+                    return runSql(primary, "SELECT " + condition + senderRow).equals("t");
+                  });
+          Commands.sendSignal("KILL", listPids(List.of(primary)));
+        });
+    cluster.killNode(primary);
+  }
+
   public long findPid(String node, String backendType) throws Exception {
     return Long.parseLong(
         runSql(
