@@ -159,7 +159,33 @@ A CI run then hung on one more state. A node rewound from a primary that was its
 segment and stuck before it accepted connections, so the check of its replay never saw it. The watcher now also reads the startup process's title, and has the
 primary copied when that process sleeps in one segment for 10 s. Damage that a standby has streamed from a refused candidate is repaired the same way, but only once a primary exists.
 
-Damage is still missed in WAL that ends exactly at a page boundary, if no reachable peer has replayed it.
+That still missed damage in WAL that ends exactly at a page boundary, if no reachable peer had replayed it.
+
+## Partial and damaged records
+
+Staged on 186026d: one standby is behind, the other has an inverted byte in an unreplayed record and a commit after it, and a segment
+switch ends its WAL at a page boundary. With the primary killed, it was promoted without the commit.
+
+| Option | Result |
+| --- | --- |
+| `xl_tot_len` reaches past the received position, and each later page header has the matching `xlp_rem_len` and `xlp_pageaddr` | Necessary, but a damaged length in the last page has no later header, and hides up to 8 kB of commits |
+| Also require that proof from the witness | Rejected by reading. The hidden commit may be on the candidate alone, and a witness that streams from the candidate gets the same bytes |
+| Search for a length at which the CRC matches | Not built. It misses damage that covers the length and the next field |
+| **Also add up the record's block and data headers, as `DecodeXLogRecord` does, and check that `xl_prev` is the last replayed record** | Chosen. The headers repeat the length. `xl_prev` exposes a lost write, which leaves a well-formed record of a recycled segment |
+
+The headers may themselves be cut off. That is accepted only if no commit record (34 bytes) fits after any point at which the record could have ended.
+`test_postgres_wal.py` cuts real WAL at the page boundaries within its records, all of which must pass, and damages each length that precedes a commit in its page.
+
+The same staging found a second loss, with no page boundary. If the candidate's PostgreSQL restarts, it forgets the received position and reports the damaged
+record as the end of its WAL. The "caught up" mark survived that restart, on the wrong guess that only a restart of the node can lose WAL.
+
+| Option | Result |
+| --- | --- |
+| Drop the mark at every restart of PostgreSQL | Exact, but a demotion while one standby is down would leave no primary |
+| Remember the last polled position | Misses the commits since the last poll |
+| **Restore the mark after catching up with a primary, or if no record follows the replay position** | Chosen. A later page with its own address, or an `xl_prev` that links to this WAL, is such a record, unless it is partial. Damage that erases all of these is missed, like an old disk swapped in under a running node |
+
+Damage that has spread to both standbys, plus a lost primary, still needs `force-promotion`. That is correct: no node can replay the later commits, and only an operator may give them up.
 
 ## Kafka controllers and etcd
 
