@@ -25,7 +25,7 @@ at 10 Mbit/s:
 | Pacer | Capped site, p50 / p99 | Other nodes, p99 | Sweep |
 | --- | --- | --- | --- |
 | Threshold only | 831 / 1,843 ms | 138 ms | 38 s |
-| Plus `RelayRateController` | 85 / 503 ms | 73 ms | 43 s |
+| Plus `RateController` | 85 / 503 ms | 73 ms | 43 s |
 
 The controller uses the delay that a relay measures itself, because the parent's figure includes the
 round trip. It follows the 90th percentile, so that one noisy relay of 300 does not set the rate.

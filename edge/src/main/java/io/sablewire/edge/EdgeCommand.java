@@ -8,6 +8,7 @@ import io.sablewire.edge.replica.FrameCache;
 import io.sablewire.edge.replica.RocksSettings;
 import io.sablewire.edge.replication.CheckpointInstaller;
 import io.sablewire.edge.replication.CheckpointSource;
+import io.sablewire.edge.replication.CpuMeter;
 import io.sablewire.edge.replication.DigestCoordinator;
 import io.sablewire.edge.replication.EdgeMetrics;
 import io.sablewire.edge.replication.KafkaUpstream;
@@ -43,6 +44,9 @@ import picocli.CommandLine.Mixin;
 /** Runs an edge node: a replica of the store, a relay for other nodes, and a DNS server. */
 @Command(name = "edge", description = "Runs an edge node in the foreground.")
 public final class EdgeCommand implements Callable<Integer> {
+  /** Queues 400 ms of 100,000 queries/s. A longer wait would reach resolvers' timeouts. */
+  private static final int UDP_RECEIVE_BUFFER_BYTES = 16 << 20;
+
   @Mixin NodeOptions nodeOptions;
   @Mixin KafkaOptions kafka;
   @Mixin EdgeOptions options;
@@ -63,7 +67,8 @@ public final class EdgeCommand implements Callable<Integer> {
     FrameCache frames = node.closeOnShutdown(new FrameCache(directory.resolve("frames"), settings));
     node.addReadinessCheck("caught_up", store::isReady);
     new DomainRoutes(store).registerRoutes(node);
-    startDnsServer(node, store);
+    DnsResponder responder = new DnsResponder(store, node.getMetrics());
+    startDnsServer(node, responder);
 
     EdgeMetrics metrics = new EdgeMetrics(node.getMetrics());
     NodeStatus status =
@@ -72,6 +77,7 @@ public final class EdgeCommand implements Callable<Integer> {
             options.getAdvertisedAddress(),
             kafka.isConfigured(),
             store,
+            new CpuMeter(responder::getUdpCpuNanos),
             metrics);
     Subtree subtree = new Subtree(status, options.maxChildCount, metrics);
     PriorityLog priorityLog = new PriorityLog();
@@ -120,14 +126,17 @@ public final class EdgeCommand implements Callable<Integer> {
     return directory;
   }
 
-  private void startDnsServer(Node node, EdgeStore store) {
+  private void startDnsServer(Node node, DnsResponder responder) {
     DnsServerLimits defaults = DnsServerLimits.createDefault();
     node.closeOnShutdown(
         new DnsServer(
             new InetSocketAddress(options.dnsAddress.getHost(), options.dnsAddress.getPort()),
             new DnsServerLimits(
-                options.dnsThreadCount, defaults.maxTcpConnections(), defaults.tcpIdleTimeout()),
-            new DnsResponder(store, node.getMetrics())));
+                options.dnsThreadCount,
+                defaults.maxTcpConnections(),
+                defaults.tcpIdleTimeout(),
+                UDP_RECEIVE_BUFFER_BYTES),
+            responder));
   }
 
   private Upstream connectToKafka(

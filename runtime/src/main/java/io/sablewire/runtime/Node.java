@@ -2,7 +2,6 @@ package io.sablewire.runtime;
 
 import com.google.common.net.HostAndPort;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
-import io.prometheus.metrics.instrumentation.jvm.JvmMetrics;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.vertx.core.Handler;
 import io.vertx.core.Vertx;
@@ -185,7 +184,7 @@ public final class Node implements AutoCloseable {
   }
 
   private void startRole(Role role) throws Exception {
-    JvmMetrics.builder().register(metrics);
+    RuntimeMetrics.registerMetrics(metrics);
     addReadinessCheck("started", () -> isStarted && !isStopping);
     Problems.installErrorHandlers(adminRouter);
     adminRouter.get("/health").handler(context -> context.end("ok\n"));

@@ -37,6 +37,9 @@ public final class ClusterMonitor implements AutoCloseable {
   /** A relay that falls further behind is too slow to set the pace of bulk writes. */
   private static final Duration MAX_PACED_APPLY_LAG = Duration.ofSeconds(2);
 
+  /** Bulk writes may use all of a node's cores while queries use less than this share. */
+  private static final int MIN_PACED_QUERY_CPU_PERCENT = 25;
+
   private static final long MAINTENANCE_PERIOD_MILLIS = Timeouts.scaleMillis(100).toMillis();
   private static final Comparator<Site> SITE_PRECEDENCE =
       Comparator.comparing(Site::getIsReachable).thenComparingLong(Site::getPosition);
@@ -190,7 +193,11 @@ public final class ClusterMonitor implements AutoCloseable {
   }
 
   StoreLoad getLoad() {
-    List<Site> sites = listSites().stream().filter(ClusterMonitor::isAnswering).toList();
+    return computeLoad(listSites());
+  }
+
+  static StoreLoad computeLoad(List<Site> knownSites) {
+    List<Site> sites = knownSites.stream().filter(ClusterMonitor::isAnswering).toList();
     List<Site> rootSites = sites.stream().filter(site -> site.getParent().isEmpty()).toList();
     long[] lagMillis = sites.stream().mapToLong(Site::getLagMillis).sorted().toArray();
     long[] applyLagMillis = sites.stream().mapToLong(Site::getApplyLagMillis).sorted().toArray();
@@ -206,7 +213,11 @@ public final class ClusterMonitor implements AutoCloseable {
             .map(site -> Duration.ofMillis(site.getApplyLagMillis()))
             .filter(lag -> lag.compareTo(MAX_PACED_APPLY_LAG) <= 0)
             .max(Comparator.naturalOrder()),
-        rootSites.stream().mapToLong(Site::getCompactionDebtBytes).max().orElse(0));
+        rootSites.stream().mapToLong(Site::getCompactionDebtBytes).max().orElse(0),
+        sites.stream()
+            .filter(site -> site.getQueryCpuPercent() >= MIN_PACED_QUERY_CPU_PERCENT)
+            .mapToInt(Site::getCpuPercent)
+            .max());
   }
 
   /**

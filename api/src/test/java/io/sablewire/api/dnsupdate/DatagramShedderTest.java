@@ -62,7 +62,7 @@ class DatagramShedderTest extends Ticker {
           backlogs.add(exchange.getBacklogNanos());
         };
     InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
-    DnsServerLimits limits = new DnsServerLimits(1, 1, Duration.ofSeconds(1));
+    DnsServerLimits limits = new DnsServerLimits(1, 1, Duration.ofSeconds(1), 4 << 20);
     try (DnsServer server = new DnsServer(address, limits, handler);
         DatagramSocket client = new DatagramSocket()) {
       DatagramPacket packet = new DatagramPacket(new byte[12], 12, server.getLocalAddress());

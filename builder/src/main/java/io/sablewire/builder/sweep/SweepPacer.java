@@ -6,8 +6,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
 /**
- * Slows sweeps while edge nodes lag or compact, because bulk data ahead in the edge log delays
- * small zones. Sweeps never fall below a minimum rate. Thread-safe.
+ * Slows sweeps while edge nodes lag, compact or are busy with queries, because bulk data ahead in
+ * the edge log delays small zones. Sweeps never fall below a minimum rate. Thread-safe.
  */
 public final class SweepPacer {
   private static final Duration MAX_ROOT_LAG = Duration.ofMillis(50);
@@ -18,7 +18,7 @@ public final class SweepPacer {
 
   private final Supplier<StoreLoad> loads;
   private final int maxKeysPerSecond;
-  private final RelayRateController relayRate = new RelayRateController(System.nanoTime());
+  private final SweepRateLimit rateLimit = new SweepRateLimit(System.nanoTime());
   private long nextMaxRateNanos = System.nanoTime();
   private long lastGrantNanos = System.nanoTime();
 
@@ -42,14 +42,7 @@ public final class SweepPacer {
     }
     lastGrantNanos = System.nanoTime();
     long keysPerSecond =
-        loads
-            .get()
-            .relayApplyLag()
-            .map(
-                delay ->
-                    Math.min(
-                        maxKeysPerSecond, relayRate.recordKeys(keyCount, delay, lastGrantNanos)))
-            .orElse((long) maxKeysPerSecond);
+        Math.min(maxKeysPerSecond, rateLimit.recordKeys(keyCount, loads.get(), lastGrantNanos));
     nextMaxRateNanos = lastGrantNanos + TimeUnit.SECONDS.toNanos(keyCount) / keysPerSecond;
   }
 

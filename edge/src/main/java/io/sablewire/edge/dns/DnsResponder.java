@@ -4,11 +4,12 @@ import com.google.common.util.concurrent.RateLimiter;
 import io.prometheus.metrics.core.datapoints.CounterDataPoint;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
-import io.sablewire.runtime.ThreadPriority;
 import io.sablewire.runtime.dns.DnsExchange;
 import io.sablewire.runtime.dns.DnsHandler;
+import io.sablewire.runtime.dns.ReadScheduler;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.xbill.DNS.DClass;
@@ -25,6 +26,7 @@ public final class DnsResponder implements DnsHandler {
   private final DnsStore store;
   private final Counter responses;
   private final Map<Integer, CounterDataPoint> responseCounters = new ConcurrentHashMap<>();
+  private final AtomicLong udpCpuNanos = new AtomicLong();
   private final RateLimiter logLimiter = RateLimiter.create(1);
 
   public DnsResponder(DnsStore store, PrometheusRegistry metrics) {
@@ -41,13 +43,14 @@ public final class DnsResponder implements DnsHandler {
     responses.initLabelValues(Rcode.string(Rcode.SERVFAIL));
   }
 
-  /** Queries go before garbage collection and store reads (journal/dns-udp-socket.md). */
   @Override
-  public void initializeUdpThread() {
-    if (!ThreadPriority.tryRaiseCurrentThread() && logLimiter.tryAcquire()) {
-      LOG.info(
-          "DNS threads keep the default priority: raising it needs CAP_SYS_NICE or RLIMIT_NICE");
-    }
+  public ReadScheduler initializeUdpThread(int threadIndex, int threadCount) {
+    return new QueryThreadScheduler(threadIndex, threadCount, udpCpuNanos);
+  }
+
+  /** Returns the CPU time that all UDP threads have used. */
+  public long getUdpCpuNanos() {
+    return udpCpuNanos.get();
   }
 
   @Override

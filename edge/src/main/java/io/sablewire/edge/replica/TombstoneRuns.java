@@ -7,6 +7,8 @@ import io.sablewire.core.keys.KeyRange;
 import io.sablewire.core.model.Bytes;
 import io.sablewire.core.store.Mutation;
 import io.sablewire.edge.replica.ReplicaSnapshot.SeekResult;
+import io.sablewire.runtime.ThreadAffinity;
+import io.sablewire.runtime.ThreadPriority;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -162,6 +164,9 @@ final class TombstoneRuns {
 
   private void scanRun(
       ReplicaSnapshot snapshot, Run run, KeyRange remainder, CompletableFuture<Boolean> scan) {
+    // This thread inherits both from the DNS thread that started it.
+    ThreadPriority.resetCurrentThread();
+    ThreadAffinity.resetCurrentThread();
     try (snapshot) {
       SeekResult first = snapshot.seekFirstKey(remainder, longSeekLimit);
       if (!first.isComplete()) {

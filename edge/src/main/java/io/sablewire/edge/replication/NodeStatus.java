@@ -34,6 +34,7 @@ public final class NodeStatus {
 
   private final HostAndPort address;
   private final boolean isRoot;
+  private final CpuMeter cpuMeter;
   private final AtomicLongMap<String> buildsByScope = AtomicLongMap.create();
   private final LagTracker receiptTracker = new LagTracker(Ticker.systemTicker());
   private volatile @Nullable Heartbeat parentHeartbeat;
@@ -42,11 +43,17 @@ public final class NodeStatus {
   private volatile long heartbeatNanos = System.nanoTime();
 
   public NodeStatus(
-      String name, HostAndPort address, boolean isRoot, EdgeStore store, EdgeMetrics metrics) {
+      String name,
+      HostAndPort address,
+      boolean isRoot,
+      EdgeStore store,
+      CpuMeter cpuMeter,
+      EdgeMetrics metrics) {
     this.name = name;
     this.address = address;
     this.isRoot = isRoot;
     this.store = store;
+    this.cpuMeter = cpuMeter;
     metrics.addGauge("position", "Edge-log records applied.", this::getPosition);
     metrics.addGauge(
         "lag_seconds",
@@ -59,6 +66,10 @@ public final class NodeStatus {
     metrics.addGauge("tree_depth", "Number of ancestors.", () -> getAncestors().size());
     metrics.addGauge(
         "compaction_debt_bytes", "Pending compaction.", store::estimateCompactionDebtBytes);
+    metrics.addGauge(
+        "query_cpu_ratio",
+        "Share of the cores that UDP queries use.",
+        () -> cpuMeter.measureUsage().queryPercent() / 100.0);
   }
 
   boolean isRoot() {
@@ -156,6 +167,7 @@ public final class NodeStatus {
 
   Site createSite(boolean hasFreeSlot) {
     long position = getPosition();
+    CpuMeter.Usage cpuUsage = cpuMeter.measureUsage();
     return Site.newBuilder()
         .setName(name)
         .setAddress(address.toString())
@@ -167,6 +179,8 @@ public final class NodeStatus {
         .setIsReachable(true)
         .setIsServing(store.isReady())
         .setCompactionDebtBytes(store.estimateCompactionDebtBytes())
+        .setCpuPercent(cpuUsage.totalPercent())
+        .setQueryCpuPercent(cpuUsage.queryPercent())
         .setDigest(digest)
         .putAllBuildsByScope(isRoot ? buildsByScope.asMap() : Map.of())
         .build();

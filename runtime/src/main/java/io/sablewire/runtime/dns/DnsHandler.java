@@ -1,5 +1,7 @@
 package io.sablewire.runtime.dns;
 
+import java.time.Duration;
+
 /** Processes DNS messages. Called concurrently from the server's threads, so it must not block. */
 @FunctionalInterface
 public interface DnsHandler {
@@ -10,5 +12,7 @@ public interface DnsHandler {
   void handleMessage(byte[] message, DnsExchange exchange);
 
   /** Runs on each thread that reads the UDP socket, before its first datagram. */
-  default void initializeUdpThread() {}
+  default ReadScheduler initializeUdpThread(int threadIndex, int threadCount) {
+    return (_, _) -> Duration.ZERO;
+  }
 }

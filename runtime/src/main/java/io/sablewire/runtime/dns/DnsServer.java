@@ -42,7 +42,7 @@ public final class DnsServer implements AutoCloseable {
     }
     localAddress = (InetSocketAddress) bind.channel().localAddress();
     try {
-      udpServer = new UdpServer(localAddress, limits.threadCount(), handler);
+      udpServer = new UdpServer(localAddress, limits, handler);
     } catch (IOException e) {
       throw abortStartup("UDP", localAddress, e);
     }

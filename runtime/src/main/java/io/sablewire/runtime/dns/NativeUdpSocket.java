@@ -12,6 +12,8 @@ import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.net.Inet6Address;
 import java.net.InetSocketAddress;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A UDP socket of 64-bit Linux, on which several threads can block. The JDK's and Netty's sockets
@@ -19,13 +21,15 @@ import java.net.InetSocketAddress;
  */
 @SuppressWarnings("restricted")
 final class NativeUdpSocket {
-  private static final int BUFFER_BYTES = 4 << 20;
+  private static final Logger LOG = LoggerFactory.getLogger(NativeUdpSocket.class);
+  private static final int SEND_BUFFER_BYTES = 4 << 20;
 
   private static final int SOCK_DGRAM = 2;
   private static final int SOCK_CLOEXEC = 0x80000;
   private static final int SOL_SOCKET = 1;
   private static final int SO_SNDBUF = 7;
   private static final int SO_RCVBUF = 8;
+  private static final int SO_RCVBUFFORCE = 33;
   private static final int IPPROTO_IP = 0;
   private static final int IP_PKTINFO = 8;
   private static final int IPPROTO_IPV6 = 41;
@@ -42,6 +46,8 @@ final class NativeUdpSocket {
   private static final MethodHandle BIND = linkFunction("bind", ERRNO, ADDRESS, JAVA_INT);
   private static final MethodHandle SETSOCKOPT =
       linkFunction("setsockopt", ERRNO, JAVA_INT, JAVA_INT, ADDRESS, JAVA_INT);
+  private static final MethodHandle GETSOCKOPT =
+      linkFunction("getsockopt", ERRNO, JAVA_INT, JAVA_INT, ADDRESS, ADDRESS);
   private static final MethodHandle RECVMMSG =
       linkFunction("recvmmsg", NO_ERRNO, ADDRESS, JAVA_INT, JAVA_INT, ADDRESS);
   private static final MethodHandle SENDMMSG =
@@ -52,7 +58,7 @@ final class NativeUdpSocket {
   private final int descriptor;
 
   /** Binds {@code address}. The IPv6 wildcard address also receives IPv4 datagrams. */
-  NativeUdpSocket(InetSocketAddress address) throws IOException {
+  NativeUdpSocket(InetSocketAddress address, int receiveBufferBytes) throws IOException {
     boolean isIpv6 = address.getAddress() instanceof Inet6Address;
     int family = isIpv6 ? DatagramRoute.AF_INET6 : DatagramRoute.AF_INET;
     try (Arena arena = Arena.ofConfined()) {
@@ -60,8 +66,8 @@ final class NativeUdpSocket {
       descriptor = callFunction(SOCKET, errno, family, SOCK_DGRAM | SOCK_CLOEXEC, 0);
       checkResult(descriptor, "socket", errno);
       try {
-        setOption(arena, errno, SOL_SOCKET, SO_RCVBUF, BUFFER_BYTES);
-        setOption(arena, errno, SOL_SOCKET, SO_SNDBUF, BUFFER_BYTES);
+        setReceiveBuffer(arena, errno, receiveBufferBytes);
+        setOption(arena, errno, SOL_SOCKET, SO_SNDBUF, SEND_BUFFER_BYTES);
         if (isIpv6) {
           setOption(arena, errno, IPPROTO_IPV6, IPV6_V6ONLY, 0);
         }
@@ -112,6 +118,29 @@ final class NativeUdpSocket {
   /** Releases the descriptor, which no call may use concurrently or afterward. */
   void close() {
     callFunction(CLOSE, descriptor);
+  }
+
+  private void setReceiveBuffer(Arena arena, MemorySegment errno, int requestedBytes)
+      throws IOException {
+    try {
+      setOption(arena, errno, SOL_SOCKET, SO_RCVBUFFORCE, requestedBytes);
+    } catch (IOException _) {
+      // Without CAP_NET_ADMIN, Linux silently limits the size to net.core.rmem_max.
+      setOption(arena, errno, SOL_SOCKET, SO_RCVBUF, requestedBytes);
+    }
+    MemorySegment value = arena.allocate(JAVA_INT);
+    MemorySegment length = arena.allocateFrom(JAVA_INT, Integer.BYTES);
+    int result = callFunction(GETSOCKOPT, errno, descriptor, SOL_SOCKET, SO_RCVBUF, value, length);
+    checkResult(result, "getsockopt", errno);
+    // Linux doubles the size, for its own overhead.
+    int grantedBytes = value.get(JAVA_INT, 0) / 2;
+    if (grantedBytes < requestedBytes) {
+      LOG.warn(
+          "The UDP receive buffer has grantedBytes={}, so a short stall can drop datagrams: set"
+              + " net.core.rmem_max={}",
+          grantedBytes,
+          requestedBytes);
+    }
   }
 
   private void setOption(Arena arena, MemorySegment errno, int level, int option, int value)

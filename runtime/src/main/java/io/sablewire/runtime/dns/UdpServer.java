@@ -4,9 +4,11 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import org.slf4j.Logger;
@@ -34,17 +36,21 @@ final class UdpServer implements AutoCloseable {
   // When the first of the consecutive full reads ended.
   private volatile long backlogStartNanos = NO_BACKLOG;
 
-  UdpServer(InetSocketAddress address, int threadCount, DnsHandler handler) throws IOException {
+  UdpServer(InetSocketAddress address, DnsServerLimits limits, DnsHandler handler)
+      throws IOException {
     this.handler = handler;
-    socket = new NativeUdpSocket(address);
+    socket = new NativeUdpSocket(address, limits.udpReceiveBufferBytes());
     Thread.Builder builder = Thread.ofPlatform().name("dns-udp-", 1);
-    for (int index = 0; index < threadCount; index++) {
-      threads.add(builder.start(this::serveDatagrams));
+    for (int index = 0; index < limits.threadCount(); index++) {
+      int threadIndex = index;
+      threads.add(
+          builder.start(
+              () ->
+                  serveDatagrams(handler.initializeUdpThread(threadIndex, limits.threadCount()))));
     }
   }
 
-  private void serveDatagrams() {
-    handler.initializeUdpThread();
+  private void serveDatagrams(ReadScheduler scheduler) {
     try (Arena arena = Arena.ofConfined()) {
       DatagramBatch requests =
           new DatagramBatch(socket, arena, DATAGRAMS_PER_READ, MAX_DATAGRAM_BYTES);
@@ -52,18 +58,23 @@ final class UdpServer implements AutoCloseable {
           new DatagramBatch(socket, arena, DATAGRAMS_PER_READ, MAX_DATAGRAM_BYTES);
       boolean isFull = false;
       while (!isClosed) {
-        isFull = serveBatch(requests, replies, !isFull);
+        // The read after a full one must not block, so that it ends the backlog.
+        int count = requests.receiveDatagrams(!isFull);
+        long readNanos = System.nanoTime();
+        isFull = count == DATAGRAMS_PER_READ;
+        if (isFull == (backlogStartNanos == NO_BACKLOG)) {
+          backlogStartNanos = isFull ? readNanos : NO_BACKLOG;
+        }
+        serveBatch(requests, count, replies);
+        Duration interval = scheduler.recordRead(count, readNanos);
+        if (!isFull && interval.isPositive()) {
+          LockSupport.parkNanos(readNanos + interval.toNanos() - System.nanoTime());
+        }
       }
     }
   }
 
-  /** Returns whether the read was full. The next must not block, so that it ends the backlog. */
-  private boolean serveBatch(DatagramBatch requests, DatagramBatch replies, boolean blocks) {
-    int count = requests.receiveDatagrams(blocks);
-    boolean isFull = count == DATAGRAMS_PER_READ;
-    if (isFull == (backlogStartNanos == NO_BACKLOG)) {
-      backlogStartNanos = isFull ? System.nanoTime() : NO_BACKLOG;
-    }
+  private void serveBatch(DatagramBatch requests, int count, DatagramBatch replies) {
     for (int index = 0; index < count && !isClosed; index++) {
       try {
         DatagramRoute route = requests.getRoute(index);
@@ -76,7 +87,6 @@ final class UdpServer implements AutoCloseable {
       }
     }
     replies.sendDatagrams();
-    return isFull;
   }
 
   private void sendSingleDatagram(DatagramRoute route, byte[] message, int length) {
@@ -99,6 +109,7 @@ final class UdpServer implements AutoCloseable {
     }
     isClosed = true;
     socket.shutDownInput();
+    threads.forEach(LockSupport::unpark);
     threads.forEach(Uninterruptibles::joinUninterruptibly);
     descriptorLock.writeLock().lock();
     try {

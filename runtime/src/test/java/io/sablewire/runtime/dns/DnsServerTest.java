@@ -14,7 +14,9 @@ import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
@@ -24,6 +26,7 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(60)
 class DnsServerTest {
   private static final Duration LONG_TIMEOUT = Duration.ofMinutes(5);
+  private static final int BUFFER_BYTES = 4 << 20;
   private static final DnsHandler ECHO =
       (message, exchange) -> {
         exchange.sendMessage(message, message.length);
@@ -38,7 +41,7 @@ class DnsServerTest {
     server =
         new DnsServer(
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
-            new DnsServerLimits(2, maxConnections, idleTimeout),
+            new DnsServerLimits(2, maxConnections, idleTimeout, BUFFER_BYTES),
             handler);
   }
 
@@ -77,6 +80,44 @@ class DnsServerTest {
   private static void assertRoundTrip(Socket socket) throws IOException {
     writeRequests(socket, 1);
     assertThat(readReply(socket).array()).containsExactly(0, 0);
+  }
+
+  @Test
+  void appliesTheReadIntervalOnlyAfterAReadThatEmptiesTheQueue() throws Exception {
+    CompletableFuture<Boolean> isQueueFilled = new CompletableFuture<>();
+    BlockingQueue<Integer> readCounts = new LinkedBlockingQueue<>();
+    DnsHandler handler =
+        new DnsHandler() {
+          @Override
+          public void handleMessage(byte[] message, DnsExchange exchange) {
+            exchange.complete();
+          }
+
+          @Override
+          public ReadScheduler initializeUdpThread(int threadIndex, int threadCount) {
+            isQueueFilled.join();
+            return (datagramCount, _) -> {
+              readCounts.add(datagramCount);
+              return LONG_TIMEOUT;
+            };
+          }
+        };
+    server =
+        new DnsServer(
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+            new DnsServerLimits(1, 1, LONG_TIMEOUT, BUFFER_BYTES),
+            handler);
+    try (DatagramSocket socket = openUdpSocket()) {
+      DatagramPacket packet = new DatagramPacket(new byte[1], 1, server.getLocalAddress());
+      for (int index = 0; index < 40; index++) {
+        socket.send(packet);
+      }
+      isQueueFilled.complete(true);
+      assertThat(List.of(readCounts.take(), readCounts.take(), readCounts.take()))
+          .containsExactly(16, 16, 8);
+      socket.send(packet);
+      assertThat(readCounts.poll(100, TimeUnit.MILLISECONDS)).isNull();
+    }
   }
 
   @Test
@@ -191,13 +232,17 @@ class DnsServerTest {
 
   @Test
   void repliesFromTheQueriedAddressWhenBoundToTheWildcard() throws IOException {
-    server = new DnsServer(new InetSocketAddress(0), new DnsServerLimits(2, 1, LONG_TIMEOUT), ECHO);
+    server =
+        new DnsServer(
+            new InetSocketAddress(0), new DnsServerLimits(2, 1, LONG_TIMEOUT, BUFFER_BYTES), ECHO);
     assertReplySource(server.getLocalAddress().getPort());
     // On a host with IPv6, the server above has an IPv6 socket.
     InetSocketAddress ipv4Wildcard =
         new InetSocketAddress(InetAddress.ofLiteral("0.0.0.0"), server.getLocalAddress().getPort());
     server.close();
-    try (UdpServer _ = new UdpServer(ipv4Wildcard, 1, ASYNC_ECHO)) {
+    try (UdpServer _ =
+        new UdpServer(
+            ipv4Wildcard, new DnsServerLimits(1, 1, LONG_TIMEOUT, BUFFER_BYTES), ASYNC_ECHO)) {
       assertReplySource(ipv4Wildcard.getPort());
     }
   }

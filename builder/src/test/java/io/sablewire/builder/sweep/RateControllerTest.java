@@ -9,13 +9,14 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class RelayRateControllerTest {
+class RateControllerTest {
+  private static final long MIN_KEYS_PER_SECOND = SweepRateLimit.MIN_RELAY_KEYS_PER_SECOND;
   private static final int BATCH_KEY_COUNT = 4096;
   private static final long REPORT_DELAY_NANOS = Duration.ofMillis(300).toNanos();
 
   private record Report(long arrivalNanos, Duration queueDelay) {}
 
-  private final RelayRateController controller = new RelayRateController(0);
+  private final RateController controller = new RateController(40, MIN_KEYS_PER_SECOND, 0);
 
   /** Simulates one minute of a relay that applies {@code capacity} keys per second. */
   @ParameterizedTest
@@ -37,16 +38,15 @@ class RelayRateControllerTest {
       nowNanos +=
           BATCH_KEY_COUNT
               * 1_000_000_000L
-              / controller.recordKeys(BATCH_KEY_COUNT, reportedDelay, nowNanos);
+              / controller.recordKeys(BATCH_KEY_COUNT, (double) reportedDelay.toMillis(), nowNanos);
     }
     assertThat(keyCount / 60.0).isGreaterThan(0.7 * capacity);
   }
 
   @Test
   void keepsTheMinimumRateBesideAStalledRelay() {
-    assertThat(
-            controller.recordKeys(1, Duration.ofMinutes(1), RelayRateController.PERIOD.toNanos()))
-        .isEqualTo(RelayRateController.INITIAL_KEYS_PER_SECOND);
+    assertThat(controller.recordKeys(1, 60_000, RateController.PERIOD.toNanos()))
+        .isEqualTo(MIN_KEYS_PER_SECOND);
   }
 
   @Test
@@ -54,11 +54,11 @@ class RelayRateControllerTest {
     long nowNanos = 0;
     long rate = 0;
     for (int i = 0; i < 20; i++) {
-      nowNanos += RelayRateController.PERIOD.toNanos();
-      rate = controller.recordKeys(1_000_000, Duration.ZERO, nowNanos);
+      nowNanos += RateController.PERIOD.toNanos();
+      rate = controller.recordKeys(1_000_000, 0, nowNanos);
     }
-    assertThat(rate).isGreaterThan(5 * RelayRateController.INITIAL_KEYS_PER_SECOND);
-    assertThat(controller.recordKeys(1, Duration.ZERO, nowNanos + Duration.ofHours(1).toNanos()))
-        .isEqualTo(RelayRateController.INITIAL_KEYS_PER_SECOND);
+    assertThat(rate).isGreaterThan(5 * MIN_KEYS_PER_SECOND);
+    assertThat(controller.recordKeys(1, 0, nowNanos + Duration.ofHours(1).toNanos()))
+        .isEqualTo(MIN_KEYS_PER_SECOND);
   }
 }

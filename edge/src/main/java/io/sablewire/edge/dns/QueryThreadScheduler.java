@@ -1,0 +1,57 @@
+package io.sablewire.edge.dns;
+
+import io.sablewire.runtime.ThreadAffinity;
+import io.sablewire.runtime.ThreadPriority;
+import io.sablewire.runtime.dns.ReadScheduler;
+import java.lang.management.ManagementFactory;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicLong;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Lets a UDP thread preempt sweeps, compaction and garbage collection, within the limit of its
+ * {@link QueryThreadPolicy} (journal/dns-scheduling.md). Only that thread creates and calls it.
+ */
+final class QueryThreadScheduler implements ReadScheduler {
+  private static final Logger LOG = LoggerFactory.getLogger(QueryThreadScheduler.class);
+
+  private final QueryThreadPolicy policy =
+      new QueryThreadPolicy(
+          ManagementFactory.getThreadMXBean()::getCurrentThreadCpuTime, System.nanoTime());
+  private final boolean canRaisePriority = ThreadPriority.tryMakeCurrentThreadUrgent();
+  private final AtomicLong totalCpuNanos;
+
+  /** The thread adds its CPU time to {@code totalCpuNanos}. */
+  QueryThreadScheduler(int threadIndex, int threadCount, AtomicLong totalCpuNanos) {
+    this.totalCpuNanos = totalCpuNanos;
+    if (canRaisePriority) {
+      // Linux otherwise queues these threads behind each other while bulk work has other cores.
+      ThreadAffinity.restrictCurrentThread(threadIndex, threadCount);
+      if (threadIndex == 0) {
+        ThreadPriority.makeSafepointThreadUrgent();
+      }
+    } else if (threadIndex == 0) {
+      LOG.warn(
+          "DNS threads keep the default priority, so sweeps delay queries on a busy node: grant"
+              + " CAP_SYS_NICE or RLIMIT_NICE=35");
+    }
+  }
+
+  @Override
+  public Duration recordRead(int datagramCount, long nowNanos) {
+    boolean hadPriority = policy.hasPriority();
+    long cpuNanos = policy.recordQueries(datagramCount, nowNanos);
+    if (cpuNanos > 0) {
+      totalCpuNanos.addAndGet(cpuNanos);
+    }
+    if (canRaisePriority && policy.hasPriority() != hadPriority) {
+      if (hadPriority) {
+        ThreadPriority.resetCurrentThread();
+      } else {
+        ThreadPriority.tryMakeCurrentThreadUrgent();
+      }
+    }
+    return policy.getReadInterval();
+  }
+}

@@ -1,0 +1,13 @@
+package io.sablewire.runtime.dns;
+
+import java.time.Duration;
+
+/** Decides when one UDP thread reads the socket again. Only that thread calls it. */
+@FunctionalInterface
+public interface ReadScheduler {
+  /**
+   * Records a read that ended at {@code nowNanos}, and returns the minimum time from then to the
+   * next read. That time does not apply if the read left datagrams in the socket's queue.
+   */
+  Duration recordRead(int datagramCount, long nowNanos);
+}
