@@ -2,23 +2,17 @@
 
 The lock only selects a candidate. The promotion check fences the old primary, so a primary that a
 standby still follows can keep committing while the lock has expired or etcd is unavailable.
-
-The other members rewind to a primary that holds the lock. A candidate therefore records its name
-in a key that never expires, and a primary holds the lock only while that name is its own.
 """
 
 import threading
 from typing import Any
 
-from etcd import EtcdKeyNotFound
 from patroni.api import RestApiHandler
-from patroni.dcs.etcd import Etcd
 from patroni.ha import Ha
 from patroni.request import PatroniRequest
 from postgres_shard import Shard, log
 
 ELECTION_REQUEST_SECONDS = 0.5
-LAST_CANDIDATE_KEY = "last-candidate"
 
 
 def is_followed(shard: Shard) -> bool:
@@ -35,55 +29,14 @@ def is_followed(shard: Shard) -> bool:
     return has_follower.wait(ELECTION_REQUEST_SECONDS * shard.timeout_factor)
 
 
-def read_last_candidate(store: Any) -> Any:
-    try:
-        path = store.client_path(LAST_CANDIDATE_KEY)
-        return store.retry(store._client.read, path, quorum=True).value
-    except EtcdKeyNotFound:
-        return None
-
-
-def write_last_candidate(store: Any, name: str) -> None:
-    store.retry(store._client.write, store.client_path(LAST_CANDIDATE_KEY), name)
-
-
-def patch_election(shard: Shard) -> None:
+def patch_election(shard: Shard, deposition: threading.Event) -> None:
     get_status = RestApiHandler.get_postgresql_status
     send_request = PatroniRequest.request
     fetch_statuses = Ha.fetch_nodes_statuses
     is_healthiest_node = Ha.is_healthiest_node
     follow = Ha.follow
     demote = Ha.demote
-    take_first_lock = Etcd.take_leader
-    create_lock = Etcd._do_attempt_to_acquire_leader
-    renew_lock = Etcd._do_update_leader
-    enforce_primary_role = Ha.enforce_primary_role
     has_primary_answered = False
-    is_deposed = False
-
-    def check_succession(store: Any) -> bool:
-        """Returns False for a primary after which another member has been a candidate."""
-        nonlocal is_deposed
-        if shard.is_primary() and (name := read_last_candidate(store)) != shard.name:
-            log(f"deposed: candidate={name} has held the leader lock")
-            is_deposed = True
-            return False
-        return True
-
-    def create_checked_lock(store: Any) -> Any:
-        """The second check covers a freeze between the first and the lock's creation."""
-        return check_succession(store) and create_lock(store) and check_succession(store)
-
-    def record_bootstrap(store: Any) -> Any:
-        write_last_candidate(store, shard.name)
-        return take_first_lock(store)
-
-    def record_candidate(election: Any, *arguments: Any) -> Any:
-        nonlocal is_deposed
-        if not election.state_handler.is_leader():
-            write_last_candidate(election.dcs, shard.name)
-            is_deposed = False
-        return enforce_primary_role(election, *arguments)
 
     def get_extended_status(*arguments: Any) -> dict[str, Any]:
         return {**get_status(*arguments), "discarded_position": shard.read_discarded_position()}
@@ -118,17 +71,14 @@ def patch_election(shard: Shard) -> None:
 
     def demote_unless_followed(election: Any, mode: str) -> Any:
         cluster = election.cluster
-        if (mode in ("offline", "immediate-nolock") and shard.is_primary() and not is_deposed
+        if (mode in ("offline", "immediate-nolock") and shard.is_primary()
+                and not deposition.is_set()
                 and (cluster.is_unlocked() or election.has_lock(False)) and is_followed(shard)):
             return log("not demoting: the leader lock is not renewed, but a standby follows")
         return demote(election, mode)
 
     RestApiHandler.get_postgresql_status = get_extended_status
     PatroniRequest.request = send_request_with_timeout
-    Etcd.take_leader = record_bootstrap
-    Etcd._do_attempt_to_acquire_leader = create_checked_lock
-    Etcd._do_update_leader = lambda store: renew_lock(store) and check_succession(store)
-    Ha.enforce_primary_role = record_candidate
     Ha.fetch_nodes_statuses = fetch_current_statuses
     Ha.is_healthiest_node = run_election
     Ha.follow = follow_unless_keys_expired

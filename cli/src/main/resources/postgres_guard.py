@@ -36,9 +36,9 @@ def run_patroni(shard: Shard, heartbeat_pipe: int) -> None:
     from patroni.ha import Ha
     from postgres_election import patch_election
     from postgres_recovery import patch_recovery
-    from postgres_timeline import patch_timeline_selection
+    from postgres_timeline import patch_succession, patch_timeline_selection
 
-    patch_election(shard)
+    patch_election(shard, patch_succession(shard))
     patch_recovery(shard)
     patch_timeline_selection(shard)
     run_cycle = Ha.run_cycle

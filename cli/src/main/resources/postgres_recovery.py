@@ -13,7 +13,7 @@ from patroni.postgresql.bootstrap import Bootstrap
 from patroni.postgresql.config import ConfigHandler
 from patroni.postgresql.misc import parse_history
 from patroni.postgresql.rewind import Rewind
-from postgres_shard import Shard, log
+from postgres_shard import Shard, flush_directory, log
 
 
 def remove_unreachable_timelines(shard: Shard, server: Any) -> None:
@@ -79,7 +79,7 @@ def patch_recovery(shard: Shard) -> None:
         return run_cycle(election)
 
     # The previous process may have ended between a removal and its flush.
-    shard.flush_directory()
+    flush_directory(shard.config_file.parent)
     # A crashed primary recovers as a standby, which writes no WAL, not in single-user mode.
     Ha._handle_crash_recovery = lambda _: None
     Ha.run_cycle = run_cycle_after_unmarking

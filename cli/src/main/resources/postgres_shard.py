@@ -102,22 +102,15 @@ class Shard:
             file.flush()
             os.fsync(file.fileno())
         new_marker.replace(self.incomplete_marker)
-        self.flush_directory()
+        flush_directory(self.config_file.parent)
 
     def mark_unreplayed(self) -> None:
         self.incomplete_marker.replace(self.unreplayed_marker)
-        self.flush_directory()
+        flush_directory(self.config_file.parent)
 
     def remove_marker(self, marker: Path) -> None:
         marker.unlink(missing_ok=True)
-        self.flush_directory()
-
-    def flush_directory(self) -> None:
-        directory = os.open(self.incomplete_marker.parent, os.O_RDONLY)
-        try:
-            os.fsync(directory)
-        finally:
-            os.close(directory)
+        flush_directory(self.config_file.parent)
 
     def call_patroni(self, name: str, method: str, path: str) -> dict[str, Any]:
         """Returns the reply of a member's Patroni, or an empty one if it is not JSON."""
@@ -179,6 +172,15 @@ class Shard:
         return ServerState(
             is_standby, is_caught_up, frozenset(upstreams), frozenset(streaming_names), position,
             covers_all_wal, received_lsn, replayed_lsn, is_retrying_replay, wal_segment_bytes)
+
+
+def flush_directory(path: Path) -> None:
+    """Importing Patroni's fsync_dir would add 35 ms to the promotion check."""
+    directory = os.open(path, os.O_RDONLY)
+    try:
+        os.fsync(directory)
+    finally:
+        os.close(directory)
 
 
 def log(message: str) -> None:
