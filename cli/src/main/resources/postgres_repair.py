@@ -3,6 +3,7 @@
 import re
 import time
 from contextlib import closing, suppress
+from dataclasses import dataclass
 
 import psutil
 import psycopg2
@@ -40,25 +41,30 @@ def advance_primary(shard: Shard, own: ServerState) -> None:
             connection.cursor().execute(ADVANCE_WAL_STATEMENT, (own.received_lsn,))
 
 
-def repair_stuck_replay(shard: Shard) -> None:
+@dataclass
+class ReplayMonitor:
     """Acts when replay keeps failing at one LSN that the primary has passed.
 
     The primary may have removed that WAL, or this node's WAL may have diverged.
     """
-    replayed_lsn = failure_count = 0
-    while True:
-        time.sleep(REPLAY_CHECK_SECONDS * shard.timeout_factor)
-        own = None if shard.is_primary() else shard.read_state(shard.name)
-        if not own or own.replayed_lsn != replayed_lsn:
-            replayed_lsn, failure_count = own.replayed_lsn if own else 0, 0
+
+    shard: Shard
+    replayed_lsn: int = 0
+    failure_count: int = 0
+
+    def check_progress(self, own: ServerState | None) -> None:
+        if not own or own.replayed_lsn != self.replayed_lsn:
+            self.replayed_lsn, self.failure_count = own.replayed_lsn if own else 0, 0
         elif own.is_retrying_replay:
-            primary = shard.read_upstream_primary(own)
-            if not primary or primary.position <= (own.position[0], replayed_lsn):
-                failure_count = 0
-            elif (failure_count := failure_count + 1) >= MAX_REPLAY_FAILURE_COUNT:
-                reinitialize(shard, f"replay is stuck at lsn={replayed_lsn}")
-            elif replayed_lsn < primary.position[1] <= own.received_lsn:
-                advance_primary(shard, own)
+            primary = self.shard.read_upstream_primary(own)
+            if not primary or primary.position <= (own.position[0], own.replayed_lsn):
+                self.failure_count = 0
+                return
+            self.failure_count += 1
+            if self.failure_count >= MAX_REPLAY_FAILURE_COUNT:
+                reinitialize(self.shard, f"replay is stuck at lsn={own.replayed_lsn}")
+            elif own.replayed_lsn < primary.position[1] <= own.received_lsn:
+                advance_primary(self.shard, own)
 
 
 def read_startup_progress(shard: Shard) -> tuple[float, str] | None:
@@ -71,23 +77,38 @@ def read_startup_progress(shard: Shard) -> tuple[float, str] | None:
     return None
 
 
-def repair_stuck_startup(shard: Shard) -> None:
+@dataclass
+class StartupMonitor:
     """Acts when a server that accepts no connection yet keeps waiting for one WAL segment.
 
     The source of a rewind may lack the segment in which the timelines forked.
     """
-    last_progress, wait_count = (0.0, ""), 0
+
+    shard: Shard
+    last_progress: tuple[float, str] = (0.0, "")
+    wait_count: int = 0
+
+    def check_progress(self, is_starting: bool) -> None:
+        if not is_starting:
+            self.wait_count = 0
+        elif progress := read_startup_progress(self.shard):
+            has_primary = any(peer and not peer.is_standby for peer in self.shard.read_peers())
+            is_waiting = has_primary and progress <= self.last_progress
+            self.wait_count = self.wait_count + 1 if is_waiting else 0
+            self.last_progress = max(progress, self.last_progress)
+            if self.wait_count >= MAX_STARTUP_WAIT_COUNT:
+                reinitialize(self.shard, f"startup is stuck in segment={progress[1]}")
+                self.wait_count = 0
+
+
+def repair_stuck_standby(shard: Shard) -> None:
+    replay, startup = ReplayMonitor(shard), StartupMonitor(shard)
     while True:
         time.sleep(REPLAY_CHECK_SECONDS * shard.timeout_factor)
-        if shard.is_primary() or shard.read_state(shard.name):
-            wait_count = 0
-        elif progress := read_startup_progress(shard):
-            has_primary = any(peer and not peer.is_standby for peer in shard.read_peers())
-            wait_count = wait_count + 1 if has_primary and progress <= last_progress else 0
-            last_progress = max(progress, last_progress)
-            if wait_count >= MAX_STARTUP_WAIT_COUNT:
-                reinitialize(shard, f"startup is stuck in segment={progress[1]}")
-                wait_count = 0
+        is_standby = not shard.is_primary()
+        own = shard.read_state(shard.name) if is_standby else None
+        replay.check_progress(own)
+        startup.check_progress(is_starting=is_standby and not own)
 
 
 def is_replay_overtaken(shard: Shard) -> bool:

@@ -9,7 +9,7 @@ from contextlib import closing, suppress
 from pathlib import Path
 
 import psycopg2
-from postgres_repair import repair_stuck_replay, repair_stuck_startup, repair_unusable_copy
+from postgres_repair import repair_stuck_standby, repair_unusable_copy
 from postgres_shard import (
     CAUGHT_UP_MARKER, PEER_CHECK_SECONDS, POLL_SECONDS, ServerState, Shard, log)
 from postgres_writeback import run_writeback
@@ -77,6 +77,7 @@ def kill_orphaned_backends(shard: Shard) -> None:
 
     while True:
         time.sleep(PEER_CHECK_SECONDS * shard.timeout_factor)
+        # psutil takes five times as much CPU time for this scan (journal/database-failover.md).
         for pid in filter(is_in_data_directory, filter(str.isdigit, os.listdir("/proc"))):
             with suppress(OSError):
                 is_backend = Path(f"/proc/{pid}/cmdline").read_bytes().startswith(b"postgres: ")
@@ -119,8 +120,8 @@ def is_suspended(pid: int) -> bool:
 
 def watch_patroni(shard: Shard, patroni_pid: int, heartbeat_pipe: int) -> None:
     """Without Patroni, a deposed primary would keep accepting connections that can never commit."""
-    for target in (maintain_marker, kill_orphaned_backends, repair_stuck_replay,
-                   repair_stuck_startup, repair_unusable_copy, stop_deposed_primary):
+    for target in (maintain_marker, kill_orphaned_backends, repair_stuck_standby,
+                   repair_unusable_copy, stop_deposed_primary):
         threading.Thread(target=target, args=(shard,), daemon=True).start()
     threading.Thread(target=run_writeback, args=(shard.data_directory,), daemon=True).start()
     # A freeze of the whole machine adds to neither sum.
