@@ -201,6 +201,10 @@ public final class TestCluster implements AutoCloseable {
     checkState(process.waitUntilStopped(TIMEOUT), "node=%s survived SIGKILL", name);
   }
 
+  /**
+   * Suspends only the node's main process. On a database node that is Patroni, whose watcher then
+   * stops PostgreSQL. To freeze the whole node, signal {@link TestShard#listPids}.
+   */
   public void pauseNode(String name) throws IOException, InterruptedException {
     cluster.openNode(name).sendSignal("STOP");
   }

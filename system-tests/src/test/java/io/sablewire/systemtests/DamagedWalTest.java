@@ -1,0 +1,118 @@
+package io.sablewire.systemtests;
+
+import static io.sablewire.systemtests.harness.TestCluster.TIMEOUT;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.sablewire.cli.launch.Commands;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Fails the primary while a standby holds WAL that it cannot replay. */
+class DamagedWalTest extends AbstractFailoverTest {
+  /** The others can stream the stuck standby's WAL, and so replay the commits that it cannot. */
+  @Test
+  void promotesAnotherNodeWhenTheMostAdvancedCannotReplay() throws Exception {
+    String primary = shard.waitForPrimary();
+    String stuck = shard.listOtherDatabases(primary).getFirst();
+    String lagging = shard.listOtherDatabases(primary).getLast();
+    Path oldDisk = cluster.backUpDatabase(primary);
+    cluster.killNode(lagging);
+    load.waitForMoreSavedEdits();
+    cluster.stopNode(stuck);
+    int logLength = cluster.readLog(stuck).length();
+    shard.appendOwnWal(stuck);
+    shard.runSql(
+        primary,
+        "SET synchronous_commit = local;"
+            + " SELECT pg_logical_emit_message(true, '', '') FROM generate_series(1, 1000)");
+    cluster.startNodeWithoutWaiting(stuck);
+    shard.waitUntilTrue(stuck, "SELECT pg_last_wal_receive_lsn() > pg_last_wal_replay_lsn()");
+
+    cluster.killNode(primary);
+    cluster.replaceDataDirectory(primary, oldDisk);
+    cluster.startAll();
+
+    assertThat(shard.waitForPrimary()).isNotEqualTo(stuck);
+    assertThat(cluster.readLog(stuck).substring(logLength))
+        .contains("promotion refused", "replay is stuck");
+    shard.waitUntilReplayed(stuck);
+  }
+
+  @Test
+  void promotesNoStandbyAtDamagedRecordThatItsWitnessHasReplayed() throws Exception {
+    String primary = shard.waitForReplicatedPrimary();
+    String damaged = shard.listOtherDatabases(primary).getFirst();
+    String witness = shard.listOtherDatabases(primary).getLast();
+    List<Long> startupPids =
+        List.of(shard.findPid(damaged, "startup"), shard.findPid(witness, "startup"));
+    shard.waitUntilTrue(primary, "SELECT (" + QUORUM_SIZE_QUERY + ") = 2");
+
+    try {
+      Commands.sendSignal("STOP", List.of(startupPids.getFirst()));
+      String recordEnd =
+          shard.runSql(primary, "SELECT pg_logical_emit_message(true, '', repeat('x', 100))");
+      load.waitForMoreSavedEdits();
+      shard.waitUntilReplayed(witness);
+      // Without its startup process the witness cannot reconnect, and so falls behind.
+      Commands.sendSignal("STOP", List.of(startupPids.getLast()));
+      Commands.sendSignal("TERM", List.of(shard.findPid(witness, "walreceiver")));
+      load.waitForMoreSavedEdits();
+      shard.damageWal(damaged, recordEnd);
+      cluster.killNode(primary);
+      await().atMost(TIMEOUT).until(() -> shard.listPrimaries().isEmpty());
+    } finally {
+      Commands.sendSignal("CONT", startupPids);
+    }
+
+    assertThat(shard.waitForPrimary()).isEqualTo(witness);
+    // Streaming starts at a segment's beginning, so all nodes may now hold the damaged record.
+    // These checkpoints keep the crash recovery of later tests from reading it.
+    cluster.startAll();
+    shard.runSql(witness, "CHECKPOINT");
+    for (String standby : shard.listOtherDatabases(shard.waitForReplicatedPrimary())) {
+      shard.runSql(standby, "CHECKPOINT");
+    }
+  }
+
+  /** A partial record also ends at a page boundary, and a restart forgets the received LSN. */
+  @ParameterizedTest
+  @ValueSource(strings = {"CONT", "KILL"})
+  void promotesNoStandbyAtDamagedRecordThatNoPeerHasReplayed(String startupSignal)
+      throws Throwable {
+    String primary = shard.waitForReplicatedPrimary();
+    String damaged = shard.listOtherDatabases(primary).getFirst();
+    String witness = shard.listOtherDatabases(primary).getLast();
+    shard.waitUntilTrue(primary, "SELECT (" + QUORUM_SIZE_QUERY + ") = 2");
+    long damagedStartup = shard.findPid(damaged, "startup");
+    long witnessStartup = shard.findPid(witness, "startup");
+    long refusalCount = shard.countLogLines("promotion refused");
+
+    try {
+      Commands.sendSignal("STOP", List.of(damagedStartup, witnessStartup));
+      Commands.sendSignal("TERM", List.of(shard.findPid(witness, "walreceiver")));
+      shard.waitUntilTrue(primary, "SELECT (" + QUORUM_SIZE_QUERY + ") = 1");
+      String recordEnd =
+          shard.runSql(primary, "SELECT pg_logical_emit_message(true, '', repeat('x', 100))");
+      load.waitForMoreSavedEdits();
+      shard.damageWal(damaged, recordEnd);
+      shard.killPrimaryAtPageBoundary(primary, damaged);
+    } finally {
+      Commands.sendSignal(startupSignal, List.of(damagedStartup));
+      Commands.sendSignal("CONT", List.of(witnessStartup));
+    }
+
+    await()
+        .atMost(TIMEOUT)
+        .until(
+            () ->
+                shard.countLogLines("promotion refused") > refusalCount
+                    || !shard.listPrimaries().isEmpty());
+    assertThat(shard.listPrimaries()).isEmpty();
+    cluster.startAll();
+    assertThat(shard.waitForReplicatedPrimary()).isEqualTo(primary);
+  }
+}
