@@ -36,19 +36,25 @@ def is_promotion_safe(address: str, own: ServerState, peers: list[Peer]) -> bool
 
 
 def has_replayed_all(shard: Shard, own: ServerState, peers: list[Peer]) -> bool:
-    """Returns whether replay has reached own.position, or only a partial record is left."""
+    """Returns whether replay has reached own.position, or only a partial record is left.
+
+    Raises OSError if the WAL is unreadable, which fails the check.
+    """
     timeline, lsn = own.position
-    if not own.covers_all_wal or own.replayed_lsn == lsn:
-        return own.covers_all_wal
+    if not own.covers_all_wal:
+        return False
+    wal = shard.open_wal(own)
+    if own.replayed_lsn == lsn:
+        # A restarted server takes a damaged record for the end of its WAL. The comparison of all
+        # nodes tolerates that as one loss of data, but not together with an emptied peer.
+        return own.is_caught_up or (0, 0) not in peers or not wal.has_records_after(lsn)
     # No peer can have replayed a record that is partial here.
     if any(isinstance(peer, ServerState) and peer.position <= own.position
            and (peer.position[0], peer.replayed_lsn) > (timeline, own.replayed_lsn)
            for peer in peers):
         return False
     # A stuck replay also waits for WAL, so only the WAL itself tells the two apart.
-    with suppress(OSError):
-        return shard.open_wal(own).is_partial_record(own.replayed_lsn, lsn)
-    return False
+    return wal.is_partial_record(own.replayed_lsn, lsn)
 
 
 def resume_replay(shard: Shard) -> None:

@@ -1,0 +1,36 @@
+"""Checks when the promotion check consults the candidate's WAL."""
+
+import unittest
+from dataclasses import replace
+from unittest.mock import Mock
+
+from postgres_promotion import Peer, has_replayed_all
+from postgres_shard import ServerState
+
+RESTARTED = ServerState(
+    is_standby=True, is_caught_up=False, upstreams=frozenset(), streaming_names=frozenset(),
+    position=(2, 8192), covers_all_wal=True, received_lsn=0, replayed_lsn=8192,
+    is_retrying_replay=True, wal_segment_bytes=1 << 21)
+EMPTIED = (0, 0)
+
+
+def is_replay_complete(own: ServerState, peers: list[Peer], is_damaged: bool) -> bool:
+    shard = Mock()
+    shard.open_wal.return_value.has_records_after.return_value = is_damaged
+    shard.open_wal.return_value.is_partial_record.return_value = not is_damaged
+    return has_replayed_all(shard, own, peers)
+
+
+class PromotionTest(unittest.TestCase):
+    def test_refuses_damage_after_a_restart_if_a_peer_was_emptied(self) -> None:
+        self.assertFalse(is_replay_complete(RESTARTED, [RESTARTED, EMPTIED], is_damaged=True))
+        self.assertTrue(is_replay_complete(RESTARTED, [RESTARTED, EMPTIED], is_damaged=False))
+
+    def test_accepts_a_torn_write_if_all_nodes_are_compared(self) -> None:
+        self.assertTrue(is_replay_complete(RESTARTED, [RESTARTED, RESTARTED], is_damaged=True))
+
+    def test_accepts_unreplayed_wal_only_as_a_partial_record_that_no_peer_replayed(self) -> None:
+        own = replace(RESTARTED, is_caught_up=True, replayed_lsn=8000)
+        self.assertTrue(is_replay_complete(own, [own, None], is_damaged=False))
+        self.assertFalse(is_replay_complete(own, [own, None], is_damaged=True))
+        self.assertFalse(is_replay_complete(own, [RESTARTED, None], is_damaged=False))
