@@ -185,7 +185,20 @@ record as the end of its WAL. The "caught up" mark survived that restart, on the
 | Remember the last polled position | Misses the commits since the last poll |
 | **Restore the mark after catching up with a primary, or if no record follows the replay position** | Chosen. A later page with its own address, or an `xl_prev` that links to this WAL, is such a record, unless it is partial. Damage that erases all of these is missed, like an old disk swapped in under a running node |
 
-Damage that has spread to both standbys, plus a lost primary, still needs `force-promotion`. That is correct: no node can replay the later commits, and only an operator may give them up.
+Damage that has spread to both standbys, plus a lost disk on the primary, should need `force-promotion`: no node can replay the later commits, and only an operator may
+give them up. The guess that it already did was wrong. Staged with a restart of both standbys, each took the damage for the end of its WAL, the comparison
+of all nodes passed, and a commit was lost silently. Beside an emptied peer, the candidate is now refused if records follow its replay position. Without an
+emptied peer it is not, because a torn write after a power loss looks the same and the comparison already covers one loss.
+
+## Clean-ups that were not made
+
+| Proposal | Why not |
+| --- | --- |
+| psutil for the watcher's scan of `/proc` | 24-26 ms of CPU time per scan of 540 processes, against 3-5 ms, every 3 s on each database node |
+| Patroni's `fsync_dir` in place of `flush_directory` | Its import takes 32-40 ms, which the promotion check would add to every failover. The guard now uses only its own |
+| One way to find a node's processes | The checker may share no code with the product, and `killOrphans` must find only PostgreSQL. `TestCluster.pauseNode` spares the watcher, which two tests need |
+
+The failover tests were one class of 741 s on four cores. As three classes side by side on the same cores they take 300, 328 and 414 s.
 
 ## Kafka controllers and etcd
 
