@@ -127,6 +127,12 @@ class WalReaderTest(unittest.TestCase):
                 self.assertTrue(is_length_confirmed(data, record.total_length), record)
                 self.assertFalse(is_length_confirmed(data, record.total_length - 1), record)
 
+    def test_confirms_cut_headers_only_if_no_commit_fits_after_a_possible_end(self) -> None:
+        # Blocks without data, after each of which the record could end.
+        blocks = [struct.pack("=BBH16x", block_id, 0, 0) for block_id in range(3)]
+        self.assertTrue(is_length_confirmed(bytes(24) + b"".join(blocks[:2]), 1000))
+        self.assertFalse(is_length_confirmed(bytes(24) + b"".join(blocks), 1000))
+
     def test_refuses_each_complete_record(self) -> None:
         for record, start_lsn, end_lsn in self.list_extents():
             boundary = round_up(end_lsn, PAGE_BYTES)
