@@ -19,6 +19,7 @@ public final class BuilderMetrics {
   final Counter laggingReads;
   final Counter unmatchedEvents;
   final Counter failures;
+  final LatencyHistogram.Stage hintStage;
   final LatencyHistogram.Stage changeLogStage;
   final LatencyHistogram.Stage queueStage;
   final LatencyHistogram.Stage buildStage;
@@ -56,6 +57,7 @@ public final class BuilderMetrics {
     stages =
         new LatencyHistogram(
             registry, "sablewire_builder_stage_seconds", "Time in each stage of a build.");
+    hintStage = stages.getStage("hint");
     changeLogStage = stages.getStage("change_log");
     queueStage = stages.getStage("queue");
     buildStage = stages.getStage("build");

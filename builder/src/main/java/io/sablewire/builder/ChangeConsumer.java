@@ -16,7 +16,6 @@ import java.util.Map;
 import java.util.Properties;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.concurrent.TimeUnit;
 import java.util.function.IntSupplier;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.consumer.CloseOptions;
@@ -124,15 +123,13 @@ final class ChangeConsumer implements Node.Task, ConsumerRebalanceListener {
 
   private void queueRecords(Iterable<ConsumerRecord<byte[], byte[]>> records) {
     List<BuildScheduler.Event> events = new ArrayList<>();
-    long nowMillis = System.currentTimeMillis();
     for (ConsumerRecord<byte[], byte[]> record : records) {
       consumedOffsets.put(record.partition(), record.offset() + 1);
       try {
         Change change = EventCodec.decode(record.value());
         if (ChangeLogProducer.getPartition(change.domain()) == record.partition()) {
           events.add(new BuildScheduler.Event(change, record.partition(), record.offset()));
-          metrics.changeLogStage.recordNanos(
-              TimeUnit.MILLISECONDS.toNanos(Math.max(0, nowMillis - record.timestamp())));
+          metrics.changeLogStage.recordSinceEpochMillis(record.timestamp());
         } else {
           metrics.events.labelValues("forwarded").inc();
           relay.startCopy(record, () -> producer.publishChange(change));

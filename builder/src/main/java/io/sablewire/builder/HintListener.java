@@ -5,10 +5,12 @@ import io.sablewire.core.model.Change;
 import io.sablewire.core.model.InvalidInputException;
 import io.sablewire.runtime.Node;
 import io.sablewire.zonedb.HintChannel;
+import io.sablewire.zonedb.HintChannel.Hint;
 import io.sablewire.zonedb.Shard;
 import java.nio.charset.StandardCharsets;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,15 +36,18 @@ record HintListener(Shard shard, BuildScheduler scheduler, BuilderMetrics metric
     }
   }
 
-  private void queueHints(List<String> hints) {
+  private void queueHints(List<Hint> hints) {
     if (scheduler.getDomainCount() > MAX_QUEUED_DOMAINS) {
       return;
     }
-    List<Change> changes =
-        hints.stream()
-            .map(hint -> EventCodec.decode(hint.getBytes(StandardCharsets.UTF_8)))
-            .filter(change -> scheduler.isOwned(change.domain()))
-            .toList();
+    List<Change> changes = new ArrayList<>();
+    for (Hint hint : hints) {
+      Change change = EventCodec.decode(hint.event().getBytes(StandardCharsets.UTF_8));
+      if (scheduler.isOwned(change.domain())) {
+        changes.add(change);
+        metrics.hintStage.recordSince(hint.commitTime());
+      }
+    }
     metrics.hints.inc(changes.size());
     scheduler.addHints(changes);
   }

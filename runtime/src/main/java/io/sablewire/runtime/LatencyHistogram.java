@@ -3,6 +3,9 @@ package io.sablewire.runtime;
 import io.prometheus.metrics.core.datapoints.DistributionDataPoint;
 import io.prometheus.metrics.core.metrics.Histogram;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.concurrent.TimeUnit;
 
 /** A Prometheus histogram of durations in seconds, with one series per {@code stage} label. */
 public final class LatencyHistogram {
@@ -33,6 +36,18 @@ public final class LatencyHistogram {
   public record Stage(DistributionDataPoint series) {
     public void recordNanos(long durationNanos) {
       series.observe(durationNanos / 1e9);
+    }
+
+    /** Records the time since another process's {@code start}, which includes any clock skew. */
+    public void recordSince(Instant start) {
+      recordNanos(
+          Math.max(0, TimeUnit.NANOSECONDS.convert(Duration.between(start, Instant.now()))));
+    }
+
+    /** Like {@link #recordSince(Instant)}, in whole milliseconds, which keeps the mean unbiased. */
+    public void recordSinceEpochMillis(long startMillis) {
+      recordNanos(
+          TimeUnit.MILLISECONDS.toNanos(Math.max(0, System.currentTimeMillis() - startMillis)));
     }
 
     /** Records the time since {@code startNanos}; returns {@link System#nanoTime} for chaining. */

@@ -4,6 +4,7 @@ import com.google.common.base.Ticker;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.sablewire.api.auth.Authenticator;
+import io.sablewire.runtime.LatencyHistogram;
 import io.sablewire.runtime.Problems;
 import io.vertx.core.Deployable;
 import io.vertx.core.Future;
@@ -47,7 +48,15 @@ public final class ApiServer implements AutoCloseable {
             .register(metrics);
     router = Router.router(vertx);
     BlockingExecutor executor = new BlockingExecutor("request", MAX_BLOCKING_REQUESTS);
-    RouteTable routes = new RouteTable(router, authenticator, executor, new BodyReader());
+    RouteTable routes =
+        new RouteTable(
+            router,
+            authenticator,
+            executor,
+            new BodyReader(),
+            new LatencyHistogram(
+                    metrics, "sablewire_api_stage_seconds", "Stages of an HTTP request")
+                .getStage("receive"));
     groups.forEach(group -> group.registerRoutes(routes));
     routes.addIndex();
     router.route().failureHandler(ProblemResponses::handleFailure);

@@ -5,6 +5,7 @@ import com.google.common.base.Ticker;
 import com.google.common.io.Resources;
 import io.sablewire.api.auth.Authenticator;
 import io.sablewire.api.auth.Principal;
+import io.sablewire.runtime.LatencyHistogram;
 import io.sablewire.runtime.Token;
 import io.vertx.core.Context;
 import io.vertx.core.Vertx;
@@ -29,6 +30,8 @@ final class RouteTable implements Routes {
   private static final String CONTENT_SECURITY_POLICY =
       "default-src 'self'; img-src 'self' data:; frame-ancestors 'none'; form-action 'none'";
 
+  private static final String START_NANOS_KEY = "startNanos";
+
   private record Endpoint(String method, String path, List<String> queryParameters) {}
 
   @SuppressWarnings("ThreadLocalUsage") // Each server has its own state on each of its event loops.
@@ -41,13 +44,21 @@ final class RouteTable implements Routes {
   private final Authenticator authenticator;
   private final BlockingExecutor executor;
   private final BodyReader bodyReader;
+  private final LatencyHistogram.Stage receiveStage;
 
+  /** {@code receiveStage} gets the time from a request's headers until its handler has returned. */
   RouteTable(
-      Router router, Authenticator authenticator, BlockingExecutor executor, BodyReader reader) {
+      Router router,
+      Authenticator authenticator,
+      BlockingExecutor executor,
+      BodyReader reader,
+      LatencyHistogram.Stage receiveStage) {
     this.router = router;
     this.authenticator = authenticator;
     this.executor = executor;
     this.bodyReader = reader;
+    this.receiveStage = receiveStage;
+    router.route().handler(context -> context.put(START_NANOS_KEY, System.nanoTime()).next());
   }
 
   @Override
@@ -198,6 +209,7 @@ final class RouteTable implements Routes {
                   .submit(request.getPrincipal().account(), () -> handler.handleRequest(request))
                   .thenCompose(stage -> stage),
           response -> JsonOutput.sendResponse(context.response(), JsonOutput.JSON, response));
+      receiveStage.recordSince(context.<Long>get(START_NANOS_KEY));
     } catch (RuntimeException e) {
       context.fail(e);
     }

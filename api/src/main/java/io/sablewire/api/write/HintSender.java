@@ -11,10 +11,12 @@ import io.sablewire.core.model.DnsName;
 import io.sablewire.core.model.Partitions;
 import io.sablewire.runtime.Node;
 import io.sablewire.zonedb.HintChannel;
+import io.sablewire.zonedb.HintChannel.Hint;
 import io.sablewire.zonedb.Shard;
 import io.sablewire.zonedb.ZoneDatabase;
 import java.nio.charset.StandardCharsets;
 import java.sql.SQLException;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ArrayBlockingQueue;
@@ -31,13 +33,15 @@ final class HintSender {
   private static final int MAX_QUEUED_HINTS = 128;
   private static final int MAX_HINTED_NAMES = 16;
 
-  private final List<BlockingQueue<Change>> queues = new ArrayList<>();
+  private record Commit(Instant time, Change change) {}
+
+  private final List<BlockingQueue<Commit>> queues = new ArrayList<>();
   private final RateLimiter rateLimiter;
 
   HintSender(Node node, ZoneDatabase database, int hintsPerSecond) {
     rateLimiter = RateLimiter.create(hintsPerSecond);
     for (Shard shard : database.getShards()) {
-      BlockingQueue<Change> queue = new ArrayBlockingQueue<>(MAX_QUEUED_HINTS);
+      BlockingQueue<Commit> queue = new ArrayBlockingQueue<>(MAX_QUEUED_HINTS);
       queues.add(queue);
       node.startThread("hint-" + shard.getIndex(), () -> sendHints(shard, queue));
     }
@@ -52,28 +56,32 @@ final class HintSender {
         if (domains.count(change.domain()) == 1
             && change.names().size() <= MAX_HINTED_NAMES
             && rateLimiter.tryAcquire()) {
-          boolean _ = queues.get(Partitions.getIndex(change.domain(), queues.size())).offer(change);
+          boolean _ =
+              queues
+                  .get(Partitions.getIndex(change.domain(), queues.size()))
+                  .offer(new Commit(Instant.now(), change));
         }
       }
       return log.publishChanges(changes);
     };
   }
 
-  private static void sendHints(Shard shard, BlockingQueue<Change> queue)
+  private static void sendHints(Shard shard, BlockingQueue<Commit> queue)
       throws InterruptedException {
     while (true) {
-      List<Change> changes = new ArrayList<>(List.of(queue.take()));
-      queue.drainTo(changes);
+      List<Commit> commits = new ArrayList<>(List.of(queue.take()));
+      queue.drainTo(commits);
+      List<Hint> hints = new ArrayList<>();
+      for (Commit commit : commits) {
+        byte[] event = EventCodec.encode(commit.change());
+        if (event.length <= HintChannel.MAX_EVENT_BYTES) {
+          hints.add(new Hint(commit.time(), new String(event, StandardCharsets.UTF_8)));
+        }
+      }
       try {
-        HintChannel.sendHints(
-            shard,
-            changes.stream()
-                .map(EventCodec::encode)
-                .filter(event -> event.length <= HintChannel.MAX_HINT_BYTES)
-                .map(event -> new String(event, StandardCharsets.UTF_8))
-                .toList());
+        HintChannel.sendHints(shard, hints);
       } catch (SQLException e) {
-        LOG.debug("Dropped {} hints for shard={}", changes.size(), shard.getIndex(), e);
+        LOG.debug("Dropped {} hints for shard={}", hints.size(), shard.getIndex(), e);
       }
     }
   }

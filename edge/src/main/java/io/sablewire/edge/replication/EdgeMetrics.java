@@ -15,6 +15,7 @@ public final class EdgeMetrics {
   final Counter digests;
   final Counter digestMismatches;
   final Counter batches;
+  final LatencyHistogram.Stage fetchTime;
 
   private final PrometheusRegistry registry;
   private final Counter keysWritten;
@@ -32,9 +33,10 @@ public final class EdgeMetrics {
     quarantines = addCounter("quarantines", "Replicas discarded as corrupt or divergent.");
     digests = addCounter("digests", "Key ranges hashed for comparison with other nodes.");
     digestMismatches = addCounter("digest_mismatches", "Digest rounds in which nodes disagreed.");
-    applyTime =
-        new LatencyHistogram(registry, "sablewire_edge_stage_seconds", "Time per edge-log frame.")
-            .getStage("apply");
+    LatencyHistogram stages =
+        new LatencyHistogram(registry, "sablewire_edge_stage_seconds", "Time per edge-log frame.");
+    fetchTime = stages.getStage("fetch");
+    applyTime = stages.getStage("apply");
   }
 
   private Counter addCounter(String name, String help, String... labelNames) {

@@ -140,6 +140,7 @@ public final class KafkaUpstream implements Upstream {
         }
         continue;
       }
+      metrics.fetchTime.recordSinceEpochMillis(record.timestamp());
       // Transaction markers of a foreign producer leave gaps in the offsets.
       while (cursor.position() <= record.offset()) {
         frames.add(cursor.position() == record.offset() ? frame : EMPTY_FRAME);
