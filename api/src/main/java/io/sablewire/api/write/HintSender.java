@@ -33,6 +33,9 @@ final class HintSender {
   private static final int MAX_QUEUED_HINTS = 128;
   private static final int MAX_HINTED_NAMES = 16;
 
+  /** Of one transaction. A few writes of a busy domain share one whenever a commit is slow. */
+  private static final int MAX_HINTS_PER_DOMAIN = 8;
+
   private record Commit(Instant time, Change change) {}
 
   private final List<BlockingQueue<Commit>> queues = new ArrayList<>();
@@ -53,7 +56,7 @@ final class HintSender {
       Multiset<DnsName> domains = HashMultiset.create(Lists.transform(changes, Change::domain));
       for (Change change : changes) {
         // A burst gains more from merging, and would use up the rate of other domains.
-        if (domains.count(change.domain()) == 1
+        if (domains.count(change.domain()) <= MAX_HINTS_PER_DOMAIN
             && change.names().size() <= MAX_HINTED_NAMES
             && rateLimiter.tryAcquire()) {
           boolean _ =
