@@ -1,5 +1,7 @@
 package io.sablewire.runtime;
 
+import com.google.common.collect.ContiguousSet;
+import com.google.common.collect.Maps;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -7,8 +9,10 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.DescribeClusterOptions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.common.config.TopicConfig;
+import org.apache.kafka.common.errors.InvalidReplicationFactorException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -47,21 +51,36 @@ public final class KafkaTopics {
     if (existingNames.containsAll(Set.of(CHANGES, DEAD_LETTERS, EDGE_LOG))) {
       return;
     }
+    List<Integer> brokerIds =
+        admin
+            .describeCluster(new DescribeClusterOptions().includeFencedBrokers(true))
+            .nodes()
+            .get()
+            .stream()
+            .map(org.apache.kafka.common.Node::id)
+            .sorted()
+            .toList();
     // Voters are counted too: while a cluster starts, some of its brokers have not registered.
-    int nodeCount =
-        Math.max(
-            admin.describeCluster().nodes().get().size(),
-            admin.describeMetadataQuorum().quorumInfo().get().voters().size());
-    int replicaCount = Math.min(MAX_REPLICATION_FACTOR, nodeCount);
+    int replicaCount =
+        Math.min(
+            MAX_REPLICATION_FACTOR,
+            Math.max(
+                brokerIds.size(),
+                admin.describeMetadataQuorum().quorumInfo().get().voters().size()));
+    if (brokerIds.size() < replicaCount) {
+      throw new ExecutionException(
+          new InvalidReplicationFactorException(
+              "Only brokers=%s of %d have registered".formatted(brokerIds, replicaCount)));
+    }
     List<NewTopic> topics =
         List.of(
-            defineTopic(CHANGES, CHANGE_PARTITION_COUNT, replicaCount, Map.of()),
-            defineTopic(DEAD_LETTERS, 1, replicaCount, Map.of()),
+            defineTopic(CHANGES, CHANGE_PARTITION_COUNT, brokerIds, Map.of()),
+            defineTopic(DEAD_LETTERS, 1, brokerIds, Map.of()),
             // Each append is flushed: losing a tail that some nodes have applied forks the store.
             defineTopic(
                 EDGE_LOG,
                 1,
-                replicaCount,
+                brokerIds.reversed(),
                 Map.of(TopicConfig.FLUSH_MESSAGES_INTERVAL_CONFIG, "1")));
     admin
         .createTopics(
@@ -70,14 +89,25 @@ public final class KafkaTopics {
         .get();
   }
 
-  private static NewTopic defineTopic(
-      String name, int partitionCount, int replicaCount, Map<String, String> overrides) {
+  /**
+   * If every broker holds a replica, the first of {@code brokerIds} leads all partitions: their
+   * records then share requests, and the edge log has a leader of its own (journal/edge-log.md). In
+   * a larger cluster Kafka chooses, because it knows the racks.
+   */
+  static NewTopic defineTopic(
+      String name, int partitionCount, List<Integer> brokerIds, Map<String, String> overrides) {
+    int replicaCount = Math.min(MAX_REPLICATION_FACTOR, brokerIds.size());
     Map<String, String> config = new HashMap<>(overrides);
     config.put(TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG, String.valueOf(Math.min(2, replicaCount)));
     config.put(TopicConfig.UNCLEAN_LEADER_ELECTION_ENABLE_CONFIG, "false");
     config.put(TopicConfig.MAX_MESSAGE_BYTES_CONFIG, String.valueOf(MAX_RECORD_BYTES));
     // Retention must not depend on the clocks of producers.
     config.put(TopicConfig.MESSAGE_TIMESTAMP_TYPE_CONFIG, "LogAppendTime");
-    return new NewTopic(name, partitionCount, (short) replicaCount).configs(config);
+    NewTopic topic =
+        brokerIds.size() > replicaCount
+            ? new NewTopic(name, partitionCount, (short) replicaCount)
+            : new NewTopic(
+                name, Maps.toMap(ContiguousSet.closedOpen(0, partitionCount), _ -> brokerIds));
+    return topic.configs(config);
   }
 }
