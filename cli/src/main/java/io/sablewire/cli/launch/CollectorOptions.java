@@ -1,5 +1,6 @@
 package io.sablewire.cli.launch;
 
+import com.google.common.collect.ImmutableList;
 import java.util.List;
 
 /**
@@ -15,15 +16,27 @@ final class CollectorOptions {
     }
     // Oracle's builds lack Shenandoah. ZGC needs more CPU and memory.
     boolean hasShenandoah = !System.getProperty("java.vendor").startsWith("Oracle");
-    return List.of(
-        hasShenandoah ? "-XX:+UseShenandoahGC" : "-XX:+UseZGC",
-        // The heap grows beyond this only when live data or a peak needs it.
-        "-XX:SoftMaxHeapSize=" + maxHeapMegabytes / 2 + "m",
-        "-XX:ParallelGCThreads=2",
-        "-XX:ConcGCThreads=" + Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 2),
-        "-XX:+UseTransparentHugePages",
-        // A trim blocks native allocations for 5 to 70 ms. Builders need it often to stay below 1
-        // GiB.
-        "-XX:TrimNativeHeapInterval=" + (role == Role.BUILDER ? 2_000 : 120_000));
+    ImmutableList.Builder<String> options = ImmutableList.builder();
+    if (hasShenandoah) {
+      // By default the collector wakes every millisecond to check the heap.
+      options.add(
+          "-XX:+UseShenandoahGC",
+          "-XX:+UnlockExperimentalVMOptions",
+          "-XX:ShenandoahControlIntervalMin=10");
+    } else {
+      options.add("-XX:+UseZGC");
+    }
+    return options
+        .add(
+            // The heap grows beyond this only when live data or a peak needs it.
+            "-XX:SoftMaxHeapSize=" + maxHeapMegabytes / 2 + "m",
+            "-XX:ParallelGCThreads=2",
+            "-XX:ConcGCThreads=" + Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 2),
+            "-XX:+UseTransparentHugePages",
+            // A trim blocks native allocations for 5 to 70 ms. Builders need it often to stay below
+            // 1
+            // GiB.
+            "-XX:TrimNativeHeapInterval=" + (role == Role.BUILDER ? 2_000 : 120_000))
+        .build();
   }
 }
