@@ -49,7 +49,7 @@ public final class GenerationCleaner {
 
   private final Shard shard;
   private final Duration importExpiry;
-  private boolean hasSeveralGenerations;
+
   private final Table rrsets = new Table("rrsets", "generation", "name_key");
   private final Table segments = new Table("name_segments", "generation", "last_key");
   private final Table recordIds = new Table("record_ids", "zone_id", "name_key");
@@ -68,9 +68,10 @@ public final class GenerationCleaner {
       long startNanos = System.nanoTime();
       Duration delay = IDLE_INTERVAL;
       try {
-        if (cleanBatch()) {
+        int generationCount = cleanBatch();
+        if (generationCount > 0) {
           delay =
-              Duration.ofNanos((System.nanoTime() - startNanos) * (hasSeveralGenerations ? 1 : 4));
+              Duration.ofNanos((System.nanoTime() - startNanos) * (generationCount > 1 ? 1 : 4));
         }
       } catch (SQLException e) {
         LOG.warn("Cannot clean generations of shard={}: {}", shard.getIndex(), e.toString());
@@ -79,12 +80,11 @@ public final class GenerationCleaner {
     }
   }
 
-  /** Runs one transaction. Returns false if it found no retired generation. */
-  public boolean cleanBatch() throws SQLException, InterruptedException {
+  /** Runs one transaction. Returns the number of retired generations that it locked. */
+  public int cleanBatch() throws SQLException, InterruptedException {
     try (Connection connection = shard.getPrimaryConnection(PROFILE)) {
       connection.setAutoCommit(false);
       List<Retired> generations = lockGenerations(connection);
-      hasSeveralGenerations = generations.size() > 1;
       int rowBudget = MAX_ROWS_PER_BATCH;
       List<Long> emptied = new ArrayList<>();
       for (Retired retired : generations) {
@@ -114,7 +114,7 @@ public final class GenerationCleaner {
       if (!generations.isEmpty()) {
         StandbyPacer.awaitStandbys(connection);
       }
-      return !generations.isEmpty();
+      return generations.size();
     } catch (SQLException e) {
       // The batch may have been rolled back, so rows may remain before the cursors.
       rrsets.resetCursor();

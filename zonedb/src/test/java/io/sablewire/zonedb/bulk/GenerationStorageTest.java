@@ -167,7 +167,7 @@ class GenerationStorageTest {
   private int runCleaner(Duration importExpiry) throws Exception {
     GenerationCleaner cleaner = new GenerationCleaner(shard, importExpiry);
     int batchCount = 0;
-    while (cleaner.cleanBatch()) {
+    while (cleaner.cleanBatch() > 0) {
       batchCount++;
     }
     return batchCount;
