@@ -18,6 +18,8 @@ import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Holds the alert rules and the dashboard against promtool, the docs and running nodes. */
 class MonitoringTest {
@@ -57,6 +59,22 @@ class MonitoringTest {
                     List.of(PROMTOOL, "check", "rules", "--lint=none", file.toString()), "")
                 .requireOutput())
         .contains(rules.size() + " rules found");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"api-1, api, receive", "builder-1, builder, hint", "edge-1, edge, fetch"})
+  void timesTheStagesBetweenProcesses(String nodeName, String role, String stage) throws Exception {
+    TestCluster cluster = TestCluster.getSharedSmall();
+    String metric = "sablewire_%s_stage_seconds_count{stage=\"%s\"}".formatted(role, stage);
+    long initialCount = cluster.readMetric(metric, nodeName);
+
+    await()
+        .atMost(TestCluster.TIMEOUT)
+        .untilAsserted(
+            () -> {
+              RawClient.createOperator(cluster, 0).createZone();
+              assertThat(cluster.readMetric(metric, nodeName)).isGreaterThan(initialCount);
+            });
   }
 
   @Test
