@@ -138,9 +138,7 @@ final class DnsScenario {
         new FutureTask<>(
             () -> runDnsperf(duration, List.of("-v", "-Q", Integer.toString(LATENCY_PROBE_RATE))));
     Thread.startVirtualThread(probe);
-    reportRun(
-        "sweep",
-        mix,
+    String output =
         runDnsperf(
             duration,
             List.of(
@@ -151,7 +149,9 @@ final class DnsScenario {
                 "-q",
                 "5000",
                 "-Q",
-                Integer.toString(run.options.getRate(DEFAULT_RATE)))));
+                Integer.toString(run.options.getRate(DEFAULT_RATE))));
+    reportRun("sweep", mix, output);
+    run.report.addResult("sweep_lost", Long.parseLong(findValue(LOST_COUNT, output)));
     LatencySeries latencies = new LatencySeries();
     VERBOSE_LATENCY
         .matcher(Futures.getUnchecked(probe))

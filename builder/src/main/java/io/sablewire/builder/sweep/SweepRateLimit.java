@@ -12,7 +12,7 @@ final class SweepRateLimit {
   static final long MIN_QUERY_NODE_KEYS_PER_SECOND = 25_000;
 
   private static final int TARGET_RELAY_LAG_MILLIS = 40;
-  private static final int TARGET_CPU_PERCENT = 80;
+  private static final int TARGET_CPU_PERCENT = 90;
 
   private final RateController relayRate;
   private final RateController queryNodeRate;

@@ -41,7 +41,7 @@ class SweepRateLimitTest {
   void usesTheCpuTimeThatQueriesLeaveBelowTheTarget() {
     assertThat(simulateSweep(0, Optional.empty())).isGreaterThanOrEqualTo(MAX_KEYS_PER_SECOND);
     assertThat(simulateSweep(60, Optional.empty()))
-        .isBetween(17L * KEYS_PER_CPU_PERCENT, 23L * KEYS_PER_CPU_PERCENT);
+        .isBetween(26L * KEYS_PER_CPU_PERCENT, 33L * KEYS_PER_CPU_PERCENT);
     assertThat(simulateSweep(0, Optional.empty())).isGreaterThanOrEqualTo(MAX_KEYS_PER_SECOND);
   }
 
