@@ -35,6 +35,8 @@ The cost: replies to overlapping queries of one client can swap. The benchmark's
 
 ## During a sweep
 
+The priority of the DNS threads that this section chose was later replaced; see dns-scheduling.md.
+
 A root that applies 130,000 to 200,000 keys/s also serves the builder's reads, compacts and collects garbage. With
 100,000 queries/s its four cores were about 90% busy, so each burst of other work builds a queue. Windows of 4 s, from
 several builds and with the host's load changing, so only large differences count:
