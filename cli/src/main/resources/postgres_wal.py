@@ -174,3 +174,14 @@ class WalReader:
         has_data = end_lsn - start_lsn >= PAGE_BYTES or (
             end_lsn > start_lsn and self.has_record_in_page(start_lsn))
         return has_data and not self.is_partial_record(start_lsn, end_lsn)
+
+    def is_replayed(self, replayed_lsn: int, flushed_lsn: int) -> bool:
+        """Returns whether a restarted server has replayed every whole record that it had.
+
+        flushed_lsn is from before the restart. It exposes an erased end, which leaves no record.
+        """
+        if self.has_records_after(replayed_lsn):
+            return False
+        end_lsn = self.find_last_page_end(replayed_lsn)
+        return flushed_lsn <= replayed_lsn or (
+            flushed_lsn <= end_lsn and self.is_partial_record(replayed_lsn, end_lsn))

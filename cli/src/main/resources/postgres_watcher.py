@@ -18,15 +18,21 @@ WATCH_SECONDS = 0.1
 FREEZE_TIMEOUT_SECONDS = 1
 CYCLE_TIMEOUT_SECONDS = 60
 
+FLUSHED_LSN_QUERY = """
+SELECT (CASE WHEN pg_is_in_recovery()
+        THEN greatest(pg_last_wal_receive_lsn(), pg_last_wal_replay_lsn())
+        ELSE pg_current_wal_flush_lsn() END - '0/0')::bigint
+"""
 
-def has_replayed_local_wal(shard: Shard, own: ServerState) -> bool:
+
+def has_replayed_local_wal(shard: Shard, own: ServerState, flushed_lsn: int) -> bool:
     """A restarted server takes a damaged record for the end of its WAL, and reports that LSN."""
     with suppress(OSError):
-        return own.covers_all_wal and not shard.open_wal(own).has_records_after(own.replayed_lsn)
+        return own.covers_all_wal and shard.open_wal(own).is_replayed(own.replayed_lsn, flushed_lsn)
     return False
 
 
-def wait_until_caught_up(shard: Shard, was_caught_up: bool) -> None:
+def wait_until_caught_up(shard: Shard, flushed_lsn: int | None) -> None:
     """Returns when this server is the primary, or has replayed its past and counts for commits."""
     target = None
     while True:
@@ -40,7 +46,7 @@ def wait_until_caught_up(shard: Shard, was_caught_up: bool) -> None:
             is_counted = shard.name in primary.streaming_names
             if is_counted and (own.position[0], own.replayed_lsn) >= target:
                 return
-        elif own and was_caught_up and has_replayed_local_wal(shard, own):
+        elif own and flushed_lsn and has_replayed_local_wal(shard, own, flushed_lsn):
             return
 
 
@@ -48,22 +54,23 @@ def maintain_marker(shard: Shard) -> None:
     """Holds a session named CAUGHT_UP_MARKER from catch-up until the node restarts.
 
     A restart of PostgreSQL alone, as in a demotion, cannot bring back an old disk, so replaying
-    the local WAL restores the session. After a rewind or a copy, the server accepts no connection
-    until it has replayed the WAL of a primary.
+    the local WAL, at least to the last polled LSN, restores the session. After a rewind or a copy,
+    the server accepts no connection until it has replayed the WAL of a primary.
     """
-    was_caught_up = False
+    flushed_lsn: int | None = None
     while True:
-        wait_until_caught_up(shard, was_caught_up)
-        was_caught_up = True
+        wait_until_caught_up(shard, flushed_lsn)
         if shard.unreplayed_marker.exists():
             continue
         with suppress(psycopg2.Error):
             with closing(shard.connect(shard.name, application_name=CAUGHT_UP_MARKER)) as session:
                 log("caught up")
+                cursor = session.cursor()
                 while True:
+                    cursor.execute(FLUSHED_LSN_QUERY)
+                    flushed_lsn = cursor.fetchone()[0]
                     # An idle session holds no snapshot, which would stop the pruning of hot rows.
-                    select.select([session], [], [])
-                    session.poll()
+                    time.sleep(WATCH_SECONDS * shard.timeout_factor)
 
 
 def kill_orphaned_backends(shard: Shard) -> None:

@@ -185,6 +185,19 @@ class WalReaderTest(unittest.TestCase):
             with self.truncate_wal(lsn):
                 self.assertFalse(self.wal.has_records_after(lsn), lsn)
 
+    def test_is_not_replayed_if_the_flushed_end_was_erased(self) -> None:
+        _, start_lsn, end_lsn = self.list_extents()[-100]
+        with self.truncate_wal(start_lsn):
+            self.assertTrue(self.wal.is_replayed(start_lsn, start_lsn))
+            self.assertFalse(self.wal.is_replayed(start_lsn, end_lsn))
+
+    def test_is_replayed_if_the_flushed_end_is_within_a_partial_record(self) -> None:
+        _, start_lsn, end_lsn = self.find_largest_record()
+        self.assertFalse(self.wal.is_replayed(start_lsn, start_lsn))
+        with self.truncate_wal(end_lsn):
+            self.assertTrue(self.wal.is_replayed(start_lsn, end_lsn))
+            self.assertFalse(self.wal.is_replayed(start_lsn, end_lsn + 8))
+
     def test_finds_no_record_after_a_partial_one(self) -> None:
         _, start_lsn, end_lsn = self.find_largest_record()
         with self.truncate_wal(end_lsn):

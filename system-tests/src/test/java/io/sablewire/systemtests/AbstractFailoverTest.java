@@ -17,8 +17,6 @@ import org.junit.jupiter.api.TestInstance.Lifecycle;
  */
 @TestInstance(Lifecycle.PER_CLASS)
 abstract class AbstractFailoverTest {
-  static final String QUORUM_SIZE_QUERY =
-      "SELECT count(*) FROM pg_stat_replication WHERE sync_state = 'quorum'";
 
   @AutoClose TestCluster cluster;
   TestShard shard;

@@ -1,6 +1,7 @@
 package io.sablewire.systemtests;
 
 import static io.sablewire.systemtests.harness.TestCluster.TIMEOUT;
+import static io.sablewire.systemtests.harness.TestShard.QUORUM_SIZE_QUERY;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -49,7 +50,6 @@ class DamagedWalTest extends AbstractFailoverTest {
     String witness = shard.listOtherDatabases(primary).getLast();
     List<Long> startupPids =
         List.of(shard.findPid(damaged, "startup"), shard.findPid(witness, "startup"));
-    shard.waitUntilTrue(primary, "SELECT (" + QUORUM_SIZE_QUERY + ") = 2");
 
     try {
       Commands.sendSignal("STOP", List.of(startupPids.getFirst()));
@@ -78,6 +78,29 @@ class DamagedWalTest extends AbstractFailoverTest {
     }
   }
 
+  /**
+   * A restart in place would end its recovery at the damage, and continue without later commits.
+   */
+  @Test
+  void replacesPrimaryWhoseBackendCrashesAfterADamagedRecord() throws Exception {
+    String primary = shard.waitForReplicatedPrimary();
+    shard.runSql(primary, "CHECKPOINT");
+    // The record's page must be complete, or the next flush would write it again.
+    String recordEnd =
+        shard.runSql(primary, "SELECT pg_logical_emit_message(true, '', repeat('x', 100))");
+    shard.runSql(primary, "SELECT pg_logical_emit_message(true, '', repeat('x', 20000))");
+    load.waitForMoreSavedEdits();
+    for (String standby : shard.listOtherDatabases(primary)) {
+      shard.waitUntilReplayed(standby);
+    }
+    shard.damageWal(primary, recordEnd);
+
+    Commands.sendSignal("KILL", List.of(shard.findPid(primary, "walwriter")));
+
+    await().atMost(TIMEOUT).until(() -> !shard.waitForPrimary().equals(primary));
+    load.waitForMoreSavedEdits();
+  }
+
   /** A partial record also ends at a page boundary, and a restart forgets the received LSN. */
   @ParameterizedTest
   @ValueSource(strings = {"CONT", "KILL"})
@@ -86,7 +109,6 @@ class DamagedWalTest extends AbstractFailoverTest {
     String primary = shard.waitForReplicatedPrimary();
     String damaged = shard.listOtherDatabases(primary).getFirst();
     String witness = shard.listOtherDatabases(primary).getLast();
-    shard.waitUntilTrue(primary, "SELECT (" + QUORUM_SIZE_QUERY + ") = 2");
     long damagedStartup = shard.findPid(damaged, "startup");
     long witnessStartup = shard.findPid(witness, "startup");
     long refusalCount = shard.countLogLines("promotion refused");

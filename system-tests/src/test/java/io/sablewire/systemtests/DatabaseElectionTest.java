@@ -2,6 +2,7 @@ package io.sablewire.systemtests;
 
 import static io.sablewire.systemtests.harness.TestCluster.TIMEOUT;
 import static io.sablewire.systemtests.harness.TestShard.DATABASES;
+import static io.sablewire.systemtests.harness.TestShard.QUORUM_SIZE_QUERY;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 

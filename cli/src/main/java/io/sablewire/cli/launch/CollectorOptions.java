@@ -33,9 +33,7 @@ final class CollectorOptions {
             "-XX:ParallelGCThreads=2",
             "-XX:ConcGCThreads=" + Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 2),
             "-XX:+UseTransparentHugePages",
-            // A trim blocks native allocations for 5 to 70 ms. Builders need it often to stay below
-            // 1
-            // GiB.
+            // A trim blocks native allocations for up to 70 ms. Builders need it to stay small.
             "-XX:TrimNativeHeapInterval=" + (role == Role.BUILDER ? 2_000 : 120_000))
         .build();
   }

@@ -141,7 +141,10 @@ record PatroniConfig(NodeContext context) {
     section.put("pgpass", formatPath("pgpass"));
     section.put("authentication", Map.of("superuser", credentials, "replication", credentials));
     section.put("pg_hba", PostgresParameters.createAuthenticationRules(context));
-    section.put("parameters", PostgresParameters.createParameters(context));
+    Map<String, Object> parameters = PostgresParameters.createParameters(context);
+    // A restart in place would skip the promotion check, and drop the commits after damaged WAL.
+    parameters.putIfAbsent("restart_after_crash", "off");
+    section.put("parameters", parameters);
     section.put("pre_promote", Commands.quoteForShell(createGuardCommand("check-promotion")));
     section.put("use_pg_rewind", true);
     section.put("remove_data_directory_on_rewind_failure", true);

@@ -152,8 +152,14 @@ final class TombstoneRuns {
     Thread.ofPlatform()
         .name("tombstone-scan")
         .daemon()
-        .start(() -> scanRun(snapshot, run, remainder, scan));
-    snapshot.startCompaction(range);
+        .start(
+            () -> {
+              // New threads inherit both from the DNS thread that starts them.
+              ThreadPriority.resetCurrentThread();
+              ThreadAffinity.resetCurrentThread();
+              snapshot.startCompaction(range);
+              scanRun(snapshot, run, remainder, scan);
+            });
     return scan;
   }
 
@@ -164,9 +170,6 @@ final class TombstoneRuns {
 
   private void scanRun(
       ReplicaSnapshot snapshot, Run run, KeyRange remainder, CompletableFuture<Boolean> scan) {
-    // This thread inherits both from the DNS thread that started it.
-    ThreadPriority.resetCurrentThread();
-    ThreadAffinity.resetCurrentThread();
     try (snapshot) {
       SeekResult first = snapshot.seekFirstKey(remainder, longSeekLimit);
       if (!first.isComplete()) {

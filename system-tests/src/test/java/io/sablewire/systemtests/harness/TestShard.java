@@ -23,6 +23,9 @@ import org.junit.jupiter.api.function.Executable;
 
 /** Observes and disturbs the three database nodes of a cluster with one shard. */
 public record TestShard(TestCluster cluster) {
+  public static final String QUORUM_SIZE_QUERY =
+      "SELECT count(*) FROM pg_stat_replication WHERE sync_state = 'quorum'";
+
   public static final List<String> DATABASES = List.of("database-1", "database-2", "database-3");
 
   public String runSql(String node, String sql) throws Exception {
@@ -123,6 +126,8 @@ public record TestShard(TestCluster cluster) {
     for (String standby : listOtherDatabases(primary)) {
       waitUntilReplayed(standby);
     }
+    // A rewound standby reconnects once more, under the name that counts for commits.
+    waitUntilTrue(primary, "SELECT (" + QUORUM_SIZE_QUERY + ") = 2");
     return primary;
   }
 
