@@ -13,7 +13,9 @@ from patroni.postgresql.bootstrap import Bootstrap
 from patroni.postgresql.config import ConfigHandler
 from patroni.postgresql.misc import parse_history
 from patroni.postgresql.rewind import Rewind
-from postgres_shard import Shard, flush_directory, log
+from postgres_shard import ServerState, Shard, flush_directory, log
+
+PRIMARY_ROLES = ("master", "primary")
 
 
 def remove_unreachable_timelines(shard: Shard, server: Any) -> None:
@@ -26,6 +28,19 @@ def remove_unreachable_timelines(shard: Shard, server: Any) -> None:
             return
         log(f"removing {path.name}, which forks before timeline={timeline} lsn={lsn}")
         path.unlink()
+
+
+def can_stream(own: ServerState | None, source: ServerState | None) -> bool:
+    """Streaming starts at a segment's beginning, and so overwrites WAL that own already has.
+
+    A candidate's unreplayed WAL may be damaged, and own may hold the last intact copy of it.
+    """
+    if not source or not source.is_standby:
+        return source is not None
+    if not own or not own.covers_all_wal:
+        return False
+    is_source_replayed = source.replayed_lsn == source.position[1]
+    return own.position < source.position or own.position == source.position and is_source_replayed
 
 
 def patch_recovery(shard: Shard) -> None:
@@ -65,9 +80,12 @@ def patch_recovery(shard: Shard) -> None:
         remove_unreachable_timelines(shard, server)
         return start_server(server, *arguments, **options)
 
-    def get_marked_conninfo(*arguments: Any) -> Any:
+    def get_marked_conninfo(config: Any, source: Any) -> Any:
         """A marker bounds this node's commits, so it streams under a name that is not counted."""
-        conninfo = get_conninfo(*arguments)
+        conninfo = get_conninfo(config, source)
+        if conninfo and source.data.get("role") not in PRIMARY_ROLES and not can_stream(
+                shard.read_state(shard.name), shard.read_state(source.name)):
+            return None
         if conninfo and shard.unreplayed_marker.exists():
             conninfo["application_name"] = f"{shard.name}-unreplayed"
         return conninfo

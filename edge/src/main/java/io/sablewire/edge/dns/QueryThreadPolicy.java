@@ -23,14 +23,16 @@ final class QueryThreadPolicy {
   private static final long MAX_CREDIT_NANOS = Duration.ofMillis(100).toNanos();
 
   private final LongSupplier cpuClock;
+ private final double cpuShare;
   private long periodStartNanos;
   private long periodStartCpuNanos;
   private long periodQueryCount;
   private long creditNanos = MAX_CREDIT_NANOS;
   private boolean isCoalescing;
 
-  /** {@code cpuClock} returns the thread's CPU time in nanoseconds. */
-  QueryThreadPolicy(LongSupplier cpuClock, long nowNanos) {
+  /** {@code cpuClock} returns the thread's CPU time in nanoseconds. Threads that share a core, with {@code coresPerThread} below 1, also share its limit. */
+ QueryThreadPolicy(LongSupplier cpuClock, double coresPerThread, long nowNanos) {
+ cpuShare = PRIORITY_CPU_SHARE * Math.min(1, coresPerThread);
     this.cpuClock = cpuClock;
     periodStartNanos = nowNanos;
     periodStartCpuNanos = cpuClock.getAsLong();
@@ -44,7 +46,7 @@ final class QueryThreadPolicy {
       return 0;
     }
     long cpuNanos = cpuClock.getAsLong() - periodStartCpuNanos;
-    creditNanos += (long) (PRIORITY_CPU_SHARE * elapsedNanos) - cpuNanos;
+    creditNanos += (long) (cpuShare * elapsedNanos) - cpuNanos;
     // The debt is bounded, because a thread without competitors may use its whole core.
     creditNanos = Math.clamp(creditNanos, -PERIOD.toNanos(), MAX_CREDIT_NANOS);
     isCoalescing = periodQueryCount * 1e9 / elapsedNanos >= MIN_COALESCED_QUERIES_PER_SECOND;

@@ -9,7 +9,7 @@ class QueryThreadPolicyTest {
 
   private long nowNanos;
   private long cpuNanos;
-  private final QueryThreadPolicy policy = new QueryThreadPolicy(() -> cpuNanos, nowNanos);
+  private QueryThreadPolicy policy = new QueryThreadPolicy(() -> cpuNanos, 4, nowNanos);
 
   private long runPeriod(int queryCount, int cpuPercent) {
     nowNanos += PERIOD_NANOS;
@@ -56,6 +56,14 @@ class QueryThreadPolicyTest {
       runPeriod(500, policy.hasPriority() ? 97 : 50);
     }
     assertThat((double) cpuNanos / nowNanos).isBetween(0.79, 0.81);
+  }
+
+  @Test
+  void dividesTheShareAmongThreadsOnOneCore() {
+    policy = new QueryThreadPolicy(() -> cpuNanos, 1.0 / 8, nowNanos);
+    assertThat(countPeriodsWithPriority(1000, 9)).isEqualTo(1000);
+    countPeriodsWithPriority(1000, 12);
+    assertThat(policy.hasPriority()).isFalse();
   }
 
   @Test

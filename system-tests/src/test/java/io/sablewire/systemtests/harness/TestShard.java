@@ -49,7 +49,7 @@ public record TestShard(TestCluster cluster) {
   }
 
   /** Inverts a byte of the record that ends at {@code endLsn}, before its alignment padding. */
-  public void damageWal(String standby, String endLsn) throws Exception {
+  public WalByte damageWal(String standby, String endLsn) throws Exception {
     String[] location =
         runSql(
                 waitForPrimary(),
@@ -62,7 +62,16 @@ public record TestShard(TestCluster cluster) {
       int value = file.read();
       file.seek(file.getFilePointer() - 1);
       file.write(~value);
+ return new WalByte(location[0], Integer.parseInt(location[1]), (byte) value);
     }
+  }
+
+  /** A location in the WAL, and its undamaged value. */
+  public record WalByte(String fileName, int offset, byte value) {}
+
+  public boolean isIntact(String node, WalByte expected) throws Exception {
+    Path path = cluster.getDataDirectory(node).resolve("pg_wal", expected.fileName());
+    return Files.readAllBytes(path)[expected.offset()] == expected.value();
   }
 
   /** Kills the primary when the WAL that its only standby has received ends at a page boundary. */
