@@ -1,18 +1,19 @@
 package io.sablewire.runtime;
 
+import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 
 import java.io.IOException;
-import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
+import java.lang.foreign.Arena;
 import java.lang.invoke.MethodHandle;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Sets the nice value of a thread, because the JVM ignores {@link Thread#setPriority} on Linux. */
+/** Sets the priority of a thread, because the JVM ignores {@link Thread#setPriority} on Linux. */
 public final class ThreadPriority {
   private static final Logger LOG = LoggerFactory.getLogger(ThreadPriority.class);
   private static final int CURRENT_THREAD = 0;
@@ -20,18 +21,45 @@ public final class ThreadPriority {
   private static final int FOREGROUND_NICE_VALUE = -5;
   private static final int URGENT_NICE_VALUE = -15;
 
-  @SuppressWarnings("restricted")
+  private static final int SCHED_IDLE = 5;
+
   private static final MethodHandle SET_PRIORITY =
-      Linker.nativeLinker()
-          .downcallHandle(
-              Linker.nativeLinker().defaultLookup().findOrThrow("setpriority"),
-              FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT));
+      LibC.linkFunction("setpriority", JAVA_INT, JAVA_INT, JAVA_INT);
+  private static final MethodHandle SET_SCHEDULER =
+      LibC.linkFunction("sched_setscheduler", JAVA_INT, JAVA_INT, ADDRESS);
 
   private ThreadPriority() {}
 
   /** Lets the calling platform thread run mainly when no other needs its core. */
   public static void lowerCurrentThread() {
     trySetNiceValue(CURRENT_THREAD, BACKGROUND_NICE_VALUE);
+  }
+
+  /**
+   * Runs {@code starter} on a thread with the policy {@code SCHED_IDLE}, which the threads that it
+   * starts inherit. Unlike at nice 19, Linux counts their cores as idle when it wakes another
+   * thread.
+   */
+  public static void startIdleThreads(Runnable starter) {
+    CompletableFuture.runAsync(
+            () -> {
+              makeCurrentThreadIdle();
+              starter.run();
+            },
+            task -> Thread.ofPlatform().start(task))
+        .join();
+  }
+
+  private static void makeCurrentThreadIdle() {
+    try (Arena arena = Arena.ofConfined()) {
+      // struct sched_param, with a priority of 0.
+      if ((int) SET_SCHEDULER.invokeExact(CURRENT_THREAD, SCHED_IDLE, arena.allocate(JAVA_INT))
+          != 0) {
+        LOG.warn("Cannot set policy=SCHED_IDLE; background threads keep the default priority");
+      }
+    } catch (Throwable e) {
+      throw new LinkageError("Cannot call sched_setscheduler", e);
+    }
   }
 
   /**

@@ -1,12 +1,12 @@
 package io.sablewire.systemtests;
 
-import io.sablewire.systemtests.harness.TestShard;
 import static io.sablewire.systemtests.harness.TestCluster.TIMEOUT;
 import static io.sablewire.systemtests.harness.TestShard.QUORUM_SIZE_QUERY;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.sablewire.cli.launch.Commands;
+import io.sablewire.systemtests.harness.TestShard;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -113,15 +113,16 @@ class DamagedWalTest extends AbstractFailoverTest {
     long damagedStartup = shard.findPid(damaged, "startup");
     long witnessStartup = shard.findPid(witness, "startup");
     long refusalCount = shard.countLogLines("promotion refused");
- TestShard.WalByte damagedByte;
- try {
+    TestShard.WalByte damagedByte;
+    try {
       Commands.sendSignal("STOP", List.of(damagedStartup, witnessStartup));
       Commands.sendSignal("TERM", List.of(shard.findPid(witness, "walreceiver")));
       shard.waitUntilTrue(primary, "SELECT (" + QUORUM_SIZE_QUERY + ") = 1");
       String recordEnd =
           shard.runSql(primary, "SELECT pg_logical_emit_message(true, '', repeat('x', 100))");
       load.waitForMoreSavedEdits();
-      damagedByte = shard.damageWal(damaged, recordEnd); shard.killPrimaryAtPageBoundary(primary, damaged);
+      damagedByte = shard.damageWal(damaged, recordEnd);
+      shard.killPrimaryAtPageBoundary(primary, damaged);
     } finally {
       Commands.sendSignal(startupSignal, List.of(damagedStartup));
       Commands.sendSignal("CONT", List.of(witnessStartup));
@@ -136,6 +137,6 @@ class DamagedWalTest extends AbstractFailoverTest {
     assertThat(shard.listPrimaries()).isEmpty();
     cluster.startAll();
     assertThat(shard.waitForReplicatedPrimary()).isEqualTo(primary);
- assertThat(shard.isIntact(primary, damagedByte)).isTrue();
+    assertThat(shard.isIntact(primary, damagedByte)).isTrue();
   }
 }

@@ -23,16 +23,19 @@ final class QueryThreadPolicy {
   private static final long MAX_CREDIT_NANOS = Duration.ofMillis(100).toNanos();
 
   private final LongSupplier cpuClock;
- private final double cpuShare;
+  private final double cpuShare;
   private long periodStartNanos;
   private long periodStartCpuNanos;
   private long periodQueryCount;
   private long creditNanos = MAX_CREDIT_NANOS;
   private boolean isCoalescing;
 
-  /** {@code cpuClock} returns the thread's CPU time in nanoseconds. Threads that share a core, with {@code coresPerThread} below 1, also share its limit. */
- QueryThreadPolicy(LongSupplier cpuClock, double coresPerThread, long nowNanos) {
- cpuShare = PRIORITY_CPU_SHARE * Math.min(1, coresPerThread);
+  /**
+   * {@code cpuClock} returns the thread's CPU time in nanoseconds. Threads that share a core, with
+   * {@code coresPerThread} below 1, also share its limit.
+   */
+  QueryThreadPolicy(LongSupplier cpuClock, double coresPerThread, long nowNanos) {
+    cpuShare = PRIORITY_CPU_SHARE * Math.min(1, coresPerThread);
     this.cpuClock = cpuClock;
     periodStartNanos = nowNanos;
     periodStartCpuNanos = cpuClock.getAsLong();

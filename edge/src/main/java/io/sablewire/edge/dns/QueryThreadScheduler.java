@@ -17,16 +17,20 @@ final class QueryThreadScheduler implements ReadScheduler {
   private static final Logger LOG = LoggerFactory.getLogger(QueryThreadScheduler.class);
 
   /** Read before any thread restricts its affinity, which the count follows. */
- private static final int CORE_COUNT = Runtime.getRuntime().availableProcessors();
+  private static final int CORE_COUNT = Runtime.getRuntime().availableProcessors();
 
- private final QueryThreadPolicy policy;
+  private final QueryThreadPolicy policy;
   private final boolean canRaisePriority = ThreadPriority.tryMakeCurrentThreadUrgent();
   private final AtomicLong totalCpuNanos;
 
   /** The thread adds its CPU time to {@code totalCpuNanos}. */
   QueryThreadScheduler(int threadIndex, int threadCount, AtomicLong totalCpuNanos) {
     this.totalCpuNanos = totalCpuNanos;
- policy = new QueryThreadPolicy(ManagementFactory.getThreadMXBean()::getCurrentThreadCpuTime, (double) CORE_COUNT / threadCount, System.nanoTime());
+    policy =
+        new QueryThreadPolicy(
+            ManagementFactory.getThreadMXBean()::getCurrentThreadCpuTime,
+            (double) CORE_COUNT / threadCount,
+            System.nanoTime());
     if (canRaisePriority) {
       // Linux otherwise queues these threads behind each other while bulk work has other cores.
       ThreadAffinity.restrictCurrentThread(threadIndex, threadCount);

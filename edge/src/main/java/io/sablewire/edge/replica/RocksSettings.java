@@ -1,5 +1,6 @@
 package io.sablewire.edge.replica;
 
+import io.sablewire.runtime.ThreadPriority;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
@@ -22,14 +23,13 @@ public final class RocksSettings {
   private static final long MIB = 1 << 20;
   private static final long MAX_BUILD_HISTORY_BYTES = 256 * MIB;
   private static final int MAX_WRITE_BUFFER_COUNT = 4;
+  private static final int MAX_BACKGROUND_JOBS = 6;
 
   /** Files are deleted at once while the obsolete ones exceed this share of all. */
   private static final double MAX_TRASH_RATIO = 0.75;
 
   static {
     RocksLibrary.loadLibrary();
-    // Compaction yields to queries and frames. If it falls far behind, RocksDB stalls the writes.
-    Env.getDefault().lowerThreadPoolCPUPriority(Priority.LOW);
   }
 
   final DBOptions database;
@@ -53,6 +53,9 @@ public final class RocksSettings {
    * cache takes up to an eighth more, from the heap.
    */
   public RocksSettings(long memoryBytes, long frameRetentionBytes) {
+    // Compaction yields to queries and frames. If it falls far behind, RocksDB stalls the writes.
+    ThreadPriority.startIdleThreads(
+        () -> Env.getDefault().incBackgroundThreadsIfNeeded(MAX_BACKGROUND_JOBS, Priority.LOW));
     queryCacheBytes = Math.min(memoryBytes / 8, Runtime.getRuntime().maxMemory() / 16);
     minDomainFilterCapacity = queryCacheBytes / 32;
     long writeBufferBytes = Math.clamp(memoryBytes / 8, MIB, 64 * MIB);
@@ -63,7 +66,7 @@ public final class RocksSettings {
             .setCreateIfMissing(true)
             .setCreateMissingColumnFamilies(true)
             .setAllowFAllocate(false)
-            .setMaxBackgroundJobs(Math.clamp(memoryBytes / (64 * MIB), 2, 6))
+            .setMaxBackgroundJobs(Math.clamp(memoryBytes / (64 * MIB), 2, MAX_BACKGROUND_JOBS))
             .setMaxFileOpeningThreads(2)
             .setAtomicFlush(true)
             // Concurrent writes do not wait for each other. No snapshot is taken while one runs.

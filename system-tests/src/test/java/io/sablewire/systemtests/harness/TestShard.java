@@ -62,7 +62,7 @@ public record TestShard(TestCluster cluster) {
       int value = file.read();
       file.seek(file.getFilePointer() - 1);
       file.write(~value);
- return new WalByte(location[0], Integer.parseInt(location[1]), (byte) value);
+      return new WalByte(location[0], Integer.parseInt(location[1]), (byte) value);
     }
   }
 
