@@ -5,6 +5,7 @@ would fork a timeline without changing its id, which neither Patroni nor pg_rewi
 """
 
 from collections.abc import Callable
+from pathlib import Path
 from typing import Any
 
 from patroni.ha import Ha
@@ -13,6 +14,7 @@ from patroni.postgresql.bootstrap import Bootstrap
 from patroni.postgresql.config import ConfigHandler
 from patroni.postgresql.misc import parse_history
 from patroni.postgresql.rewind import Rewind
+from postgres_pages import has_pages_ahead_of_wal
 from postgres_shard import ServerState, Shard, flush_directory, log
 
 PRIMARY_ROLES = ("master", "primary")
@@ -74,7 +76,11 @@ def patch_recovery(shard: Shard) -> None:
         return replace_data(source.name, lambda: run_copy(bootstrap, source))
 
     def start_complete_server(server: Any, *arguments: Any, **options: Any) -> Any:
-        """Patroni would start a half-rewound directory."""
+        """Patroni would start a half-rewound directory, or one with changes that its WAL lacks."""
+        if not shard.read_discarded_position() and has_pages_ahead_of_wal(
+                Path(server.pgcommand("pg_waldump")), shard.data_directory, server.controldata()):
+            log("data pages are ahead of the damaged WAL; this node counts as emptied")
+            shard.write_incomplete_marker((0, 0))
         if shard.incomplete_marker.exists():
             return False
         remove_unreachable_timelines(shard, server)

@@ -96,9 +96,12 @@ class Shard:
         state = self.read_state(source)
         if not state or state.is_standby:
             raise ConnectionError(f"source={source} is not a running primary")
+        self.write_incomplete_marker(max(state.position, self.read_discarded_position() or (0, 0)))
+
+    def write_incomplete_marker(self, position: Position) -> None:
         new_marker = self.incomplete_marker.with_suffix(".new")
         with new_marker.open("w") as file:
-            json.dump(max(state.position, self.read_discarded_position() or (0, 0)), file)
+            json.dump(position, file)
             file.flush()
             os.fsync(file.fileno())
         new_marker.replace(self.incomplete_marker)

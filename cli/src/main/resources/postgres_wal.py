@@ -13,6 +13,7 @@ SHORT_PAGE_HEADER_BYTES = 24
 LONG_PAGE_HEADER_BYTES = 40
 RECORD_HEADER_BYTES = 24
 MIN_COMMIT_RECORD_BYTES = 34
+MAX_RECORD_BYTES = 1 << 30
 
 PAGE_HEADER = struct.Struct("=2xH4xQI")
 """xlp_info, xlp_pageaddr and xlp_rem_len."""
@@ -98,21 +99,24 @@ class WalReader:
     def get_header_bytes(self, page_lsn: int) -> int:
         return SHORT_PAGE_HEADER_BYTES if page_lsn % self.segment_bytes else LONG_PAGE_HEADER_BYTES
 
-    def is_record_end(self, record_lsn: int, end_lsn: int) -> bool:
-        """Returns whether end_lsn is the replay position after a record at record_lsn."""
+    def find_record_end(self, record_lsn: int, max_length: int = MAX_RECORD_BYTES) -> int | None:
+        """Returns the replay position after a record at record_lsn, if its length is possible."""
         try:
             total_length: int = struct.unpack("=I", self.read_bytes(record_lsn, 4))[0]
         except OSError:
-            return False
-        if not RECORD_HEADER_BYTES <= total_length <= end_lsn - record_lsn:
-            return False
+            return None
+        if not RECORD_HEADER_BYTES <= total_length <= max_length:
+            return None
         lsn, remaining_length = record_lsn, total_length
         while remaining_length > (free_bytes := -lsn % PAGE_BYTES):
             remaining_length -= free_bytes
             lsn += free_bytes + self.get_header_bytes(lsn + free_bytes)
         # Only a segment switch has no data. It extends to the end of the segment.
         is_switch = total_length == RECORD_HEADER_BYTES
-        return end_lsn == round_up(lsn + remaining_length, self.segment_bytes if is_switch else 8)
+        return round_up(lsn + remaining_length, self.segment_bytes if is_switch else 8)
+
+    def is_record_end(self, record_lsn: int, end_lsn: int) -> bool:
+        return self.find_record_end(record_lsn, end_lsn - record_lsn) == end_lsn
 
     def is_partial_record(self, start_lsn: int, end_lsn: int) -> bool:
         """Returns whether the WAL from a replay position to end_lsn is one unfinished record.

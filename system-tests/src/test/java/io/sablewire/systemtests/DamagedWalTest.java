@@ -102,6 +102,30 @@ class DamagedWalTest extends AbstractFailoverTest {
     load.waitForMoreSavedEdits();
   }
 
+  /** Its recovery ends at the damage, so it would need no rewind and keep the unreplicated rows. */
+  @Test
+  void copiesFormerPrimaryWhosePagesAreAheadOfItsDamagedWal() throws Exception {
+    String primary = shard.waitForReplicatedPrimary();
+    shard.runSql(primary, "CHECKPOINT");
+    List<Long> senderPids = shard.listSenderPids(primary);
+    Commands.sendSignal("STOP", senderPids);
+    String recordEnd =
+        shard.runSql(primary, "SELECT pg_logical_emit_message(false, '', repeat('x', 100))");
+    // The ring buffer of a bulk write is smaller than these rows, so it writes their pages.
+    shard.runSql(
+        primary,
+        "SET synchronous_commit = local; CREATE TABLE unreplicated AS SELECT repeat('x', 1000) FROM generate_series(1, 20000)");
+    shard.damageWal(primary, recordEnd);
+    Commands.sendSignal("KILL", shard.listPids(List.of(primary)));
+    cluster.killNode(primary);
+    assertThat(shard.waitForPrimary()).isNotEqualTo(primary);
+
+    cluster.startAll();
+
+    shard.waitForReplicatedPrimary();
+    assertThat(cluster.readLog(primary)).contains("data pages are ahead of the damaged WAL");
+  }
+
   /** A partial record also ends at a page boundary, and a restart forgets the received LSN. */
   @ParameterizedTest
   @ValueSource(strings = {"CONT", "KILL"})

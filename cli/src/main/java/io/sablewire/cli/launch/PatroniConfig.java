@@ -20,6 +20,7 @@ record PatroniConfig(NodeContext context) {
       List.of(
           GUARD_FILE,
           "postgres_election.py",
+          "postgres_pages.py",
           "postgres_promotion.py",
           "postgres_recovery.py",
           "postgres_repair.py",

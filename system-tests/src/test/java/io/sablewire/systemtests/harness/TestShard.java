@@ -99,6 +99,12 @@ public record TestShard(TestCluster cluster) {
     cluster.killNode(primary);
   }
 
+  public List<Long> listSenderPids(String node) throws Exception {
+    String query =
+        "SELECT string_agg(pid::text, ' ') FROM pg_stat_replication WHERE state = 'streaming'";
+    return Stream.of(runSql(node, query).split(" ", -1)).map(Long::valueOf).toList();
+  }
+
   public long findPid(String node, String backendType) throws Exception {
     return Long.parseLong(
         runSql(
