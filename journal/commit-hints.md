@@ -43,3 +43,15 @@ wrappers for the socket and its stream; a second driver would need its own TLS a
 
 At 920 changes/s, the part of the median that no stage accounts for fell from 6.3 and 4.8 ms to 3.4 and 4.0 ms, in two windows each. Beside a rewrite,
 [alternating within a run](sweep-pipelining.md#alternating-within-one-rewrite), the wait added 11 ± 4% and 4 ± 2% to small zones' median.
+
+## Several changes of one domain
+
+A domain with more than one change in a transaction got no hint, to spare the rate in a burst. But a busy zone's writes merge exactly when a commit
+is slow, so its slowest changes also took the change log. The limit is now eight. From the commit to the builder, for edits to the giant beside its rewrite, on 23 saturated cores:
+
+| | Mean, ms | Mean for the slowest 2%, ms |
+| --- | --- | --- |
+| One hint in half of the seconds, eight in the others | 1.7 | 4.3 |
+| Eight | 1.0 | 1.7 |
+
+The effect on the total median was +1 ± 4%, so none was shown.

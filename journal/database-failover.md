@@ -190,6 +190,19 @@ give them up. The guess that it already did was wrong. Staged with a restart of 
 of all nodes passed, and a commit was lost silently. Beside an emptied peer, the candidate is now refused if records follow its replay position. Without an
 emptied peer it is not, because a torn write after a power loss looks the same and the comparison already covers one loss.
 
+## Restarts after damage
+
+A second review and our own reading found four more failures, each of which needs WAL that the disk has damaged after its flush.
+
+| Failure | Options | Chosen |
+| --- | --- | --- |
+| The end of a standby's WAL is zeroed and its PostgreSQL restarts, so no later record shows the loss | Dropping a standby's mark at every restart was built first. It left no primary in `promotesAgainAfterDemotionWhileOneStandbyIsDown`, because the guard itself stops a standby under a paused Patroni. It also spared a crashed primary, and that lost a commit | The watcher polls the flushed LSN every 100 ms, and replay must reach it. Only an erasure that is confined to the last interval is missed |
+| A backend of the primary crashes, and PostgreSQL recovers in place up to the damage | Found by reading | `restart_after_crash = off` under Patroni, so the promotion check runs. A backend's crash now costs 5 s. Without standbys the setting would only end the server |
+| The old primary returns and follows the refused candidate. Streaming starts at a segment's beginning, so the damaged bytes replace the last intact copy; no primary ever started again | Never streaming from a candidate would add a Patroni cycle to every failover | A node streams from a standby only if it is behind, or equal and the source has replayed everything |
+| A crashed primary's recovery ends at the damage, before the fork. It is not rewound, and kept 13,616 rows that no other node had | `pg_rewind` reads the same WAL. Copying whenever records follow the end would also copy after each torn write. Scanning all pages at each start is exact but slow | Scan the pages only if records follow. One that is ahead of the WAL makes the node count as emptied |
+
+The last check adds one `pg_waldump` pass to the start of a crashed primary.
+
 ## Clean-ups that were not made
 
 | Proposal | Why not |

@@ -55,3 +55,11 @@ The claim above that Shenandoah's heap gets huge pages was only half true. It re
 the other half: 30 to 126 MiB of each node were huge pages. With `-Xms` equal to `-Xmx` it is 546 to 994 MiB, and a builder's RSS
 rose from 801 to 860 MiB. A native trim every 2 s took 2 to 24 ms, and up to 69 ms on an edge node during a sweep, so only builders keep that
 interval. [Partition counts](partition-counts.md) has the comparison.
+
+## Polling and pacing
+
+Each JVM's control thread woke 700 to 1,000 times a second to check the heap: 7,600 of the cluster's 110,000 context switches a second, and 0.2 cores.
+`ShenandoahControlIntervalMin=10` removes most of them. Its effect on latency was not measured by itself.
+
+Allocation pacing stays on. In a run of 2 minutes with a rewrite it delayed the sweeping builder's threads by 239 ms in total, and no edge node or broker.
+That builder's safepoints took 441 ms, and the edge nodes' 146 to 312 ms.
