@@ -99,7 +99,13 @@ final class SweepTurn {
           unscanned.addAll(
               context
                   .reader()
-                  .splitRange(domain, generation, unsplit, context.parallelScans(), readsPrimary));
+                  .splitRange(
+                      domain,
+                      generation,
+                      unsplit,
+                      context.parallelScans(),
+                      context.scheduler().getSweepBatchKeys(domain),
+                      readsPrimary));
           unsplit = new KeyRange(unscanned.getLast().to(), unsplit.to());
         }
         scans.addLast(startScan(unscanned.removeFirst()));
