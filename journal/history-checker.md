@@ -352,3 +352,35 @@ No unflushed write was really dropped, and no truncation was staged.
 f1c5dfa copies the primary when a server that accepts no connection sleeps in one WAL segment for 10 s. By reading, it cannot lose a commit
 unnoticed, because the copy records the primary's position first. It can copy needlessly: on a link that delivers less than a segment in 10 s, or when a server
 that never accepted a connection restarts and replays earlier segments again, since the highest segment seen is kept. It did not fire in seeds 7308 and 7309.
+
+## Review of the changes after 186026d
+
+All on four cores with data in memory. The random runs found nothing; staging found three faults in the failover. "Behind" is a standby whose
+startup process was suspended and whose WAL receiver was ended.
+
+| Staged | Result |
+| --- | --- |
+| One standby has a commit in zeroed, unreplayed WAL, the other is behind; the primary is killed and returns 22 s later | **No primary, and the commit on no disk.** The candidate was rightly refused, but the old primary followed it. Streaming starts at a segment's beginning, so it overwrote its intact WAL, and its promotion ended in `PANIC: invalid record length`. The existing test did not check the old primary's WAL bytes. Fixed in 45f7bd0, and staged again with zeroed and with altered bytes |
+| The primary's last commit is zeroed and one backend is killed; the standby that has it is frozen, the other is behind | **Commit lost** with a draft that let a former primary restore its mark locally. The crashed primary was the witness. 3ace67f compares with the last polled position, and passed |
+| The primary is killed after an unreplicated `COPY` of 30,000 rows, whose first record is damaged | **13,616 rows on that node alone**, and it counted as caught up. Its recovery ended at the fork, so Patroni saw no need to rewind, and the new primary reused the transaction id. Fixed in 5cadf9d, and staged again |
+| The first sequence with zeroed or altered bytes, and a restart of that standby's PostgreSQL | No promotion until the old primary returned; nothing lost |
+| SIGKILL of one backend under load: on the primary, one standby, both, all three, or the primary while a standby is down | Nothing lost; commits resumed within 8 s. The draft also turned `restart_after_crash` off without Patroni, where the only server then stayed down |
+| Twelve primaries killed within a record of 8 MB | Each replaced in 2.4 to 4.0 s, without an operator |
+| `log-1` suspended for the first 30 s of a new cluster | The cluster started, with `log-1` as leader. `local up` starts the API after the brokers, so the retry of topic creation did not run |
+
+The limit on the DNS threads' CPU time was per thread, so threads that shared a core never reached it. One edge node under a `dnsperf` flood, one run each:
+
+| Cores | UDP threads | Edit until `in_sync`, p50 | Import of 100,000 records |
+| --- | --- | --- | --- |
+| 1, without `CAP_SYS_NICE` | 1 | 0.07 s | 8 s |
+| 1 | 1 | 0.37 s | 16 s |
+| 1 | 2 | 0.58 s | 21 s |
+| 1 | 8 | 3.4 s | 101 s |
+| 2 | 2 | 0.12 s | 12 s |
+
+45f7bd0 divides the limit by the threads per core; the table was not measured again. A flood long enough for compaction, which runs as `SCHED_IDLE`, to stall writes was not tested.
+
+| Changed test | Verdict |
+| --- | --- |
+| `ServerFailoverTest` as three classes | As strict: every test method is byte for byte the same, with the same cluster and the same checks after each test and class |
+| `waitForReplicatedPrimary` also awaits a quorum of two | As strict: a stronger precondition, and no assertion changed |
