@@ -368,6 +368,8 @@ startup process was suspended and whose WAL receiver was ended.
 | Twelve primaries killed within a record of 8 MB | Each replaced in 2.4 to 4.0 s, without an operator |
 | `log-1` suspended for the first 30 s of a new cluster | The cluster started, with `log-1` as leader. `local up` starts the API after the brokers, so the retry of topic creation did not run |
 
+On 1f0090c, 16 staged cases passed, including the first three rows. Only in the third was a node copied for pages ahead of its WAL.
+
 The limit on the DNS threads' CPU time was per thread, so threads that shared a core never reached it. One edge node under a `dnsperf` flood, one run each:
 
 | Cores | UDP threads | Edit until `in_sync`, p50 | Import of 100,000 records |
