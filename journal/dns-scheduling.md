@@ -88,4 +88,4 @@ served because queries were lost, and so measured after the load had ended.
 - A query allocates about 2 KiB, and collection takes 0.1 to 0.2 cores. In a swept zone a quarter of that reads the apex, to look for a DNAME.
 - The JIT compiler needs the node's first 15 to 20 s under load. p99 in that time was 25 to 235 ms.
 - One run without a sweep had a stall of 100 ms, with no long safepoint. We did not find its cause.
-- With `sched_autogroup`, the DNS threads' weight may reduce the share of a node's other threads against other processes. This was not measured.
+- With `sched_autogroup`, the DNS threads' weight may reduce the share of a node's other threads against other processes. [One rewrite](roofline.md#waiting-for-a-core) showed no effect.

@@ -96,6 +96,32 @@ The independent review zeroed, scrambled, truncated and deleted the active index
 | `acks=1`, so that a request need not wait for the previous one's replication; the store read gives the outcome | 920 changes/s: p50 16.5, 16.0 and 15.7 ms against 17.5. Beside a rewrite: +5 ± 4% | A deposed leader's offsets would need their own handling. The followers' serial fetch and flush is the limit. Not kept |
 | The edge log's leader leads no change-log partition | Edge log 3.9 to 5.1 times the build's time, against 4.0 and 4.5; the host moved p50 from 8.4 to 19 ms meanwhile | Not kept |
 
+## One leader for each log
+
+Kafka spread the change log's 16 partitions over all three brokers, so the edge log's leader and its followers' fetchers also served a third of the events, in requests
+of about one event each. The earlier trial above kept two leaders for the change log, and was lost in the host's noise.
+
+`bench steady` on 23 cores, with the leaders moved between windows of 10 s. From the write queue to the last root's apply, in ms:
+
+| Round; steal | One leader: p50 / p99 | Three leaders: p50 / p99 | Brokers' cores: one; three |
+| --- | --- | --- | --- |
+| 1; none | 13.7 / 24.8 | 15.5 / 30.3 | 3.5; 3.8 |
+| 2; none | 10.1 / 18.7 | 11.6 / 21.8 | 3.2; 3.5 |
+| 3; 1.1 and 0.7 | 19.9 / 39.1 | 22.8 / 49.8 | 3.1; 3.7 |
+
+One leader gained 12 to 13% at the median in each round, but it always ran first. It is now the assignment among three brokers. The cost: that broker's failure delays
+every reply until the election, instead of a third of them. Larger clusters keep Kafka's assignment, which knows the racks.
+
+## Flushing the leader and the followers together
+
+The leader answers its followers' waiting fetches only after its flush. A fetch that arrives during the flush already gets the records, so answering all
+of them early adds no new state. The prototype is commit `264fe1a`, which the next commit removes. Switched for each second, its effect on the median was
+-3 ± 4% at 100 changes/s, +2 ± 6% at 920, and -4 ± 3% and -2 ± 3% beside two rewrites. A flush takes only 0.6 to 0.8 ms of the stage; the rest is waiting for
+threads. About 3% does not pay for two more changes to Kafka's classes.
+
+Sending batches straight to the roots, to be served before the log has them, would remove the whole stage. It was rejected on paper: a root that restarts with an old
+disk could then serve an older value than before, against promise 3.
+
 ## A Raft log
 
 Commit `3a64198` has the prototype (`benchmarks/raft-log-prototype`), and the next commit removes it. It times 200-byte entries

@@ -104,3 +104,22 @@ as a further variable.
 Range size and window move along one line: latency follows the sweep's rate, however that rate is reached. In run 2, one core of steal
 added 28% to the median, more than any option. An edit to the giant still waits for the ranges ahead of it in its domain's chain. A separate
 chain for ranges would need a new state format and a guard on keys, and was not built.
+
+## Half-size ranges beside edits
+
+We reversed the decision above for a shard that receives events: its ranges are now 2,048 keys, and an idle shard keeps 4,096. The headline's latency is the
+product's main figure, and the size is the one setting with a clear effect on it. Its own gain is the table's: 9 to 18% of the median, for a third of the rate. It
+was not measured again by itself. A longer rewrite also gives the burst's second less weight in the headline's p99. `--sweep-range 8192` restores the former rate.
+
+A per-change trace of a rewrite on 32 cores, with tests on 8 of them, shows what the giant still pays. Mean ms, for all changes and for the slowest 2%:
+
+| Stage | Other zones | The giant | Other zones' slowest | The giant's slowest |
+| --- | --- | --- | --- | --- |
+| Write queue, lock and read | 1.4 | 5.7 | 4.3 | 16.8 |
+| Commit | 3.9 | 3.8 | 8.3 | 6.9 |
+| Hint, builder queue, build and encoding | 4.2 | 5.2 | 8.2 | 11.3 |
+| Edge log | 14.0 | 13.6 | 30.5 | 24.8 |
+| Queue and apply on the last root | 1.4 | 3.8 | 3.9 | 8.9 |
+
+The row lock is the larger part, not the chain: a slow commit is paid up to four times by writes that queue for it on two API nodes. Releasing the lock before the standby's
+acknowledgement would let builders read a commit that a failover can lose. A separate chain for ranges would gain only the third and last rows' differences.
