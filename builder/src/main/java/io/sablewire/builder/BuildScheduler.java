@@ -65,11 +65,6 @@ public final class BuildScheduler {
         domain, queue -> queue.addRange(domain, ChangeLogProducer.getPartition(domain), range));
   }
 
-  /** See {@link WorkQueue#getSweepBatchKeys}. */
-  public int getSweepBatchKeys(DnsName domain) {
-    return getQueue(domain).call(WorkQueue::getSweepBatchKeys);
-  }
-
   public void addSweepFailure(DnsName domain, String reason) {
     runIfOwned(
         domain,

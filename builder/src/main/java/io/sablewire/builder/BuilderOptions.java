@@ -43,8 +43,7 @@ final class BuilderOptions {
   @Option(
       names = "--sweep-range",
       paramLabel = "RRSETS",
-      description =
-          "RRsets in one batch of a sweep; half as many beside edits. Default: ${DEFAULT-VALUE}.")
+      description = "RRsets in one batch of a sweep. Default: ${DEFAULT-VALUE}.")
   int sweepRangeRows = BuildLimits.DEFAULT.stepKeys();
 
   @Option(

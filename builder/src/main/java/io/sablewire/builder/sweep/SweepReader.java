@@ -23,7 +23,7 @@ final class SweepReader {
   private final SnapshotSource snapshots;
   private final RangeScanner scanner;
   private final ExecutorService pool;
-
+  private final int rangeRows;
   private final LatencyHistogram.Stage scanStage;
 
   SweepReader(
@@ -38,7 +38,7 @@ final class SweepReader {
     // The slack keeps a range whole when it has a few more keys than the split estimated.
     this.scanner = new RangeScanner(store, rangeRows + rangeRows / 4);
     this.pool = pool;
-
+    this.rangeRows = rangeRows;
     this.scanStage = scanStage;
   }
 
@@ -50,16 +50,11 @@ final class SweepReader {
   }
 
   /**
-   * Cuts up to {@code count} ranges of {@code rangeRows} from the start of {@code names}. Any cut
-   * is correct; even ones are fast.
+   * Cuts up to {@code count} ranges from the start of {@code names}. Any cut is correct; even ones
+   * are fast.
    */
   List<KeyRange> splitRange(
-      DnsName domain,
-      long generation,
-      KeyRange names,
-      int count,
-      int rangeRows,
-      boolean readsPrimary) {
+      DnsName domain, long generation, KeyRange names, int count, boolean readsPrimary) {
     List<KeyRange> ranges = new ArrayList<>();
     try (ZoneSnapshot snapshot = openSnapshot(domain, readsPrimary)) {
       for (Bytes from = names.from();

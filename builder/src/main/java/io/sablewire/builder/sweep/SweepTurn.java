@@ -99,13 +99,7 @@ final class SweepTurn {
           unscanned.addAll(
               context
                   .reader()
-                  .splitRange(
-                      domain,
-                      generation,
-                      unsplit,
-                      context.parallelScans(),
-                      context.scheduler().getSweepBatchKeys(domain),
-                      readsPrimary));
+                  .splitRange(domain, generation, unsplit, context.parallelScans(), readsPrimary));
           unsplit = new KeyRange(unscanned.getLast().to(), unsplit.to());
         }
         scans.addLast(startScan(unscanned.removeFirst()));

@@ -4,9 +4,9 @@ import java.time.Duration;
 import java.util.function.LongSupplier;
 
 /**
- * The number and size of the unconfirmed batches that a sweep may have. A wide window hides the
- * round trip through the edge log, but edits queue behind it, so it is used only while no events
- * arrive (journal/sweep-pipelining.md). Not thread-safe.
+ * The number of unconfirmed batches that a sweep may have. A wide window hides the round trip
+ * through the edge log, but edits queue behind it, so it is used only while no events arrive
+ * (journal/sweep-pipelining.md). Not thread-safe.
  */
 public final class SweepWindow {
   public static final int MAX_BATCHES_WHEN_IDLE = 8;
@@ -26,14 +26,8 @@ public final class SweepWindow {
   }
 
   int getMaxBatches() {
-    return isIdle() ? MAX_BATCHES_WHEN_IDLE : MAX_BATCHES_BESIDE_EVENTS;
-  }
-
-  int getBatchKeys(int stepKeys) {
-    return isIdle() ? stepKeys : Math.ceilDiv(stepKeys, 2);
-  }
-
-  private boolean isIdle() {
-    return nanoClock.getAsLong() - idleAtNanos >= 0;
+    return nanoClock.getAsLong() - idleAtNanos < 0
+        ? MAX_BATCHES_BESIDE_EVENTS
+        : MAX_BATCHES_WHEN_IDLE;
   }
 }

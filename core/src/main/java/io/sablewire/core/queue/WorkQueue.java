@@ -176,7 +176,7 @@ public final class WorkQueue {
       if (entry.needsIsolation && !tasks.isEmpty()) {
         break;
       }
-      Work work = entry.startWork(getSweepBatchKeys());
+      Work work = entry.startWork(stepKeys);
       tasks.add(new BuildTask(entry, work));
       weight += entry.needsIsolation ? MAX_GROUP_WEIGHT : work.getWeight();
       updateEntry(entry);
@@ -359,11 +359,6 @@ public final class WorkQueue {
       }
     }
     return offsets;
-  }
-
-  /** Returns the keys that one batch of a sweep should have now. */
-  public int getSweepBatchKeys() {
-    return sweepWindow.getBatchKeys(stepKeys);
   }
 
   public int getDomainCount() {

@@ -188,16 +188,6 @@ class WorkQueueTest {
     assertThat(rangeCount).isEqualTo(5);
   }
 
-  @Test
-  void halvesSweepBatchesUntilEventsStop() {
-    int stepKeys = BuildLimits.DEFAULT.stepKeys();
-    assertThat(queue.getSweepBatchKeys()).isEqualTo(stepKeys);
-    addEdit(1);
-    assertThat(queue.getSweepBatchKeys()).isEqualTo(stepKeys / 2);
-    nanos.addAndGet(SweepWindow.IDLE_DELAY.toNanos());
-    assertThat(queue.getSweepBatchKeys()).isEqualTo(stepKeys);
-  }
-
   private void addRanges(int count) {
     SweepRange range =
         new SweepRange(
