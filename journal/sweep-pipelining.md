@@ -107,9 +107,16 @@ chain for ranges would need a new state format and a guard on keys, and was not 
 
 ## Half-size ranges beside edits
 
-We reversed the decision above for a shard that receives events: its ranges are now 2,048 keys, and an idle shard keeps 4,096. The headline's latency is the
-product's main figure, and the size is the one setting with a clear effect on it. Its own gain is the table's: 9 to 18% of the median, for a third of the rate. It
-was not measured again by itself. A longer rewrite also gives the burst's second less weight in the headline's p99. `--sweep-range 8192` restores the former rate.
+Commit `1f0090c` halves the ranges while a shard receives events, and `98aff84` removes that. `bench headline --zones 1M --records 60M`, one run each:
+
+| Ranges beside edits | Headline p99, ms | Neighbors, p50 / p99 | Rewrite, s | Builder peak RSS, MiB | Steal |
+| --- | --- | --- | --- | --- | --- |
+| **4,096** | 74 | 22 / 55 | 153 | 965 | 0.03 |
+| 2,048 | 68 | 20 / 54 | 255 | 1,025 | 0.07 |
+| 2,048 | 162 | 36 / 104 | 441 | 1,023 | 4.1 |
+
+We had expected 9 to 18% for a third of the rate, and hoped for the goal of 45 ms. It gained 8% for 40% of the rate, and part of that may be only the burst's
+smaller weight in a longer window. The range stays 4,096.
 
 A per-change trace of a rewrite on 32 cores, with tests on 8 of them, shows what the giant still pays. Mean ms, for all changes and for the slowest 2%:
 
