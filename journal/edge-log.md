@@ -112,6 +112,9 @@ of about one event each. The earlier trial above kept two leaders for the change
 One leader gained 12 to 13% at the median in each round, but it always ran first. It is now the assignment among three brokers. The cost: that broker's failure delays
 every reply until the election, instead of a third of them. Larger clusters keep Kafka's assignment, which knows the racks.
 
+**The full headline did not confirm the gain.** In one consecutive pair of runs, with other changes too, the edge log took 9.5 ms against 9.3 before, and publishing 4.9 against 3.9.
+In the burst's second, other changes had a p99 of 110 ms against 59. We suspect that events now queue for the one request in flight to one leader, and did not test that.
+
 ## Flushing the leader and the followers together
 
 The leader answers its followers' waiting fetches only after its flush. A fetch that arrives during the flush already gets the records, so answering all
