@@ -37,8 +37,8 @@ public final class KafkaTopics {
         try {
           createMissingTopics(admin);
           return;
-        } catch (ExecutionException e) {
-          LOG.warn("Cannot create Kafka topics; retrying: {}", String.valueOf(e.getCause()));
+        } catch (ExecutionException | InvalidReplicationFactorException e) {
+          LOG.warn("Cannot create Kafka topics; retrying: {}", e.getMessage());
           backoff.sleep();
         }
       }
@@ -60,17 +60,11 @@ public final class KafkaTopics {
             .map(org.apache.kafka.common.Node::id)
             .sorted()
             .toList();
-    // Voters are counted too: while a cluster starts, some of its brokers have not registered.
-    int replicaCount =
-        Math.min(
-            MAX_REPLICATION_FACTOR,
-            Math.max(
-                brokerIds.size(),
-                admin.describeMetadataQuorum().quorumInfo().get().voters().size()));
-    if (brokerIds.size() < replicaCount) {
-      throw new ExecutionException(
-          new InvalidReplicationFactorException(
-              "Only brokers=%s of %d have registered".formatted(brokerIds, replicaCount)));
+    // While a cluster starts, some of its brokers have not registered.
+    int voterCount = admin.describeMetadataQuorum().quorumInfo().get().voters().size();
+    if (brokerIds.size() < Math.min(MAX_REPLICATION_FACTOR, voterCount)) {
+      throw new InvalidReplicationFactorException(
+          "Only brokers=%s of voterCount=%d have registered".formatted(brokerIds, voterCount));
     }
     List<NewTopic> topics =
         List.of(

@@ -157,8 +157,7 @@ final class TombstoneRuns {
               // New threads inherit both from the DNS thread that starts them.
               ThreadPriority.resetCurrentThread();
               ThreadAffinity.resetCurrentThread();
-              snapshot.startCompaction(range);
-              scanRun(snapshot, run, remainder, scan);
+              scanRun(snapshot, run, range, remainder, scan);
             });
     return scan;
   }
@@ -169,8 +168,13 @@ final class TombstoneRuns {
   }
 
   private void scanRun(
-      ReplicaSnapshot snapshot, Run run, KeyRange remainder, CompletableFuture<Boolean> scan) {
+      ReplicaSnapshot snapshot,
+      Run run,
+      KeyRange range,
+      KeyRange remainder,
+      CompletableFuture<Boolean> scan) {
     try (snapshot) {
+      snapshot.startCompaction(range);
       SeekResult first = snapshot.seekFirstKey(remainder, longSeekLimit);
       if (!first.isComplete()) {
         scan.complete(false);

@@ -3,11 +3,10 @@ package io.sablewire.runtime.dns;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 
+import io.sablewire.runtime.LibC;
 import java.io.IOException;
 import java.lang.foreign.Arena;
-import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
-import java.lang.foreign.MemoryLayout;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.net.Inet6Address;
@@ -40,20 +39,20 @@ final class NativeUdpSocket {
   private static final int SHUT_RD = 0;
   private static final int EADDRINUSE = 98;
 
-  private static final Linker.Option[] ERRNO = {Linker.Option.captureCallState("errno")};
-  private static final Linker.Option[] NO_ERRNO = {};
-  private static final MethodHandle SOCKET = linkFunction("socket", ERRNO, JAVA_INT, JAVA_INT);
-  private static final MethodHandle BIND = linkFunction("bind", ERRNO, ADDRESS, JAVA_INT);
+  private static final MethodHandle SOCKET =
+      LibC.linkFunctionWithErrno("socket", JAVA_INT, JAVA_INT, JAVA_INT);
+  private static final MethodHandle BIND =
+      LibC.linkFunctionWithErrno("bind", JAVA_INT, ADDRESS, JAVA_INT);
   private static final MethodHandle SETSOCKOPT =
-      linkFunction("setsockopt", ERRNO, JAVA_INT, JAVA_INT, ADDRESS, JAVA_INT);
+      LibC.linkFunctionWithErrno("setsockopt", JAVA_INT, JAVA_INT, JAVA_INT, ADDRESS, JAVA_INT);
   private static final MethodHandle GETSOCKOPT =
-      linkFunction("getsockopt", ERRNO, JAVA_INT, JAVA_INT, ADDRESS, ADDRESS);
+      LibC.linkFunctionWithErrno("getsockopt", JAVA_INT, JAVA_INT, JAVA_INT, ADDRESS, ADDRESS);
   private static final MethodHandle RECVMMSG =
-      linkFunction("recvmmsg", NO_ERRNO, ADDRESS, JAVA_INT, JAVA_INT, ADDRESS);
+      LibC.linkFunction("recvmmsg", JAVA_INT, ADDRESS, JAVA_INT, JAVA_INT, ADDRESS);
   private static final MethodHandle SENDMMSG =
-      linkFunction("sendmmsg", NO_ERRNO, ADDRESS, JAVA_INT, JAVA_INT);
-  private static final MethodHandle SHUTDOWN = linkFunction("shutdown", NO_ERRNO, JAVA_INT);
-  private static final MethodHandle CLOSE = linkFunction("close", NO_ERRNO);
+      LibC.linkFunction("sendmmsg", JAVA_INT, ADDRESS, JAVA_INT, JAVA_INT);
+  private static final MethodHandle SHUTDOWN = LibC.linkFunction("shutdown", JAVA_INT, JAVA_INT);
+  private static final MethodHandle CLOSE = LibC.linkFunction("close", JAVA_INT);
 
   private final int descriptor;
 
@@ -166,15 +165,5 @@ final class NativeUdpSocket {
     } catch (Throwable e) {
       throw new LinkageError("Cannot call function=" + function, e);
     }
-  }
-
-  /** Links a C function that returns an int, and takes an int and then {@code parameters}. */
-  private static MethodHandle linkFunction(
-      String name, Linker.Option[] options, MemoryLayout... parameters) {
-    Linker linker = Linker.nativeLinker();
-    return linker.downcallHandle(
-        linker.defaultLookup().findOrThrow(name),
-        FunctionDescriptor.of(JAVA_INT, JAVA_INT).appendArgumentLayouts(parameters),
-        options);
   }
 }
