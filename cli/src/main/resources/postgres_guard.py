@@ -13,6 +13,7 @@ from typing import Any
 
 from postgres_promotion import check_promotion
 from postgres_shard import POLL_SECONDS, Shard, log
+from postgres_stop import RunHistory
 from postgres_watcher import start_watcher
 
 
@@ -26,7 +27,7 @@ def wait_for_peers(shard: Shard) -> None:
         time.sleep(POLL_SECONDS * 4)
 
 
-def run_patroni(shard: Shard, heartbeat_pipe: int) -> None:
+def run_patroni(shard: Shard, history: RunHistory, heartbeat_pipe: int) -> None:
     """Runs Patroni with the changes for which it has no settings."""
     # Patroni schedules by wall clock, so a backward step would suspend it for the step's length.
     clock_offset = time.time() - time.monotonic()
@@ -39,7 +40,7 @@ def run_patroni(shard: Shard, heartbeat_pipe: int) -> None:
     from postgres_timeline import patch_succession, patch_timeline_selection
 
     patch_election(shard, patch_succession(shard))
-    patch_recovery(shard)
+    patch_recovery(shard, history)
     patch_timeline_selection(shard)
     run_cycle = Ha.run_cycle
 
@@ -60,7 +61,8 @@ def main() -> None:
         os._exit(0 if check_promotion(shard) else 1)
     if not (shard.data_directory / "PG_VERSION").exists():
         wait_for_peers(shard)
-    run_patroni(shard, start_watcher(shard))
+    history = RunHistory()
+    run_patroni(shard, history, start_watcher(shard, history))
 
 
 if __name__ == "__main__":

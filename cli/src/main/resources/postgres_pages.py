@@ -1,4 +1,4 @@
-"""Finds data pages that a crashed primary wrote for WAL that it can no longer read.
+"""Finds what a crashed primary wrote to its files for WAL that it can no longer read.
 
 Neither recovery nor pg_rewind sees those changes, so they would stay as rows that no peer has.
 """
@@ -6,23 +6,58 @@ Neither recovery nor pg_rewind sees those changes, so they would stay as rows th
 import re
 import struct
 import subprocess
+from collections.abc import Iterator
+from contextlib import suppress
+from itertools import count
 from pathlib import Path
 
-from postgres_wal import PAGE_BYTES, WalReader
+from postgres_wal import PAGE_BYTES, WalReader, parse_lsn
 
 PAGE_LSN = struct.Struct(f"=II{PAGE_BYTES - 8}x")
-READ_BYTES = 1024 * PAGE_BYTES
+READ_BYTES = 128 * PAGE_BYTES
 RELATION_FILE_NAME = re.compile(r"\d+(_vm)?(\.\d+)?")
-LAST_RECORD_LSN = re.compile(r"error in WAL record at ([0-9A-F]+)/([0-9A-F]+)")
+RECORD_LINE = re.compile(r"rmgr: .*? tx: +(\d+), lsn: (\w+/\w+), prev \S+ desc: (COMMIT )?")
+SUBTRANSACTION_LIST = re.compile(r"subxacts:([ \d]+)")
+XID_COUNT = 1 << 32
+XIDS_PER_FILE = 1 << 20
+TRANSACTION_STATUS_COMMITTED = 1
 
 
-def find_wal_end(waldump: Path, wal: WalReader, start_lsn: str) -> int | None:
-    """Returns the end of the last valid record, or None if no invalid one follows it."""
-    result = subprocess.run(
-        [waldump, "--quiet", f"--path={wal.directory}", f"--timeline={wal.timeline}",
-         f"--start={start_lsn}"], env={"LC_ALL": "C"}, capture_output=True, text=True)
-    match = LAST_RECORD_LSN.search(result.stderr)
-    return wal.find_record_end(int(match[1], 16) << 32 | int(match[2], 16)) if match else None
+def dump_records(
+        waldump: Path, wal: WalReader, start_lsn: str, *options: str) -> Iterator[re.Match[str]]:
+    """Yields the records up to the first that is invalid or missing, at which pg_waldump fails."""
+    with subprocess.Popen(
+            [waldump, f"--path={wal.directory}", f"--timeline={wal.timeline}",
+             f"--start={start_lsn}", *options], env={"LC_ALL": "C", "TZ": "UTC"},
+            stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, encoding="latin-1") as process:
+        yield from filter(None, map(RECORD_LINE.match, process.stdout or ()))
+
+
+def read_commits(waldump: Path, wal: WalReader, start_lsn: str) -> tuple[set[int], int]:
+    """Returns the xids that the WAL from start_lsn commits, and the end of its last record."""
+    xids: set[int] = set()
+    last_lsn = start_lsn
+    for record in dump_records(waldump, wal, start_lsn, "--rmgr=Transaction"):
+        xid, last_lsn, is_commit = record.groups()
+        if is_commit:
+            subtransactions = "".join(SUBTRANSACTION_LIST.findall(record.string))
+            xids.update(map(int, (xid + subtransactions).split()))
+    record_lsn = max(
+        (parse_lsn(record[2]) for record in dump_records(waldump, wal, last_lsn)), default=None)
+    return xids, record_lsn and wal.find_record_end(record_lsn) or parse_lsn(start_lsn)
+
+
+def list_committed_xids(data_directory: Path, first_xid: int) -> Iterator[int]:
+    """Yields the xids from first_xid on that pg_xact, with two bits for each, has as committed."""
+    first_file_number, start_index = divmod(first_xid, XIDS_PER_FILE)
+    with suppress(FileNotFoundError):
+        for file_number in count(first_file_number):
+            file_number %= XID_COUNT // XIDS_PER_FILE
+            data = (data_directory / "pg_xact" / f"{file_number:04X}").read_bytes()
+            for index in range(start_index, len(data) * 4):
+                if data[index // 4] >> index % 4 * 2 & 3 == TRANSACTION_STATUS_COMMITTED:
+                    yield file_number * XIDS_PER_FILE + index
+            start_index = 0
 
 
 def has_page_after(data_directory: Path, lsn: int) -> bool:
@@ -37,17 +72,23 @@ def has_page_after(data_directory: Path, lsn: int) -> bool:
 
 
 def has_pages_ahead_of_wal(waldump: Path, data_directory: Path, control: dict[str, str]) -> bool:
-    """control is the output of pg_controldata. On a standby, PostgreSQL checks this itself."""
-    if control.get("Database cluster state") != "in production":
+    """Reads every data page, because WAL whose end was erased looks intact.
+
+    control is the output of pg_controldata. On a standby, PostgreSQL checks this itself.
+    """
+    if control.get("Database cluster state") not in ("in production", "shutting down"):
         return False
-    # Until the first checkpoint after a promotion, only the second pair is on the new timeline.
-    timeline, start_lsn = max(
-        (int(control["Latest checkpoint's TimeLineID"]),
-         control["Latest checkpoint's REDO location"]),
-        (int(control["Min recovery ending loc's timeline"]),
-         control["Minimum recovery ending location"]), key=lambda position: position[0])
+    timeline = int(control["Latest checkpoint's TimeLineID"])
+    start_lsn = control["Latest checkpoint's REDO location"]
+    promoted_timeline = int(control["Min recovery ending loc's timeline"])
+    has_own_checkpoint = promoted_timeline <= timeline
+    if not has_own_checkpoint:
+        timeline, start_lsn = promoted_timeline, control["Minimum recovery ending location"]
     wal = WalReader(data_directory / "pg_wal", timeline, int(control["Bytes per WAL segment"]))
-    end_lsn = find_wal_end(waldump, wal, start_lsn)
-    # Only the slow scan tells damage from a torn write, for which no page was written.
-    return (end_lsn is not None and wal.has_records_after(end_lsn)
-            and has_page_after(data_directory, end_lsn))
+    xids, end_lsn = read_commits(waldump, wal, start_lsn)
+    # No transaction from first_xid on has committed before start_lsn.
+    first_xid = (int(control["Latest checkpoint's NextXID"].split(":")[1]) if has_own_checkpoint
+                 else min(xids, default=0))
+    if first_xid and not xids.issuperset(list_committed_xids(data_directory, first_xid)):
+        return True
+    return has_page_after(data_directory, end_lsn)

@@ -9,7 +9,7 @@ import time
 from contextlib import closing, suppress
 
 import psycopg2
-from postgres_shard import POLL_SECONDS, Position, ServerState, Shard, log
+from postgres_shard import EMPTIED, POLL_SECONDS, Position, ServerState, Shard, log
 
 PROMOTION_TIMEOUT_SECONDS = 5
 
@@ -31,7 +31,7 @@ def is_promotion_safe(address: str, own: ServerState, peers: list[Peer]) -> bool
     # A node without usable data can copy only a primary, so waiting for it would never end. The
     # candidate must have what it discarded, and at most one may have lost an unknown amount.
     covered = [peer for peer in peers if isinstance(peer, tuple) and peer <= own.position]
-    compared_count = len(witnesses) + len(covered) - max(0, covered.count((0, 0)) - 1)
+    compared_count = len(witnesses) + len(covered) - max(0, covered.count(EMPTIED) - 1)
     return compared_count == len(peers)
 
 
@@ -47,7 +47,7 @@ def has_replayed_all(shard: Shard, own: ServerState, peers: list[Peer]) -> bool:
     if own.replayed_lsn == lsn:
         # A restarted server takes a damaged record for the end of its WAL. The comparison of all
         # nodes tolerates that as one loss of data, but not together with an emptied peer.
-        return own.is_caught_up or (0, 0) not in peers or not wal.has_records_after(lsn)
+        return own.is_caught_up or EMPTIED not in peers or not wal.has_records_after(lsn)
     # No peer can have replayed a record that is partial here.
     if any(isinstance(peer, ServerState) and peer.position <= own.position
            and (peer.position[0], peer.replayed_lsn) > (timeline, own.replayed_lsn)

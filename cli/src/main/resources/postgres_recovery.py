@@ -15,7 +15,9 @@ from patroni.postgresql.config import ConfigHandler
 from patroni.postgresql.misc import parse_history
 from patroni.postgresql.rewind import Rewind
 from postgres_pages import has_pages_ahead_of_wal
-from postgres_shard import ServerState, Shard, flush_directory, log
+from postgres_shard import EMPTIED, ServerState, Shard, flush_directory, log
+from postgres_stop import RunHistory, stop_postgres
+from postgres_wal import parse_lsn
 
 PRIMARY_ROLES = ("master", "primary")
 
@@ -45,10 +47,11 @@ def can_stream(own: ServerState | None, source: ServerState | None) -> bool:
     return own.position < source.position or own.position == source.position and is_source_replayed
 
 
-def patch_recovery(shard: Shard) -> None:
+def patch_recovery(shard: Shard, history: RunHistory) -> None:
     run_rewind = Rewind.pg_rewind
     run_copy = Bootstrap.clone
     start_server = Postgresql.start
+    stop_server = Postgresql.stop
     get_conninfo = ConfigHandler.primary_conninfo_params
     run_cycle = Ha.run_cycle
 
@@ -77,17 +80,33 @@ def patch_recovery(shard: Shard) -> None:
 
     def start_complete_server(server: Any, *arguments: Any, **options: Any) -> Any:
         """Patroni would start a half-rewound directory, or one with changes that its WAL lacks."""
-        if not shard.read_discarded_position() and has_pages_ahead_of_wal(
-                Path(server.pgcommand("pg_waldump")), shard.data_directory, server.controldata()):
-            log("data pages are ahead of the damaged WAL; this node counts as emptied")
-            shard.write_incomplete_marker((0, 0))
+        if server.is_running():
+            return start_server(server, *arguments, **options)
+        if not shard.read_discarded_position():
+            control = server.controldata()
+            if control.get("Database cluster state") == "shut down":
+                history.record_end(
+                    history.run_number.value, parse_lsn(control["Latest checkpoint location"]))
+            if has_pages_ahead_of_wal(
+                    Path(server.pgcommand("pg_waldump")), shard.data_directory, control):
+                log("data pages are ahead of the damaged WAL; this node counts as emptied")
+                shard.write_incomplete_marker(EMPTIED)
         if shard.incomplete_marker.exists():
             return False
         remove_unreachable_timelines(shard, server)
+        history.record_start()
         return start_server(server, *arguments, **options)
 
-    def get_marked_conninfo(config: Any, source: Any) -> Any:
-        """A marker bounds this node's commits, so it streams under a name that is not counted."""
+    def stop_and_record(server: Any, mode: str = "fast", *arguments: Any, **options: Any) -> Any:
+        if mode == "immediate":
+            stop_postgres(shard, history)
+        return stop_server(server, mode, *arguments, **options)
+
+    def select_conninfo(config: Any, source: Any) -> Any:
+        """Returns None if this node must not stream from source.
+
+        A marker bounds this node's commits, so it streams under a name that is not counted.
+        """
         conninfo = get_conninfo(config, source)
         if conninfo and source.data.get("role") not in PRIMARY_ROLES and not can_stream(
                 shard.read_state(shard.name), shard.read_state(source.name)):
@@ -110,4 +129,5 @@ def patch_recovery(shard: Shard) -> None:
     Rewind.pg_rewind = run_marked_rewind
     Bootstrap.clone = run_marked_copy
     Postgresql.start = start_complete_server
-    ConfigHandler.primary_conninfo_params = get_marked_conninfo
+    Postgresql.stop = stop_and_record
+    ConfigHandler.primary_conninfo_params = select_conninfo

@@ -12,7 +12,7 @@ from typing import Any
 import psycopg2
 import psycopg2.extensions
 import urllib3
-from postgres_wal import WalReader
+from postgres_wal import WalReader, parse_lsn
 
 CAUGHT_UP_MARKER = "guard-caught-up"
 POLL_SECONDS = 0.05
@@ -20,6 +20,8 @@ PEER_CHECK_SECONDS = 3
 
 Position = tuple[int, int]
 """A timeline and an LSN."""
+EMPTIED: Position = (0, 0)
+"""The discarded position of a node that has lost an unknown amount of data."""
 
 STATE_QUERY = """
 SELECT pg_is_in_recovery(),
@@ -89,14 +91,14 @@ class Shard:
             with suppress(FileNotFoundError):
                 timeline, lsn = json.loads(marker.read_text())
                 return timeline, lsn
-        return None if (self.data_directory / "PG_VERSION").exists() else (0, 0)
+        return None if (self.data_directory / "PG_VERSION").exists() else EMPTIED
 
     def mark_incomplete(self, source: str) -> None:
         """Durably records that source's data will replace ours. Raises unless it is a primary."""
         state = self.read_state(source)
         if not state or state.is_standby:
             raise ConnectionError(f"source={source} is not a running primary")
-        self.write_incomplete_marker(max(state.position, self.read_discarded_position() or (0, 0)))
+        self.write_incomplete_marker(max(state.position, self.read_discarded_position() or EMPTIED))
 
     def write_incomplete_marker(self, position: Position) -> None:
         new_marker = self.incomplete_marker.with_suffix(".new")
@@ -165,8 +167,7 @@ class Shard:
         upstreams = {sender} - {None, "connecting"}
         if conninfo:
             upstreams.add("{host}:{port}".format(**psycopg2.extensions.parse_dsn(conninfo)))
-        high, low = lsn.split("/")
-        position = (int(timeline), int(high, 16) << 32 | int(low, 16))
+        position = (int(timeline), parse_lsn(lsn))
         is_retrying_replay = wait_event == "RecoveryRetrieveRetryInterval"
         # A standby starts to receive only after it has replayed all WAL of earlier runs.
         covers_all_wal = received_lsn == position[1] or (

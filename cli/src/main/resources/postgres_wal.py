@@ -32,6 +32,11 @@ FIXED_HEADER_BYTES = {253: 3, 252: 5}
 """By block id: the replication origin and the top-level transaction id."""
 
 
+def parse_lsn(text: str) -> int:
+    high, low = text.split("/")
+    return int(high, 16) << 32 | int(low, 16)
+
+
 def round_up(value: int, multiple: int) -> int:
     return value + -value % multiple
 
@@ -180,12 +185,5 @@ class WalReader:
         return has_data and not self.is_partial_record(start_lsn, end_lsn)
 
     def is_replayed(self, replayed_lsn: int, flushed_lsn: int) -> bool:
-        """Returns whether a restarted server has replayed every whole record that it had.
-
-        flushed_lsn is from before the restart. It exposes an erased end, which leaves no record.
-        """
-        if self.has_records_after(replayed_lsn):
-            return False
-        end_lsn = self.find_last_page_end(replayed_lsn)
-        return flushed_lsn <= replayed_lsn or (
-            flushed_lsn <= end_lsn and self.is_partial_record(replayed_lsn, end_lsn))
+        """Returns whether no whole record lies between replayed_lsn and flushed_lsn."""
+        return flushed_lsn <= replayed_lsn or self.is_partial_record(replayed_lsn, flushed_lsn)

@@ -2,9 +2,7 @@
 
 import os
 import re
-import shutil
 import struct
-import subprocess
 import tempfile
 import unittest
 from collections.abc import Iterator
@@ -13,6 +11,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from postgres_wal import PAGE_BYTES, WalReader, is_length_confirmed, round_up
+from single_user_database import SingleUserDatabase
 
 SEGMENT_BYTES = 1 << 20
 RECORD_LINE = re.compile(r"rmgr: (\w+) +len \(rec/tot\): *\d+/ *(\d+),.*? lsn: 0/(\w+),")
@@ -37,26 +36,13 @@ class Record(NamedTuple):
 
 def write_wal(directory: Path) -> list[Record]:
     """Creates a database cluster in directory, and returns the records of its WAL."""
-    script = Path(__file__).parents[4] / "scripts/find-postgres.sh"
-    bin_directory = Path(subprocess.check_output([script], text=True).strip())
-    user = "nobody" if os.geteuid() == 0 else None
-    if user:
-        shutil.chown(directory, user)
-
-    def run_program(name: str, *arguments: str, input_text: str = "") -> str:
-        return subprocess.run(
-            [bin_directory / name, *arguments], input=input_text, user=user, cwd=directory,
-            env={"LC_ALL": "C"}, capture_output=True, text=True, check=True).stdout
-
-    run_program("initdb", "--no-sync", "--wal-segsize=1", "--data-checksums", str(directory))
-    run_program("postgres", "--single", "-F", "-D", str(directory), "--exit_on_error=on",
-                "--wal_compression=lz4", "--wal_level=logical", "--wal_keep_size=1GB", "postgres",
-                input_text=WORKLOAD)
-    control_data = run_program("pg_controldata", str(directory))
-    end_lsn = re.findall(r"Latest checkpoint location: +(\S+)", control_data)[0]
+    database = SingleUserDatabase(directory)
+    database.run_sql(WORKLOAD)
+    end_lsn = database.read_control_data()["Latest checkpoint location"]
     first_segment = min(directory.glob("pg_wal/0*")).name
     start_lsn = f"0/{int(first_segment[16:], 16) * SEGMENT_BYTES:X}"
-    dump = run_program("pg_waldump", "--path=pg_wal", f"--start={start_lsn}", f"--end={end_lsn}")
+    dump = database.run_program(
+        "pg_waldump", "--path=pg_wal", f"--start={start_lsn}", f"--end={end_lsn}")
     return [Record(name, int(length), int(lsn, 16))
             for name, length, lsn in RECORD_LINE.findall(dump)]
 
@@ -193,7 +179,6 @@ class WalReaderTest(unittest.TestCase):
 
     def test_is_replayed_if_the_flushed_end_is_within_a_partial_record(self) -> None:
         _, start_lsn, end_lsn = self.find_largest_record()
-        self.assertFalse(self.wal.is_replayed(start_lsn, start_lsn))
         with self.truncate_wal(end_lsn):
             self.assertTrue(self.wal.is_replayed(start_lsn, end_lsn))
             self.assertFalse(self.wal.is_replayed(start_lsn, end_lsn + 8))

@@ -103,10 +103,12 @@ class DamagedWalTest extends AbstractFailoverTest {
   }
 
   /** Its recovery ends at the damage, so it would need no rewind and keep the unreplicated rows. */
-  @Test
-  void copiesFormerPrimaryWhosePagesAreAheadOfItsDamagedWal() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void copiesFormerPrimaryWhosePagesAreAheadOfItsDamagedWal(boolean isErased) throws Exception {
     String primary = shard.waitForReplicatedPrimary();
     shard.runSql(primary, "CHECKPOINT");
+    int logLength = cluster.readLog(primary).length();
     List<Long> senderPids = shard.listSenderPids(primary);
     Commands.sendSignal("STOP", senderPids);
     String recordEnd =
@@ -115,15 +117,19 @@ class DamagedWalTest extends AbstractFailoverTest {
     shard.runSql(
         primary,
         "SET synchronous_commit = local; CREATE TABLE unreplicated AS SELECT repeat('x', 1000) FROM generate_series(1, 20000)");
-    shard.damageWal(primary, recordEnd);
+    TestShard.WalByte damagedByte = shard.damageWal(primary, recordEnd);
     Commands.sendSignal("KILL", shard.listPids(List.of(primary)));
     cluster.killNode(primary);
+    if (isErased) {
+      shard.eraseWal(primary, damagedByte);
+    }
     assertThat(shard.waitForPrimary()).isNotEqualTo(primary);
 
     cluster.startAll();
 
     shard.waitForReplicatedPrimary();
-    assertThat(cluster.readLog(primary)).contains("data pages are ahead of the damaged WAL");
+    assertThat(cluster.readLog(primary).substring(logLength))
+        .contains("data pages are ahead of the damaged WAL");
   }
 
   /** A partial record also ends at a page boundary, and a restart forgets the received LSN. */
@@ -152,6 +158,48 @@ class DamagedWalTest extends AbstractFailoverTest {
       Commands.sendSignal("CONT", List.of(witnessStartup));
     }
 
+    assertOnlyFormerPrimaryIsPromoted(primary, refusalCount);
+    assertThat(shard.isIntact(primary, damagedByte)).isTrue();
+  }
+
+  /** The watcher's session is suspended, so no process but PostgreSQL sees the erased commits. */
+  @Test
+  void promotesNoCrashedStandbyWhoseLastCommitsWereErased() throws Exception {
+    String primary = shard.waitForReplicatedPrimary();
+    String erased = shard.listOtherDatabases(primary).getFirst();
+    String witness = shard.listOtherDatabases(primary).getLast();
+    String markerRow = " FROM pg_stat_activity WHERE application_name = 'guard-caught-up'";
+    shard.waitUntilTrue(erased, "SELECT count(*) = 1" + markerRow);
+    shard.waitUntilTrue(witness, "SELECT count(*) = 1" + markerRow);
+    long markerPid = Long.parseLong(shard.runSql(erased, "SELECT pid" + markerRow));
+    List<Long> erasedPids = List.of(markerPid, shard.findPid(erased, "startup"));
+    List<Long> witnessPids = List.of(shard.findPid(witness, "startup"));
+    int logLength = cluster.readLog(erased).length();
+    try {
+      Commands.sendSignal("STOP", erasedPids);
+      Commands.sendSignal("STOP", witnessPids);
+      Commands.sendSignal("TERM", List.of(shard.findPid(witness, "walreceiver")));
+      shard.waitUntilTrue(primary, "SELECT (" + QUORUM_SIZE_QUERY + ") = 1");
+      String recordEnd = shard.runSql(primary, "SELECT pg_logical_emit_message(true, '', '')");
+      load.waitForMoreSavedEdits();
+      TestShard.WalByte start = shard.readWalByte(erased, "'" + recordEnd + "'");
+      cluster.killNode(primary);
+      shard.waitUntilTrue(
+          erased, "SELECT count(*) = 0 FROM pg_stat_wal_receiver WHERE status = 'streaming'");
+      shard.eraseWal(erased, start);
+    } finally {
+      Commands.sendSignal("KILL", List.of(erasedPids.getLast(), markerPid));
+      Commands.sendSignal("CONT", witnessPids);
+    }
+    await()
+        .atMost(TIMEOUT)
+        .until(() -> cluster.readLog(erased).substring(logLength).contains("ready to accept"));
+
+    assertOnlyFormerPrimaryIsPromoted(primary, shard.countLogLines("promotion refused"));
+  }
+
+  private void assertOnlyFormerPrimaryIsPromoted(String primary, long refusalCount)
+      throws Exception {
     await()
         .atMost(TIMEOUT)
         .until(
@@ -161,6 +209,5 @@ class DamagedWalTest extends AbstractFailoverTest {
     assertThat(shard.listPrimaries()).isEmpty();
     cluster.startAll();
     assertThat(shard.waitForReplicatedPrimary()).isEqualTo(primary);
-    assertThat(shard.isIntact(primary, damagedByte)).isTrue();
   }
 }

@@ -19,12 +19,14 @@ record PatroniConfig(NodeContext context) {
   private static final List<String> SCRIPT_FILES =
       List.of(
           GUARD_FILE,
+          "postgres_catchup.py",
           "postgres_election.py",
           "postgres_pages.py",
           "postgres_promotion.py",
           "postgres_recovery.py",
           "postgres_repair.py",
           "postgres_shard.py",
+          "postgres_stop.py",
           "postgres_timeline.py",
           "postgres_wal.py",
           "postgres_watcher.py",

@@ -50,28 +50,51 @@ public record TestShard(TestCluster cluster) {
 
   /** Inverts a byte of the record that ends at {@code endLsn}, before its alignment padding. */
   public WalByte damageWal(String standby, String endLsn) throws Exception {
-    String[] location =
-        runSql(
-                waitForPrimary(),
-                "SELECT file_name || ' ' || file_offset FROM pg_walfile_name_offset('%s'::pg_lsn - 8)"
-                    .formatted(endLsn))
-            .split(" ", 2);
-    Path path = cluster.getDataDirectory(standby).resolve("pg_wal", location[0]);
-    try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
-      file.seek(Long.parseLong(location[1]));
-      int value = file.read();
-      file.seek(file.getFilePointer() - 1);
-      file.write(~value);
-      return new WalByte(location[0], Integer.parseInt(location[1]), (byte) value);
+    WalByte original = readWalByte(standby, "'%s'::pg_lsn - 8".formatted(endLsn));
+    try (RandomAccessFile file = openWalFile(standby, original.fileName())) {
+      file.seek(original.offset());
+      file.write(~original.value());
     }
+    return original;
+  }
+
+  /** Needs a running primary, which evaluates {@code lsnExpression}. */
+  public WalByte readWalByte(String node, String lsnExpression) throws Exception {
+    String query = "SELECT file_name || ' ' || file_offset FROM pg_walfile_name_offset(%s)";
+    String[] location = runSql(waitForPrimary(), query.formatted(lsnExpression)).split(" ", 2);
+    int offset = Integer.parseInt(location[1]);
+    try (RandomAccessFile file = openWalFile(node, location[0])) {
+      file.seek(offset);
+      return new WalByte(location[0], offset, file.readByte());
+    }
+  }
+
+  /** Zeroes the WAL from {@code start} on, which leaves no trace of later records. */
+  public void eraseWal(String node, WalByte start) throws Exception {
+    for (String name : cluster.getDataDirectory(node).resolve("pg_wal").toFile().list()) {
+      if (name.matches("\\p{XDigit}{24}") && name.compareTo(start.fileName()) >= 0) {
+        try (RandomAccessFile file = openWalFile(node, name)) {
+          long length = file.length();
+          file.setLength(name.equals(start.fileName()) ? start.offset() : 0);
+          file.setLength(length);
+        }
+      }
+    }
+  }
+
+  private RandomAccessFile openWalFile(String node, String name) throws Exception {
+    return new RandomAccessFile(
+        cluster.getDataDirectory(node).resolve("pg_wal", name).toFile(), "rw");
   }
 
   /** A location in the WAL, and its undamaged value. */
   public record WalByte(String fileName, int offset, byte value) {}
 
   public boolean isIntact(String node, WalByte expected) throws Exception {
-    Path path = cluster.getDataDirectory(node).resolve("pg_wal", expected.fileName());
-    return Files.readAllBytes(path)[expected.offset()] == expected.value();
+    try (RandomAccessFile file = openWalFile(node, expected.fileName())) {
+      file.seek(expected.offset());
+      return file.readByte() == expected.value();
+    }
   }
 
   /** Kills the primary when the WAL that its only standby has received ends at a page boundary. */

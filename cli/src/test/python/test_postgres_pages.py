@@ -1,0 +1,69 @@
+"""Checks the files of a crashed PostgreSQL before and after the end of its WAL is erased."""
+
+import os
+import subprocess
+import tempfile
+import unittest
+from pathlib import Path
+
+from postgres_pages import dump_records, has_pages_ahead_of_wal
+from postgres_wal import WalReader, parse_lsn
+from single_user_database import SingleUserDatabase
+
+CRASH_STATEMENT = "COPY (SELECT) TO PROGRAM 'kill -KILL $PPID'\n"
+
+
+class PageCheckTest(unittest.TestCase):
+    def setUp(self) -> None:
+        directory = Path(self.enterContext(tempfile.TemporaryDirectory()))
+        self.database = SingleUserDatabase(directory)
+        self.database.run_sql("CREATE TABLE items (id int)\nVACUUM FREEZE\n")
+        # The state in which a crash during the next checkpoint leaves the control file.
+        self.control = {
+            **self.database.read_control_data(), "Database cluster state": "in production"}
+        self.wal = WalReader(directory / "pg_wal", 1, int(self.control["Bytes per WAL segment"]))
+        self.waldump = self.database.bin_directory / "pg_waldump"
+
+    def run_until_crash(self, *statements: str) -> None:
+        with self.assertRaises(subprocess.CalledProcessError) as caught:
+            self.database.run_sql("\n".join([*statements, "CHECKPOINT", CRASH_STATEMENT]))
+        self.assertEqual(-9, caught.exception.returncode, caught.exception.stderr)
+
+    def locate_last_record(self, resource_manager: str) -> tuple[Path, int]:
+        *_, record = dump_records(
+            self.waldump, self.wal, self.control["Latest checkpoint location"],
+            f"--rmgr={resource_manager}")
+        return self.wal.locate_byte(parse_lsn(record[2]))
+
+    def erase_wal_from_last(self, resource_manager: str) -> None:
+        path, offset = self.locate_last_record(resource_manager)
+        os.truncate(path, offset)
+        os.truncate(path, self.wal.segment_bytes)
+
+    def check_pages(self) -> bool:
+        return has_pages_ahead_of_wal(self.waldump, self.database.directory, self.control)
+
+    def test_finds_a_row_whose_record_was_erased(self) -> None:
+        self.run_until_crash("BEGIN; INSERT INTO items VALUES (1); ROLLBACK")
+        self.assertFalse(self.check_pages())
+        self.erase_wal_from_last("Heap")
+        self.assertTrue(self.check_pages())
+
+    def test_finds_a_commit_status_whose_record_was_erased(self) -> None:
+        self.run_until_crash(
+            "BEGIN; SAVEPOINT first; INSERT INTO items VALUES (1); COMMIT",
+            "INSERT INTO items VALUES (2)")
+        self.assertFalse(self.check_pages())
+        self.erase_wal_from_last("Transaction")
+        self.assertTrue(self.check_pages())
+
+    def test_finds_rows_only_if_a_removed_segment_had_their_records(self) -> None:
+        statements = ("INSERT INTO items VALUES (1)", "SELECT pg_switch_wal()")
+        self.run_until_crash(*statements, *statements)
+        row_segment, _ = self.locate_last_record("Heap")
+        for segment in self.wal.directory.glob("0*"):
+            if segment > row_segment:
+                segment.unlink()
+        self.assertFalse(self.check_pages())
+        row_segment.unlink()
+        self.assertTrue(self.check_pages())
