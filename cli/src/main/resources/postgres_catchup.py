@@ -45,7 +45,9 @@ def maintain_marker(shard: Shard, history: RunHistory) -> None:
             if shard.unreplayed_marker.exists():
                 continue
             cursor = session.cursor()
+            run_number = history.run_number.value
             cursor.execute("SET application_name = %s", (CAUGHT_UP_MARKER,))
+            history.record_catch_up(run_number)
             log("caught up")
             while True:
                 # An idle session holds no snapshot, which would stop the pruning of hot rows.

@@ -16,35 +16,37 @@ from postgres_wal import PAGE_BYTES, WalReader, parse_lsn
 PAGE_LSN = struct.Struct(f"=II{PAGE_BYTES - 8}x")
 READ_BYTES = 128 * PAGE_BYTES
 RELATION_FILE_NAME = re.compile(r"\d+(_vm)?(\.\d+)?")
-RECORD_LINE = re.compile(r"rmgr: .*? tx: +(\d+), lsn: (\w+/\w+), prev \S+ desc: (COMMIT )?")
-SUBTRANSACTION_LIST = re.compile(r"subxacts:([ \d]+)")
+COMMIT_LINE = re.compile(r"tx: +(\d+), .* desc: COMMIT (?:.*subxacts:([ \d]+))?")
+END_OF_WAL_ERROR = re.compile(r"error in WAL record at (\w+/\w+)|could not find a valid record")
 XID_COUNT = 1 << 32
 XIDS_PER_FILE = 1 << 20
 TRANSACTION_STATUS_COMMITTED = 1
 
 
-def dump_records(
-        waldump: Path, wal: WalReader, start_lsn: str, *options: str) -> Iterator[re.Match[str]]:
-    """Yields the records up to the first that is invalid or missing, at which pg_waldump fails."""
-    with subprocess.Popen(
-            [waldump, f"--path={wal.directory}", f"--timeline={wal.timeline}",
-             f"--start={start_lsn}", *options], env={"LC_ALL": "C", "TZ": "UTC"},
-            stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, encoding="latin-1") as process:
-        yield from filter(None, map(RECORD_LINE.match, process.stdout or ()))
-
-
 def read_commits(waldump: Path, wal: WalReader, start_lsn: str) -> tuple[set[int], int]:
-    """Returns the xids that the WAL from start_lsn commits, and the end of its last record."""
-    xids: set[int] = set()
-    last_lsn = start_lsn
-    for record in dump_records(waldump, wal, start_lsn, "--rmgr=Transaction"):
-        xid, last_lsn, is_commit = record.groups()
-        if is_commit:
-            subtransactions = "".join(SUBTRANSACTION_LIST.findall(record.string))
-            xids.update(map(int, (xid + subtransactions).split()))
-    record_lsn = max(
-        (parse_lsn(record[2]) for record in dump_records(waldump, wal, last_lsn)), default=None)
-    return xids, record_lsn and wal.find_record_end(record_lsn) or parse_lsn(start_lsn)
+    """Returns the xids that the WAL from start_lsn commits, and the LSN up to which it is valid.
+
+    Raises ChildProcessError if pg_waldump fails for another reason than an invalid record.
+    """
+    end_lsn = parse_lsn(start_lsn)
+    segments_end_lsn = wal.find_last_segment_end(end_lsn)
+    if segments_end_lsn <= end_lsn:
+        return set(), end_lsn
+    # Given only the directory, pg_waldump may take the segment size from a zeroed file.
+    result = subprocess.run(
+        [waldump, "--rmgr=Transaction", f"--start={start_lsn}", wal.locate_byte(end_lsn)[0],
+         wal.locate_byte(segments_end_lsn - 1)[0]],
+        env={"LC_ALL": "C", "TZ": "UTC"}, capture_output=True, encoding="latin-1")
+    xids = {int(xid) for match in COMMIT_LINE.finditer(result.stdout)
+            for xid in "".join(match.groups("")).split()}
+    if result.returncode == 0:
+        return xids, segments_end_lsn
+    error = END_OF_WAL_ERROR.search(result.stderr)
+    if error and not error[1]:
+        return xids, end_lsn
+    if error and (record_end_lsn := wal.find_record_end(parse_lsn(error[1]))):
+        return xids, record_end_lsn
+    raise ChildProcessError(f"pg_waldump failed with code={result.returncode}: {result.stderr}")
 
 
 def list_committed_xids(data_directory: Path, first_xid: int) -> Iterator[int]:
@@ -86,6 +88,8 @@ def has_pages_ahead_of_wal(waldump: Path, data_directory: Path, control: dict[st
         timeline, start_lsn = promoted_timeline, control["Minimum recovery ending location"]
     wal = WalReader(data_directory / "pg_wal", timeline, int(control["Bytes per WAL segment"]))
     xids, end_lsn = read_commits(waldump, wal, start_lsn)
+    if end_lsn <= parse_lsn(control["Latest checkpoint location"]):
+        return True
     # No transaction from first_xid on has committed before start_lsn.
     first_xid = (int(control["Latest checkpoint's NextXID"].split(":")[1]) if has_own_checkpoint
                  else min(xids, default=0))

@@ -4,6 +4,7 @@ Only a promoted server, or one that carries the incomplete marker, writes WAL. A
 would fork a timeline without changing its id, which neither Patroni nor pg_rewind detects.
 """
 
+import time
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
@@ -15,8 +16,8 @@ from patroni.postgresql.config import ConfigHandler
 from patroni.postgresql.misc import parse_history
 from patroni.postgresql.rewind import Rewind
 from postgres_pages import has_pages_ahead_of_wal
-from postgres_shard import EMPTIED, ServerState, Shard, flush_directory, log
-from postgres_stop import RunHistory, stop_postgres
+from postgres_shard import EMPTIED, POLL_SECONDS, ServerState, Shard, flush_directory, log
+from postgres_stop import RunHistory, kill_orphaned_backends, stop_postgres
 from postgres_wal import parse_lsn
 
 PRIMARY_ROLES = ("master", "primary")
@@ -82,11 +83,12 @@ def patch_recovery(shard: Shard, history: RunHistory) -> None:
         """Patroni would start a half-rewound directory, or one with changes that its WAL lacks."""
         if server.is_running():
             return start_server(server, *arguments, **options)
+        while kill_orphaned_backends(shard):
+            time.sleep(POLL_SECONDS)
         if not shard.read_discarded_position():
             control = server.controldata()
             if control.get("Database cluster state") == "shut down":
-                history.record_end(
-                    history.run_number.value, parse_lsn(control["Latest checkpoint location"]))
+                history.record_shutdown_checkpoint(parse_lsn(control["Latest checkpoint location"]))
             if has_pages_ahead_of_wal(
                     Path(server.pgcommand("pg_waldump")), shard.data_directory, control):
                 log("data pages are ahead of the damaged WAL; this node counts as emptied")

@@ -4,6 +4,7 @@ A disk may lose the end of its WAL without a trace. Only that LSN shows whether 
 """
 
 import multiprocessing
+import os
 import signal
 import threading
 import time
@@ -32,6 +33,7 @@ class RunHistory:
     def __init__(self) -> None:
         self.stop_lock = multiprocessing.Lock()
         self.run_number = multiprocessing.RawValue("q")
+        self.caught_up_run_number = multiprocessing.RawValue("q")
         self.ended_run_number = multiprocessing.RawValue("q")
         self.final_lsn = multiprocessing.RawValue("q")
 
@@ -41,6 +43,14 @@ class RunHistory:
     def record_end(self, run_number: int, final_lsn: int) -> None:
         self.final_lsn.value = final_lsn
         self.ended_run_number.value = run_number
+
+    def record_catch_up(self, run_number: int) -> None:
+        self.caught_up_run_number.value = run_number
+
+    def record_shutdown_checkpoint(self, lsn: int) -> None:
+        """A run that failed to start leaves the checkpoint of what may be an old disk."""
+        if self.caught_up_run_number.value == self.run_number.value:
+            self.record_end(self.run_number.value, lsn)
 
     def get_previous_final_lsn(self) -> int | None:
         """Returns None if the previous run crashed, was not caught up, or had another Patroni."""
@@ -62,6 +72,35 @@ def kill_postgres(shard: Shard) -> None:
         with suppress(psutil.Error):
             postmaster.send_signal(signal.SIGQUIT)
             postmaster.resume()
+
+
+def read_status(pid: int) -> list[str]:
+    """Returns the process's state, its parent's pid and further fields."""
+    return Path(f"/proc/{pid}/stat").read_text().rpartition(") ")[2].split()
+
+
+def kill_orphaned_backends(shard: Shard) -> bool:
+    """Returns whether any backend had outlived its postmaster.
+
+    Such a backend may still write pages, or await a killed process's lock and block every restart.
+    """
+    data_directory = str(shard.data_directory.resolve())
+
+    def is_in_data_directory(pid: str) -> bool:
+        with suppress(OSError):
+            return os.readlink(f"/proc/{pid}/cwd") == data_directory
+        return False
+
+    has_orphan = False
+    # psutil takes five times as much CPU time for this scan (journal/database-failover.md).
+    for pid in filter(is_in_data_directory, filter(str.isdigit, os.listdir("/proc"))):
+        with suppress(OSError):
+            is_backend = Path(f"/proc/{pid}/cmdline").read_bytes().startswith(b"postgres: ")
+            if is_backend and not is_in_data_directory(read_status(int(pid))[1]):
+                log(f"killing pid={pid}, which outlived its postmaster")
+                os.kill(int(pid), signal.SIGKILL)
+                has_orphan = True
+    return has_orphan
 
 
 def fence_replication(shard: Shard, postmaster: psutil.Process) -> int | None:

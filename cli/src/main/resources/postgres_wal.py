@@ -155,6 +155,15 @@ class WalReader:
         return (self.is_record_end(previous_lsn, start_lsn)
                 and is_length_confirmed(prefix, total_length))
 
+    def find_last_segment_end(self, start_lsn: int) -> int:
+        """Returns the start of the first segment from start_lsn's on that is missing or unused."""
+        lsn = start_lsn - start_lsn % self.segment_bytes
+        with suppress(FileNotFoundError):
+            while (self.locate_byte(lsn)[0].stat().st_size == self.segment_bytes
+                   and PAGE_HEADER.unpack(self.read_bytes(lsn, PAGE_HEADER.size))[1] == lsn):
+                lsn += self.segment_bytes
+        return lsn
+
     def find_last_page_end(self, start_lsn: int) -> int:
         """Skips up to a segment of invalid pages. A recycled page has an earlier xlp_pageaddr."""
         end_lsn = page_lsn = round_up(start_lsn, PAGE_BYTES)

@@ -6,12 +6,12 @@ import signal
 import threading
 import time
 from contextlib import suppress
-from pathlib import Path
 
 from postgres_catchup import maintain_marker
 from postgres_repair import repair_stuck_standby, repair_unusable_copy
 from postgres_shard import PEER_CHECK_SECONDS, Shard, log
-from postgres_stop import RunHistory, kill_postgres, stop_postgres
+from postgres_stop import (
+    RunHistory, kill_orphaned_backends, kill_postgres, read_status, stop_postgres)
 from postgres_writeback import run_writeback
 
 WATCH_SECONDS = 0.1
@@ -19,24 +19,10 @@ FREEZE_TIMEOUT_SECONDS = 1
 CYCLE_TIMEOUT_SECONDS = 60
 
 
-def kill_orphaned_backends(shard: Shard) -> None:
-    """A backend that awaits a killed process's lock never ends, and blocks every restart."""
-    data_directory = str(shard.data_directory.resolve())
-
-    def is_in_data_directory(pid: str) -> bool:
-        with suppress(OSError):
-            return os.readlink(f"/proc/{pid}/cwd") == data_directory
-        return False
-
+def monitor_orphaned_backends(shard: Shard) -> None:
     while True:
         time.sleep(PEER_CHECK_SECONDS * shard.timeout_factor)
-        # psutil takes five times as much CPU time for this scan (journal/database-failover.md).
-        for pid in filter(is_in_data_directory, filter(str.isdigit, os.listdir("/proc"))):
-            with suppress(OSError):
-                is_backend = Path(f"/proc/{pid}/cmdline").read_bytes().startswith(b"postgres: ")
-                if is_backend and not is_in_data_directory(read_status(int(pid))[1]):
-                    log(f"killing pid={pid}, which outlived its postmaster")
-                    os.kill(int(pid), signal.SIGKILL)
+        kill_orphaned_backends(shard)
 
 
 def stop_deposed_primary(shard: Shard) -> None:
@@ -51,11 +37,6 @@ def stop_deposed_primary(shard: Shard) -> None:
                     kill_postgres(shard)
 
 
-def read_status(pid: int) -> list[str]:
-    """Returns the process's state, its parent's pid and further fields."""
-    return Path(f"/proc/{pid}/stat").read_text().rpartition(") ")[2].split()
-
-
 def is_suspended(pid: int) -> bool:
     with suppress(OSError):
         return read_status(pid)[0] == "T"
@@ -65,7 +46,7 @@ def is_suspended(pid: int) -> bool:
 def watch_patroni(shard: Shard, history: RunHistory, patroni_pid: int, heartbeat_pipe: int) -> None:
     """Without Patroni, a deposed primary would keep accepting connections that can never commit."""
     threading.Thread(target=maintain_marker, args=(shard, history), daemon=True).start()
-    for target in (kill_orphaned_backends, repair_stuck_standby, repair_unusable_copy,
+    for target in (monitor_orphaned_backends, repair_stuck_standby, repair_unusable_copy,
                    stop_deposed_primary):
         threading.Thread(target=target, args=(shard,), daemon=True).start()
     threading.Thread(target=run_writeback, args=(shard.data_directory,), daemon=True).start()

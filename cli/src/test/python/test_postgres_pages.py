@@ -1,12 +1,13 @@
 """Checks the files of a crashed PostgreSQL before and after the end of its WAL is erased."""
 
 import os
+import re
 import subprocess
 import tempfile
 import unittest
 from pathlib import Path
 
-from postgres_pages import dump_records, has_pages_ahead_of_wal
+from postgres_pages import has_pages_ahead_of_wal
 from postgres_wal import WalReader, parse_lsn
 from single_user_database import SingleUserDatabase
 
@@ -30,10 +31,12 @@ class PageCheckTest(unittest.TestCase):
         self.assertEqual(-9, caught.exception.returncode, caught.exception.stderr)
 
     def locate_last_record(self, resource_manager: str) -> tuple[Path, int]:
-        *_, record = dump_records(
-            self.waldump, self.wal, self.control["Latest checkpoint location"],
-            f"--rmgr={resource_manager}")
-        return self.wal.locate_byte(parse_lsn(record[2]))
+        start_lsn = self.control["Latest checkpoint location"]
+        dump = subprocess.run(
+            [self.waldump, f"--rmgr={resource_manager}", f"--start={start_lsn}",
+             self.wal.locate_byte(parse_lsn(start_lsn))[0], max(self.wal.directory.glob("0*"))],
+            capture_output=True, text=True).stdout
+        return self.wal.locate_byte(parse_lsn(re.findall(r"lsn: (\S+),", dump)[-1]))
 
     def erase_wal_from_last(self, resource_manager: str) -> None:
         path, offset = self.locate_last_record(resource_manager)
@@ -67,3 +70,20 @@ class PageCheckTest(unittest.TestCase):
         self.assertFalse(self.check_pages())
         row_segment.unlink()
         self.assertTrue(self.check_pages())
+
+    def test_ignores_preallocated_segments_in_any_directory_order(self) -> None:
+        self.run_until_crash("INSERT INTO items VALUES (1)")
+        for number in range(100, 200):
+            path, _ = self.wal.locate_byte(number * self.wal.segment_bytes)
+            path.touch()
+            os.truncate(path, self.wal.segment_bytes)
+        self.assertFalse(self.check_pages())
+
+    def test_finds_an_erased_checkpoint_record(self) -> None:
+        self.assertFalse(self.check_pages())
+        self.erase_wal_from_last("XLOG")
+        self.assertTrue(self.check_pages())
+
+    def test_raises_if_the_wal_cannot_be_dumped(self) -> None:
+        self.waldump = Path("/bin/false")
+        self.assertRaises(ChildProcessError, self.check_pages)

@@ -16,8 +16,13 @@ class RunHistoryTest(unittest.TestCase):
             history.record_start()
         self.assertEqual([None, 8000, None], final_lsns)
 
-    def test_clean_shutdown_before_the_first_run_may_be_an_old_disk(self) -> None:
+    def test_accepts_only_the_shutdown_checkpoint_of_a_caught_up_run(self) -> None:
         history = RunHistory()
-        history.record_end(0, 8000)
+        for _ in range(3):
+            history.record_shutdown_checkpoint(8000)
+            history.record_start()
+            self.assertIsNone(history.get_previous_final_lsn())
+        history.record_catch_up(3)
+        history.record_shutdown_checkpoint(9000)
         history.record_start()
-        self.assertIsNone(history.get_previous_final_lsn())
+        self.assertEqual(9000, history.get_previous_final_lsn())

@@ -193,7 +193,12 @@ class DamagedWalTest extends AbstractFailoverTest {
     }
     await()
         .atMost(TIMEOUT)
-        .until(() -> cluster.readLog(erased).substring(logLength).contains("ready to accept"));
+        .until(
+            () ->
+                cluster
+                    .readLog(erased)
+                    .substring(logLength)
+                    .matches("(?s).*ready to accept.*promotion (refused|allowed).*"));
 
     assertOnlyFormerPrimaryIsPromoted(primary, shard.countLogLines("promotion refused"));
   }
