@@ -8,6 +8,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
 import io.sablewire.api.http.ApiException;
+import io.sablewire.runtime.FileTruncation;
 import java.io.ByteArrayOutputStream;
 import java.io.EOFException;
 import java.io.IOException;
@@ -15,7 +16,6 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.Iterator;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
@@ -25,12 +25,12 @@ public final class SpillSpace {
   private static final int BLOCK_HEADER_BYTES = 2 * Integer.BYTES;
 
   /**
-   * Files are flushed and freed in steps of this size. A gigabyte at once delays the commits of a
-   * database on the same disk by hundreds of milliseconds (journal/disk-stalls.md).
+   * Files are flushed in steps of this size. A gigabyte at once delays the commits of a database on
+   * the same disk by hundreds of milliseconds (journal/disk-stalls.md).
    */
   private static final int STEP_BYTES = 4 << 20;
 
-  private static final Duration TRUNCATION_DELAY = Duration.ofMillis(4);
+  private static final long FREED_BYTES_PER_SECOND = 256 << 20;
 
   private final Path directory;
   private final long maxBytes;
@@ -126,10 +126,7 @@ public final class SpillSpace {
 
     private void truncateAndClose() {
       try (channel) {
-        for (long size = channel.size(); size > STEP_BYTES; size -= STEP_BYTES) {
-          channel.truncate(size - STEP_BYTES);
-          Thread.sleep(TRUNCATION_DELAY);
-        }
+        FileTruncation.truncateGradually(channel, FREED_BYTES_PER_SECOND);
       } catch (IOException | InterruptedException e) {
         // Closing the channel has freed the rest.
       }

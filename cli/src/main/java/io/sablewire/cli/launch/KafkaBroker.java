@@ -17,6 +17,8 @@ import java.lang.classfile.MethodModel;
 import java.lang.classfile.instruction.ReturnInstruction;
 import java.lang.constant.ClassDesc;
 import java.lang.invoke.MethodHandles;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.util.function.Predicate;
 import org.apache.kafka.storage.internals.log.IndexEntry;
 
@@ -34,9 +36,14 @@ public final class KafkaBroker {
 
   private KafkaBroker() {}
 
+  /** Takes the properties file and the directory of the topics. */
   public static void main(String[] arguments) throws IOException, IllegalAccessException {
     deferIndexFlushes();
-    kafka.Kafka.main(arguments);
+    Thread.ofPlatform()
+        .name("segment-truncator")
+        .daemon()
+        .start(new SegmentTruncator(Path.of(arguments[1]), Duration.ofSeconds(5)));
+    kafka.Kafka.main(new String[] {arguments[0]});
   }
 
   /** Must run before Kafka loads its index class. */

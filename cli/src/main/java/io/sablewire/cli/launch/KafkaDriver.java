@@ -64,7 +64,7 @@ public record KafkaDriver(NodeContext context) implements RoleDriver {
     }
     return Commands.concatenate(
         context.createJavaCommand(KafkaBroker.class.getName(), 1024),
-        List.of(configFile.toString()));
+        List.of(configFile.toString(), getTopicDirectory().toString()));
   }
 
   @Override
@@ -202,7 +202,8 @@ public record KafkaDriver(NodeContext context) implements RoleDriver {
         "log.retention.bytes", Math.max(256 << 20, diskBytes / 72 / context.countHostNodes()));
     properties.put("log.segment.bytes", 128 << 20);
     properties.put("log.retention.check.interval.ms", 10_000);
-    properties.put("log.segment.delete.delay.ms", 5_000);
+    // Leaves time for SegmentTruncator.
+    properties.put("log.segment.delete.delay.ms", 20_000);
     addFailoverTimeouts(properties);
     if (context.layout().tls()) {
       addSecurity(properties);
