@@ -94,6 +94,8 @@ public final class SablewireTarget implements Target {
       new ApiSeeder(client, zoneIds).seedZones(dataset);
     } else {
       copyDatasetToDatabase();
+      // The first call may only join a pass that began during the copy, and so missed zones.
+      getAdminEndpoints().backfillStore();
       getAdminEndpoints().backfillStore();
     }
   }
