@@ -8,6 +8,7 @@ import struct
 import subprocess
 from collections.abc import Iterator
 from contextlib import suppress
+from enum import Enum, auto
 from itertools import count
 from pathlib import Path
 
@@ -17,10 +18,18 @@ PAGE_LSN = struct.Struct(f"=II{PAGE_BYTES - 8}x")
 READ_BYTES = 128 * PAGE_BYTES
 RELATION_FILE_NAME = re.compile(r"\d+(_vm)?(\.\d+)?")
 COMMIT_LINE = re.compile(r"tx: +(\d+), .* desc: COMMIT (?:.*subxacts:([ \d]+))?")
-END_OF_WAL_ERROR = re.compile(r"error in WAL record at (\w+/\w+)|could not find a valid record")
+END_OF_WAL_ERROR = re.compile(
+    r"error in WAL record at (\w+/\w+)|could not find a valid record|WAL segment size")
 XID_COUNT = 1 << 32
 XIDS_PER_FILE = 1 << 20
 TRANSACTION_STATUS_COMMITTED = 1
+
+
+class CrashState(Enum):
+    CONSISTENT = auto()
+    PAGES_AHEAD = auto()
+    """Also the result for an unfinished index, whose pages do not wait for their WAL."""
+    CHECKPOINT_LOST = auto()
 
 
 def read_commits(waldump: Path, wal: WalReader, start_lsn: str) -> tuple[set[int], int]:
@@ -33,20 +42,23 @@ def read_commits(waldump: Path, wal: WalReader, start_lsn: str) -> tuple[set[int
     if segments_end_lsn <= end_lsn:
         return set(), end_lsn
     # Given only the directory, pg_waldump may take the segment size from a zeroed file.
-    result = subprocess.run(
-        [waldump, "--rmgr=Transaction", f"--start={start_lsn}", wal.locate_byte(end_lsn)[0],
-         wal.locate_byte(segments_end_lsn - 1)[0]],
-        env={"LC_ALL": "C", "TZ": "UTC"}, capture_output=True, encoding="latin-1")
-    xids = {int(xid) for match in COMMIT_LINE.finditer(result.stdout)
-            for xid in "".join(match.groups("")).split()}
-    if result.returncode == 0:
+    command = [
+        waldump, "--rmgr=Transaction", f"--start={start_lsn}", wal.locate_byte(end_lsn)[0],
+        wal.locate_byte(segments_end_lsn - 1)[0]]
+    with subprocess.Popen(
+            list(map(str, command)), env={"LC_ALL": "C", "TZ": "UTC"}, stdout=subprocess.PIPE,
+            stderr=subprocess.PIPE, encoding="latin-1") as process:
+        xids = {int(xid) for match in map(COMMIT_LINE.search, process.stdout or ()) if match
+                for xid in "".join(match.groups("")).split()}
+        _, message = process.communicate()
+    if process.returncode == 0:
         return xids, segments_end_lsn
-    error = END_OF_WAL_ERROR.search(result.stderr)
+    error = END_OF_WAL_ERROR.search(message)
     if error and not error[1]:
         return xids, end_lsn
     if error and (record_end_lsn := wal.find_record_end(parse_lsn(error[1]))):
         return xids, record_end_lsn
-    raise ChildProcessError(f"pg_waldump failed with code={result.returncode}: {result.stderr}")
+    raise ChildProcessError(f"pg_waldump failed with code={process.returncode}: {message}")
 
 
 def list_committed_xids(data_directory: Path, first_xid: int) -> Iterator[int]:
@@ -73,13 +85,14 @@ def has_page_after(data_directory: Path, lsn: int) -> bool:
     return False
 
 
-def has_pages_ahead_of_wal(waldump: Path, data_directory: Path, control: dict[str, str]) -> bool:
+def read_crash_state(waldump: Path, data_directory: Path, control: dict[str, str]) -> CrashState:
     """Reads every data page, because WAL whose end was erased looks intact.
 
-    control is the output of pg_controldata. On a standby, PostgreSQL checks this itself.
+    control is the output of pg_controldata. PostgreSQL itself checks a standby or a backup.
     """
-    if control.get("Database cluster state") not in ("in production", "shutting down"):
-        return False
+    if (data_directory / "backup_label").exists() or control.get("Database cluster state") not in (
+            "in production", "shutting down", "in crash recovery"):
+        return CrashState.CONSISTENT
     timeline = int(control["Latest checkpoint's TimeLineID"])
     start_lsn = control["Latest checkpoint's REDO location"]
     promoted_timeline = int(control["Min recovery ending loc's timeline"])
@@ -88,11 +101,13 @@ def has_pages_ahead_of_wal(waldump: Path, data_directory: Path, control: dict[st
         timeline, start_lsn = promoted_timeline, control["Minimum recovery ending location"]
     wal = WalReader(data_directory / "pg_wal", timeline, int(control["Bytes per WAL segment"]))
     xids, end_lsn = read_commits(waldump, wal, start_lsn)
-    if end_lsn <= parse_lsn(control["Latest checkpoint location"]):
-        return True
+    checkpoint_end_lsn = wal.find_record_end(parse_lsn(control["Latest checkpoint location"]))
+    if has_own_checkpoint and (not checkpoint_end_lsn or end_lsn < checkpoint_end_lsn):
+        return CrashState.CHECKPOINT_LOST
     # No transaction from first_xid on has committed before start_lsn.
     first_xid = (int(control["Latest checkpoint's NextXID"].split(":")[1]) if has_own_checkpoint
                  else min(xids, default=0))
     if first_xid and not xids.issuperset(list_committed_xids(data_directory, first_xid)):
-        return True
-    return has_page_after(data_directory, end_lsn)
+        return CrashState.PAGES_AHEAD
+    is_ahead = has_page_after(data_directory, end_lsn)
+    return CrashState.PAGES_AHEAD if is_ahead else CrashState.CONSISTENT

@@ -75,6 +75,7 @@ def check_promotion(shard: Shard) -> bool:
     if override_file.exists():
         override_file.unlink()
         shard.remove_marker(shard.incomplete_marker)
+        shard.remove_marker(shard.untrusted_marker)
         log(f"promotion allowed by {override_file}")
         return True
     if shard.incomplete_marker.exists():
@@ -95,7 +96,9 @@ def check_promotion(shard: Shard) -> bool:
     while time.monotonic() < deadline:
         peers = list(states.values())
         own = shard.read_state(shard.name)
-        if own and is_promotion_safe(shard.format_address(shard.name), own, peers):
+        # An untrusted candidate keeps the lock until the deadline, so that others stream its WAL.
+        if (own and not shard.untrusted_marker.exists()
+                and is_promotion_safe(shard.format_address(shard.name), own, peers)):
             if has_replayed_all(shard, own, peers):
                 shard.remove_marker(shard.unreplayed_marker)
                 log(f"promotion allowed: own={own} peers={peers}")

@@ -15,7 +15,7 @@ from patroni.postgresql.bootstrap import Bootstrap
 from patroni.postgresql.config import ConfigHandler
 from patroni.postgresql.misc import parse_history
 from patroni.postgresql.rewind import Rewind
-from postgres_pages import has_pages_ahead_of_wal
+from postgres_pages import CrashState, read_crash_state
 from postgres_shard import EMPTIED, POLL_SECONDS, ServerState, Shard, flush_directory, log
 from postgres_stop import RunHistory, kill_orphaned_backends, stop_postgres
 from postgres_wal import parse_lsn
@@ -48,6 +48,17 @@ def can_stream(own: ServerState | None, source: ServerState | None) -> bool:
     return own.position < source.position or own.position == source.position and is_source_replayed
 
 
+def mark_damaged_data(shard: Shard, waldump: Path, control: dict[str, str]) -> None:
+    state = read_crash_state(waldump, shard.data_directory, control)
+    if state == CrashState.CHECKPOINT_LOST:
+        log("the WAL ends before its last checkpoint; this node counts as emptied")
+        shard.write_incomplete_marker(EMPTIED)
+    elif state == CrashState.PAGES_AHEAD:
+        log("data pages are ahead of the WAL; this node needs a new copy")
+        shard.untrusted_marker.touch()
+        flush_directory(shard.data_directory)
+
+
 def patch_recovery(shard: Shard, history: RunHistory) -> None:
     run_rewind = Rewind.pg_rewind
     run_copy = Bootstrap.clone
@@ -67,6 +78,8 @@ def patch_recovery(shard: Shard, history: RunHistory) -> None:
 
     def recover_and_rewind(rewind: Any, source: dict[str, Any]) -> Any:
         """pg_rewind's own crash recovery fails on a standby."""
+        if shard.untrusted_marker.exists():
+            return False
         if not rewind._postgresql.controldata()["Database cluster state"].startswith("shut down"):
             rewind.ensure_clean_shutdown()
         return run_rewind(rewind, source)
@@ -88,11 +101,13 @@ def patch_recovery(shard: Shard, history: RunHistory) -> None:
         if not shard.read_discarded_position():
             control = server.controldata()
             if control.get("Database cluster state") == "shut down":
-                history.record_shutdown_checkpoint(parse_lsn(control["Latest checkpoint location"]))
-            if has_pages_ahead_of_wal(
-                    Path(server.pgcommand("pg_waldump")), shard.data_directory, control):
-                log("data pages are ahead of the damaged WAL; this node counts as emptied")
-                shard.write_incomplete_marker(EMPTIED)
+                history.record_shutdown_checkpoint((
+                    int(control["Latest checkpoint's TimeLineID"]),
+                    parse_lsn(control["Latest checkpoint location"])))
+            elif shard.is_primary():
+                log("not starting a crashed server as a primary")
+                return False
+            mark_damaged_data(shard, Path(server.pgcommand("pg_waldump")), control)
         if shard.incomplete_marker.exists():
             return False
         remove_unreachable_timelines(shard, server)
@@ -109,7 +124,7 @@ def patch_recovery(shard: Shard, history: RunHistory) -> None:
 
         A marker bounds this node's commits, so it streams under a name that is not counted.
         """
-        conninfo = get_conninfo(config, source)
+        conninfo = None if shard.untrusted_marker.exists() else get_conninfo(config, source)
         if conninfo and source.data.get("role") not in PRIMARY_ROLES and not can_stream(
                 shard.read_state(shard.name), shard.read_state(source.name)):
             return None

@@ -29,6 +29,10 @@ def reinitialize(shard: Shard, reason: str) -> None:
     shard.call_patroni(shard.name, "POST", "/reinitialize")
 
 
+def has_running_primary(shard: Shard) -> bool:
+    return any(peer and not peer.is_standby for peer in shard.read_peers())
+
+
 def advance_primary(shard: Shard, own: ServerState) -> None:
     """Has the primary write WAL beyond own.received_lsn.
 
@@ -92,8 +96,7 @@ class StartupMonitor:
         if not is_starting:
             self.wait_count = 0
         elif progress := read_startup_progress(self.shard):
-            has_primary = any(peer and not peer.is_standby for peer in self.shard.read_peers())
-            is_waiting = has_primary and progress <= self.last_progress
+            is_waiting = has_running_primary(self.shard) and progress <= self.last_progress
             self.wait_count = self.wait_count + 1 if is_waiting else 0
             self.last_progress = max(progress, self.last_progress)
             if self.wait_count >= MAX_STARTUP_WAIT_COUNT:
@@ -124,5 +127,7 @@ def repair_unusable_copy(shard: Shard) -> None:
         time.sleep(PEER_CHECK_SECONDS * shard.timeout_factor)
         if shard.incomplete_marker.exists():
             reinitialize(shard, "a rewind or a copy is running or was interrupted")
+        elif shard.untrusted_marker.exists() and has_running_primary(shard):
+            reinitialize(shard, "data pages are ahead of the WAL")
         elif is_replay_overtaken(shard):
             reinitialize(shard, "the primary changed before this node had replayed its copy")

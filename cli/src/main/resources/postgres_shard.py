@@ -72,6 +72,8 @@ class Shard:
         self.incomplete_marker = config_file.with_name("incomplete-data")
         # The same file from then until the server has replayed enough WAL to accept a connection.
         self.unreplayed_marker = config_file.with_name("unreplayed-data")
+        # The WAL counts in elections, but the pages may have other rows. Only a copy removes it.
+        self.untrusted_marker = self.data_directory / "untrusted-pages"
 
     def format_address(self, name: str) -> str:
         return "{host}:{port}".format(**self.members[name])
@@ -115,7 +117,7 @@ class Shard:
 
     def remove_marker(self, marker: Path) -> None:
         marker.unlink(missing_ok=True)
-        flush_directory(self.config_file.parent)
+        flush_directory(marker.parent)
 
     def call_patroni(self, name: str, method: str, path: str) -> dict[str, Any]:
         """Returns the reply of a member's Patroni, or an empty one if it is not JSON."""

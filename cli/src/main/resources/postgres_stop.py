@@ -13,7 +13,7 @@ from pathlib import Path
 
 import psutil
 import psycopg2
-from postgres_shard import CAUGHT_UP_MARKER, Shard, log
+from postgres_shard import CAUGHT_UP_MARKER, Position, Shard, log
 
 FENCE_TIMEOUT_SECONDS = 1
 
@@ -34,6 +34,7 @@ class RunHistory:
         self.stop_lock = multiprocessing.Lock()
         self.run_number = multiprocessing.RawValue("q")
         self.caught_up_run_number = multiprocessing.RawValue("q")
+        self.caught_up_position = multiprocessing.RawArray("q", 2)
         self.ended_run_number = multiprocessing.RawValue("q")
         self.final_lsn = multiprocessing.RawValue("q")
 
@@ -44,13 +45,15 @@ class RunHistory:
         self.final_lsn.value = final_lsn
         self.ended_run_number.value = run_number
 
-    def record_catch_up(self, run_number: int) -> None:
+    def record_catch_up(self, run_number: int, position: Position) -> None:
+        self.caught_up_position[:] = position
         self.caught_up_run_number.value = run_number
 
-    def record_shutdown_checkpoint(self, lsn: int) -> None:
-        """A run that failed to start leaves the checkpoint of what may be an old disk."""
-        if self.caught_up_run_number.value == self.run_number.value:
-            self.record_end(self.run_number.value, lsn)
+    def record_shutdown_checkpoint(self, position: Position) -> None:
+        """A checkpoint that precedes this run's catch-up may be that of an old disk."""
+        if (self.caught_up_run_number.value == self.run_number.value
+                and position >= tuple(self.caught_up_position)):
+            self.record_end(self.run_number.value, position[1])
 
     def get_previous_final_lsn(self) -> int | None:
         """Returns None if the previous run crashed, was not caught up, or had another Patroni."""

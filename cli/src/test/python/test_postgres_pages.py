@@ -7,7 +7,7 @@ import tempfile
 import unittest
 from pathlib import Path
 
-from postgres_pages import has_pages_ahead_of_wal
+from postgres_pages import CrashState, read_crash_state
 from postgres_wal import WalReader, parse_lsn
 from single_user_database import SingleUserDatabase
 
@@ -43,22 +43,22 @@ class PageCheckTest(unittest.TestCase):
         os.truncate(path, offset)
         os.truncate(path, self.wal.segment_bytes)
 
-    def check_pages(self) -> bool:
-        return has_pages_ahead_of_wal(self.waldump, self.database.directory, self.control)
+    def check_pages(self) -> CrashState:
+        return read_crash_state(self.waldump, self.database.directory, self.control)
 
     def test_finds_a_row_whose_record_was_erased(self) -> None:
         self.run_until_crash("BEGIN; INSERT INTO items VALUES (1); ROLLBACK")
-        self.assertFalse(self.check_pages())
+        self.assertEqual(CrashState.CONSISTENT, self.check_pages())
         self.erase_wal_from_last("Heap")
-        self.assertTrue(self.check_pages())
+        self.assertEqual(CrashState.PAGES_AHEAD, self.check_pages())
 
     def test_finds_a_commit_status_whose_record_was_erased(self) -> None:
         self.run_until_crash(
             "BEGIN; SAVEPOINT first; INSERT INTO items VALUES (1); COMMIT",
             "INSERT INTO items VALUES (2)")
-        self.assertFalse(self.check_pages())
+        self.assertEqual(CrashState.CONSISTENT, self.check_pages())
         self.erase_wal_from_last("Transaction")
-        self.assertTrue(self.check_pages())
+        self.assertEqual(CrashState.PAGES_AHEAD, self.check_pages())
 
     def test_finds_rows_only_if_a_removed_segment_had_their_records(self) -> None:
         statements = ("INSERT INTO items VALUES (1)", "SELECT pg_switch_wal()")
@@ -67,9 +67,9 @@ class PageCheckTest(unittest.TestCase):
         for segment in self.wal.directory.glob("0*"):
             if segment > row_segment:
                 segment.unlink()
-        self.assertFalse(self.check_pages())
+        self.assertEqual(CrashState.CONSISTENT, self.check_pages())
         row_segment.unlink()
-        self.assertTrue(self.check_pages())
+        self.assertEqual(CrashState.PAGES_AHEAD, self.check_pages())
 
     def test_ignores_preallocated_segments_in_any_directory_order(self) -> None:
         self.run_until_crash("INSERT INTO items VALUES (1)")
@@ -77,12 +77,12 @@ class PageCheckTest(unittest.TestCase):
             path, _ = self.wal.locate_byte(number * self.wal.segment_bytes)
             path.touch()
             os.truncate(path, self.wal.segment_bytes)
-        self.assertFalse(self.check_pages())
+        self.assertEqual(CrashState.CONSISTENT, self.check_pages())
 
     def test_finds_an_erased_checkpoint_record(self) -> None:
-        self.assertFalse(self.check_pages())
+        self.assertEqual(CrashState.CONSISTENT, self.check_pages())
         self.erase_wal_from_last("XLOG")
-        self.assertTrue(self.check_pages())
+        self.assertEqual(CrashState.CHECKPOINT_LOST, self.check_pages())
 
     def test_raises_if_the_wal_cannot_be_dumped(self) -> None:
         self.waldump = Path("/bin/false")

@@ -19,10 +19,11 @@ class RunHistoryTest(unittest.TestCase):
     def test_accepts_only_the_shutdown_checkpoint_of_a_caught_up_run(self) -> None:
         history = RunHistory()
         for _ in range(3):
-            history.record_shutdown_checkpoint(8000)
+            history.record_shutdown_checkpoint((1, 8000))
             history.record_start()
             self.assertIsNone(history.get_previous_final_lsn())
-        history.record_catch_up(3)
-        history.record_shutdown_checkpoint(9000)
+        history.record_catch_up(3, (1, 8500))
+        history.record_shutdown_checkpoint((1, 9000))
+        history.record_shutdown_checkpoint((1, 8000))
         history.record_start()
         self.assertEqual(9000, history.get_previous_final_lsn())

@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 
 import io.sablewire.cli.launch.Commands;
 import io.sablewire.systemtests.harness.TestShard;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -129,7 +130,26 @@ class DamagedWalTest extends AbstractFailoverTest {
 
     shard.waitForReplicatedPrimary();
     assertThat(cluster.readLog(primary).substring(logLength))
-        .contains("data pages are ahead of the damaged WAL");
+        .contains("data pages are ahead of the WAL");
+    assertThat(cluster.getDataDirectory(primary).resolve("untrusted-pages")).doesNotExist();
+  }
+
+  @Test
+  void promotesAnotherNodeWithTheWalOfAnUntrustedFormerPrimary() throws Exception {
+    String primary = shard.waitForReplicatedPrimary();
+    String lagging = shard.listOtherDatabases(primary).getFirst();
+    String emptied = shard.listOtherDatabases(primary).getLast();
+    cluster.killNode(lagging);
+    load.waitForMoreSavedEdits();
+    cluster.killNode(emptied);
+    cluster.killNode(primary);
+    cluster.emptyDataDirectory(emptied);
+    Path marker = Files.createFile(cluster.getDataDirectory(primary).resolve("untrusted-pages"));
+
+    cluster.startAll();
+
+    assertThat(shard.waitForReplicatedPrimary()).isEqualTo(lagging);
+    assertThat(marker).doesNotExist();
   }
 
   /** A partial record also ends at a page boundary, and a restart forgets the received LSN. */
