@@ -18,8 +18,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.rocksdb.RocksDBException;
-import org.rocksdb.WriteBatch;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,7 +28,7 @@ import org.slf4j.LoggerFactory;
 final class BatchGroup {
   private static final Logger LOG = LoggerFactory.getLogger(BatchGroup.class);
 
-  final WriteBatch writes;
+  final WriteBatchEncoder writes;
   final Map<DnsName, DomainState> acceptedStates = new HashMap<>();
   final List<Batch> acceptedBatches = new ArrayList<>();
   final Multiset<ScopeKind> newBuilds = EnumMultiset.create(ScopeKind.class);
@@ -50,7 +48,7 @@ final class BatchGroup {
       ReplicaSnapshot snapshot,
       Map<DnsName, DomainState> uncommittedStates,
       long position,
-      WriteBatch writes) {
+      WriteBatchEncoder writes) {
     this.replica = replica;
     this.snapshot = snapshot;
     this.uncommittedStates = uncommittedStates;
@@ -66,8 +64,6 @@ final class BatchGroup {
         if (malformedCount++ == 0) {
           LOG.warn("Skipping a batch at position={}: {}", position, e.getMessage());
         }
-      } catch (RocksDBException e) {
-        throw replica.recordFailure("prepare position=" + position, e);
       }
     }
   }
@@ -79,7 +75,7 @@ final class BatchGroup {
         current, batchMutations, cachedKeyMutations, acceptedStates.keySet());
   }
 
-  private void addBatch(Batch message) throws RocksDBException {
+  private void addBatch(Batch message) {
     EdgeBatch batch = StoreCodec.decodeBatch(message);
     DnsName domain = batch.domain();
     DomainState current = acceptedStates.getOrDefault(domain, uncommittedStates.get(domain));
@@ -100,27 +96,27 @@ final class BatchGroup {
         cachedKeyMutations.add(mutation);
       }
       switch (mutation) {
-        case Mutation.Put put -> writes.put(put.key().array(), put.value().array());
-        case Mutation.Delete delete -> writes.delete(delete.key().array());
+        case Mutation.Put put -> writes.addPut(put.key().array(), put.value().array());
+        case Mutation.Delete delete -> writes.addDelete(delete.key().array());
         case Mutation.DeleteRange(KeyRange range) ->
-            writes.deleteRange(range.from().array(), range.to().array());
+            writes.addDeleteRange(range.from().array(), range.to().array());
       }
     }
     DomainState state = batch.state();
-    writes.put(
+    writes.addPut(
         ReplicaKeys.getStateKey(domain).array(),
         StoreCodec.encodeState(state).toBuilder().setPosition(position).build().toByteArray());
     if (state.hasOpenWork() && !current.hasOpenWork()) {
-      writes.put(ReplicaKeys.getOpenWorkKey(domain).array(), new byte[0]);
+      writes.addPut(ReplicaKeys.getOpenWorkKey(domain).array(), new byte[0]);
     } else if (current.hasOpenWork() && !state.hasOpenWork()) {
-      writes.delete(ReplicaKeys.getOpenWorkKey(domain).array());
+      writes.addDelete(ReplicaKeys.getOpenWorkKey(domain).array());
     }
     for (BuildRecord build : batch.builds()) {
       if (build.sequence() == state.sequence()) {
         newBuilds.add(build.scope());
       }
-      writes.put(
-          replica.builds,
+      writes.addPut(
+          replica.builds.getID(),
           ReplicaKeys.getBuildKey(build.zoneId(), build.sequence()),
           StoreCodec.encodeBuild(build).toByteArray());
     }

@@ -66,11 +66,9 @@ public final class EdgeStore implements DnsStore, AutoCloseable {
    */
   public AppliedFrame applyPriorityBatches(PriorityBatches batches) {
     priorityPosition = Math.max(priorityPosition, batches.position());
-    try (PreparedFrame prepared = new PreparedFrame(requireNonNull(replica), batches)) {
-      AppliedFrame applied = prepared.commitFrame();
-      releaseWaiters(applied);
-      return applied;
-    }
+    AppliedFrame applied = new PreparedFrame(requireNonNull(replica), batches).commitFrame();
+    releaseWaiters(applied);
+    return applied;
   }
 
   /** Returns whether a serving replica may hold batches of positions after its cursor. */

@@ -7,8 +7,6 @@ import io.sablewire.store.proto.LogFormat.Fragment;
 import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
-import org.rocksdb.RocksDBException;
-import org.rocksdb.WriteBatch;
 
 /**
  * Reassembles records that span frames. Fragments are staged in the replica, atomically with the
@@ -23,11 +21,11 @@ final class FragmentAssembler {
       Math.ceilDiv(Frames.MAX_BATCH_BYTES, Frames.FRAGMENT_BYTES);
 
   private final ReplicaSnapshot snapshot;
-  private final WriteBatch writes;
+  private final WriteBatchEncoder writes;
   // Maps each transfer id to its number of staged fragments, oldest transfer first.
   private final SequencedMap<Long, Integer> transfers = new LinkedHashMap<>();
 
-  private FragmentAssembler(ReplicaSnapshot snapshot, WriteBatch writes) {
+  private FragmentAssembler(ReplicaSnapshot snapshot, WriteBatchEncoder writes) {
     this.snapshot = snapshot;
     this.writes = writes;
     byte[] value = snapshot.getValue(ReplicaKeys.TRANSFERS);
@@ -38,18 +36,18 @@ final class FragmentAssembler {
   }
 
   /** Returns the whole payload if {@code fragment} completes a transfer, or else no bytes. */
-  static ByteString addFragment(Fragment fragment, ReplicaSnapshot snapshot, WriteBatch writes)
-      throws RocksDBException {
+  static ByteString addFragment(
+      Fragment fragment, ReplicaSnapshot snapshot, WriteBatchEncoder writes) {
     FragmentAssembler assembler = new FragmentAssembler(snapshot, writes);
     ByteString payload = assembler.stageFragment(fragment);
     ByteBuffer table =
         ByteBuffer.allocate(assembler.transfers.size() * (Long.BYTES + Integer.BYTES));
     assembler.transfers.forEach((id, count) -> table.putLong(id).putInt(count));
-    writes.put(ReplicaKeys.TRANSFERS, table.array());
+    writes.addPut(ReplicaKeys.TRANSFERS, table.array());
     return payload;
   }
 
-  private ByteString stageFragment(Fragment fragment) throws RocksDBException {
+  private ByteString stageFragment(Fragment fragment) {
     long id = fragment.getTransferId();
     int stagedCount = transfers.getOrDefault(id, 0);
     if (fragment.getIndex() != stagedCount || stagedCount == MAX_FRAGMENT_COUNT) {
@@ -73,14 +71,14 @@ final class FragmentAssembler {
     if (stagedCount == 0 && transfers.size() == MAX_OPEN_TRANSFERS) {
       dropTransfer(transfers.firstEntry().getKey());
     }
-    writes.put(ReplicaKeys.getFragmentKey(id, stagedCount), fragment.getData().toByteArray());
+    writes.addPut(ReplicaKeys.getFragmentKey(id, stagedCount), fragment.getData().toByteArray());
     transfers.put(id, stagedCount + 1);
     return ByteString.EMPTY;
   }
 
-  private void dropTransfer(long id) throws RocksDBException {
+  private void dropTransfer(long id) {
     for (int index = 0; index < transfers.getOrDefault(id, 0); index++) {
-      writes.delete(ReplicaKeys.getFragmentKey(id, index));
+      writes.addDelete(ReplicaKeys.getFragmentKey(id, index));
     }
     transfers.remove(id);
   }

@@ -25,20 +25,13 @@ final class FrameApplier {
   /** Calls {@code listener} after each frame, before the next one is committed. */
   static void applyFrames(Replica replica, List<byte[]> frames, Consumer<AppliedFrame> listener) {
     CompletableFuture<PreparedFrame> next = null;
-    try {
-      for (int i = 0; i < frames.size(); i++) {
-        try (PreparedFrame current =
-            next != null
-                ? getResult(next)
-                : new PreparedFrame(replica, replica.getWriterSnapshot(), null, frames.get(i))) {
-          next = i + 1 < frames.size() ? startLookahead(replica, current, frames.get(i + 1)) : null;
-          listener.accept(current.commitFrame());
-        }
-      }
-    } finally {
-      if (next != null) {
-        var _ = next.thenAccept(PreparedFrame::close);
-      }
+    for (int i = 0; i < frames.size(); i++) {
+      PreparedFrame current =
+          next != null
+              ? getResult(next)
+              : new PreparedFrame(replica, replica.getWriterSnapshot(), null, frames.get(i));
+      next = i + 1 < frames.size() ? startLookahead(replica, current, frames.get(i + 1)) : null;
+      listener.accept(current.commitFrame());
     }
   }
 

@@ -18,8 +18,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
-import org.rocksdb.RocksDBException;
-import org.rocksdb.WriteBatch;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,7 +28,7 @@ import org.slf4j.LoggerFactory;
  * <p>A frame of many domains is split by domain among threads, and the cursor is written last.
  * Domains share no keys, and after a crash {@link BatchGroup} skips those that were written.
  */
-final class PreparedFrame implements AutoCloseable {
+final class PreparedFrame {
   private static final Logger LOG = LoggerFactory.getLogger(PreparedFrame.class);
   private static final int MIN_BATCHES_PER_GROUP = 48;
   private static final int MAX_GROUP_COUNT =
@@ -38,7 +36,7 @@ final class PreparedFrame implements AutoCloseable {
 
   private final Replica replica;
   private final LogCursor cursor;
-  private final WriteBatch cursorWrites = new WriteBatch();
+  private final WriteBatchEncoder cursorWrites = new WriteBatchEncoder();
   private final List<BatchGroup> groups = new ArrayList<>();
   private final Map<DnsName, DomainState> acceptedStates = new HashMap<>();
   private LogRecord record = LogRecord.getDefaultInstance();
@@ -54,29 +52,19 @@ final class PreparedFrame implements AutoCloseable {
       Replica replica, ReplicaSnapshot snapshot, @Nullable PreparedFrame previous, byte[] frame) {
     this.replica = replica;
     cursor = (previous == null ? snapshot.getCursor() : previous.cursor).advance(frame);
-    try {
-      checkFormatVersion(frame);
-      addBatches(
-          decodeBatches(frame, snapshot),
-          snapshot,
-          previous == null ? Map.of() : previous.acceptedStates,
-          cursor.position());
-    } catch (ReplicaException e) {
-      close();
-      throw e;
-    }
+    checkFormatVersion(frame);
+    addBatches(
+        decodeBatches(frame, snapshot),
+        snapshot,
+        previous == null ? Map.of() : previous.acceptedStates,
+        cursor.position());
   }
 
   /** Prepares batches of a later position. Committing them leaves the cursor unchanged. */
   PreparedFrame(Replica replica, PriorityBatches batches) {
     this.replica = replica;
     cursor = replica.getCursor();
-    try {
-      addBatches(batches.batches(), replica.getWriterSnapshot(), Map.of(), batches.position());
-    } catch (ReplicaException e) {
-      close();
-      throw e;
-    }
+    addBatches(batches.batches(), replica.getWriterSnapshot(), Map.of(), batches.position());
   }
 
   /** Returns whether the next frame can be prepared before this one is committed. */
@@ -108,12 +96,6 @@ final class PreparedFrame implements AutoCloseable {
         record, acceptedStates.values(), newBuilds, acceptedBatches, rejectedCount, malformedCount);
   }
 
-  @Override
-  public void close() {
-    groups.forEach(group -> group.writes.close());
-    cursorWrites.close();
-  }
-
   private void checkFormatVersion(byte[] frame) {
     if (Frames.getFormatVersion(frame) != Frames.FORMAT_VERSION) {
       // Skipping it would diverge from the nodes that can read it.
@@ -137,8 +119,6 @@ final class PreparedFrame implements AutoCloseable {
     } catch (FormatException e) {
       malformedCount++;
       LOG.warn("Skipping content at position={}: {}", cursor.position(), e.getMessage());
-    } catch (RocksDBException e) {
-      throw replica.recordFailure("prepare position=" + cursor.position(), e);
     }
     return batches;
   }
@@ -151,7 +131,7 @@ final class PreparedFrame implements AutoCloseable {
     int groupCount = Math.clamp(batches.size() / MIN_BATCHES_PER_GROUP, 1, MAX_GROUP_COUNT);
     List<List<Batch>> groupBatches = new ArrayList<>();
     for (int index = 0; index < groupCount; index++) {
-      WriteBatch writes = groupCount == 1 ? cursorWrites : new WriteBatch();
+      WriteBatchEncoder writes = groupCount == 1 ? cursorWrites : new WriteBatchEncoder();
       groups.add(new BatchGroup(replica, snapshot, uncommittedStates, position, writes));
       groupBatches.add(new ArrayList<>());
     }

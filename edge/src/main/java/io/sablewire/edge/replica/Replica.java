@@ -119,9 +119,9 @@ public final class Replica implements AutoCloseable {
     return current;
   }
 
-  /** Writes {@code batch}, which readers see after the next commit. Calls may be concurrent. */
-  void writeBatch(WriteBatch batch) {
-    try {
+  /** Writes {@code writes}, which readers see after the next commit. Calls may be concurrent. */
+  void writeBatch(WriteBatchEncoder writes) {
+    try (WriteBatch batch = writes.createBatch()) {
       database.write(
           batch.hasDeleteRange() ? settings.rangeDeleteWrite : settings.replicaWrite, batch);
     } catch (RocksDBException e) {
@@ -129,17 +129,13 @@ public final class Replica implements AutoCloseable {
     }
   }
 
-  /** Writes {@code batch} atomically with {@code cursor}, and publishes the result to readers. */
-  void commitBatch(WriteBatch batch, LogCursor cursor) {
+  /** Writes {@code writes} atomically with {@code cursor}, and publishes the result to readers. */
+  void commitBatch(WriteBatchEncoder writes, LogCursor cursor) {
     ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES).putInt(FORMAT_VERSION);
-    try {
-      batch.put(
-          ReplicaKeys.HEADER,
-          header.putLong(cursor.position()).putInt(cursor.frameChecksum()).array());
-    } catch (RocksDBException e) {
-      throw recordFailure("write the header of position=" + cursor.position(), e);
-    }
-    writeBatch(batch);
+    writes.addPut(
+        ReplicaKeys.HEADER,
+        header.putLong(cursor.position()).putInt(cursor.frameChecksum()).array());
+    writeBatch(writes);
     ReplicaSnapshot previous = current;
     current = createSnapshot(cursor, previous.queryCache);
     previous.close();
