@@ -14,6 +14,7 @@ import org.rocksdb.HyperClockCache;
 import org.rocksdb.IndexType;
 import org.rocksdb.Options;
 import org.rocksdb.Priority;
+import org.rocksdb.RateLimiter;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.SstFileManager;
 import org.rocksdb.WriteOptions;
@@ -24,6 +25,12 @@ public final class RocksSettings {
   private static final long MAX_BUILD_HISTORY_BYTES = 256 * MIB;
   private static final int MAX_WRITE_BUFFER_COUNT = 4;
   private static final int MAX_BACKGROUND_JOBS = 6;
+
+  /** Commits on the same disk wait behind each writeback (journal/disk-stalls.md). */
+  private static final long WRITEBACK_BYTES = 256 << 10;
+
+  /** Frames are not compressed again, so their flush would otherwise saturate the disk. */
+  private static final long FRAME_FLUSH_BYTES_PER_SECOND = 96 * MIB;
 
   /** Files are deleted at once while the obsolete ones exceed this share of all. */
   private static final double MAX_TRASH_RATIO = 0.75;
@@ -72,7 +79,9 @@ public final class RocksSettings {
             // Concurrent writes do not wait for each other. No snapshot is taken while one runs.
             .setUnorderedWrite(true)
             .setAvoidUnnecessaryBlockingIO(true)
-            .setBytesPerSync(MIB)
+            .setBytesPerSync(WRITEBACK_BYTES)
+            .setWalBytesPerSync(WRITEBACK_BYTES)
+            .setWritableFileMaxBufferSize(WRITEBACK_BYTES)
             .setSstFileManager(createFileManager())
             .setMaxLogFileSize(4 * MIB)
             .setKeepLogFileNum(3)
@@ -95,7 +104,9 @@ public final class RocksSettings {
             .setCompressionType(CompressionType.LZ4_COMPRESSION);
     frames =
         new Options(
-            database,
+            new DBOptions(database)
+                .setRateLimiter(
+                    new RateLimiter(FRAME_FLUSH_BYTES_PER_SECOND, /* refillPeriodMicros= */ 2000)),
             createFifoOptions(cache, smallBufferBytes, frameRetentionBytes, false)
                 .setCompressionType(CompressionType.NO_COMPRESSION));
   }
@@ -106,7 +117,7 @@ public final class RocksSettings {
    */
   private static SstFileManager createFileManager() {
     try {
-      return new SstFileManager(Env.getDefault(), null, 256 * MIB, MAX_TRASH_RATIO, 2 * MIB);
+      return new SstFileManager(Env.getDefault(), null, 128 * MIB, MAX_TRASH_RATIO, MIB);
     } catch (RocksDBException e) {
       throw new ReplicaException("create the file manager", e);
     }
