@@ -74,8 +74,11 @@ def check_promotion(shard: Shard) -> bool:
     override_file = shard.config_file.with_name("force-promotion")
     if override_file.exists():
         override_file.unlink()
+        if shard.untrusted_marker.exists():
+            log(f"promotion refused, and {override_file} removed: force another node or, to accept"
+                f" pages that may be corrupt, first delete {shard.untrusted_marker}")
+            return False
         shard.remove_marker(shard.incomplete_marker)
-        shard.remove_marker(shard.untrusted_marker)
         log(f"promotion allowed by {override_file}")
         return True
     if shard.incomplete_marker.exists():
@@ -105,5 +108,5 @@ def check_promotion(shard: Shard) -> bool:
                 return True
             resume_replay(shard)
         time.sleep(POLL_SECONDS)
-    log(f"promotion refused: own={own} peers={states}")
+    log(f"promotion refused: own={own} peers={states} untrusted={shard.untrusted_marker.exists()}")
     return False

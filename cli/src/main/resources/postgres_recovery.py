@@ -14,6 +14,7 @@ from patroni.postgresql import Postgresql
 from patroni.postgresql.bootstrap import Bootstrap
 from patroni.postgresql.config import ConfigHandler
 from patroni.postgresql.misc import parse_history
+from patroni.postgresql.postmaster import PostmasterProcess
 from patroni.postgresql.rewind import Rewind
 from postgres_pages import CrashState, read_crash_state
 from postgres_shard import EMPTIED, POLL_SECONDS, ServerState, Shard, flush_directory, log
@@ -21,6 +22,8 @@ from postgres_stop import RunHistory, kill_orphaned_backends, stop_postgres
 from postgres_wal import parse_lsn
 
 PRIMARY_ROLES = ("master", "primary")
+# Clients do not read a standby that has this setting; see Server.java.
+UNTRUSTED_OPTION = "--sablewire.untrusted_pages=on"
 
 
 def remove_unreachable_timelines(shard: Shard, server: Any) -> None:
@@ -48,6 +51,15 @@ def can_stream(own: ServerState | None, source: ServerState | None) -> bool:
     return own.position < source.position or own.position == source.position and is_source_replayed
 
 
+def is_restored_backup(shard: Shard) -> bool:
+    """The incomplete marker is outside the data directory, and so outlives a restore.
+
+    pg_basebackup writes backup_manifest last, and PostgreSQL's first start renames backup_label.
+    """
+    return shard.config_file.with_name("force-promotion").exists() and all(
+        (shard.data_directory / name).exists() for name in ("backup_label", "backup_manifest"))
+
+
 def mark_damaged_data(shard: Shard, waldump: Path, control: dict[str, str]) -> None:
     state = read_crash_state(waldump, shard.data_directory, control)
     if state == CrashState.CHECKPOINT_LOST:
@@ -63,6 +75,7 @@ def patch_recovery(shard: Shard, history: RunHistory) -> None:
     run_rewind = Rewind.pg_rewind
     run_copy = Bootstrap.clone
     start_server = Postgresql.start
+    start_postmaster = PostmasterProcess.start
     stop_server = Postgresql.stop
     get_conninfo = ConfigHandler.primary_conninfo_params
     run_cycle = Ha.run_cycle
@@ -108,11 +121,19 @@ def patch_recovery(shard: Shard, history: RunHistory) -> None:
                 log("not starting a crashed server as a primary")
                 return False
             mark_damaged_data(shard, Path(server.pgcommand("pg_waldump")), control)
-        if shard.incomplete_marker.exists():
+        if shard.incomplete_marker.exists() and not is_restored_backup(shard):
             return False
         remove_unreachable_timelines(shard, server)
         history.record_start()
+        if shard.untrusted_marker.exists():
+            # Patroni has selected the upstream before the page check.
+            server.config.write_recovery_conf(server.config.build_recovery_params(None))
         return start_server(server, *arguments, **options)
+
+    def start_marked_postmaster(
+            program: str, data_directory: str, config_file: str, options: list[str]) -> Any:
+        marker_options = [UNTRUSTED_OPTION] if shard.untrusted_marker.exists() else []
+        return start_postmaster(program, data_directory, config_file, options + marker_options)
 
     def stop_and_record(server: Any, mode: str = "fast", *arguments: Any, **options: Any) -> Any:
         if mode == "immediate":
@@ -146,5 +167,6 @@ def patch_recovery(shard: Shard, history: RunHistory) -> None:
     Rewind.pg_rewind = run_marked_rewind
     Bootstrap.clone = run_marked_copy
     Postgresql.start = start_complete_server
+    PostmasterProcess.start = staticmethod(start_marked_postmaster)
     Postgresql.stop = stop_and_record
     ConfigHandler.primary_conninfo_params = select_conninfo

@@ -4,7 +4,7 @@ import unittest
 from dataclasses import replace
 from unittest.mock import Mock
 
-from postgres_promotion import Peer, has_replayed_all
+from postgres_promotion import Peer, check_promotion, has_replayed_all
 from postgres_shard import ServerState
 
 RESTARTED = ServerState(
@@ -25,6 +25,13 @@ class PromotionTest(unittest.TestCase):
     def test_refuses_damage_after_a_restart_if_a_peer_was_emptied(self) -> None:
         self.assertFalse(is_replay_complete(RESTARTED, [RESTARTED, EMPTIED], is_damaged=True))
         self.assertTrue(is_replay_complete(RESTARTED, [RESTARTED, EMPTIED], is_damaged=False))
+
+    def test_forces_only_a_node_without_untrusted_pages(self) -> None:
+        for is_untrusted in (False, True):
+            shard = Mock()
+            shard.untrusted_marker.exists.return_value = is_untrusted
+            self.assertEqual(not is_untrusted, check_promotion(shard))
+            shard.config_file.with_name.return_value.unlink.assert_called_once()
 
     def test_accepts_a_torn_write_if_all_nodes_are_compared(self) -> None:
         self.assertTrue(is_replay_complete(RESTARTED, [RESTARTED, RESTARTED], is_damaged=True))

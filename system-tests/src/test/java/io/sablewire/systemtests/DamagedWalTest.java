@@ -130,7 +130,8 @@ class DamagedWalTest extends AbstractFailoverTest {
 
     shard.waitForReplicatedPrimary();
     assertThat(cluster.readLog(primary).substring(logLength))
-        .contains("data pages are ahead of the WAL");
+        .contains("data pages are ahead of the WAL")
+        .doesNotContainPattern("(?s)ahead of the WAL.*started streaming.*Removing data directory");
     assertThat(cluster.getDataDirectory(primary).resolve("untrusted-pages")).doesNotExist();
   }
 
@@ -150,6 +151,7 @@ class DamagedWalTest extends AbstractFailoverTest {
 
     assertThat(shard.waitForReplicatedPrimary()).isEqualTo(lagging);
     assertThat(marker).doesNotExist();
+    assertThat(cluster.readLog("builder-1")).contains("sablewire.untrusted_pages=on");
   }
 
   /** A partial record also ends at a page boundary, and a restart forgets the received LSN. */

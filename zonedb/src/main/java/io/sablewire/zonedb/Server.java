@@ -28,7 +28,8 @@ final class Server implements AutoCloseable {
   private static final String PROBE_QUERY =
       """
       SELECT CASE WHEN pg_is_in_recovery() THEN 0
-        ELSE ('x' || left(pg_walfile_name(pg_current_wal_lsn()), 8))::bit(32)::int END
+        ELSE ('x' || left(pg_walfile_name(pg_current_wal_lsn()), 8))::bit(32)::int END,
+        pg_is_in_recovery() AND current_setting('sablewire.untrusted_pages', true) = 'on'
       """;
 
   /** A standby if {@code timeline} is 0, or else a primary. Each promotion raises the timeline. */
@@ -117,7 +118,12 @@ final class Server implements AutoCloseable {
           while (!isClosed) {
             try (ResultSet row = statement.executeQuery()) {
               row.next();
-              updateRole(new Role(row.getInt(1)), null, listener);
+              if (row.getBoolean(2)) {
+                updateRole(
+                    null, new SQLException("sablewire.untrusted_pages=on", "57P03"), listener);
+              } else {
+                updateRole(new Role(row.getInt(1)), null, listener);
+              }
             }
             Thread.sleep(isShardStable.getAsBoolean() ? STABLE_PROBE_INTERVAL : PROBE_INTERVAL);
           }
