@@ -201,7 +201,37 @@ A second review and our own reading found four more failures, each of which need
 | The old primary returns and follows the refused candidate. Streaming starts at a segment's beginning, so the damaged bytes replace the last intact copy; no primary ever started again | Never streaming from a candidate would add a Patroni cycle to every failover | A node streams from a standby only if it is behind, or equal and the source has replayed everything |
 | A crashed primary's recovery ends at the damage, before the fork. It is not rewound, and kept 13,616 rows that no other node had | `pg_rewind` reads the same WAL. Copying whenever records follow the end would also copy after each torn write. Scanning all pages at each start is exact but slow | Scan the pages only if records follow. One that is ahead of the WAL makes the node count as emptied |
 
-The last check adds one `pg_waldump` pass to the start of a crashed primary.
+The first and last choices each left a gap, and were replaced as follows.
+
+## An exact final LSN
+
+Polling missed an erasure of the last 100 ms of commits, and the page scan missed one that left no later record.
+
+| Option | Verdict |
+| --- | --- |
+| Every restart ends the mark | With one node down, a brief partition then demotes the primary for good |
+| Never demote | Clients of a cut-off primary would stay with it |
+| **A crash ends the mark. A planned stop suspends the postmaster, kills its senders and receiver, and reads the flushed LSN** | Exact. The LSN is in shared memory and valid for the next run only |
+| Copy every crashed primary | Needs no check, but loads the new primary after each crash, and does not cover the node's own promotion |
+| **Scan all pages, and compare `pg_xact` with the commit records** | In memory: 4.1 to 4.6 GB/s of pages, and 0.7 to 3.7 s for 1 GB of WAL. Not timed on a cold disk |
+| Clear the newer bits of `pg_xact` before recovery | One mistake about a running server would destroy commits. Not built |
+
+The price: with one node down, a crash of another's PostgreSQL, or a second stop during its replay, leaves no primary until the first returns.
+
+**The first version passed all tests and the random checker, and was worse than the gap that it closed.** Three independent reviews staged these failures in it and in its fixes.
+
+| Failure | Effect | Fix |
+| --- | --- | --- |
+| `pg_waldump --path` took the segment size from a zeroed, preallocated file, and we discarded its error. An intact primary counted as emptied | 253 commits lost | Name the segments; raise on an unknown error |
+| A failed start made an old disk's shutdown checkpoint look like the last run's. So did a disk that was swapped under a suspended Patroni | 2,070 and 3,822 lost | Accept it only after a run that caught up, and at or after that position |
+| An orphaned backend may write during the scan | False alarm | Kill it first |
+| After a crash in `REINDEX`, pages are ahead of an intact WAL | 546 lost | **A false alarm must be harmless**: the node keeps its WAL and its vote, and only needs a copy (`untrusted-pages`) |
+| Patroni's `/restart` started a crashed server as a primary. This is older than the change | 908 lost | Refused |
+| An untrusted node streamed at its first start, and a sweep read it | Wrong DNS answers | It gets no upstream, and clients do not read it |
+| `force-promotion` promoted an untrusted node; a stale marker blocked a restore | Standbys panicked; no start | Refused; allowed |
+
+Three cases that cost only availability were left, because each remedy adds another way to misjudge an intact node: a standby whose WAL ends before its minimum recovery point, the
+second stop above, and an untrusted node from which no peer can stream. A repair can also wait for Patroni's start timeout of 60 s.
 
 ## Clean-ups that were not made
 

@@ -84,3 +84,30 @@ zone's median by 8% ([sweep-pipelining.md](sweep-pipelining.md#alternating-withi
 
 A cleaner now works a fifth of the time instead of half, unless several generations wait. That setting's own gain was not measured; it is below the 8%.
 Space becomes reusable later by the same factor of 2.5. Waiting for the end of the sweep would keep two generations for as long as a sweep is delayed.
+
+## Expired Kafka segments
+
+On a machine where the load alone had a p99 of 12 ms, the headline's timeline showed five stalls of 150 to 260 ms, all a multiple of 10 s apart. That is the brokers' retention check.
+A trace of the block device confirmed it: three brokers deleted a segment of 128 MiB at once, and the discards held the device for 130 ms. We had taken such maxima for the host's noise.
+
+| Option | Verdict |
+| --- | --- |
+| Segments of 16 MiB | Each roll flushes indexes on the append path, and a large disk would hold thousands of files. Not tried |
+| **A broker thread truncates renamed segments by 1 MiB, at 32 MiB/s** | Changes no class of Kafka. If it falls behind, Kafka deletes the rest after 20 s |
+
+## RocksDB's bursts
+
+The next trace showed what was left. Each flush of the frame cache first synced its whole write-ahead log, and then wrote its uncompressed table as fast as memory allows: up to
+29 MB in one burst, because the three nodes flush together. Now all files, that log too, are written back every 256 KiB, the frames' flush is limited to 96 MiB/s, and
+obsolete files are truncated by 1 MiB at 128 MiB/s. These settings were measured together. Dropping the frames' log was rejected: after a power loss every child would need a checkpoint.
+
+`bench headline --zones 50k --records 20M` on 24 cores, beside fault tests on the other 8. Each row includes the ones above; runs were not alternated.
+
+| | Headline p99 / maximum, ms | Steal | Episodes in which a commit's or an append's write took over 12 ms |
+| --- | --- | --- | --- |
+| Before | 64 / 144; 93 / 191 | 0.1; 0.1 | |
+| Segments truncated | 47 / 67; 63 / 91; 61 / 125; 40 / 76 | 0.2; 1.0; 0.1; 0.4 | |
+| [Batches encoded in Java](edge-apply.md#encoding-the-write-batch) | 99 / 133; 102 / 147 | 5.4; 2.4 | 36 in 24 s, 19 of them beside such a burst |
+| Small writebacks | 120 / 371; 41 / 82; 380 / 667 | 4.7; 0.0; 12.8 | 1 in 22 s, in the second run |
+
+Steal decides these p99s, so only the maxima of the second row and the last column show each change's own gain. docs/performance.md has the alternating runs of all three together.

@@ -25,12 +25,19 @@ values. Backfill: 250 zones of 16 keys per frame, in random order.
 - **Lookahead** guards a frame against the snapshot plus the states of the one uncommitted frame. It
   helps only when frames are queued, which is when throughput matters. What remains is the memtable
   insert; in a backfill, two thirds of that is the skip-list search.
-- Not tried: building the `WriteBatch` bytes in Java (JNI puts were 19% before the lookahead, and are
-  now off the apply thread when it is behind).
 
 End to end, one generator thread wrote 20 million keys through one broker to four nodes at 550,000
 keys/s on the busy machine, and 10 million through three brokers at 479,000 keys/s on an idle one,
 with only eight batches outstanding.
+
+## Encoding the write batch
+
+Beside a rewrite the apply thread was busy for two thirds of the time, and spent half of that preparing frames or waiting for the lookahead. One JNI call for each key was 47 to 55% of the
+preparation. `WriteBatchEncoder` builds the batch's bytes in Java, and a test compares them with RocksDB's. In wall-clock profiles, preparation went from 1.15 to 0.75 times the memtable
+write; the second profile had heavy steal. The mean apply time went from 0.79 and 0.86 ms to 0.81, so **no gain in latency was shown**. It stays because prepared frames no longer
+hold native memory, which removed their clean-up code.
+
+Letting small frames overtake a range that is being written was not built: RocksDB's snapshots would show part of that range, and the giant's own edits must wait anyway.
 
 ## SST ingestion
 

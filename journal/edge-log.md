@@ -113,7 +113,9 @@ One leader gained 12 to 13% at the median in each round, but it always ran first
 every reply until the election, instead of a third of them. Larger clusters keep Kafka's assignment, which knows the racks.
 
 **The full headline did not confirm the gain.** In one consecutive pair of runs, with other changes too, the edge log took 9.5 ms against 9.3 before, and publishing 4.9 against 3.9.
-In the burst's second, other changes had a p99 of 110 ms against 59. We suspect that events now queue for the one request in flight to one leader, and did not test that.
+In the burst's second, other changes had a p99 of 110 ms against 59. We suspected that events queue for the one request in flight to one leader. That guess was wrong. With the leaders
+moved between short headline runs, the p99 of other changes during the burst was 46 and 35 ms with one leader, and 45 and 62 with three, at a steal below 0.7. At a steal of 3 to 7 it was
+91 and 105 against 223 and 78. Publishing took 0.2 ms longer with one leader, which stays.
 
 ## Flushing the leader and the followers together
 

@@ -33,7 +33,8 @@ mechanism itself explains should be trusted. No run was made on an idle machine.
 - **Pruning.** Only 31% of the updates of `domains` and `zones` were heap-only.
   `pg_stat_statements` showed why: the failover guard kept its marker session in `pg_sleep(60)`,
   whose snapshot stopped the pruning of hot rows. Standby feedback still keeps about a second of
-  dead versions.
+  dead versions. Forcing feedback every 100 ms, by SIGHUP to the receivers, showed no gain at 28,000/s:
+  PostgreSQL used 8.6, 7.3 and 7.0 cores against 7.5, 7.4 and 7.7.
 - **Hot zones.** In shared batches the hottest zone got as few as 32 writes per turn and its lock was
   held for the whole batch, so its queue kept growing at 50,000/s.
 

@@ -45,6 +45,9 @@ We had expected the disk to decide the tail. Without the removal it wrote 130 MB
 
 A profile at 20,000 changes/s is flat too. PostgreSQL used 6.3 cores, the edge nodes 5.0, of which 2.1 answered the generator's polls, the API 3.0, and the brokers, builders and generator 2 each.
 
+A later trace showed that most of the time in waits over 1 ms was spent behind compaction, although that is `SCHED_IDLE`: each local node is its own autogroup, and the policy counts only within one.
+With all nodes in one session, neighbors' median beside a rewrite was 12.0 and 11.9 ms against 12.8 and 11.9. Not kept.
+
 ## A wrong guess
 
 We took a machine that runs nothing else for a quiet one. In one series its CPUs waited 1,090 s for the host during a run of
