@@ -12,6 +12,7 @@ import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.apache.kafka.common.utils.Utils;
 import org.apache.kafka.storage.internals.log.LogFileUtils;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -44,6 +45,8 @@ record SegmentTruncator(Path topicDirectory, Duration readerTimeout) implements 
     Thread.sleep(readerTimeout);
     for (Path segment : segments) {
       try (FileChannel file = FileChannel.open(segment, StandardOpenOption.WRITE)) {
+        // Otherwise a power loss could bring the shortened segment back under its old name.
+        Utils.flushDir(segment.resolveSibling(""));
         FileTruncation.truncateGradually(file, BYTES_PER_SECOND);
       } catch (NoSuchFileException e) {
         // Kafka has deleted it.
