@@ -110,4 +110,14 @@ obsolete files are truncated by 1 MiB at 128 MiB/s. These settings were measured
 | [Batches encoded in Java](edge-apply.md#encoding-the-write-batch) | 99 / 133; 102 / 147 | 5.4; 2.4 | 36 in 24 s, 19 of them beside such a burst |
 | Small writebacks | 120 / 371; 41 / 82; 380 / 667 | 4.7; 0.0; 12.8 | 1 in 22 s, in the second run |
 
-Steal decides these p99s, so only the maxima of the second row and the last column show each change's own gain. docs/performance.md has the alternating runs of all three together.
+Steal decides these p99s, so only the maxima of the second row and the last column show each change's own gain.
+
+All three together, at full size on 32 cores, alternating with the new commit first:
+
+| Commit | Headline p99, ms | p99.9 | p99 during the upload | Rewrite, s | Steal |
+| --- | --- | --- | --- | --- | --- |
+| `5cd5649` | 102, 80, 109 | 206, 166, 204 | 73, 34, 74 | 132, 110, 150 | 1.7, 0.2, 3.6 |
+| `d5a2e6d` | 58, 79, 61 | 93, 134, 91 | 66, 86, 65 | 112, 123, 101 | 0.9, 1.8, 0.2 |
+
+The old commit met more steal. At equal steal the p99 went from 80 to 61 ms and from 102 to 79. But the upload's p99 went from 34 to 65 and from 73 to 86. We did not find out whether that is
+a cost of these changes, such as the spill file's slower truncation, or of a checkpoint's timing: an earlier run of the old commit had 56 at a steal of 0.2.
