@@ -1,6 +1,6 @@
 # Baseline
 
-The baseline is commit `8c13c8a4ceea`, the first on which `bench` ran on the default cluster. Later versions are
+The tag `baseline` is commit `8c13c8a4ceea`, the first on which `bench` ran on the default cluster. Later versions are
 measured against it with the same command.
 
 Hardware: one otherwise idle virtual machine, 32 AMD EPYC cores, 128 GiB, one disk, shared by all nodes and the load

@@ -230,6 +230,10 @@ The price: with one node down, a crash of another's PostgreSQL, or a second stop
 | An untrusted node streamed at its first start, and a sweep read it | Wrong DNS answers | It gets no upstream, and clients do not read it |
 | `force-promotion` promoted an untrusted node; a stale marker blocked a restore | Standbys panicked; no start | Refused; allowed |
 
+The comparison with `pg_xact` skips transactions that began before the last checkpoint, or before the first surviving commit after a promotion. Commit `3cc263a` covered them, and was reverted:
+in two of two runs of `DamagedWalTest` it marked an intact primary as untrusted, which had crashed seconds after its promotion. The cause was not found. We suspect the xids of a `RUNNING_XACTS`
+record whose commits precede the redo point and were waiting for a standby.
+
 Three cases that cost only availability were left, because each remedy adds another way to misjudge an intact node: a standby whose WAL ends before its minimum recovery point, the
 second stop above, and an untrusted node from which no peer can stream. A repair can also wait for Patroni's start timeout of 60 s.
 

@@ -3,15 +3,13 @@
 Neither recovery nor pg_rewind sees those changes, so they would stay as rows that no peer has.
 """
 
-import os
 import re
 import struct
 import subprocess
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator
 from contextlib import suppress
-from dataclasses import dataclass, field, replace
 from enum import Enum, auto
-from itertools import chain, count, takewhile
+from itertools import count
 from pathlib import Path
 
 from postgres_wal import PAGE_BYTES, WalReader, parse_lsn
@@ -19,8 +17,7 @@ from postgres_wal import PAGE_BYTES, WalReader, parse_lsn
 PAGE_LSN = struct.Struct(f"=II{PAGE_BYTES - 8}x")
 READ_BYTES = 128 * PAGE_BYTES
 RELATION_FILE_NAME = re.compile(r"\d+(_vm)?(\.\d+)?")
-RECORD_LINE = re.compile(r"tx: +(\d+), .*? desc: (\w+)(?:.*?xacts:([ \d]+))?")
-"""The list holds the subtransactions of a commit, or the transactions that are running."""
+COMMIT_LINE = re.compile(r"tx: +(\d+), .* desc: COMMIT (?:.*subxacts:([ \d]+))?")
 END_OF_WAL_ERROR = re.compile(
     r"error in WAL record at (\w+/\w+)|could not find a valid record|WAL segment size")
 XID_COUNT = 1 << 32
@@ -35,62 +32,46 @@ class CrashState(Enum):
     CHECKPOINT_LOST = auto()
 
 
-@dataclass
-class WalSummary:
-    end_lsn: int
-    """The LSN up to which the WAL is valid."""
-    mentioned_xids: set[int] = field(default_factory=set)
-    committed_xids: set[int] = field(default_factory=set)
+def read_commits(waldump: Path, wal: WalReader, start_lsn: str) -> tuple[set[int], int]:
+    """Returns the xids that the WAL from start_lsn commits, and the LSN up to which it is valid.
 
-
-def summarize_wal(waldump: Path, wal: WalReader, start_lsn: str, filters: list[str]) -> WalSummary:
-    """Raises ChildProcessError if pg_waldump fails for another reason than an invalid record."""
-    summary = WalSummary(parse_lsn(start_lsn))
-    segments_end_lsn = wal.find_last_segment_end(summary.end_lsn)
-    if segments_end_lsn <= summary.end_lsn:
-        return summary
+    Raises ChildProcessError if pg_waldump fails for another reason than an invalid record.
+    """
+    end_lsn = parse_lsn(start_lsn)
+    segments_end_lsn = wal.find_last_segment_end(end_lsn)
+    if segments_end_lsn <= end_lsn:
+        return set(), end_lsn
     # Given only the directory, pg_waldump may take the segment size from a zeroed file.
-    segments = [str(wal.locate_byte(lsn)[0]) for lsn in (summary.end_lsn, segments_end_lsn - 1)]
+    command = [
+        waldump, "--rmgr=Transaction", f"--start={start_lsn}", wal.locate_byte(end_lsn)[0],
+        wal.locate_byte(segments_end_lsn - 1)[0]]
     with subprocess.Popen(
-            [waldump, *filters, f"--start={start_lsn}", *segments], encoding="latin-1",
-            env={"LC_ALL": "C", "TZ": "UTC"}, stdout=subprocess.PIPE, stderr=subprocess.PIPE
-    ) as process:
-        for record in filter(None, map(RECORD_LINE.search, process.stdout or ())):
-            xid, kind, listed_xids = record.groups("")
-            xids = summary.committed_xids if kind == "COMMIT" else summary.mentioned_xids
-            xids.update(map(int, (xid + listed_xids).split()))
+            list(map(str, command)), env={"LC_ALL": "C", "TZ": "UTC"}, stdout=subprocess.PIPE,
+            stderr=subprocess.PIPE, encoding="latin-1") as process:
+        xids = {int(xid) for match in map(COMMIT_LINE.search, process.stdout or ()) if match
+                for xid in "".join(match.groups("")).split()}
         _, message = process.communicate()
     if process.returncode == 0:
-        return replace(summary, end_lsn=segments_end_lsn)
+        return xids, segments_end_lsn
     error = END_OF_WAL_ERROR.search(message)
     if error and not error[1]:
-        return summary
+        return xids, end_lsn
     if error and (record_end_lsn := wal.find_record_end(parse_lsn(error[1]))):
-        return replace(summary, end_lsn=record_end_lsn)
+        return xids, record_end_lsn
     raise ChildProcessError(f"pg_waldump failed with code={process.returncode}: {message}")
 
 
-def read_commit_status(data_directory: Path, xid: int) -> int | None:
-    """Returns the two bits of xid in pg_xact, or None if that ends before xid."""
-    file_number, index = divmod(xid, XIDS_PER_FILE)
-    path = data_directory / "pg_xact" / f"{file_number:04X}"
-    with suppress(FileNotFoundError), path.open("rb") as file:
-        if data := os.pread(file.fileno(), 1, index // 4):
-            return data[0] >> index % 4 * 2 & 3
-    return None
-
-
-def has_unlogged_commit(data_directory: Path, summary: WalSummary, next_xid: int | None) -> bool:
-    """Checks the xids in summary, and all from next_xid on, for a commit without a WAL record."""
-    later_xids = (xid % XID_COUNT for xid in count(next_xid)) if next_xid else ()
-
-    def read_statuses(xids: Iterable[int]) -> Iterator[int | None]:
-        return (read_commit_status(data_directory, xid) for xid in xids
-                if xid not in summary.committed_xids)
-
-    return TRANSACTION_STATUS_COMMITTED in chain(
-        read_statuses(summary.mentioned_xids),
-        takewhile(lambda status: status is not None, read_statuses(later_xids)))
+def list_committed_xids(data_directory: Path, first_xid: int) -> Iterator[int]:
+    """Yields the xids from first_xid on that pg_xact, with two bits for each, has as committed."""
+    first_file_number, start_index = divmod(first_xid, XIDS_PER_FILE)
+    with suppress(FileNotFoundError):
+        for file_number in count(first_file_number):
+            file_number %= XID_COUNT // XIDS_PER_FILE
+            data = (data_directory / "pg_xact" / f"{file_number:04X}").read_bytes()
+            for index in range(start_index, len(data) * 4):
+                if data[index // 4] >> index % 4 * 2 & 3 == TRANSACTION_STATUS_COMMITTED:
+                    yield file_number * XIDS_PER_FILE + index
+            start_index = 0
 
 
 def has_page_after(data_directory: Path, lsn: int) -> bool:
@@ -119,15 +100,14 @@ def read_crash_state(waldump: Path, data_directory: Path, control: dict[str, str
     if not has_own_checkpoint:
         timeline, start_lsn = promoted_timeline, control["Minimum recovery ending location"]
     wal = WalReader(data_directory / "pg_wal", timeline, int(control["Bytes per WAL segment"]))
-    # A checkpoint lists the running transactions. Without one, only their own records show them.
-    filters = ["--rmgr=Transaction", "--rmgr=Standby"] if has_own_checkpoint else []
-    summary = summarize_wal(waldump, wal, start_lsn, filters)
-    next_xid = None
-    if has_own_checkpoint:
-        checkpoint_end_lsn = wal.find_record_end(parse_lsn(control["Latest checkpoint location"]))
-        if not checkpoint_end_lsn or summary.end_lsn < checkpoint_end_lsn:
-            return CrashState.CHECKPOINT_LOST
-        next_xid = int(control["Latest checkpoint's NextXID"].split(":")[1])
-    is_ahead = (has_unlogged_commit(data_directory, summary, next_xid)
-                or has_page_after(data_directory, summary.end_lsn))
+    xids, end_lsn = read_commits(waldump, wal, start_lsn)
+    checkpoint_end_lsn = wal.find_record_end(parse_lsn(control["Latest checkpoint location"]))
+    if has_own_checkpoint and (not checkpoint_end_lsn or end_lsn < checkpoint_end_lsn):
+        return CrashState.CHECKPOINT_LOST
+    # No transaction from first_xid on has committed before start_lsn.
+    first_xid = (int(control["Latest checkpoint's NextXID"].split(":")[1]) if has_own_checkpoint
+                 else min(xids, default=0))
+    if first_xid and not xids.issuperset(list_committed_xids(data_directory, first_xid)):
+        return CrashState.PAGES_AHEAD
+    is_ahead = has_page_after(data_directory, end_lsn)
     return CrashState.PAGES_AHEAD if is_ahead else CrashState.CONSISTENT

@@ -60,22 +60,6 @@ class PageCheckTest(unittest.TestCase):
         self.erase_wal_from_last("Transaction")
         self.assertEqual(CrashState.PAGES_AHEAD, self.check_pages())
 
-    def test_finds_the_erased_commit_of_a_transaction_that_spans_a_checkpoint(self) -> None:
-        self.run_until_crash("BEGIN; INSERT INTO items VALUES (1); CHECKPOINT; COMMIT")
-        self.control["Latest checkpoint's NextXID"] = "0:30000"
-        self.assertEqual(CrashState.CONSISTENT, self.check_pages())
-        self.erase_wal_from_last("Transaction")
-        self.assertEqual(CrashState.PAGES_AHEAD, self.check_pages())
-
-    def test_finds_the_erased_first_commit_after_a_promotion(self) -> None:
-        self.run_until_crash("INSERT INTO items VALUES (1)")
-        self.control |= {
-            "Latest checkpoint's TimeLineID": "0", "Min recovery ending loc's timeline": "1",
-            "Minimum recovery ending location": self.control["Latest checkpoint location"]}
-        self.assertEqual(CrashState.CONSISTENT, self.check_pages())
-        self.erase_wal_from_last("Transaction")
-        self.assertEqual(CrashState.PAGES_AHEAD, self.check_pages())
-
     def test_finds_rows_only_if_a_removed_segment_had_their_records(self) -> None:
         statements = ("INSERT INTO items VALUES (1)", "SELECT pg_switch_wal()")
         self.run_until_crash(*statements, *statements)
