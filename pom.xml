@@ -23,6 +23,7 @@
     <module>builder</module>
     <module>edge</module>
     <module>checker</module>
+    <module>launcher</module>
     <module>cli</module>
     <module>benchmarks</module>
     <module>system-tests</module>

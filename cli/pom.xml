@@ -9,7 +9,7 @@
   <artifactId>sablewire-cli</artifactId>
 
   <properties>
-    <allowed.modules>*:sablewire-core,*:sablewire-runtime,*:sablewire-zonedb,*:sablewire-changelog,*:sablewire-store-client,*:sablewire-api,*:sablewire-builder,*:sablewire-edge,*:sablewire-checker</allowed.modules>
+    <allowed.modules>*:sablewire-core,*:sablewire-runtime,*:sablewire-zonedb,*:sablewire-changelog,*:sablewire-store-client,*:sablewire-api,*:sablewire-builder,*:sablewire-edge,*:sablewire-checker,*:sablewire-launcher</allowed.modules>
   </properties>
 
   <dependencies>
@@ -34,20 +34,9 @@
       <version>${project.version}</version>
     </dependency>
     <dependency>
-      <groupId>org.bouncycastle</groupId>
-      <artifactId>bcpkix-jdk18on</artifactId>
-      <version>1.87</version>
-    </dependency>
-    <!-- The broker, which local clusters and generated deployments run. -->
-    <dependency>
-      <groupId>org.apache.kafka</groupId>
-      <artifactId>kafka_2.13</artifactId>
-      <version>${kafka.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>org.apache.kafka</groupId>
-      <artifactId>kafka-storage</artifactId>
-      <version>${kafka.version}</version>
+      <groupId>io.sablewire</groupId>
+      <artifactId>sablewire-launcher</artifactId>
+      <version>${project.version}</version>
     </dependency>
   </dependencies>
 </project>

@@ -6,7 +6,7 @@ import io.sablewire.benchmarks.peer.PeerTarget;
 import io.sablewire.benchmarks.system.SablewireTarget;
 import io.sablewire.benchmarks.system.Target;
 import io.sablewire.cli.demo.ClusterController;
-import io.sablewire.cli.local.ClusterFile;
+import io.sablewire.launcher.local.ClusterFile;
 import io.sablewire.runtime.UsageException;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -7,7 +7,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.collect.ObjectArrays;
 import io.sablewire.cli.client.DnsProbe;
 import io.sablewire.cli.demo.ClusterController;
-import io.sablewire.cli.launch.Role;
+import io.sablewire.launcher.node.Role;
 import io.sablewire.systemtests.harness.CommandResult;
 import io.sablewire.systemtests.harness.TestCluster;
 import java.io.IOException;

@@ -5,7 +5,7 @@ import static io.sablewire.systemtests.harness.TestShard.QUORUM_SIZE_QUERY;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import io.sablewire.cli.launch.Commands;
+import io.sablewire.launcher.node.Commands;
 import io.sablewire.systemtests.harness.TestShard;
 import java.nio.file.Files;
 import java.nio.file.Path;

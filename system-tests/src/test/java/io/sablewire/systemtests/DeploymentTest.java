@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sablewire.cli.SablewireCommand;
-import io.sablewire.cli.launch.ClusterLayout;
-import io.sablewire.cli.launch.Installation;
-import io.sablewire.cli.launch.NodeGroup;
-import io.sablewire.cli.local.ClusterFile;
+import io.sablewire.launcher.local.ClusterFile;
+import io.sablewire.launcher.node.ClusterLayout;
+import io.sablewire.launcher.node.Installation;
+import io.sablewire.launcher.node.NodeGroup;
 import io.sablewire.systemtests.harness.CommandResult;
 import io.sablewire.systemtests.harness.EditLoad;
 import io.sablewire.systemtests.harness.TestCluster;

@@ -7,8 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.sablewire.cli.launch.Commands;
-import io.sablewire.cli.launch.JsonFiles;
+import io.sablewire.launcher.node.Commands;
+import io.sablewire.launcher.node.JsonFiles;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;

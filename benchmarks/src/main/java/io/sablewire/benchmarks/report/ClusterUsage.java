@@ -1,6 +1,6 @@
 package io.sablewire.benchmarks.report;
 
-import io.sablewire.cli.launch.Role;
+import io.sablewire.launcher.node.Role;
 import java.io.PrintWriter;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -2,8 +2,8 @@ package io.sablewire.benchmarks.report;
 
 import com.google.common.collect.ImmutableMap;
 import io.sablewire.benchmarks.system.NodeProcesses;
-import io.sablewire.cli.local.ClusterFile;
-import io.sablewire.cli.local.ClusterFile.NodeEntry;
+import io.sablewire.launcher.local.ClusterFile;
+import io.sablewire.launcher.local.ClusterFile.NodeEntry;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;

@@ -1,7 +1,7 @@
 package io.sablewire.benchmarks.system;
 
 import com.google.common.base.Splitter;
-import io.sablewire.cli.launch.Commands;
+import io.sablewire.launcher.node.Commands;
 import io.sablewire.runtime.UsageException;
 import java.io.File;
 import java.io.IOException;

@@ -3,7 +3,7 @@ package io.sablewire.cli.client;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Streams;
 import com.google.common.net.UrlEscapers;
-import io.sablewire.cli.local.ClusterFile;
+import io.sablewire.launcher.local.ClusterFile;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;

@@ -1,8 +1,8 @@
 package io.sablewire.cli.demo;
 
 import io.sablewire.cli.SablewireCommand;
-import io.sablewire.cli.launch.PrivateFiles;
-import io.sablewire.cli.local.ClusterFile;
+import io.sablewire.launcher.local.ClusterFile;
+import io.sablewire.launcher.node.PrivateFiles;
 import io.sablewire.runtime.UsageException;
 import java.io.IOException;
 import java.io.PrintWriter;

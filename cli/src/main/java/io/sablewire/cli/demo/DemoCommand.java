@@ -4,7 +4,7 @@ import com.google.common.base.Stopwatch;
 import io.sablewire.cli.client.ApiClient;
 import io.sablewire.cli.client.ClientOptions;
 import io.sablewire.cli.demo.ClusterController.CommandResult;
-import io.sablewire.cli.local.ClusterFile;
+import io.sablewire.launcher.local.ClusterFile;
 import io.sablewire.runtime.UsageException;
 import java.io.IOException;
 import java.io.PrintWriter;

@@ -1,7 +1,7 @@
 package io.sablewire.cli.verify;
 
-import io.sablewire.cli.local.ClusterFile;
-import io.sablewire.cli.local.DirectoryOption;
+import io.sablewire.launcher.local.ClusterFile;
+import io.sablewire.launcher.local.DirectoryOption;
 import io.sablewire.runtime.UsageException;
 import java.time.Duration;
 import java.util.concurrent.Callable;

@@ -4,7 +4,7 @@ import static io.sablewire.systemtests.api.RawClient.formatRRset;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.sablewire.cli.launch.Role;
+import io.sablewire.launcher.node.Role;
 import io.sablewire.systemtests.api.RawClient.TestZone;
 import io.sablewire.systemtests.harness.TestCluster;
 import io.vertx.core.json.JsonObject;

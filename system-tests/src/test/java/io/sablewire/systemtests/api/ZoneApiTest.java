@@ -9,7 +9,7 @@ import com.google.common.base.Ascii;
 import com.google.common.io.Resources;
 import io.sablewire.cli.client.ApiRequest;
 import io.sablewire.cli.client.DnsProbe;
-import io.sablewire.cli.launch.Role;
+import io.sablewire.launcher.node.Role;
 import io.sablewire.systemtests.api.RawClient.TestZone;
 import io.sablewire.systemtests.harness.TestCluster;
 import java.net.URI;

@@ -10,7 +10,7 @@ import io.sablewire.cli.client.ApiRequest;
 import io.sablewire.cli.client.ApiResponse;
 import io.sablewire.cli.client.DnsProbe;
 import io.sablewire.cli.client.RRsetEdit;
-import io.sablewire.cli.launch.Role;
+import io.sablewire.launcher.node.Role;
 import io.sablewire.systemtests.harness.CommandResult;
 import io.sablewire.systemtests.harness.TestCluster;
 import java.io.ByteArrayInputStream;

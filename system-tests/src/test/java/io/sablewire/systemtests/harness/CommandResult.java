@@ -3,8 +3,8 @@ package io.sablewire.systemtests.harness;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sablewire.cli.launch.Commands;
-import io.sablewire.cli.launch.Installation;
+import io.sablewire.launcher.node.Commands;
+import io.sablewire.launcher.node.Installation;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,9 +1,9 @@
 package io.sablewire.systemtests.harness;
 
-import io.sablewire.cli.launch.Commands;
-import io.sablewire.cli.launch.Installation;
-import io.sablewire.cli.local.ClusterFile;
-import io.sablewire.cli.local.ClusterFile.NodeEntry;
+import io.sablewire.launcher.local.ClusterFile;
+import io.sablewire.launcher.local.ClusterFile.NodeEntry;
+import io.sablewire.launcher.node.Commands;
+import io.sablewire.launcher.node.Installation;
 import java.io.IOException;
 import java.util.List;
 

@@ -4,10 +4,10 @@ import static com.google.common.base.Preconditions.checkState;
 import static io.sablewire.systemtests.harness.TestCluster.TIMEOUT;
 import static org.awaitility.Awaitility.await;
 
-import io.sablewire.cli.launch.Commands;
-import io.sablewire.cli.launch.DatabaseDriver;
-import io.sablewire.cli.launch.DatabaseUser;
-import io.sablewire.cli.launch.Installation;
+import io.sablewire.launcher.node.Commands;
+import io.sablewire.launcher.node.DatabaseDriver;
+import io.sablewire.launcher.node.DatabaseUser;
+import io.sablewire.launcher.node.Installation;
 import java.io.RandomAccessFile;
 import java.net.URI;
 import java.net.http.HttpClient;

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sablewire.cli.client.ApiClient;
 import io.sablewire.cli.client.DnsProbe;
-import io.sablewire.cli.launch.Role;
 import io.sablewire.edge.dns.AnswerCase;
+import io.sablewire.launcher.node.Role;
 import io.sablewire.systemtests.harness.TestCluster;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;

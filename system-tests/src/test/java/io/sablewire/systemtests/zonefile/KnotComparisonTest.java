@@ -6,7 +6,7 @@ import io.sablewire.cli.client.ApiClient;
 import io.sablewire.cli.client.ApiResponse;
 import io.sablewire.cli.client.DnsProbe;
 import io.sablewire.cli.client.RRsetEdit;
-import io.sablewire.cli.launch.Role;
+import io.sablewire.launcher.node.Role;
 import io.sablewire.systemtests.harness.TestCluster;
 import java.nio.file.Files;
 import java.nio.file.Path;

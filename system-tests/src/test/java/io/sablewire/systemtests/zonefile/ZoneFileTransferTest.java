@@ -10,7 +10,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.sablewire.cli.client.ApiClient;
 import io.sablewire.cli.client.DnsProbe;
 import io.sablewire.cli.client.RRsetEdit;
-import io.sablewire.cli.launch.Role;
+import io.sablewire.launcher.node.Role;
 import io.sablewire.systemtests.harness.TestCluster;
 import io.sablewire.zonedb.Pipeline;
 import io.sablewire.zonedb.ZoneDatabase;

@@ -1,0 +1,112 @@
+package io.sablewire.launcher.local;
+
+import io.sablewire.launcher.node.ClusterLayout;
+import io.sablewire.launcher.node.OverrideOptions;
+import io.sablewire.launcher.node.Role;
+import io.sablewire.runtime.UsageException;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The flags of {@code local up}. Unset flags keep the values of an existing cluster. */
+public final class ClusterSize {
+  private static final int DEFAULT_BASE_PORT = 8000;
+
+  @Option(names = "--base-port", paramLabel = "P", description = "Uses P..P+999. Default: 8000.")
+  @Nullable Integer basePort;
+
+  @Option(names = "--small", description = "One node of each role, with little memory.")
+  boolean isSmall;
+
+  @Option(names = "--apis", paramLabel = "N", description = "API nodes. Default: 2.")
+  @Nullable Integer apiCount;
+
+  @Option(names = "--builders", paramLabel = "N", description = "Builders. Default: 2.")
+  @Nullable Integer builderCount;
+
+  @Option(names = "--edges", paramLabel = "N", description = "Edge nodes. Default: 3.")
+  @Nullable Integer edgeCount;
+
+  @Option(
+      names = "--root-edges",
+      paramLabel = "N",
+      description = "Edge nodes that read Kafka; the others form the relay tree. Default: 3.")
+  int rootEdgeCount = 3;
+
+  @Option(names = "--brokers", paramLabel = "N", description = "Kafka brokers. Default: 3.")
+  @Nullable Integer brokerCount;
+
+  @Option(names = "--shards", paramLabel = "N", description = "Database shards. Default: 1.")
+  @Nullable Integer shardCount;
+
+  @Option(names = "--standbys", paramLabel = "0|2", description = "Standbys per shard. Default: 2.")
+  @Nullable Integer standbyCount;
+
+  @Mixin OverrideOptions overrides = new OverrideOptions();
+
+  public ClusterLayout createLayout() {
+    ClusterLayout layout =
+        ClusterLayout.createEmpty(basePort == null ? DEFAULT_BASE_PORT : basePort, isSmall, false);
+    layout = growRole(layout, Role.API, "--apis", selectCount(apiCount, 2, 1));
+    layout = growRole(layout, Role.BUILDER, "--builders", selectCount(builderCount, 2, 1));
+    layout = growRole(layout, Role.LOG, "--brokers", selectCount(brokerCount, 3, 1));
+    int shards = selectCount(shardCount, 1, 1);
+    int standbys = selectCount(standbyCount, 2, 0);
+    if (shards < 1 || shards > 64 || (standbys != 0 && standbys != 2)) {
+      throw new UsageException(
+          "--shards=%d must be 1 to 64 and --standbys=%d must be 0 or 2", shards, standbys);
+    }
+    for (int index = 0; index < shards * (standbys + 1); index++) {
+      layout =
+          layout.addNode(
+              Role.DATABASE, ClusterLayout.LOOPBACK_HOST, index / (standbys + 1), false, Map.of());
+    }
+    if (standbys > 0) {
+      layout = growRole(layout, Role.COORDINATOR, "--standbys", 3);
+    }
+    return updateLayout(growRole(layout, Role.EDGE, "--edges", selectCount(edgeCount, 3, 1)));
+  }
+
+  /** Adds the requested nodes and overrides to the layout of an existing cluster. */
+  ClusterLayout updateLayout(ClusterLayout existing) {
+    checkUnchanged("--base-port", basePort, existing.basePort());
+    checkUnchanged("--shards", shardCount, existing.countShards());
+    checkUnchanged("--standbys", standbyCount, existing.findShardNodes(0).size() - 1);
+    checkUnchanged("--brokers", brokerCount, existing.findNodes(Role.LOG).size());
+    ClusterLayout layout = growRole(existing, Role.API, "--apis", apiCount);
+    layout = growRole(layout, Role.BUILDER, "--builders", builderCount);
+    layout = growRole(layout, Role.EDGE, "--edges", edgeCount);
+    return layout.addOverrides(overrides.toSettings());
+  }
+
+  private int selectCount(@Nullable Integer requested, int defaultCount, int smallCount) {
+    return requested != null ? requested : isSmall ? smallCount : defaultCount;
+  }
+
+  private ClusterLayout growRole(
+      ClusterLayout layout, Role role, String flag, @Nullable Integer count) {
+    if (count == null) {
+      return layout;
+    }
+    int existingCount = layout.findNodes(role).size();
+    if (count < Math.max(1, existingCount) || rootEdgeCount < 1) {
+      throw new UsageException(
+          "%s=%d must be at least %d, and --root-edges at least 1",
+          flag, count, Math.max(1, existingCount));
+    }
+    for (int index = existingCount; index < count; index++) {
+      boolean isRelay = role == Role.EDGE && index >= rootEdgeCount;
+      layout = layout.addNode(role, ClusterLayout.LOOPBACK_HOST, 0, isRelay, Map.of());
+    }
+    return layout;
+  }
+
+  private static void checkUnchanged(String flag, @Nullable Integer requested, int existing) {
+    if (requested != null && requested != existing) {
+      throw new UsageException(
+          "%s=%d differs from the existing cluster's %d; use another --dir",
+          flag, requested, existing);
+    }
+  }
+}

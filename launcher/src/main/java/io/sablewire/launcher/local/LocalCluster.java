@@ -1,0 +1,126 @@
+package io.sablewire.launcher.local;
+
+import io.sablewire.launcher.node.ClusterLayout;
+import io.sablewire.launcher.node.JsonFiles;
+import io.sablewire.launcher.node.NodeContext;
+import io.sablewire.launcher.node.NodeGroup;
+import io.sablewire.launcher.node.NodeProcess;
+import io.sablewire.launcher.node.PrivateFiles;
+import io.sablewire.launcher.node.Secret;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+
+/** A cluster whose nodes are processes on this machine. Operations on it may overlap. */
+public final class LocalCluster {
+  private static final Duration RESTART_TIMEOUT = Duration.ofSeconds(60);
+
+  private final Path directory;
+
+  public LocalCluster(Path directory) {
+    this.directory = directory.toAbsolutePath().normalize();
+  }
+
+  /** Creates or reopens the cluster, and returns when every node is ready. */
+  public ClusterFile startAll(ClusterSize size) throws Exception {
+    Files.createDirectories(directory);
+    return PrivateFiles.callWithLock(
+        directory.resolve("up.lock"),
+        () -> {
+          writeLayout(size);
+          NodeGroup nodes = openNodes();
+          boolean wasRunning = nodes.processes().stream().anyMatch(NodeProcess::isRunning);
+          try {
+            startNodes(nodes);
+          } catch (Exception e) {
+            if (!wasRunning) {
+              nodes.stopAll();
+            }
+            throw e;
+          }
+          return writeClusterFile();
+        });
+  }
+
+  public void stopAll() throws Exception {
+    openNodes().stopAll();
+  }
+
+  /**
+   * Starts a node unless it is running, and returns whether it became ready. It does not wait while
+   * another stopped node could be the reason, so that callers can start nodes one after another.
+   */
+  public boolean startNode(String name) throws Exception {
+    launchNode(name);
+    boolean areOthersRunning = openNodes().processes().stream().allMatch(NodeProcess::isRunning);
+    return openNode(name)
+        .waitUntilReady(areOthersRunning ? RESTART_TIMEOUT : Duration.ofSeconds(5));
+  }
+
+  /** Starts a node unless it is running, and records its pid in cluster.json. */
+  public void launchNode(String name) throws Exception {
+    openNode(name).start(false);
+    writeClusterFile();
+  }
+
+  public NodeProcess openNode(String name) {
+    ClusterLayout layout = ClusterLayout.read(directory);
+    return new NodeProcess(new NodeContext(layout, layout.findNode(name), directory));
+  }
+
+  public NodeGroup openNodes() {
+    ClusterLayout layout = ClusterLayout.read(directory);
+    return NodeGroup.create(layout, layout.nodes(), directory);
+  }
+
+  public Path getDirectory() {
+    return directory;
+  }
+
+  private void writeLayout(ClusterSize size) throws Exception {
+    Path layoutFile = directory.resolve(ClusterLayout.FILE_NAME);
+    boolean isNew = !Files.exists(layoutFile);
+    ClusterLayout layout =
+        isNew ? size.createLayout() : size.updateLayout(ClusterLayout.read(directory));
+    if (isNew) {
+      PrivateFiles.write(getBootstrapMarker(), "");
+    }
+    Path secrets = directory.resolve(ClusterFiles.SECRETS_DIRECTORY);
+    Secret.generateMissing(secrets);
+    NodeGroup.create(layout, layout.nodes(), directory)
+        .applyInParallel(
+            process -> {
+              if (!process.isRunning()) {
+                Secret.copyForNode(
+                    process.context().node(), secrets, process.context().getDirectory());
+              }
+            });
+    JsonFiles.write(layoutFile, layout);
+  }
+
+  private void startNodes(NodeGroup nodes) throws Exception {
+    boolean isBootstrap = Files.exists(getBootstrapMarker());
+    NodeGroup servers = nodes.selectRoles(role -> !role.isApplication());
+    servers.startAll(isBootstrap);
+    servers.waitUntilAllReady();
+    Files.deleteIfExists(getBootstrapMarker());
+    nodes.startAll(false);
+    writeClusterFile();
+    nodes.waitUntilAllReady();
+  }
+
+  private ClusterFile writeClusterFile() throws Exception {
+    return PrivateFiles.callWithLock(
+        directory.resolve("cluster.lock"),
+        () -> {
+          ClusterFile file = ClusterFiles.describeCluster(ClusterLayout.read(directory), directory);
+          JsonFiles.write(directory.resolve(ClusterFile.FILE_NAME), file);
+          return file;
+        });
+  }
+
+  /** Exists until Kafka, etcd and PostgreSQL have formed their first quorums. */
+  private Path getBootstrapMarker() {
+    return directory.resolve("bootstrap");
+  }
+}

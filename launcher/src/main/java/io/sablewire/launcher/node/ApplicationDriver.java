@@ -1,0 +1,86 @@
+package io.sablewire.launcher.node;
+
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.MultimapBuilder;
+import java.io.IOException;
+import java.net.http.HttpClient;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+
+/** Runs an API, builder or edge node. */
+record ApplicationDriver(NodeContext context) implements RoleDriver {
+  @Override
+  public List<String> prepareCommand(boolean isBootstrap) throws IOException {
+    Files.createDirectories(context.getDataDirectory());
+    Path configFile = context.writeProperties("node.conf", createFlags().entries());
+    Role role = context.node().role();
+    return Commands.concatenate(
+        context.createJavaCommand(
+            "io.sablewire.cli.SablewireCommand", role == Role.API ? 2048 : 1024),
+        List.of(role.toString(), "--config", configFile.toString()));
+  }
+
+  @Override
+  public boolean isReady() throws InterruptedException {
+    if (!NodeContext.isListening(context.node(), "admin")) {
+      return false;
+    }
+    Path authority =
+        context.layout().tls() ? context.resolveFile(NodeContext.AUTHORITY_FILE) : null;
+    try (HttpClient client =
+        TlsClients.createHttpClientBuilder(authority)
+            .connectTimeout(context.computeProbeTimeout())
+            .build()) {
+      return context.isHttpOk(
+          client, context.layout().formatUrl(context.node(), "admin") + "/ready");
+    }
+  }
+
+  private ListMultimap<String, Object> createFlags() throws IOException {
+    ClusterLayout layout = context.layout();
+    NodeSpec node = context.node();
+    Path authority = context.resolveFile(NodeContext.AUTHORITY_FILE);
+    String rootAddresses = String.join(",", layout.listRootStoreAddresses());
+    ListMultimap<String, Object> flags = MultimapBuilder.linkedHashKeys().arrayListValues().build();
+    flags.put("name", node.name());
+    flags.put("admin-listen", node.formatAddress("admin"));
+    flags.put(
+        "operator-token-sha256",
+        Files.readString(context.resolveFile(Secret.OPERATOR_TOKEN_HASH_FILE)).strip());
+    flags.put("cluster-token-file", Secret.CLUSTER_TOKEN.resolveFile(context.getDirectory()));
+    if (layout.tls()) {
+      flags.put("tls-certificate", context.resolveFile(NodeContext.IDENTITY_FILE));
+      flags.put("tls-private-key", context.resolveFile(NodeContext.IDENTITY_FILE));
+      flags.put("tls-ca", authority);
+    } else if (!node.host().equals(ClusterLayout.LOOPBACK_HOST)) {
+      flags.put("allow-insecure", true);
+    }
+    if (!node.relay()) {
+      flags.put("kafka-bootstrap", layout.formatKafkaBootstrap());
+      flags.put("kafka-config", KafkaDriver.writeClientProperties(context));
+    }
+    if (node.role() == Role.EDGE) {
+      flags.put("data-directory", context.getDataDirectory());
+      flags.put("dns-listen", node.formatAddress("dns"));
+      flags.put("store-listen", node.formatAddress("store"));
+      flags.put(node.relay() ? "parents" : "peers", rootAddresses);
+      long cacheMegabytes = Math.clamp(context.computeMemoryShareMegabytes() / 8, 16, 4096);
+      flags.put("cache-megabytes", context.isCompact() ? 32 : cacheMegabytes);
+      if (context.isCompact()) {
+        flags.put("dns-threads", 1);
+      }
+    } else {
+      String password = context.readSecret(Secret.DATABASE_PASSWORD);
+      flags.putAll("database-url", layout.listDatabaseUrls(password, authority));
+      flags.put("store-addresses", rootAddresses);
+    }
+    if (node.role() == Role.API) {
+      flags.put("listen", node.formatAddress("client"));
+      flags.put("dns-update-listen", node.formatAddress("dns-update"));
+      flags.put("data-directory", context.getDataDirectory());
+    }
+    context.findSettings().forEach((flag, value) -> flags.replaceValues(flag, List.of(value)));
+    return flags;
+  }
+}

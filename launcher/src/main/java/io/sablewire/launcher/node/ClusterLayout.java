@@ -1,0 +1,137 @@
+package io.sablewire.launcher.node;
+
+import static java.util.stream.Collectors.joining;
+
+import io.sablewire.runtime.UsageException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.Uuid;
+
+/**
+ * Every node of a cluster, with its address. Each node's configuration is derived from this.
+ *
+ * @param small whether nodes get the least memory that works, for tests and trials
+ * @param tls whether all traffic uses TLS
+ */
+public record ClusterLayout(
+    String clusterId,
+    int basePort,
+    boolean small,
+    boolean tls,
+    NodeSettings overrides,
+    List<NodeSpec> nodes) {
+  public static final String FILE_NAME = "layout.json";
+  public static final int PORT_COUNT = 1000;
+  public static final String LOOPBACK_HOST = "127.0.0.1";
+
+  public static ClusterLayout createEmpty(int basePort, boolean small, boolean tls) {
+    if (basePort < 1024 || basePort + PORT_COUNT > 65536) {
+      throw new UsageException("--base-port=%d must be between 1024 and 64536", basePort);
+    }
+    return new ClusterLayout(
+        Uuid.randomUuid().toString(), basePort, small, tls, NodeSettings.NONE, List.of());
+  }
+
+  public static ClusterLayout read(Path clusterDirectory) {
+    Path file = clusterDirectory.resolve(FILE_NAME);
+    if (!Files.exists(file)) {
+      throw new UsageException("%s holds no cluster: %s is missing", clusterDirectory, FILE_NAME);
+    }
+    return JsonFiles.read(file, ClusterLayout.class);
+  }
+
+  /** Adds a node on {@code fixedPorts} and, for its other ports, the host's next unused ones. */
+  public ClusterLayout addNode(
+      Role role, String host, int shard, boolean relay, Map<String, Integer> fixedPorts) {
+    Set<Integer> usedPorts =
+        nodes.stream()
+            .filter(node -> node.host().equals(host))
+            .flatMap(node -> node.ports().values().stream())
+            .collect(Collectors.toSet());
+    Map<String, Integer> ports = new LinkedHashMap<>();
+    for (String portName : role.getPortNames()) {
+      int port =
+          fixedPorts.getOrDefault(
+              portName,
+              IntStream.range(basePort, basePort + PORT_COUNT)
+                  .filter(
+                      unused -> !usedPorts.contains(unused) && !fixedPorts.containsValue(unused))
+                  .findFirst()
+                  .orElseThrow(
+                      () -> new UsageException("host=%s needs over %d ports", host, PORT_COUNT)));
+      if (!usedPorts.add(port)) {
+        throw new UsageException("port=%d is used twice on host=%s", port, host);
+      }
+      ports.put(portName, port);
+    }
+    List<NodeSpec> allNodes = new ArrayList<>(nodes);
+    allNodes.add(new NodeSpec(role, findNodes(role).size() + 1, host, ports, shard, relay));
+    return new ClusterLayout(clusterId, basePort, small, tls, overrides, allNodes);
+  }
+
+  public ClusterLayout addOverrides(NodeSettings later) {
+    return new ClusterLayout(clusterId, basePort, small, tls, overrides.append(later), nodes);
+  }
+
+  public List<NodeSpec> findNodes(Role role) {
+    return nodes.stream().filter(node -> node.role() == role).toList();
+  }
+
+  public NodeSpec findNode(String name) {
+    return nodes.stream()
+        .filter(node -> node.name().equals(name))
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new UsageException(
+                    "Unknown node=%s; expected one of %s",
+                    name, nodes.stream().map(NodeSpec::name).toList()));
+  }
+
+  public List<NodeSpec> findShardNodes(int shard) {
+    return findNodes(Role.DATABASE).stream().filter(node -> node.shard() == shard).toList();
+  }
+
+  public int countShards() {
+    return findNodes(Role.DATABASE).stream().mapToInt(node -> node.shard() + 1).max().orElse(0);
+  }
+
+  public List<String> listRootStoreAddresses() {
+    return findNodes(Role.EDGE).stream()
+        .filter(node -> !node.relay())
+        .map(node -> node.formatAddress("store"))
+        .toList();
+  }
+
+  public String formatKafkaBootstrap() {
+    return joinAddresses(findNodes(Role.LOG), "client");
+  }
+
+  public String formatUrl(NodeSpec node, String portName) {
+    return (tls ? "https://" : "http://") + node.formatAddress(portName);
+  }
+
+  /** Returns one libpq URL per shard. {@code authority} is the CA file, used with TLS. */
+  public List<String> listDatabaseUrls(String password, Path authority) {
+    return IntStream.range(0, countShards())
+        .mapToObj(
+            shard ->
+                "postgresql://sablewire:%s@%s/sablewire?target_session_attrs=read-write%s"
+                    .formatted(
+                        password,
+                        joinAddresses(findShardNodes(shard), "client"),
+                        tls ? "&sslmode=verify-full&sslrootcert=" + authority : ""))
+        .toList();
+  }
+
+  static String joinAddresses(List<NodeSpec> nodes, String portName) {
+    return nodes.stream().map(node -> node.formatAddress(portName)).collect(joining(","));
+  }
+}

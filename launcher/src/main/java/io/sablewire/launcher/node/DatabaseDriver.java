@@ -1,0 +1,178 @@
+package io.sablewire.launcher.node;
+
+import static java.util.stream.Collectors.joining;
+
+import io.sablewire.runtime.UsageException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Properties;
+import java.util.stream.Stream;
+
+/** Runs a PostgreSQL server: directly if it is alone in its shard, otherwise under Patroni. */
+public record DatabaseDriver(NodeContext context) implements RoleDriver {
+  static final String USER = "sablewire";
+
+  @Override
+  public List<String> prepareCommand(boolean isBootstrap) throws Exception {
+    List<NodeSpec> members = context.layout().findShardNodes(context.node().shard());
+    boolean isManaged = members.size() > 1;
+    Path dataDirectory = Files.createDirectories(context.getDataDirectory());
+    Files.setPosixFilePermissions(dataDirectory, PosixFilePermissions.fromString("rwx------"));
+    if (context.layout().tls()) {
+      // PostgreSQL refuses a key that others can read, and copying may have changed the mode.
+      Files.setPosixFilePermissions(
+          context.resolveFile(NodeContext.IDENTITY_FILE),
+          PosixFilePermissions.fromString("rw-------"));
+    }
+    if (!hasData() && isBootstrap && members.getFirst().equals(context.node())) {
+      initializeData(members);
+    } else if (!hasData() && !isManaged) {
+      throw new UsageException(
+          "%s is empty and has no standby: restore a backup, or use --bootstrap for a new cluster",
+          dataDirectory);
+    }
+    // The previous process has ended, and after a restart its pid may belong to another one.
+    Files.deleteIfExists(dataDirectory.resolve("postmaster.pid"));
+    List<String> command =
+        isManaged ? new PatroniConfig(context).prepareCommand(hasData()) : preparePlainCommand();
+    List<Path> readPaths = isManaged ? List.of(Installation.findFailoverTools()) : List.of();
+    return Commands.concatenate(
+        DatabaseUser.prepareCommandPrefix(context.getDirectory(), readPaths), command);
+  }
+
+  @Override
+  public boolean isReady() {
+    return isAlone()
+        ? isPrimary()
+        : queryBoolean(
+            "SELECT EXISTS (SELECT FROM pg_stat_activity WHERE application_name = 'guard-caught-up')");
+  }
+
+  /**
+   * To PostgreSQL, TERM means "wait for all clients to disconnect". Patroni ignores INT if it
+   * inherited that disposition, as from a background job of a script.
+   */
+  @Override
+  public String getStopSignal() {
+    return isAlone() ? "INT" : "TERM";
+  }
+
+  private boolean isAlone() {
+    return context.layout().findShardNodes(context.node().shard()).size() == 1;
+  }
+
+  /** PostgreSQL survives if Patroni and the guard are both killed. */
+  @Override
+  public void killOrphans() {
+    if (isAlone() || NodeContext.isListening(context.node(), "manager")) {
+      return;
+    }
+    String commandLine = "/postgres -D " + context.getDataDirectory() + " ";
+    ProcessHandle.allProcesses()
+        .filter(process -> process.info().commandLine().orElse("").contains(commandLine))
+        .flatMap(postmaster -> Stream.concat(Stream.of(postmaster), postmaster.children()))
+        .toList()
+        .forEach(ProcessHandle::destroyForcibly);
+  }
+
+  public boolean isPrimary() {
+    return queryBoolean("SELECT NOT pg_is_in_recovery()");
+  }
+
+  private boolean hasData() {
+    return Files.exists(context.getDataDirectory().resolve("PG_VERSION"));
+  }
+
+  private void initializeData(List<NodeSpec> members) throws IOException, InterruptedException {
+    // Initialized elsewhere and renamed, so that an interruption leaves no partial data directory.
+    Path newDirectory = context.resolveFile("data.new");
+    PrivateFiles.deleteRecursively(newDirectory);
+    List<String> prefix = DatabaseUser.prepareCommandPrefix(context.getDirectory(), List.of());
+    Commands.run(
+        Commands.concatenate(
+            prefix,
+            List.of(
+                Installation.findPostgresProgram("initdb"),
+                "--pgdata=" + newDirectory,
+                "--username=" + USER,
+                "--pwfile=" + Secret.DATABASE_PASSWORD.resolveFile(context.getDirectory()),
+                "--auth=scram-sha-256",
+                "--encoding=UTF8",
+                "--locale=C",
+                // Commits wait while a new segment is filled with zeros: 35 ms for the default of
+                // 16 MiB (journal/zone-file-import.md).
+                "--wal-segsize=2",
+                "--data-checksums")),
+        "");
+    String postgres = Installation.findPostgresProgram("postgres");
+    Commands.run(
+        Commands.concatenate(
+            prefix,
+            List.of(
+                postgres,
+                "--single",
+                "-D",
+                newDirectory.toString(),
+                "--exit_on_error=on",
+                "postgres")),
+        "CREATE DATABASE sablewire STRATEGY file_copy\n");
+    if (members.size() > 1) {
+      // This file overrides Patroni's, and every standby inherits it: no primary ever lacks it.
+      Files.writeString(
+          newDirectory.resolve("postgresql.auto.conf"),
+          members.stream()
+              .map(member -> '"' + member.name() + '"')
+              .collect(joining(",", "synchronous_standby_names = 'ANY 1 (", ")'\n")),
+          StandardOpenOption.APPEND,
+          StandardOpenOption.SYNC);
+      PrivateFiles.write(context.resolveFile(PatroniConfig.FORCE_PROMOTION_FILE), "");
+    }
+    PrivateFiles.deleteRecursively(context.getDataDirectory());
+    Files.move(newDirectory, context.getDataDirectory());
+  }
+
+  private List<String> preparePlainCommand() throws IOException {
+    Path rulesFile =
+        PrivateFiles.write(
+            context.resolveFile("pg_hba.conf"),
+            String.join("\n", PostgresParameters.createAuthenticationRules(context)) + "\n");
+    List<String> command = new ArrayList<>();
+    command.add(Installation.findPostgresProgram("postgres"));
+    command.addAll(List.of("-D", context.getDataDirectory().toString()));
+    command.add("--listen_addresses=" + context.node().host());
+    command.add("--port=" + context.node().findPort("client"));
+    command.add("--hba_file=" + rulesFile);
+    PostgresParameters.createParameters(context)
+        .forEach((name, value) -> command.add("--" + name + "=" + value));
+    return command;
+  }
+
+  private boolean queryBoolean(String query) {
+    Properties properties = new Properties();
+    properties.put("user", USER);
+    properties.put("password", context.readSecret(Secret.DATABASE_PASSWORD));
+    String timeoutSeconds = String.valueOf(context.computeProbeTimeout().toSeconds());
+    properties.put("connectTimeout", timeoutSeconds);
+    properties.put("socketTimeout", timeoutSeconds);
+    properties.put("sslmode", context.layout().tls() ? "verify-full" : "disable");
+    properties.put("sslrootcert", context.resolveFile(NodeContext.AUTHORITY_FILE).toString());
+    String url = "jdbc:postgresql://" + context.node().formatAddress("client") + "/sablewire";
+    try (Connection connection = DriverManager.getConnection(url, properties);
+        Statement statement = connection.createStatement();
+        ResultSet result = statement.executeQuery(query)) {
+      return result.next() && result.getBoolean(1);
+    } catch (SQLException e) {
+      return false;
+    }
+  }
+}

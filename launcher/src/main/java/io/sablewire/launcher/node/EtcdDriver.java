@@ -1,0 +1,164 @@
+package io.sablewire.launcher.node;
+
+import static java.util.stream.Collectors.joining;
+
+import com.google.common.net.HostAndPort;
+import io.sablewire.runtime.UsageException;
+import io.vertx.core.json.JsonArray;
+import io.vertx.core.json.JsonObject;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Runs an etcd member, which holds Patroni's leader locks. */
+record EtcdDriver(NodeContext context) implements RoleDriver {
+  private static final Duration REJOIN_TIMEOUT = Duration.ofSeconds(30);
+
+  @Override
+  public List<String> prepareCommand(boolean isBootstrap) throws Exception {
+    if (!isBootstrap) {
+      rejoinIfPeersHaveQuorum();
+    }
+    ClusterLayout layout = context.layout();
+    int factor = context.computeTimeoutFactor();
+    List<String> command = new ArrayList<>();
+    // Idle threads of the Go scheduler spin after each wake-up, and etcd has almost no load.
+    command.addAll(List.of("env", "GOMAXPROCS=1"));
+    command.add(Installation.findFailoverTools().resolve("usr/bin/etcd").toString());
+    command.add("--name=" + context.node().name());
+    command.add("--data-dir=" + context.getDataDirectory());
+    command.add("--listen-client-urls=" + formatListenUrl("client"));
+    command.add("--listen-peer-urls=" + formatListenUrl("peer"));
+    command.add("--advertise-client-urls=" + layout.formatUrl(context.node(), "client"));
+    command.add("--initial-advertise-peer-urls=" + layout.formatUrl(context.node(), "peer"));
+    command.add(
+        layout.findNodes(Role.COORDINATOR).stream()
+            .map(member -> member.name() + "=" + layout.formatUrl(member, "peer"))
+            .collect(joining(",", "--initial-cluster=", "")));
+    command.add("--initial-cluster-token=" + layout.clusterId());
+    command.add("--initial-cluster-state=" + (isBootstrap ? "new" : "existing"));
+    command.add("--heartbeat-interval=" + 50 * factor);
+    command.add("--election-timeout=" + 500 * factor);
+    command.addAll(List.of("--pre-vote", "--enable-v2", "--auto-compaction-retention=10m"));
+    command.addAll(List.of("--logger=zap", "--log-level=error"));
+    if (layout.tls()) {
+      for (String prefix : List.of("--", "--peer-")) {
+        command.add(prefix + "client-cert-auth");
+        command.add(prefix + "cert-file=" + resolveTlsFile(context, NodeContext.IDENTITY_FILE));
+        command.add(prefix + "key-file=" + resolveTlsFile(context, NodeContext.IDENTITY_FILE));
+        command.add(
+            prefix + "trusted-ca-file=" + resolveTlsFile(context, NodeContext.AUTHORITY_FILE));
+      }
+    }
+    context.findSettings().forEach((flag, value) -> command.add("--" + flag + "=" + value));
+    return command;
+  }
+
+  @Override
+  public boolean isReady() throws InterruptedException {
+    try (HttpClient client = createClient()) {
+      return isHealthy(client, context.node());
+    }
+  }
+
+  static Path resolveTlsFile(NodeContext context, String name) {
+    return context.resolveFile(NodeContext.COORDINATOR_PREFIX + name);
+  }
+
+  /** Replaces this member with a new one, because its disk may be empty or an old copy. */
+  private void rejoinIfPeersHaveQuorum() throws IOException, InterruptedException {
+    List<NodeSpec> peers = new ArrayList<>(context.layout().findNodes(Role.COORDINATOR));
+    peers.remove(context.node());
+    Instant deadline = Instant.now().plus(REJOIN_TIMEOUT);
+    try (HttpClient client = createClient()) {
+      while (true) {
+        String failure = "the other members have no quorum";
+        try {
+          if (peers.size() >= 2 && areAllHealthy(client, peers)) {
+            replaceMember(client, peers.getFirst());
+            return;
+          }
+          if (Files.exists(context.getDataDirectory().resolve("member"))) {
+            return;
+          }
+        } catch (IOException e) {
+          failure = e.toString();
+        }
+        if (Instant.now().isAfter(deadline)) {
+          throw new UsageException("Cannot rejoin node=%s: %s", context.node().name(), failure);
+        }
+        Thread.sleep(250);
+      }
+    }
+  }
+
+  private void replaceMember(HttpClient client, NodeSpec peer)
+      throws IOException, InterruptedException {
+    JsonArray peerUrls = JsonArray.of(context.layout().formatUrl(context.node(), "peer"));
+    JsonArray members =
+        callMemberApi(client, peer, "list", JsonObject.of()).getJsonArray("members");
+    for (int index = 0; index < members.size(); index++) {
+      JsonObject member = members.getJsonObject(index);
+      if (peerUrls.equals(member.getJsonArray("peerURLs"))) {
+        callMemberApi(client, peer, "remove", JsonObject.of("ID", member.getString("ID")));
+      }
+    }
+    PrivateFiles.deleteRecursively(context.getDataDirectory());
+    callMemberApi(client, peer, "add", JsonObject.of("peerURLs", peerUrls));
+  }
+
+  private JsonObject callMemberApi(HttpClient client, NodeSpec peer, String method, JsonObject body)
+      throws IOException, InterruptedException {
+    URI uri =
+        URI.create(context.layout().formatUrl(peer, "client") + "/v3/cluster/member/" + method);
+    HttpResponse<String> response =
+        client.send(
+            HttpRequest.newBuilder(uri)
+                .timeout(context.computeProbeTimeout())
+                .POST(HttpRequest.BodyPublishers.ofString(body.encode()))
+                .build(),
+            HttpResponse.BodyHandlers.ofString());
+    if (response.statusCode() != 200) {
+      throw new IOException(uri + " replied " + response.body());
+    }
+    return new JsonObject(response.body());
+  }
+
+  private boolean areAllHealthy(HttpClient client, List<NodeSpec> members)
+      throws InterruptedException {
+    for (NodeSpec member : members) {
+      if (!isHealthy(client, member)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private boolean isHealthy(HttpClient client, NodeSpec member) throws InterruptedException {
+    return context.isHttpOk(client, context.layout().formatUrl(member, "client") + "/health");
+  }
+
+  private HttpClient createClient() {
+    return TlsClients.createHttpClientBuilder(
+            context.layout().tls() ? resolveTlsFile(context, NodeContext.AUTHORITY_FILE) : null,
+            resolveTlsFile(context, NodeContext.IDENTITY_FILE))
+        .connectTimeout(context.computeProbeTimeout())
+        .build();
+  }
+
+  /** etcd binds only to IP addresses. */
+  private String formatListenUrl(String portName) throws IOException {
+    String address = InetAddress.getByName(context.node().host()).getHostAddress();
+    return (context.layout().tls() ? "https://" : "http://")
+        + HostAndPort.fromParts(address, context.node().findPort(portName));
+  }
+}

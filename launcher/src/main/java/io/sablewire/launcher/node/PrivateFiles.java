@@ -1,0 +1,58 @@
+package io.sablewire.launcher.node;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import com.google.common.util.concurrent.Striped;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.locks.Lock;
+
+/** File operations for a cluster directory, which holds secrets and has concurrent users. */
+public final class PrivateFiles {
+  // A file lock belongs to the process, so threads need a lock of their own.
+  private static final Striped<Lock> THREAD_LOCKS = Striped.lazyWeakLock(1 << 20);
+
+  private PrivateFiles() {}
+
+  /** Replaces {@code file} atomically and durably, with mode 0600, and returns it. */
+  public static Path write(Path file, String content) throws IOException {
+    Path directory = Files.createDirectories(file.toAbsolutePath().resolveSibling(""));
+    Path temporaryFile = Files.createTempFile(directory, ".write", null);
+    Files.writeString(temporaryFile, content, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
+    return Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  /** Writes {@code key = value} lines, which Kafka and Sablewire nodes both read. */
+  public static Path writeProperties(Path file, Iterable<? extends Map.Entry<String, ?>> entries)
+      throws IOException {
+    StringBuilder text =
+        new StringBuilder("# Generated from layout.json; edits are overwritten.\n");
+    entries.forEach(entry -> text.append(entry.getKey() + " = " + entry.getValue() + "\n"));
+    return write(file, text.toString());
+  }
+
+  public static void deleteRecursively(Path path) throws IOException {
+    if (Files.exists(path)) {
+      MoreFiles.deleteRecursively(path, RecursiveDeleteOption.ALLOW_INSECURE);
+    }
+  }
+
+  /** Runs {@code action} while no other thread or process holds {@code lockFile}. */
+  public static <T> T callWithLock(Path lockFile, Callable<T> action) throws Exception {
+    Lock threadLock = THREAD_LOCKS.get(lockFile);
+    threadLock.lockInterruptibly();
+    try (FileChannel channel =
+        FileChannel.open(lockFile, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+      channel.lock();
+      return action.call();
+    } finally {
+      threadLock.unlock();
+    }
+  }
+}

@@ -1,0 +1,98 @@
+package io.sablewire.launcher.deploy;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sablewire.launcher.local.ClusterFile;
+import io.sablewire.launcher.node.ClusterLayout;
+import io.sablewire.launcher.node.NodeProcess;
+import io.sablewire.runtime.UsageException;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine;
+
+class GenerateCommandTest {
+  private static final String HOSTS =
+      "database a\nlog a\napi a\nbuilder a\nedge a\ncoordinator b\n";
+
+  @TempDir Path output;
+
+  @Test
+  void assignsNodeWithoutCredentialsToItsHost() throws IOException {
+    assertThat(runGenerate(HOSTS, "--allow-insecure")).isZero();
+
+    HostNodes nodes = CommandLine.populateCommand(new HostNodes(), "--dir=" + output + "/hosts/b");
+    assertThat(nodes.openNodes().processes())
+        .map(NodeProcess::getName)
+        .containsExactly("coordinator-1");
+  }
+
+  @Test
+  void keepsIdentityAndCredentialsWhenNodesAreAdded() throws IOException {
+    runGenerate(HOSTS, "--small");
+    String clusterId = ClusterLayout.read(output).clusterId();
+    String token = ClusterFile.read(output).clusterToken();
+    Path authority = output.resolve("hosts/a/nodes/edge-1/ca.pem");
+    String certificate = Files.readString(authority);
+
+    assertThat(runGenerate(HOSTS + "relay c\n", "--small")).isZero();
+
+    assertThat(ClusterLayout.read(output).clusterId()).isEqualTo(clusterId);
+    assertThat(output.resolve("hosts/c/nodes/edge-2/cluster-token")).hasContent(token);
+    assertThat(output.resolve("hosts/c/nodes/edge-2/ca.pem")).hasContent(certificate);
+  }
+
+  @Test
+  void copiesOperatorTokenToNoHost() throws IOException {
+    runGenerate(HOSTS + "relay c\n", "--small");
+    String token = ClusterFile.read(output).operatorToken();
+
+    try (Stream<Path> paths = Files.walk(output.resolve("hosts"))) {
+      assertThat(paths.filter(Files::isRegularFile))
+          .isNotEmpty()
+          .allSatisfy(file -> assertThat(file).content().doesNotContain(token));
+    }
+  }
+
+  @Test
+  void certifiesLoopbackHostAsLocalhostForPatroni() throws Exception {
+    runGenerate(HOSTS.replace(" a\n", " 127.0.0.1\n"), "--small");
+
+    String pem = Files.readString(output.resolve("hosts/127.0.0.1/nodes/database-1/identity.pem"));
+    byte[] encoded = pem.substring(pem.indexOf("-----BEGIN CERTIFICATE")).getBytes(UTF_8);
+    X509Certificate certificate =
+        (X509Certificate)
+            CertificateFactory.getInstance("X.509")
+                .generateCertificate(new ByteArrayInputStream(encoded));
+    assertThat(certificate.getSubjectAlternativeNames())
+        .map(name -> name.get(1).toString())
+        .containsExactly("127.0.0.1", "localhost");
+  }
+
+  @Test
+  void refusesToMoveStatefulServers() throws IOException {
+    runGenerate(HOSTS, "--small");
+
+    assertThat(runGenerate(HOSTS.replace("log a", "log c"), "--small")).isEqualTo(2);
+    assertThat(ClusterLayout.read(output).findNode("log-1").host()).isEqualTo("a");
+  }
+
+  private int runGenerate(String hosts, String flag) throws IOException {
+    Path hostsFile = Files.writeString(output.resolve("hosts.txt"), hosts);
+    return new CommandLine(new GenerateCommand())
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .setExecutionExceptionHandler(
+            (exception, _, _) -> {
+              assertThat(exception).isInstanceOf(UsageException.class);
+              return CommandLine.ExitCode.USAGE;
+            })
+        .execute("--hosts=" + hostsFile, "--output=" + output, flag);
+  }
+}
