@@ -10,6 +10,7 @@ import io.sablewire.core.plan.BuildScope;
 import io.sablewire.core.queue.WorkQueue;
 import io.sablewire.core.store.DomainState;
 import io.sablewire.runtime.KafkaTopics;
+import io.sablewire.zonedb.ZoneDatabase;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,13 +26,15 @@ import java.util.stream.IntStream;
  * Routes work to the queue of its shard, and knows which partitions this builder owns. Thread-safe.
  */
 public final class BuildScheduler {
+  private final ZoneDatabase database;
   private final List<ShardQueue> queues;
   private volatile Set<Integer> ownedPartitions = Set.of();
 
   /** An event on its own partition of the change log. */
   record Event(Change change, int partition, long offset) {}
 
-  BuildScheduler(List<ShardQueue> queues) {
+  BuildScheduler(ZoneDatabase database, List<ShardQueue> queues) {
+    this.database = database;
     this.queues = queues;
   }
 
@@ -126,7 +129,7 @@ public final class BuildScheduler {
   }
 
   private ShardQueue getQueue(DnsName domain) {
-    return queues.get(Partitions.getIndex(domain, queues.size()));
+    return queues.get(database.getShard(domain).getIndex());
   }
 
   /** Called by the consumer thread alone, as is {@link #removePartitions}. */

@@ -62,7 +62,7 @@ public final class BuilderCommand implements Callable<Integer> {
                     new ShardQueue(
                         new WorkQueue(options.getPlanner(), options.getLimits(), System::nanoTime)))
             .toList();
-    BuildScheduler scheduler = new BuildScheduler(queues);
+    BuildScheduler scheduler = new BuildScheduler(database, queues);
     metrics.registerGauge(
         "sablewire_builder_queued_domains",
         "Domains with unfinished work.",

@@ -3,16 +3,20 @@ package io.sablewire.zonedb;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.sablewire.core.model.DnsName;
+import io.sablewire.core.model.PartitionMap;
 import io.sablewire.core.model.Partitions;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** All shards of the database. Call {@link #migrateSchema} or {@link #awaitSchema} before use. */
 public final class ZoneDatabase implements AutoCloseable {
   private final List<Shard> shards;
+  private final PartitionMap partitionMap;
 
   private ZoneDatabase(List<Shard> shards) {
     this.shards = shards;
+    partitionMap = PartitionMap.createInitial(shards.size());
   }
 
   /** Starts to connect to one libpq URL for each shard, without waiting. */
@@ -41,8 +45,30 @@ public final class ZoneDatabase implements AutoCloseable {
     new Schema(shards).awaitMigration();
   }
 
+  /** Returns the shards that are known now, in index order. Shards are never removed. */
   public List<Shard> getShards() {
     return shards;
+  }
+
+  /** Returns the latest map that this node knows. It may be stale. */
+  public PartitionMap getPartitionMap() {
+    return partitionMap;
+  }
+
+  /**
+   * Calls {@code listener} for each shard in index order: now for the known ones, and for an added
+   * one before any partition maps to it. It must not block.
+   */
+  public void addShardListener(Consumer<Shard> listener) {
+    shards.forEach(listener);
+  }
+
+  /**
+   * Calls {@code listener} with the current map, and with each later one once {@link #getShard}
+   * follows it. Calls do not overlap, and must not block.
+   */
+  public void addMapListener(Consumer<PartitionMap> listener) {
+    listener.accept(partitionMap);
   }
 
   public Shard getShard(DnsName domain) {
@@ -54,7 +80,7 @@ public final class ZoneDatabase implements AutoCloseable {
   }
 
   public Shard getShardOfPartition(int logicalPartition) {
-    return shards.get(logicalPartition % shards.size());
+    return shards.get(partitionMap.getShardIndex(logicalPartition));
   }
 
   @Override

@@ -8,7 +8,6 @@ import io.sablewire.changelog.ChangePublisher;
 import io.sablewire.changelog.EventCodec;
 import io.sablewire.core.model.Change;
 import io.sablewire.core.model.DnsName;
-import io.sablewire.core.model.Partitions;
 import io.sablewire.runtime.Node;
 import io.sablewire.zonedb.HintChannel;
 import io.sablewire.zonedb.HintChannel.Hint;
@@ -21,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,16 +38,19 @@ final class HintSender {
 
   private record Commit(Instant time, Change change) {}
 
-  private final List<BlockingQueue<Commit>> queues = new ArrayList<>();
+  private final List<BlockingQueue<Commit>> queues = new CopyOnWriteArrayList<>();
+  private final ZoneDatabase database;
   private final RateLimiter rateLimiter;
 
   HintSender(Node node, ZoneDatabase database, int hintsPerSecond) {
     rateLimiter = RateLimiter.create(hintsPerSecond);
-    for (Shard shard : database.getShards()) {
-      BlockingQueue<Commit> queue = new ArrayBlockingQueue<>(MAX_QUEUED_HINTS);
-      queues.add(queue);
-      node.startThread("hint-" + shard.getIndex(), () -> sendHints(shard, queue));
-    }
+    this.database = database;
+    database.addShardListener(
+        shard -> {
+          BlockingQueue<Commit> queue = new ArrayBlockingQueue<>(MAX_QUEUED_HINTS);
+          queues.add(queue);
+          node.startThread("hint-" + shard.getIndex(), () -> sendHints(shard, queue));
+        });
   }
 
   /** Returns a publisher that sends hints, then publishes to {@code log}. */
@@ -61,7 +64,7 @@ final class HintSender {
             && rateLimiter.tryAcquire()) {
           boolean _ =
               queues
-                  .get(Partitions.getIndex(change.domain(), queues.size()))
+                  .get(database.getShard(change.domain()).getIndex())
                   .offer(new Commit(Instant.now(), change));
         }
       }

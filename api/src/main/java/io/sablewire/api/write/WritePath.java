@@ -7,7 +7,6 @@ import io.sablewire.changelog.KafkaOffsetReader;
 import io.sablewire.core.build.StoreReader;
 import io.sablewire.runtime.KafkaOptions;
 import io.sablewire.runtime.Node;
-import io.sablewire.zonedb.Shard;
 import io.sablewire.zonedb.ZoneDatabase;
 
 /** Starts the write path of an API node. */
@@ -22,11 +21,11 @@ public final class WritePath {
     KafkaOffsetReader offsets = node.closeOnShutdown(new KafkaOffsetReader(kafka));
     OutboxMetrics metrics = new OutboxMetrics(node.getMetrics());
     OutboxReconciler.Delays delays = new OutboxReconciler.Delays(options.changeRetention);
-    for (Shard shard : database.getShards()) {
-      node.startThread(
-          "outbox-" + shard.getIndex(),
-          new OutboxReconciler(shard, store, log, offsets, metrics, delays)::run);
-    }
+    database.addShardListener(
+        shard ->
+            node.startThread(
+                "outbox-" + shard.getIndex(),
+                new OutboxReconciler(shard, store, log, offsets, metrics, delays)::run));
     return node.closeOnShutdown(
         new GroupCommitWriter(
             database,

@@ -16,7 +16,6 @@ import io.sablewire.core.model.DnsName;
 import io.sablewire.core.model.NameRecords;
 import io.sablewire.core.model.Zone;
 import io.sablewire.runtime.Node;
-import io.sablewire.zonedb.Shard;
 import io.sablewire.zonedb.ZoneDatabase;
 import io.sablewire.zonedb.bulk.GenerationCleaner;
 import io.sablewire.zonedb.query.ZoneQueries;
@@ -82,10 +81,11 @@ public final class ZoneFileRoutes implements RouteGroup {
         .help("Disk space that running zone file imports and exports use")
         .callback(callback -> callback.call((double) space.getUsedBytes()))
         .register(node.getMetrics());
-    for (Shard shard : database.getShards()) {
-      GenerationCleaner cleaner = new GenerationCleaner(shard, GenerationCleaner.IMPORT_EXPIRY);
-      node.startThread("generation-cleaner-" + shard.getIndex(), cleaner::runCleanup);
-    }
+    database.addShardListener(
+        shard -> {
+          GenerationCleaner cleaner = new GenerationCleaner(shard, GenerationCleaner.IMPORT_EXPIRY);
+          node.startThread("generation-cleaner-" + shard.getIndex(), cleaner::runCleanup);
+        });
     return new ZoneFileRoutes(
         database, node.closeOnShutdown(new ZoneImporter(database, writer, space, options)), space);
   }

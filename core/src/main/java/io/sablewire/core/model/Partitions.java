@@ -17,7 +17,7 @@ public final class Partitions {
     return (int) (zoneId & (COUNT - 1));
   }
 
-  /** Returns the index of the domain's change-log partition or shard, out of {@code count}. */
+  /** Returns the index of the domain's change-log partition, out of {@code count}. */
   public static int getIndex(DnsName domain, int count) {
     return getPartition(domain) % count;
   }
