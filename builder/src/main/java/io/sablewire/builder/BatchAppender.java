@@ -7,7 +7,6 @@ import io.sablewire.runtime.Node;
 import io.sablewire.store.EdgeLogWriter;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -48,8 +47,9 @@ final class BatchAppender {
     int permits = (int) Math.min(sizeBytes, MAX_UNCONFIRMED_BYTES);
     unconfirmedBytes.acquire(permits);
     long startNanos = System.nanoTime();
-    CompletableFuture.completedFuture(batches)
-        .thenCompose(log::append)
+    // BatchBuilder emits only batches that the log accepts, so a refusal is a bug and must
+    // propagate.
+    log.append(batches)
         .thenCompose(
             position -> {
               long appendedNanos = metrics.edgeLogStage.recordSince(startNanos);

@@ -110,7 +110,7 @@ public final class BuilderCommand implements Callable<Integer> {
                 node.startThread(
                     "hint-" + shard.getIndex(), new HintListener(shard, scheduler, metrics)));
     sweeps.startThreads(node);
-    Auditor.startThreads(node, database, client, scheduler, metrics, auditOptions);
+    Auditor.startThreads(node, database, client, log, scheduler, metrics, auditOptions);
     node.startThread(
         "open-work", new OpenWorkPoller(client, log, scheduler, sweeps::scheduleSweeps, metrics));
     new WarmUp(kafkaOptions, name, database, pools.getFirst(), log).runRounds();

@@ -101,6 +101,7 @@ final class BuilderOptions {
         maxBatchNames,
         sweepRangeRows,
         BuildLimits.DEFAULT.maxReadBytes(),
+        BuildLimits.DEFAULT.maxBatchBytes(),
         BuildLimits.DEFAULT.maxPointDeletes());
   }
 

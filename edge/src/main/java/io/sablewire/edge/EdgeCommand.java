@@ -66,6 +66,7 @@ public final class EdgeCommand implements Callable<Integer> {
     EdgeStore store = node.closeOnShutdown(new EdgeStore(directory.resolve("replica"), settings));
     FrameCache frames = node.closeOnShutdown(new FrameCache(directory.resolve("frames"), settings));
     node.addReadinessCheck("caught_up", store::isReady);
+    node.addReadinessCheck("store_filled", store::isFilled);
     new DomainRoutes(store).registerRoutes(node);
     DnsResponder responder = new DnsResponder(store, node.getMetrics());
     startDnsServer(node, responder);

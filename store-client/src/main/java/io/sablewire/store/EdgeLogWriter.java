@@ -144,7 +144,7 @@ public final class EdgeLogWriter implements AutoCloseable {
    *
    * @return a position at which every batch has been accepted or rejected. After a failure, any of
    *     them may still be appended. Callbacks run on the producer's thread and must not block.
-   * @throws IllegalArgumentException if a batch exceeds {@link Frames#MAX_BATCH_BYTES}
+   * @throws IllegalArgumentException if a batch exceeds {@link EdgeBatch.MAX_BYTES}
    */
   public CompletableFuture<Long> append(List<EdgeBatch> batches) {
     if (batches.isEmpty()) {
@@ -165,7 +165,10 @@ public final class EdgeLogWriter implements AutoCloseable {
   /** Returns a position at or after every record that was committed before this call. */
   public CompletableFuture<Long> appendBarrier() {
     return appendControlRecord(
-        LogRecord.newBuilder().setNonce(ThreadLocalRandom.current().nextLong()).build());
+        LogRecord.newBuilder()
+            .setNonce(ThreadLocalRandom.current().nextLong())
+            .setBeginsFill(true)
+            .build());
   }
 
   /** Appends a small record that holds no batches. */
@@ -178,11 +181,11 @@ public final class EdgeLogWriter implements AutoCloseable {
   private static List<Entry> encodeBatch(EdgeBatch batch) {
     byte[] payload = StoreCodec.encodeRecord(batch);
     checkArgument(
-        payload.length <= Frames.MAX_BATCH_BYTES,
+        payload.length <= EdgeBatch.MAX_BYTES,
         "Batch of domain=%s has %s bytes, above maxBatchBytes=%s",
         batch.domain(),
         payload.length,
-        Frames.MAX_BATCH_BYTES);
+        EdgeBatch.MAX_BYTES);
     if (payload.length <= MAX_SMALL_BATCH_BYTES) {
       return List.of(Entry.ofPayload(payload, batch.domain()));
     }

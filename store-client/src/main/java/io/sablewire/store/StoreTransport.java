@@ -21,11 +21,11 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.sablewire.core.store.EdgeBatch;
 import io.sablewire.runtime.NodeOptions;
 import io.sablewire.runtime.TlsFiles;
 import io.sablewire.runtime.Token;
 import io.sablewire.runtime.UsageException;
-import io.sablewire.store.format.Frames;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -38,7 +38,7 @@ import org.jspecify.annotations.Nullable;
 /** Creates gRPC channels and servers that use the cluster token and, if configured, TLS. */
 public final class StoreTransport {
   /** Covers {@link StoreClient#MAX_VALUE_BYTES}, plus keys, states and range pages. */
-  public static final int MAX_MESSAGE_BYTES = 2 * Frames.MAX_BATCH_BYTES;
+  public static final int MAX_MESSAGE_BYTES = 2 * EdgeBatch.MAX_BYTES;
 
   private static final int CONNECT_TIMEOUT_MILLIS = 2000;
   private static final int KEEPALIVE_SECONDS = 10;

@@ -49,8 +49,8 @@ public final class TestBatches {
             9,
             10,
             Bytes.parseHex("0a"),
-            new Pass(11, Bytes.parseHex("0b")),
-            new Pass(12, Bytes.parseHex("0c")),
+            new Pass(11, Bytes.parseHex("0b"), true),
+            new Pass(12, Bytes.parseHex("0c"), false),
             13,
             build);
     DomainState state =

@@ -17,6 +17,7 @@ import io.sablewire.core.model.Zone;
 import io.sablewire.core.plan.BuildScope;
 import io.sablewire.core.store.DomainState;
 import io.sablewire.runtime.Node;
+import io.sablewire.store.EdgeLogWriter;
 import io.sablewire.store.StoreClient;
 import io.sablewire.zonedb.Shard;
 import io.sablewire.zonedb.ZoneDatabase;
@@ -85,12 +86,13 @@ public final class Auditor implements Node.Task, AuditListener {
       Node node,
       ZoneDatabase database,
       StoreClient store,
+      EdgeLogWriter log,
       BuildScheduler scheduler,
       BuilderMetrics metrics,
       AuditOptions options) {
     SnapshotSource snapshots = new SnapshotSource("audit", 2, READ_TIMEOUT);
     DatabaseScan scan = new DatabaseScan(database, snapshots, snapshots::openPreferringStandby);
-    Backfill backfill = new Backfill(scan, store, scheduler, metrics);
+    Backfill backfill = new Backfill(scan, store, new StoreFill(store, log), scheduler, metrics);
     node.getAdminRouter()
         .post("/v1/backfill")
         .handler(node.createOperatorTokenCheck())

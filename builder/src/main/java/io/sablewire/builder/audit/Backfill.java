@@ -7,18 +7,22 @@ import io.sablewire.builder.BuildScheduler;
 import io.sablewire.builder.BuilderMetrics;
 import io.sablewire.builder.sweep.SweepPacer;
 import io.sablewire.core.build.StoreReader;
+import io.sablewire.core.model.Partitions;
 import io.sablewire.core.store.DomainState;
 import io.sablewire.runtime.Node;
 import io.sablewire.store.StoreClient;
 import io.sablewire.zonedb.Shard;
 import io.sablewire.zonedb.snapshot.PostgresSnapshot.ListedDomain;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -32,11 +36,13 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Builds the owned domains that the store lacks or holds at another version, as fast as the store
- * accepts them. A pass starts on request, or when a random sample finds domains that stay absent.
+ * accepts them. A pass starts on request, while an owned partition of a new store is unfilled, or
+ * when a random sample finds domains that stay absent.
  */
 final class Backfill implements Node.Task {
   private static final Logger LOG = LoggerFactory.getLogger(Backfill.class);
   private static final Duration SAMPLE_INTERVAL = Duration.ofSeconds(2);
+  private static final Duration FILL_INTERVAL = Duration.ofMillis(200);
   private static final int SAMPLE_DOMAINS = 64;
   private static final int PAGE_DOMAINS = 2048;
 
@@ -48,13 +54,22 @@ final class Backfill implements Node.Task {
 
   private final DatabaseScan scan;
   private final StoreClient store;
+  private final StoreFill fill;
   private final BuildScheduler scheduler;
   private final SweepPacer pacer;
   private final Counter builtDomains;
   private final BlockingQueue<Boolean> requests = new ArrayBlockingQueue<>(1);
+  // The logical partitions in which the current pass has left no domain unserved.
+  private final Set<Integer> completePartitions = ConcurrentHashMap.newKeySet();
   private volatile boolean isRunning;
 
-  Backfill(DatabaseScan scan, StoreClient store, BuildScheduler scheduler, BuilderMetrics metrics) {
+  Backfill(
+      DatabaseScan scan,
+      StoreClient store,
+      StoreFill fill,
+      BuildScheduler scheduler,
+      BuilderMetrics metrics) {
+    this.fill = fill;
     this.scan = scan;
     this.store = store;
     this.scheduler = scheduler;
@@ -77,6 +92,11 @@ final class Backfill implements Node.Task {
   public void run() throws InterruptedException {
     while (true) {
       try {
+        BitSet unfilled = fill.readUnfilledPartitions();
+        if (!unfilled.isEmpty()) {
+          fillPartitions(unfilled);
+          continue;
+        }
         List<ListedDomain> absent = findAbsent(sampleDomains());
         // A new zone is absent too, but only until its event is built.
         if (requests.poll(SAMPLE_INTERVAL.toMillis(), TimeUnit.MILLISECONDS) != null
@@ -92,6 +112,20 @@ final class Backfill implements Node.Task {
       } finally {
         isRunning = false;
       }
+    }
+  }
+
+  private void fillPartitions(BitSet unfilled) throws InterruptedException {
+    if (scheduler.listOwnedLogicalPartitions().stream().noneMatch(unfilled::get)) {
+      Thread.sleep(FILL_INTERVAL);
+      return;
+    }
+    runPass();
+    List<Integer> filled = completePartitions.stream().filter(unfilled::get).toList();
+    if (filled.isEmpty()) {
+      Thread.sleep(SAMPLE_INTERVAL);
+    } else {
+      fill.markFilled(filled);
     }
   }
 
@@ -111,8 +145,14 @@ final class Backfill implements Node.Task {
 
   private List<ListedDomain> selectOwned(
       List<ListedDomain> domains, BiPredicate<ListedDomain, DomainState> filter) {
-    List<ListedDomain> owned =
-        domains.stream().filter(domain -> scheduler.isOwned(domain.name())).toList();
+    List<ListedDomain> owned = new ArrayList<>();
+    for (ListedDomain domain : domains) {
+      if (scheduler.isOwned(domain.name())) {
+        owned.add(domain);
+      } else {
+        markIncomplete(domain);
+      }
+    }
     if (owned.isEmpty()) {
       return owned;
     }
@@ -129,6 +169,8 @@ final class Backfill implements Node.Task {
   private void runPass() throws InterruptedException {
     isRunning = true;
     Set<Integer> partitions = scheduler.getOwnedPartitions();
+    completePartitions.clear();
+    completePartitions.addAll(scheduler.listOwnedLogicalPartitions());
     LOG.info("Starting a backfill of partitions={}", partitions);
     Semaphore permits = new Semaphore(MAX_QUEUED_BUILDS, true);
     // Listing a page takes three round trips, and each shard has its own workers.
@@ -161,7 +203,8 @@ final class Backfill implements Node.Task {
         selectOwned(
             page,
             (domain, state) ->
-                state.failure() == null && state.version().number() != domain.version());
+                state.failure() == null
+                    && (state.version().number() != domain.version() || isWithheld(state)));
     pacer.acquireKeys(TYPICAL_DOMAIN_KEYS * stale.size());
     permits.acquire(stale.size());
     for (ListedDomain domain : stale) {
@@ -169,10 +212,22 @@ final class Backfill implements Node.Task {
           scheduler
               .addRepair(domain.name(), Map.of())
               .whenComplete(
-                  (_, error) -> {
+                  (state, error) -> {
+                    if (error != null || isWithheld(state)) {
+                      markIncomplete(domain);
+                    }
                     builtDomains.inc(error == null ? 1 : 0);
                     permits.release();
                   });
     }
+  }
+
+  /** A failed domain is flagged, and must not keep all others from being served. */
+  private static boolean isWithheld(DomainState state) {
+    return state.withheldZoneId() != 0 && state.failure() == null;
+  }
+
+  private void markIncomplete(ListedDomain domain) {
+    completePartitions.remove(Partitions.getPartition(domain.name()));
   }
 }

@@ -12,7 +12,7 @@ import io.sablewire.core.keys.KeyRange;
 import io.sablewire.core.keys.KeyValue;
 import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.DnsName;
-import io.sablewire.store.format.StoreCodec;
+import io.sablewire.core.store.EdgeBatch;
 import io.sablewire.zonedb.Shard;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -102,7 +102,7 @@ public final class OrphanScanner {
       }
       executor.execute(() -> scanGaps(gaps));
     }
-    scanGaps(List.of(new KeyRange(gapStart, StoreCodec.EDGE_KEYS_END)));
+    scanGaps(List.of(new KeyRange(gapStart, EdgeBatch.EDGE_KEYS_END)));
   }
 
   private void scanGaps(List<KeyRange> gaps) {

@@ -2,6 +2,7 @@ package io.sablewire.core.build;
 
 import com.google.common.base.Ascii;
 import io.sablewire.core.model.DnsName;
+import io.sablewire.core.model.InvalidInputException;
 import io.sablewire.core.plan.BuildPlanner;
 import io.sablewire.core.store.DomainState;
 import io.sablewire.core.store.Failure;
@@ -31,6 +32,7 @@ public final class BatchBuilder {
 
   /**
    * Builds distinct domains of one shard and returns their outcomes in order. A failed read throws.
+   * Every batch is valid and fits the edge log.
    *
    * @param minPosition an edge-log position that includes every batch that this builder has
    *     confirmed or built on
@@ -39,24 +41,65 @@ public final class BatchBuilder {
    */
   public List<BuildOutcome> buildDomains(
       List<BuildRequest> requests, long minPosition, Supplier<? extends ZoneSnapshot> snapshots) {
-    for (BuildLimits attempt = limits; ; attempt = attempt.reduceNames()) {
-      try {
-        return new GroupBuild(
-                planner,
-                attempt,
-                batchIds,
-                new StoredValues(store, minPosition, requests),
-                requests)
-            .run(snapshots);
-      } catch (ReadLimitException e) {
-        if (requests.size() > 1) {
-          return Collections.nCopies(requests.size(), new BuildOutcome.NeedsIsolation());
-        }
-        if (attempt.maxNames() == 1) {
-          return List.of(new BuildOutcome.Failed(e));
-        }
-      }
+    if (requests.size() == 1) {
+      return List.of(buildAlone(requests.getFirst(), minPosition, snapshots));
     }
+    try {
+      return runGroup(requests, limits, minPosition, snapshots).stream()
+          .map(outcome -> isOverLimit(outcome) ? new BuildOutcome.NeedsIsolation() : outcome)
+          .toList();
+    } catch (ReadLimitException e) {
+      return Collections.nCopies(requests.size(), new BuildOutcome.NeedsIsolation());
+    }
+  }
+
+  /** Repeats the build with fewer rows until its reads and its batch fit their byte limits. */
+  private BuildOutcome buildAlone(
+      BuildRequest request, long minPosition, Supplier<? extends ZoneSnapshot> snapshots) {
+    BuildRequest remaining = request;
+    for (BuildLimits attempt = limits; ; attempt = attempt.reduceRows()) {
+      BuildOutcome outcome;
+      try {
+        outcome = runGroup(List.of(remaining), attempt, minPosition, snapshots).getFirst();
+      } catch (ReadLimitException e) {
+        outcome = new BuildOutcome.Failed(e);
+      }
+      if (!isOverLimit(outcome)
+          || (attempt.equals(attempt.reduceRows()) && remaining.ranges().size() <= 1)) {
+        return outcome;
+      }
+      remaining = remaining.halveRanges();
+    }
+  }
+
+  private List<BuildOutcome> runGroup(
+      List<BuildRequest> requests,
+      BuildLimits attempt,
+      long minPosition,
+      Supplier<? extends ZoneSnapshot> snapshots) {
+    StoredValues stored = new StoredValues(store, minPosition, requests);
+    return new GroupBuild(planner, attempt, batchIds, stored, requests)
+        .run(snapshots).stream().map(this::checkBatch).toList();
+  }
+
+  /** Turns a batch that the edge log would refuse into a failure of its own domain. */
+  private BuildOutcome checkBatch(BuildOutcome outcome) {
+    if (!(outcome instanceof BuildOutcome.Built built)) {
+      return outcome;
+    }
+    long sizeBytes = built.batch().estimateSizeBytes();
+    if (sizeBytes > limits.maxBatchBytes()) {
+      return new BuildOutcome.Failed(new BatchLimitException(sizeBytes, limits.maxBatchBytes()));
+    }
+    String violation = built.batch().findViolation();
+    return violation == null
+        ? outcome
+        : new BuildOutcome.Failed(new InvalidInputException(violation));
+  }
+
+  private static boolean isOverLimit(BuildOutcome outcome) {
+    return outcome instanceof BuildOutcome.Failed(RuntimeException cause)
+        && (cause instanceof BatchLimitException || cause instanceof ReadLimitException);
   }
 
   /** Returns the outcome that durably flags {@code domain} as failed. */

@@ -3,6 +3,7 @@ package io.sablewire.core.build;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.sablewire.core.store.Backlog;
+import io.sablewire.core.store.EdgeBatch;
 
 /**
  * Bounds on one build.
@@ -11,12 +12,20 @@ import io.sablewire.core.store.Backlog;
  * @param maxNames changed names beyond this count go to a {@link Backlog}
  * @param stepKeys the keys that one batch of a sweep or a backlog writes
  * @param maxReadBytes the RDATA that one read may hold in memory
+ * @param maxBatchBytes the budget of one batch. A build that exceeds it is repeated with fewer
+ *     rows, and a sweep or a backlog writes the rest.
  * @param maxPointDeletes a purge of more keys is a range delete. Many small range deletes slow
  *     reads.
  */
 public record BuildLimits(
-    int maxFullRows, int maxNames, int stepKeys, long maxReadBytes, int maxPointDeletes) {
-  public static final BuildLimits DEFAULT = new BuildLimits(20_000, 50_000, 4096, 32L << 20, 128);
+    int maxFullRows,
+    int maxNames,
+    int stepKeys,
+    long maxReadBytes,
+    long maxBatchBytes,
+    int maxPointDeletes) {
+  public static final BuildLimits DEFAULT =
+      new BuildLimits(20_000, 50_000, 4096, 32L << 20, EdgeBatch.MAX_BYTES, 128);
 
   public BuildLimits {
     checkArgument(
@@ -25,12 +34,23 @@ public record BuildLimits(
         maxFullRows,
         maxNames,
         stepKeys);
+    checkArgument(
+        maxReadBytes <= maxBatchBytes && maxBatchBytes <= EdgeBatch.MAX_BYTES,
+        "Expected maxReadBytes=%s <= maxBatchBytes=%s <= %s",
+        maxReadBytes,
+        maxBatchBytes,
+        EdgeBatch.MAX_BYTES);
   }
 
-  /** Returns limits with an eighth of the names, for a retry after {@link ReadLimitException}. */
-  BuildLimits reduceNames() {
+  /** Returns limits with an eighth of the rows, for a retry after a byte limit was exceeded. */
+  BuildLimits reduceRows() {
     int names = Math.max(1, maxNames / 8);
     return new BuildLimits(
-        maxFullRows, names, Math.min(stepKeys, names), maxReadBytes, maxPointDeletes);
+        Math.max(1, maxFullRows / 8),
+        names,
+        Math.min(stepKeys, names),
+        maxReadBytes,
+        maxBatchBytes,
+        maxPointDeletes);
   }
 }

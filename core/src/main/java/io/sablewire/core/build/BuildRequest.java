@@ -36,4 +36,17 @@ public record BuildRequest(
     return new BuildRequest(
         domain, eventVersion, OptionalLong.empty(), Map.of(), Map.of(), List.of(), List.of(), null);
   }
+
+  /** Keeps the first half of the ranges, rounded up. The sweep scans the others again. */
+  BuildRequest halveRanges() {
+    return new BuildRequest(
+        domain,
+        eventVersion,
+        expectedVersion,
+        expectedScopes,
+        repairScopes,
+        ranges.subList(0, Math.ceilDiv(ranges.size(), 2)),
+        unconfirmedBatches,
+        sweepFailure);
+  }
 }

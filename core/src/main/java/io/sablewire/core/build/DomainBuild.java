@@ -83,6 +83,7 @@ final class DomainBuild {
     if (records.isEmpty()
         && mutations.isEmpty()
         && row.version().equals(state.version())
+        && withheldZoneId == state.withheldZoneId()
         && Objects.equals(failure, state.failure())
         && Objects.equals(plan.getBacklog(), state.backlog())) {
       return new BuildOutcome.Unchanged(state);
@@ -126,7 +127,8 @@ final class DomainBuild {
       DomainValue owner = DomainValue.decode(expected);
       boolean isIncomplete =
           plan.getBacklog() != null
-              || listSweeps().stream().anyMatch(sweep -> sweep.zoneId() == owner.zoneId());
+              || listSweeps().stream()
+                  .anyMatch(sweep -> sweep.zoneId() == owner.zoneId() && sweep.delaysActivation());
       if (isIncomplete && !owner.isSuspended()) {
         withheldZoneId = owner.zoneId();
         expected =

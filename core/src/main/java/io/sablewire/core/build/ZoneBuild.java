@@ -44,6 +44,8 @@ final class ZoneBuild {
   private @Nullable BuildRecord sweepRecord;
   private boolean isWholeZoneCompared;
   private boolean hasUnlistedNames;
+  // Whether a full trigger other than a requested rebuild may have changed the names.
+  private boolean hasNewContent;
   private int eventCount;
   private long rowsRead;
   private long sweepRowsRead;
@@ -67,7 +69,8 @@ final class ZoneBuild {
 
   void addChange(Change change, BuildScope scope) {
     eventCount++;
-    widenScope(
+    hasNewContent |= scope.kind().includes(ScopeKind.FULL) && change.kind() != Change.Kind.REBUILD;
+    joinScope(
         scope,
         change.settingNames().isEmpty()
             ? change.kind().toString()
@@ -76,6 +79,11 @@ final class ZoneBuild {
 
   /** Joins {@code scope} into the build. The reason of the widest scope is reported. */
   void widenScope(BuildScope scope, String scopeReason) {
+    hasNewContent |= scope.kind().includes(ScopeKind.FULL);
+    joinScope(scope, scopeReason);
+  }
+
+  private void joinScope(BuildScope scope, String scopeReason) {
     if (zone == null) {
       return;
     }
@@ -163,10 +171,13 @@ final class ZoneBuild {
 
   /** Opens or extends the sweep of a full build that does not fit the batch. */
   void triggerSweep(long zoneRows) {
+    // An activation waits only for the triggers before it, so repeated ones cannot stall it.
+    boolean delaysActivation =
+        hasUnlistedNames || (hasNewContent && (sweep == null || state.withheldZoneId() != zoneId));
     sweep =
         sweep == null
-            ? Sweep.open(createRecord(0, 0, 0), zoneRows)
-            : sweep.extend(state.version().number(), toVersion, zoneRows);
+            ? Sweep.open(createRecord(0, 0, 0), zoneRows, delaysActivation)
+            : sweep.extend(state.version().number(), toVersion, zoneRows, delaysActivation);
     if (hasUnlistedNames) {
       sweep = sweep.coverUnlistedNames();
     }

@@ -1,11 +1,30 @@
 package io.sablewire.core.store;
 
+import io.sablewire.core.keys.KeyRange;
+import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.DnsName;
+import io.sablewire.core.model.InvalidInputException;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** An atomic write to one domain. It applies only on top of the batch {@code parentBatchId}. */
 public record EdgeBatch(
     long parentBatchId, DomainState state, List<Mutation> mutations, List<BuildRecord> builds) {
+  /** The limit on an encoded batch. It is part of the log format. */
+  public static final int MAX_BYTES = 64 << 20;
+
+  /** Edge keys sort below this key. A replica keeps its own records at and above it. */
+  public static final Bytes EDGE_KEYS_END = Bytes.parseHex("80");
+
+  private static final int MAX_KEY_BYTES = 1024;
+
+  // Upper bounds on encoded sizes. A text has up to three bytes for each character.
+  private static final int MUTATION_OVERHEAD_BYTES = 16;
+  private static final int MAX_ZONE_ID_BYTES = 8;
+  private static final int MAX_BUILD_RECORD_BYTES = 768;
+  private static final int MAX_SWEEP_BYTES = MAX_BUILD_RECORD_BYTES + 3 * MAX_KEY_BYTES + 128;
+  private static final int STATE_OVERHEAD_BYTES = 512;
+
   public EdgeBatch {
     mutations = List.copyOf(mutations);
     builds = List.copyOf(builds);
@@ -17,5 +36,53 @@ public record EdgeBatch(
 
   public long batchId() {
     return state.batchId();
+  }
+
+  /** Returns an upper bound on the encoded size. */
+  public long estimateSizeBytes() {
+    long sizeBytes =
+        STATE_OVERHEAD_BYTES
+            + (state.failure() == null ? 0 : 3L * state.failure().reason().length())
+            + (long) MAX_ZONE_ID_BYTES * state.builtZoneIds().size()
+            + (long) MAX_SWEEP_BYTES * state.sweeps().size()
+            + (long) MAX_BUILD_RECORD_BYTES * builds.size();
+    for (Mutation mutation : mutations) {
+      sizeBytes += MUTATION_OVERHEAD_BYTES + mutation.getSizeBytes();
+    }
+    return sizeBytes;
+  }
+
+  /** Returns why no replica may apply this batch, or null if it is valid. */
+  public @Nullable String findViolation() {
+    if (!isValidDomain(domain())) {
+      return "Batch has an invalid domain key=" + domain().key().bytes();
+    }
+    if (batchId() == 0 || batchId() == parentBatchId) {
+      return "Batch of domain=%s has batchId=%d, which must be neither 0 nor parentBatchId"
+          .formatted(domain(), batchId());
+    }
+    for (Mutation mutation : mutations) {
+      boolean isValid =
+          mutation instanceof Mutation.DeleteRange(KeyRange range)
+              ? isEdgeKey(range.to()) && range.from().compareTo(range.to()) <= 0
+              : isEdgeKey(mutation.key());
+      if (!isValid) {
+        return "Batch of domain=%s has a key or range outside the edge keys".formatted(domain());
+      }
+    }
+    return null;
+  }
+
+  private static boolean isEdgeKey(Bytes key) {
+    return key.length() <= MAX_KEY_BYTES && key.compareTo(EDGE_KEYS_END) < 0;
+  }
+
+  private static boolean isValidDomain(DnsName domain) {
+    try {
+      return domain.key().bytes().length() <= MAX_KEY_BYTES
+          && DnsName.fromName(domain.toName()).equals(domain);
+    } catch (InvalidInputException | IndexOutOfBoundsException e) {
+      return false;
+    }
   }
 }

@@ -28,14 +28,19 @@ public record Sweep(
   /** The apex is written by the batch that triggers a sweep, so passes start after it. */
   public static final Bytes FIRST_KEY = NameKey.APEX.bytes().getSuccessor();
 
-  public static Sweep open(BuildRecord build, long expectedRows) {
-    Pass pass = new Pass(build.fromVersion() + 1, NameKey.UPPER_BOUND);
+  public static Sweep open(BuildRecord build, long expectedRows, boolean delaysActivation) {
+    Pass pass = new Pass(build.fromVersion() + 1, NameKey.UPPER_BOUND, delaysActivation);
     return new Sweep(
         build.toVersion(), 0, build.sequence(), FIRST_KEY, pass, null, expectedRows, build);
   }
 
   public long zoneId() {
     return build.zoneId();
+  }
+
+  /** Returns whether the domain key must not switch to the zone yet. */
+  public boolean delaysActivation() {
+    return pass.delaysActivation() || (nextPass != null && nextPass.delaysActivation());
   }
 
   /** Returns the fraction done, below 1. */
@@ -47,14 +52,18 @@ public record Sweep(
    * Extends the sweep over all names, from its cursor on and wrapping around, for a trigger in
    * ({@code fromVersion}, {@code toVersion}].
    */
-  public Sweep extend(long fromVersion, long toVersion, long zoneRows) {
-    Pass repeat = new Pass(nextPass == null ? fromVersion + 1 : nextPass.firstVersion(), cursor);
+  public Sweep extend(long fromVersion, long toVersion, long zoneRows, boolean delaysActivation) {
+    Pass repeat =
+        nextPass == null
+            ? new Pass(fromVersion + 1, cursor, delaysActivation)
+            : new Pass(
+                nextPass.firstVersion(), cursor, delaysActivation || nextPass.delaysActivation());
     return new Sweep(
         toVersion,
         unlistedVersion,
         passId,
         cursor,
-        new Pass(pass.firstVersion(), NameKey.UPPER_BOUND),
+        new Pass(pass.firstVersion(), NameKey.UPPER_BOUND, pass.delaysActivation()),
         repeat,
         build.rowsRead() + zoneRows,
         build);
@@ -69,7 +78,7 @@ public record Sweep(
   public @Nullable Sweep advance(Bytes rangeEnd, long rangeStartVersion, long sequence) {
     Pass repeat =
         nextPass != null && rangeStartVersion < startVersion
-            ? new Pass(nextPass.firstVersion(), rangeEnd)
+            ? new Pass(nextPass.firstVersion(), rangeEnd, nextPass.delaysActivation())
             : nextPass;
     if (rangeEnd.compareTo(pass.end()) < 0) {
       return new Sweep(
@@ -78,8 +87,17 @@ public record Sweep(
     if (repeat == null || repeat.end().equals(FIRST_KEY)) {
       return null;
     }
+    // A trigger with unlisted names always delays activation, so another pass has none to write.
+    long remainingUnlistedVersion = repeat.delaysActivation() ? unlistedVersion : 0;
     return new Sweep(
-        startVersion, unlistedVersion, sequence, FIRST_KEY, repeat, null, expectedRows, build);
+        startVersion,
+        remainingUnlistedVersion,
+        sequence,
+        FIRST_KEY,
+        repeat,
+        null,
+        expectedRows,
+        build);
   }
 
   /** Records that the names of some edits up to the start version are unknown. */

@@ -16,6 +16,8 @@ import io.sablewire.core.model.Change;
 import io.sablewire.core.model.DnsName;
 import io.sablewire.core.model.NameRecords;
 import io.sablewire.core.model.ZoneTraits;
+import io.sablewire.core.plan.BuildPlanner;
+import io.sablewire.core.plan.ScopeKind;
 import io.sablewire.core.store.BuildState;
 import io.sablewire.core.store.DomainState;
 import io.sablewire.core.store.EdgeBatch;
@@ -221,7 +223,8 @@ final class Invariants {
           isUnchanged
               || owner == null
               || owner.isSuspended()
-              || state.findSweep(owner.zoneId()).isEmpty(),
+              || state.findSweep(owner.zoneId()).isEmpty()
+              || holdsAllImports(state, image, owner.zoneId()),
           "CompleteOwner",
           "%s",
           state);
@@ -242,6 +245,30 @@ final class Invariants {
         break;
       }
     }
+  }
+
+  /**
+   * Returns whether every change of the zone that needs a full build, other than a rebuild, is in
+   * sync or follows the zone's activation. {@link #checkOpenName} checks what is reported in sync.
+   */
+  private static boolean holdsAllImports(DomainState state, DomainImage image, long zoneId) {
+    boolean wasOwner = false;
+    for (DomainImage old : image.listHistory()) {
+      Change change = old.change;
+      if (change != null
+          && change.zoneId() == zoneId
+          && change.kind() != Change.Kind.REBUILD
+          && BuildPlanner.TARGETED.classifyChange(change).kind() == ScopeKind.FULL
+          && !wasOwner
+          && state.getProgress(change) == BuildState.DELAYED) {
+        return false;
+      }
+      wasOwner |=
+          new DomainValue(zoneId, false)
+              .encode()
+              .equals(old.getExpectedKeys().get(EdgeKeys.getDomainKey(image.domain)));
+    }
+    return true;
   }
 
   private static void checkNoRedundantWrites(ModelStore.Image before, EdgeBatch batch) {

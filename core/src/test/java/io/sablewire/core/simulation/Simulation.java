@@ -107,6 +107,7 @@ final class Simulation {
                 random.nextInt(1, 10),
                 random.nextInt(1, 6),
                 random.nextInt(4) == 0 ? MIN_READ_BYTES : 1 << 20,
+                1 << 20,
                 random.nextInt(1, 8))
             : BuildLimits.DEFAULT;
     database = new ModelDatabase(random.nextInt(1, 4));

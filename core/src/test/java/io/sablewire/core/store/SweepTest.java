@@ -17,13 +17,16 @@ class SweepTest {
 
   @Test
   void finishesItsPassDespiteATriggerDuringEveryScanAndClosesOnePassLater() {
-    Sweep sweep = Sweep.open(new BuildRecord(7, 1, ScopeKind.FULL, "import", 0, 1, 1, 0, 0), 0);
+    Sweep sweep =
+        Sweep.open(new BuildRecord(7, 1, ScopeKind.FULL, "import", 0, 1, 1, 0, 0), 0, true);
     long version = 1;
     for (Bytes rangeEnd : RANGE_ENDS) {
-      Sweep extended = sweep.extend(version, version + 1, 0);
+      Sweep extended = sweep.extend(version, version + 1, 0, false);
+      assertThat(extended.delaysActivation()).isTrue();
       sweep = requireNonNull(extended.advance(rangeEnd, sweep.startVersion(), ++version));
     }
-    assertThat(sweep.pass()).isEqualTo(new Pass(2, NameKey.UPPER_BOUND));
+    assertThat(sweep.pass()).isEqualTo(new Pass(2, NameKey.UPPER_BOUND, false));
+    assertThat(sweep.delaysActivation()).isFalse();
     assertThat(sweep.cursor()).isEqualTo(Sweep.FIRST_KEY);
     assertThat(sweep.advance(NameKey.UPPER_BOUND, version, version + 1)).isNull();
   }

@@ -79,7 +79,7 @@ public final class DnsResponder implements DnsHandler {
   }
 
   private Response answerQuery(Query query) {
-    if (!store.isReady()) {
+    if (!store.isReady() || !store.isFilled()) {
       return Response.createError(Rcode.SERVFAIL);
     }
     if (query.edns() != null && query.edns().version() != 0) {

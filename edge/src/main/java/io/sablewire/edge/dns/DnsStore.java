@@ -5,6 +5,9 @@ public interface DnsStore {
   /** Returns whether the node has caught up since it started. Until then queries get SERVFAIL. */
   boolean isReady();
 
+  /** Returns false while builders fill a new store. Until then queries get SERVFAIL. */
+  boolean isFilled();
+
   /**
    * Opens a view that is at least as new as every view opened earlier and every change reported as
    * applied. Called once per query, so implementations should share one reference-counted snapshot.

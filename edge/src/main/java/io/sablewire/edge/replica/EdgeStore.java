@@ -123,6 +123,12 @@ public final class EdgeStore implements DnsStore, AutoCloseable {
   }
 
   @Override
+  public boolean isFilled() {
+    Replica current = replica;
+    return current != null && current.isFilled();
+  }
+
+  @Override
   public boolean isReady() {
     Replica current = servingReplica;
     return current != null && current.getCorruption() == null;

@@ -2,6 +2,7 @@ package io.sablewire.edge.replica;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.sablewire.core.store.EdgeBatch;
 import io.sablewire.store.format.Frames;
 import io.sablewire.store.proto.LogFormat.Fragment;
 import java.nio.ByteBuffer;
@@ -18,7 +19,7 @@ final class FragmentAssembler {
   static final int MAX_OPEN_TRANSFERS = 16;
 
   private static final int MAX_FRAGMENT_COUNT =
-      Math.ceilDiv(Frames.MAX_BATCH_BYTES, Frames.FRAGMENT_BYTES);
+      Math.ceilDiv(EdgeBatch.MAX_BYTES, Frames.FRAGMENT_BYTES);
 
   private final ReplicaSnapshot snapshot;
   private final WriteBatchEncoder writes;

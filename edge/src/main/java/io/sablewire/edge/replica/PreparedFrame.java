@@ -8,9 +8,11 @@ import io.sablewire.core.plan.ScopeKind;
 import io.sablewire.core.store.DomainState;
 import io.sablewire.store.format.FormatException;
 import io.sablewire.store.format.Frames;
+import io.sablewire.store.format.UnfilledPartitions;
 import io.sablewire.store.proto.LogFormat.Batch;
 import io.sablewire.store.proto.LogFormat.LogRecord;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -73,6 +75,9 @@ final class PreparedFrame {
   }
 
   AppliedFrame commitFrame() {
+    BitSet unfilled =
+        UnfilledPartitions.applyRecord(
+            replica.getWriterSnapshot().unfilledPartitions, record, cursor.position());
     if (groups.size() > 1) {
       runInParallel(
           index -> {
@@ -82,7 +87,7 @@ final class PreparedFrame {
     } else {
       groups.getFirst().invalidateQueryCache();
     }
-    replica.commitBatch(cursorWrites, cursor);
+    replica.commitBatch(cursorWrites, cursor, unfilled);
     List<Batch> acceptedBatches = new ArrayList<>();
     Multiset<ScopeKind> newBuilds = EnumMultiset.create(ScopeKind.class);
     int rejectedCount = 0;

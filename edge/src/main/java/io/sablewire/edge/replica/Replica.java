@@ -4,12 +4,15 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.sablewire.core.keys.KeyRange;
+import io.sablewire.core.model.Bytes;
 import io.sablewire.runtime.UsageException;
+import io.sablewire.store.format.UnfilledPartitions;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.Phaser;
@@ -71,24 +74,32 @@ public final class Replica implements AutoCloseable {
     }
     builds = handles.get(1);
     try {
-      current = createSnapshot(readCursor(directory), null);
+      current =
+          createSnapshot(
+              readCursor(directory),
+              UnfilledPartitions.decodeValue(readOwnRecord(UnfilledPartitions.KEY.array())),
+              null);
     } catch (RuntimeException e) {
       closeDatabase();
       throw e;
     }
   }
 
-  private LogCursor readCursor(Path directory) {
-    byte[] value;
+  private @Nullable Bytes readOwnRecord(byte[] key) {
     try {
-      value = database.get(ReplicaKeys.HEADER);
+      byte[] value = database.get(key);
+      return value == null ? null : Bytes.wrap(value);
     } catch (RocksDBException e) {
       throw new ReplicaException("read the replica header", e);
     }
+  }
+
+  private LogCursor readCursor(Path directory) {
+    Bytes value = readOwnRecord(ReplicaKeys.HEADER);
     if (value == null) {
       return LogCursor.START;
     }
-    ByteBuffer header = ByteBuffer.wrap(value);
+    ByteBuffer header = ByteBuffer.wrap(value.array());
     int formatVersion = header.getInt();
     if (formatVersion != FORMAT_VERSION) {
       throw new UsageException(
@@ -101,6 +112,10 @@ public final class Replica implements AutoCloseable {
 
   public LogCursor getCursor() {
     return current.getCursor();
+  }
+
+  boolean isFilled() {
+    return current.unfilledPartitions.isEmpty();
   }
 
   /** Returns the newest snapshot, which the caller closes; null once the replica is closing. */
@@ -130,14 +145,21 @@ public final class Replica implements AutoCloseable {
   }
 
   /** Writes {@code writes} atomically with {@code cursor}, and publishes the result to readers. */
-  void commitBatch(WriteBatchEncoder writes, LogCursor cursor) {
+  void commitBatch(WriteBatchEncoder writes, LogCursor cursor, BitSet unfilled) {
+    if (!unfilled.equals(current.unfilledPartitions)) {
+      if (unfilled.isEmpty()) {
+        writes.addDelete(UnfilledPartitions.KEY.array());
+      } else {
+        writes.addPut(UnfilledPartitions.KEY.array(), unfilled.toByteArray());
+      }
+    }
     ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES).putInt(FORMAT_VERSION);
     writes.addPut(
         ReplicaKeys.HEADER,
         header.putLong(cursor.position()).putInt(cursor.frameChecksum()).array());
     writeBatch(writes);
     ReplicaSnapshot previous = current;
-    current = createSnapshot(cursor, previous.queryCache);
+    current = createSnapshot(cursor, unfilled, previous.queryCache);
     previous.close();
     if (System.nanoTime() - lastFlushNanos > FLUSH_PERIOD.toNanos()) {
       lastFlushNanos = System.nanoTime();
@@ -156,10 +178,11 @@ public final class Replica implements AutoCloseable {
   }
 
   /** Older snapshots keep a filter that is replaced, because the new one lacks deleted domains. */
-  private ReplicaSnapshot createSnapshot(LogCursor cursor, @Nullable QueryCache cache) {
+  private ReplicaSnapshot createSnapshot(
+      LogCursor cursor, BitSet unfilled, @Nullable QueryCache cache) {
     openSnapshots.register();
     if (cache != null && !cache.domains().isFull()) {
-      return new ReplicaSnapshot(this, cursor, cache);
+      return new ReplicaSnapshot(this, cursor, unfilled, cache);
     }
     long domainCount = cache == null ? 0 : cache.domains().estimateDomainCount();
     DomainFilter replacement =
@@ -172,7 +195,7 @@ public final class Replica implements AutoCloseable {
                 new TombstoneRuns(
                     ReplicaSnapshot.SHORT_SEEK_LIMIT, ReplicaSnapshot.LONG_SEEK_LIMIT))
             : new QueryCache(cache.values(), replacement, cache.tombstones());
-    ReplicaSnapshot snapshot = new ReplicaSnapshot(this, cursor, next);
+    ReplicaSnapshot snapshot = new ReplicaSnapshot(this, cursor, unfilled, next);
     checkState(snapshot.tryRetain());
     replacement.startLoading(snapshot);
     return snapshot;

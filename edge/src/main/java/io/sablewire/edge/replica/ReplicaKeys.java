@@ -4,7 +4,7 @@ import io.sablewire.core.keys.KeyRange;
 import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.DnsName;
 import io.sablewire.core.model.Partitions;
-import io.sablewire.store.format.StoreCodec;
+import io.sablewire.core.store.EdgeBatch;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 
@@ -17,12 +17,13 @@ import java.util.Arrays;
  * 0x82, partition, domain     empty; present while the domain has open work
  * 0x83                        the open transfers, oldest first: id (8), fragment count (4)
  * 0x84, transfer id, index    fragment data
+ * 0x85                        see UnfilledPartitions
  * </pre>
  *
  * <p>The column family {@code builds} maps zone id and inverted sequence to a Build message.
  */
 final class ReplicaKeys {
-  static final byte[] HEADER = StoreCodec.EDGE_KEYS_END.array();
+  static final byte[] HEADER = EdgeBatch.EDGE_KEYS_END.array();
   static final byte[] TRANSFERS = {(byte) 0x83};
   static final Bytes STATE_PREFIX = Bytes.parseHex("81");
 

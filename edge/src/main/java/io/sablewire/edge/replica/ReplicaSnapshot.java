@@ -12,6 +12,7 @@ import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.DnsName;
 import io.sablewire.core.model.NameKey;
 import io.sablewire.core.store.DomainState;
+import io.sablewire.core.store.EdgeBatch;
 import io.sablewire.edge.dns.DnsSnapshot;
 import io.sablewire.store.format.StoreCodec;
 import io.sablewire.store.proto.LogFormat.Build;
@@ -20,6 +21,7 @@ import io.sablewire.store.proto.LogFormat.DigestRequest;
 import io.sablewire.store.proto.LogFormat.State;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
 import java.util.TreeSet;
@@ -65,6 +67,8 @@ public final class ReplicaSnapshot implements DnsSnapshot {
   }
 
   final QueryCache queryCache;
+  // Never modified.
+  final BitSet unfilledPartitions;
   private final Replica replica;
   private final LogCursor cursor;
   private final Snapshot snapshot;
@@ -72,7 +76,9 @@ public final class ReplicaSnapshot implements DnsSnapshot {
   private final ReadOptions readOptions;
   private final AtomicInteger referenceCount = new AtomicInteger(1);
 
-  ReplicaSnapshot(Replica replica, LogCursor cursor, QueryCache queryCache) {
+  ReplicaSnapshot(
+      Replica replica, LogCursor cursor, BitSet unfilledPartitions, QueryCache queryCache) {
+    this.unfilledPartitions = unfilledPartitions;
     this.queryCache = queryCache;
     this.replica = replica;
     this.cursor = cursor;
@@ -197,7 +203,7 @@ public final class ReplicaSnapshot implements DnsSnapshot {
 
   /** Visits the edge keys of {@code range} in order, and returns where the unread part begins. */
   public Bytes scanEdgeKeys(KeyRange range, Visitor visitor) {
-    Bytes end = Comparators.min(range.to(), StoreCodec.EDGE_KEYS_END);
+    Bytes end = Comparators.min(range.to(), EdgeBatch.EDGE_KEYS_END);
     Bytes next = scanRange(null, new KeyRange(range.from(), end), visitor);
     return next.equals(end) ? range.to() : next;
   }

@@ -92,6 +92,11 @@ final class MemoryDnsStore implements DnsStore, DnsSnapshot {
   }
 
   @Override
+  public boolean isFilled() {
+    return true;
+  }
+
+  @Override
   public boolean isReady() {
     return isReady;
   }

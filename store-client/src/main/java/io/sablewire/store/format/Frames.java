@@ -24,9 +24,6 @@ import java.util.zip.CRC32C;
 public final class Frames {
   public static final int FORMAT_VERSION = 1;
 
-  /** The limit on an encoded batch. */
-  public static final int MAX_BATCH_BYTES = 64 << 20;
-
   /** The size of each fragment of a larger batch, except the last. */
   public static final int FRAGMENT_BYTES = 500 << 10;
 

@@ -7,7 +7,6 @@ import io.sablewire.core.keys.KeyRange;
 import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.DnsName;
 import io.sablewire.core.model.DomainVersion;
-import io.sablewire.core.model.InvalidInputException;
 import io.sablewire.core.model.NameKey;
 import io.sablewire.core.plan.ScopeKind;
 import io.sablewire.core.store.Backlog;
@@ -30,11 +29,6 @@ import io.sablewire.store.proto.LogFormat.Write;
 
 /** Converts between the core store types and their protobuf messages. */
 public final class StoreCodec {
-  /** Edge keys sort below this key. A replica keeps its own records at and above it. */
-  public static final Bytes EDGE_KEYS_END = Bytes.parseHex("80");
-
-  private static final int MAX_KEY_BYTES = 1024;
-
   private StoreCodec() {}
 
   public static ByteString encodeBytes(Bytes bytes) {
@@ -82,41 +76,10 @@ public final class StoreCodec {
   }
 
   private static void checkBatch(EdgeBatch batch) {
-    if (!isValidDomain(batch.domain())) {
-      throw new FormatException("Batch has an invalid domain key=" + batch.domain().key().bytes());
+    String violation = batch.findViolation();
+    if (violation != null) {
+      throw new FormatException(violation);
     }
-    if (batch.batchId() == 0 || batch.batchId() == batch.parentBatchId()) {
-      throw new FormatException(
-          "Batch of domain=%s has batchId=%d, which must be neither 0 nor parentBatchId"
-              .formatted(batch.domain(), batch.batchId()));
-    }
-    for (Mutation mutation : batch.mutations()) {
-      boolean isValid =
-          switch (mutation) {
-            case Mutation.Put put -> isEdgeKey(put.key());
-            case Mutation.Delete delete -> isEdgeKey(delete.key());
-            case Mutation.DeleteRange(KeyRange range) ->
-                isEdgeKey(range.to()) && range.from().compareTo(range.to()) <= 0;
-          };
-      if (!isValid) {
-        throw new FormatException(
-            "Batch of domain=%s has a key or range outside the edge keys"
-                .formatted(batch.domain()));
-      }
-    }
-  }
-
-  private static boolean isValidDomain(DnsName domain) {
-    try {
-      return domain.key().bytes().length() <= MAX_KEY_BYTES
-          && DnsName.fromName(domain.toName()).equals(domain);
-    } catch (InvalidInputException | IndexOutOfBoundsException e) {
-      return false;
-    }
-  }
-
-  private static boolean isEdgeKey(Bytes key) {
-    return key.length() <= MAX_KEY_BYTES && key.compareTo(EDGE_KEYS_END) < 0;
   }
 
   private static Write encodeMutation(Mutation mutation) {
@@ -222,11 +185,13 @@ public final class StoreCodec {
     return SweepPass.newBuilder()
         .setFirstVersion(pass.firstVersion())
         .setEnd(encodeBytes(pass.end()))
+        .setAllowsActivation(!pass.delaysActivation())
         .build();
   }
 
   private static Pass decodePass(SweepPass pass) {
-    return new Pass(pass.getFirstVersion(), decodeBytes(pass.getEnd()));
+    return new Pass(
+        pass.getFirstVersion(), decodeBytes(pass.getEnd()), !pass.getAllowsActivation());
   }
 
   public static Build encodeBuild(BuildRecord build) {

@@ -3,12 +3,27 @@ package io.sablewire.store.format;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.sablewire.core.build.BuildLimits;
 import io.sablewire.core.keys.KeyRange;
 import io.sablewire.core.model.Bytes;
+import io.sablewire.core.model.DnsName;
+import io.sablewire.core.model.DomainVersion;
+import io.sablewire.core.model.NameRecords;
+import io.sablewire.core.plan.ScopeKind;
+import io.sablewire.core.store.Backlog;
+import io.sablewire.core.store.BuildRecord;
+import io.sablewire.core.store.DomainState;
 import io.sablewire.core.store.EdgeBatch;
+import io.sablewire.core.store.Failure;
 import io.sablewire.core.store.Mutation;
+import io.sablewire.core.store.Pass;
+import io.sablewire.core.store.Sweep;
+import io.sablewire.runtime.KafkaTopics;
+import io.sablewire.store.StoreClient;
+import io.sablewire.store.StoreTransport;
 import io.sablewire.store.TestBatches;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -52,7 +67,7 @@ final class FormatTest {
   void refusesWritesOutsideTheEdgeKeysAndInvertedRanges() {
     for (Mutation mutation :
         List.of(
-            new Mutation.Put(StoreCodec.EDGE_KEYS_END, Bytes.EMPTY),
+            new Mutation.Put(EdgeBatch.EDGE_KEYS_END, Bytes.EMPTY),
             new Mutation.DeleteRange(new KeyRange(Bytes.parseHex("02"), Bytes.parseHex("ff"))),
             new Mutation.DeleteRange(new KeyRange(Bytes.parseHex("02"), Bytes.parseHex("01"))))) {
       EdgeBatch batch = TestBatches.createBatch("a.test", 1, List.of(mutation));
@@ -60,5 +75,43 @@ final class FormatTest {
           .isInstanceOf(FormatException.class)
           .hasMessageContaining("a.test.");
     }
+  }
+
+  @Test
+  void estimatesAnUpperBoundOfTheEncodedSize() {
+    String reason = "\u20ac".repeat(200);
+    BuildRecord build = new BuildRecord(-1, -1, ScopeKind.PURGE, reason, -1, -1, -1, -1, -1);
+    Bytes key = Bytes.wrap(new byte[1024]);
+    Pass pass = new Pass(-1, key, false);
+    DomainState state =
+        new DomainState(
+            DnsName.parse(("a".repeat(62) + ".").repeat(4)),
+            new DomainVersion(-1, -1),
+            -1,
+            -1,
+            Integer.MAX_VALUE,
+            Collections.nCopies(100, -1L),
+            Collections.nCopies(100, new Sweep(-1, -1, -1, key, pass, pass, -1, build)),
+            -1,
+            new Backlog(-1, -1, Integer.MAX_VALUE),
+            new Failure(reason, true));
+    List<Mutation> puts =
+        Collections.nCopies(100, new Mutation.Put(key, Bytes.wrap(new byte[300_000])));
+    for (EdgeBatch batch :
+        List.of(
+            BATCH,
+            new EdgeBatch(1, state, List.of(), Collections.nCopies(100, build)),
+            TestBatches.createBatch("a.test", 1, puts))) {
+      assertThat((long) StoreCodec.encodeRecord(batch).length)
+          .isLessThanOrEqualTo(batch.estimateSizeBytes());
+    }
+  }
+
+  @Test
+  void keepsTheTransportLimitsAboveTheBatchAndReadBudgets() {
+    assertThat(StoreTransport.MAX_MESSAGE_BYTES).isGreaterThan(2 * StoreClient.MAX_VALUE_BYTES);
+    assertThat(BuildLimits.DEFAULT.maxReadBytes()).isGreaterThan(NameRecords.MAX_RDATA_BYTES);
+    assertThat(Frames.MAX_PAYLOAD_BYTES).isGreaterThan(Frames.FRAGMENT_BYTES + 64);
+    assertThat(KafkaTopics.MAX_RECORD_BYTES).isGreaterThan(Frames.MAX_PAYLOAD_BYTES + 1024);
   }
 }
