@@ -20,6 +20,7 @@ final class BatchAppender {
 
   private final EdgeLogWriter log;
   private final StateReadCombiner store;
+  private final StallDetector stalls;
   private final BuilderMetrics metrics;
   private final Consumer<DomainState> stateListener;
   private final Semaphore unconfirmedBytes = new Semaphore(MAX_UNCONFIRMED_BYTES);
@@ -28,10 +29,12 @@ final class BatchAppender {
   BatchAppender(
       EdgeLogWriter log,
       MonotonicStore store,
+      StallDetector stalls,
       BuilderMetrics metrics,
       Consumer<DomainState> stateListener) {
     this.log = log;
     this.store = new StateReadCombiner(store::readStates);
+    this.stalls = stalls;
     this.metrics = metrics;
     this.stateListener = stateListener;
   }
@@ -46,6 +49,7 @@ final class BatchAppender {
             .sum();
     int permits = (int) Math.min(sizeBytes, MAX_UNCONFIRMED_BYTES);
     unconfirmedBytes.acquire(permits);
+    stalls.recordAppendStart();
     long startNanos = System.nanoTime();
     // BatchBuilder emits only batches that the log accepts, so a refusal is a bug and must
     // propagate.
@@ -60,6 +64,7 @@ final class BatchAppender {
         .handle(
             (states, error) -> {
               unconfirmedBytes.release(permits);
+              stalls.recordAppendEnd(error == null);
               if (error == null) {
                 confirmBatches(shard, batches, states);
               } else {

@@ -29,6 +29,7 @@ final class BuildWorker implements Node.Task {
       MonotonicStore store,
       SnapshotSource snapshots,
       BatchAppender appender,
+      StallDetector stalls,
       BuilderMetrics metrics) {}
 
   private final Pool pool;
@@ -64,6 +65,7 @@ final class BuildWorker implements Node.Task {
     try {
       outcomes = buildDomains(tasks, snapshot);
       pool.metrics().buildStage.recordSince(startNanos);
+      pool.stalls().recordBuild(shard);
       backoff.reset();
     } catch (RuntimeException e) {
       if (TransientErrors.isTransient(e)) {

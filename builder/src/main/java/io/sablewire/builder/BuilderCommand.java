@@ -81,6 +81,17 @@ public final class BuilderCommand implements Callable<Integer> {
     BatchBuilder builder =
         new BatchBuilder(
             options.getPlanner(), options.getLimits(), store, () -> BATCH_IDS.nextLong() | 1);
+    SnapshotSource targetedSnapshots =
+        new SnapshotSource("build", options.workerCount, READ_TIMEOUT);
+    StallDetector stalls =
+        new StallDetector(
+            database,
+            shard -> {
+              var _ = targetedSnapshots.readWalPosition(shard);
+              var _ = store.readStates(store.getPosition(), List.of()).join();
+            },
+            () -> store.readStates(log.appendBarrier().get(), List.of()).get(),
+            metrics);
     List<BuildWorker.Pool> pools = new ArrayList<>();
     for (boolean isBulk : List.of(false, true)) {
       String poolName = isBulk ? "bulk-build" : "build";
@@ -91,8 +102,9 @@ public final class BuilderCommand implements Callable<Integer> {
               options.targetedReads == BuilderOptions.ReadSource.STANDBY,
               builder,
               store,
-              new SnapshotSource(poolName, workerCount, READ_TIMEOUT),
-              new BatchAppender(log, store, metrics, sweeps::scheduleSweeps),
+              isBulk ? new SnapshotSource(poolName, workerCount, READ_TIMEOUT) : targetedSnapshots,
+              new BatchAppender(log, store, stalls, metrics, sweeps::scheduleSweeps),
+              stalls,
               metrics);
       pools.add(pool);
       for (Shard shard : database.getShards()) {
@@ -119,6 +131,7 @@ public final class BuilderCommand implements Callable<Integer> {
             kafkaOptions.createConsumerProperties(name),
             producer,
             scheduler,
+            stalls,
             metrics,
             (long) options.maxQueueMib << 20);
     node.addReadinessCheck("change-log-group", consumer::isReady);

@@ -16,7 +16,7 @@ import java.util.Map;
 import java.util.Properties;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.IntSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
@@ -39,11 +39,13 @@ final class ChangeConsumer implements Node.Task, ConsumerRebalanceListener {
   private static final Logger LOG = LoggerFactory.getLogger(ChangeConsumer.class);
   private static final Duration POLL_TIMEOUT = Timeouts.scaleMillis(100);
   private static final Duration COMMIT_INTERVAL = Timeouts.scaleMillis(250);
+  private static final Duration STATUS_CHECK_INTERVAL = Timeouts.scaleMillis(50);
   private static final Duration LEAVE_TIMEOUT = Duration.ofSeconds(1);
 
   private final KafkaConsumer<byte[], byte[]> consumer;
   private final ChangeLogProducer producer;
   private final BuildScheduler scheduler;
+  private final StallDetector stalls;
   private final BuilderMetrics metrics;
   private final long maxQueueBytes;
   private final RecordRelay relay = new RecordRelay();
@@ -52,6 +54,7 @@ final class ChangeConsumer implements Node.Task, ConsumerRebalanceListener {
   private final Map<Integer, Long> consumedOffsets = new HashMap<>();
   private final Map<Integer, Long> committedOffsets = new HashMap<>();
   private volatile Map<Integer, Long> lagByPartition = Map.of();
+  private volatile MemberStatus announcedStatus;
   private boolean hasJoined;
   private volatile boolean isReady;
 
@@ -59,16 +62,19 @@ final class ChangeConsumer implements Node.Task, ConsumerRebalanceListener {
       Properties properties,
       ChangeLogProducer producer,
       BuildScheduler scheduler,
+      StallDetector stalls,
       BuilderMetrics metrics,
       long maxQueueBytes) {
     properties.put(ConsumerConfig.GROUP_ID_CONFIG, ChangeLogProducer.CONSUMER_GROUP);
     properties.put(
-        ConsumerConfig.PARTITION_ASSIGNMENT_STRATEGY_CONFIG, SlowStartAssignor.class.getName());
-    properties.put(SlowStartAssignor.LIMIT_CONFIG, (IntSupplier) slowStart::announcePartitionLimit);
+        ConsumerConfig.PARTITION_ASSIGNMENT_STRATEGY_CONFIG, PartitionAssignor.class.getName());
+    properties.put(PartitionAssignor.STATUS_CONFIG, (Supplier<MemberStatus>) this::announceStatus);
     this.consumer = new KafkaConsumer<>(properties);
     this.producer = producer;
     this.scheduler = scheduler;
+    this.stalls = stalls;
     this.metrics = metrics;
+    announcedStatus = getStatus();
     this.maxQueueBytes = maxQueueBytes;
     metrics.registerGauge(
         "sablewire_builder_partition_lag_events",
@@ -86,6 +92,7 @@ final class ChangeConsumer implements Node.Task, ConsumerRebalanceListener {
   public void run() throws InterruptedException {
     consumer.subscribe(List.of(KafkaTopics.CHANGES), this);
     long commitAtNanos = System.nanoTime();
+    long checkAtNanos = commitAtNanos;
     try {
       while (true) {
         try {
@@ -100,8 +107,9 @@ final class ChangeConsumer implements Node.Task, ConsumerRebalanceListener {
             slowStart.recordPoll(
                 records.count(), scheduler.getOwnedPartitions().size(), System.nanoTime());
           }
-          if (slowStart.needsRebalance()) {
-            consumer.enforceRebalance("The partition limit rose");
+          if (System.nanoTime() - checkAtNanos >= 0) {
+            checkStatus();
+            checkAtNanos = System.nanoTime() + STATUS_CHECK_INTERVAL.toNanos();
           }
           if (System.nanoTime() - commitAtNanos >= 0) {
             commitOffsets();
@@ -119,6 +127,23 @@ final class ChangeConsumer implements Node.Task, ConsumerRebalanceListener {
       boolean _ = Thread.interrupted();
       consumer.close(CloseOptions.timeout(LEAVE_TIMEOUT));
     }
+  }
+
+  /** Repeats its request until the next join, because Kafka ignores one during a rebalance. */
+  private void checkStatus() {
+    stalls.updateAvailability();
+    if (getStatus().needsRebalance(announcedStatus)) {
+      consumer.enforceRebalance("The partition limit or the availability changed");
+    }
+  }
+
+  private MemberStatus getStatus() {
+    return new MemberStatus(slowStart.getPartitionLimit(), stalls.listAvailability());
+  }
+
+  private MemberStatus announceStatus() {
+    announcedStatus = getStatus();
+    return announcedStatus;
   }
 
   private void queueRecords(Iterable<ConsumerRecord<byte[], byte[]>> records) {

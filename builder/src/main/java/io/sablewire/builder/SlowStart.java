@@ -17,20 +17,12 @@ final class SlowStart {
   private static final int BUSY_EVENT_COUNT = 10;
 
   private volatile int partitionLimit = 1;
-  private volatile int announcedLimit = 1;
   private long stepStartNanos;
   private long eventCount;
   private int stepOwnedCount = -1;
 
-  /** Returns the limit for a request to join the group. */
-  int announcePartitionLimit() {
-    announcedLimit = partitionLimit;
-    return announcedLimit;
-  }
-
-  /** Stays true until the next join, because Kafka ignores a request during a rebalance. */
-  boolean needsRebalance() {
-    return announcedLimit < partitionLimit;
+  int getPartitionLimit() {
+    return partitionLimit;
   }
 
   boolean isFinished() {
