@@ -42,6 +42,9 @@ paths:
       operationId: createZone
       summary: Create a zone
       description: An account has at most one zone of a name; a second answers 409.
+      parameters:
+        - $ref: "#/components/parameters/IdempotencyKey"
+        - $ref: "#/components/parameters/Deadline"
       requestBody:
         required: true
         content:
@@ -99,6 +102,8 @@ paths:
       description: Making a zone active or suspended turns the domain's previous owner into `moved`.
       parameters:
         - $ref: "#/components/parameters/IfMatch"
+        - $ref: "#/components/parameters/IdempotencyKey"
+        - $ref: "#/components/parameters/Deadline"
       requestBody:
         required: true
         content:
@@ -117,6 +122,8 @@ paths:
       summary: Delete a zone
       parameters:
         - $ref: "#/components/parameters/IfMatch"
+        - $ref: "#/components/parameters/IdempotencyKey"
+        - $ref: "#/components/parameters/Deadline"
       responses:
         "200": {$ref: "#/components/responses/Version"}
         default: {$ref: "#/components/responses/Problem"}
@@ -128,6 +135,8 @@ paths:
       summary: Replace or delete whole RRsets atomically
       parameters:
         - $ref: "#/components/parameters/IfMatch"
+        - $ref: "#/components/parameters/IdempotencyKey"
+        - $ref: "#/components/parameters/Deadline"
       requestBody:
         required: true
         content:
@@ -175,6 +184,8 @@ paths:
           description: With `import`, the file's apex SOA and NS become settings.
           schema: {type: string, enum: [skip, import]}
         - $ref: "#/components/parameters/IfMatch"
+        - $ref: "#/components/parameters/IdempotencyKey"
+        - $ref: "#/components/parameters/Deadline"
       requestBody:
         required: true
         content:
@@ -212,6 +223,8 @@ paths:
       description: The returned change is `in_sync` when the build has finished.
       parameters:
         - $ref: "#/components/parameters/IfMatch"
+        - $ref: "#/components/parameters/IdempotencyKey"
+        - $ref: "#/components/parameters/Deadline"
       responses:
         "202": {$ref: "#/components/responses/Version"}
         default: {$ref: "#/components/responses/Problem"}
@@ -447,6 +460,16 @@ components:
       in: header
       description: A version. Answers 412 if this zone changed after it.
       schema: {type: string}
+    IdempotencyKey:
+      name: Idempotency-Key
+      in: header
+      description: Copies of a request with this key are saved once. Preferably a version 7 UUID.
+      schema: {type: string, minLength: 1, maxLength: 255}
+    Deadline:
+      name: Sablewire-Deadline
+      in: header
+      description: Unix time in milliseconds after which the write cannot commit.
+      schema: {type: integer, format: int64, minimum: 0}
   requestBodies:
     NewCredential:
       content:

@@ -1,8 +1,12 @@
 package io.sablewire.api.http;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.base.CharMatcher;
+import com.google.common.base.Strings;
 import com.google.common.primitives.Longs;
 import io.sablewire.api.auth.Principal;
+import io.sablewire.api.write.RetryGuard;
 import io.sablewire.api.write.ZoneTarget;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpHeaders;
@@ -10,12 +14,17 @@ import io.vertx.ext.web.RoutingContext;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /** An authenticated request. Its accessors throw {@link ApiException} for invalid input. */
 public final class ApiRequest {
   private static final int DEFAULT_PAGE_SIZE = 1000;
   private static final int MAX_PAGE_SIZE = 10_000;
+  private static final int MAX_KEY_LENGTH = 255;
+  private static final CharSequence IDEMPOTENCY_KEY =
+      HttpHeaders.createOptimized("idempotency-key");
+  private static final CharSequence DEADLINE = HttpHeaders.createOptimized("sablewire-deadline");
 
   private final RoutingContext context;
   private final Principal principal;
@@ -66,22 +75,76 @@ public final class ApiRequest {
     return zoneId;
   }
 
-  /** Returns the target of an unconditional write, which is dropped if the client disconnects. */
+  /**
+   * Returns the target of an unconditional write, which is dropped if the client disconnects. It
+   * ignores {@code Idempotency-Key}, for routes whose reply cannot be repeated.
+   */
   public ZoneTarget createZoneTarget(long zoneId) {
-    return new ZoneTarget(zoneId, principal.account(), null, context.response()::closed);
+    return new ZoneTarget(
+        zoneId,
+        principal.account(),
+        null,
+        context.response()::closed,
+        new RetryGuard(null, getDeadlineEpochMillis()));
   }
 
   /** Returns the zone in the path, with the client's account and {@code If-Match} as conditions. */
   public ZoneTarget getZoneTarget() {
+    long zoneId = getZoneId();
+    return new ZoneTarget(
+        zoneId,
+        principal.account(),
+        getIfMatchVersion(),
+        context.response()::closed,
+        getRetryGuard(zoneId));
+  }
+
+  /** Reads the key and the deadline of a write to {@code zone}, which is an id or a name. */
+  public RetryGuard getRetryGuard(Object zone) {
+    String key = context.request().getHeader(IDEMPOTENCY_KEY);
+    if (key == null) {
+      return new RetryGuard(null, getDeadlineEpochMillis());
+    }
+    key = CharMatcher.is('"').trimFrom(key);
+    if (key.isEmpty() || key.length() > MAX_KEY_LENGTH) {
+      throw new ApiException(
+          400,
+          "Invalid Idempotency-Key of length=%d: expected 1 to %d characters"
+              .formatted(key.length(), MAX_KEY_LENGTH));
+    }
+    CRC32C checksum = new CRC32C();
+    checksum.update((context.request().method().name() + context.request().uri()).getBytes(UTF_8));
+    checksum.update(body.getBytes());
+    String scope = Strings.nullToEmpty(principal.account()) + '\n' + zone;
+    return new RetryGuard(
+        RetryGuard.createRequestId(key, scope, (int) checksum.getValue()),
+        getDeadlineEpochMillis());
+  }
+
+  private long getDeadlineEpochMillis() {
+    String header = context.request().getHeader(DEADLINE);
+    if (header == null) {
+      return RetryGuard.NO_DEADLINE;
+    }
+    Long millis = Longs.tryParse(header);
+    if (millis == null || millis < 0) {
+      throw new ApiException(
+          400,
+          "Invalid Sablewire-Deadline=%s: expected Unix time in milliseconds".formatted(header));
+    }
+    return millis;
+  }
+
+  private @Nullable Long getIfMatchVersion() {
     String header = context.request().getHeader(HttpHeaders.IF_MATCH);
     if (header == null || header.equals("*")) {
-      return createZoneTarget(getZoneId());
+      return null;
     }
     Long version = Longs.tryParse(CharMatcher.is('"').trimFrom(header));
     if (version == null || version < 0) {
       throw new ApiException(400, "Invalid If-Match=%s: expected one version".formatted(header));
     }
-    return new ZoneTarget(getZoneId(), principal.account(), version, context.response()::closed);
+    return version;
   }
 
   /**

@@ -38,8 +38,9 @@ final class WriteParser {
       account = namedAccount.parseText(AccountRoutes::parseIdentifier);
     }
     ZoneStatus status = Objects.requireNonNullElse(parseStatus(request, body), ZoneStatus.PENDING);
+    DnsName domain = body.getMember("name").parseText(DnsName::parse);
     return new WriteRequest.CreateZone(
-        body.getMember("name").parseText(DnsName::parse), account, status, parseSettings(body));
+        domain, account, status, parseSettings(body), request.getRetryGuard(domain));
   }
 
   static WriteRequest.UpdateZone parseZoneUpdate(ApiRequest request, JsonInput body) {

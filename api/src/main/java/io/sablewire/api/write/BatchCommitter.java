@@ -16,11 +16,13 @@ import io.sablewire.zonedb.Shard;
 import io.sablewire.zonedb.SqlErrors;
 import io.sablewire.zonedb.write.LockRequest;
 import io.sablewire.zonedb.write.NameAddress;
+import io.sablewire.zonedb.write.RequestId;
 import io.sablewire.zonedb.write.WorkingSet;
 import io.sablewire.zonedb.write.WriteTransaction;
 import io.sablewire.zonedb.write.ZoneRow;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -38,6 +40,9 @@ final class BatchCommitter {
 
   /** Asking takes the connection's lock, which a write without delay has no reason to pay for. */
   private static final long MIN_ABANDONED_AGE_NANOS = Duration.ofMillis(100).toNanos();
+
+  /** A write this close to its deadline is refused, so that it cannot abort its whole batch. */
+  private static final long DEADLINE_MARGIN_MILLIS = 250;
 
   private final Shard shard;
   private final WriteQueue queue;
@@ -79,10 +84,10 @@ final class BatchCommitter {
     for (PendingWrite write : listWrites(slices)) {
       if (isAbandoned(write, now)) {
         write.fail(Reason.UNAVAILABLE, "The client disconnected while the write was queued", null);
-      } else if (now - write.submitNanos > requestTimeout.toNanos()) {
+      } else if (now - write.arrivalNanos > requestTimeout.toNanos()) {
         write.fail(
             Reason.UNAVAILABLE,
-            "The database or the domain's lock was unavailable for %d s"
+            "This node, the database or the domain's lock was unavailable for %d s"
                 .formatted(requestTimeout.toSeconds()),
             null);
       }
@@ -92,7 +97,7 @@ final class BatchCommitter {
 
   /** A write that may be committed is kept, so that its event is published promptly. */
   private static boolean isAbandoned(PendingWrite write, long nowNanos) {
-    return nowNanos - write.submitNanos > MIN_ABANDONED_AGE_NANOS
+    return nowNanos - write.arrivalNanos > MIN_ABANDONED_AGE_NANOS
         && write.uncertainResult == null
         && write.request instanceof ZoneWrite request
         && request.target().isAbandoned().getAsBoolean();
@@ -165,18 +170,52 @@ final class BatchCommitter {
           write.uncertainResult = null;
         }
       }
+      long deadlineEpochMillis = enforceDeadlines(writes, rows);
+      removeFinishedWrites(held);
       transaction.readNames(listAddresses(writes, rows));
       nanos = metrics.read.recordSince(nanos);
       executeWrites(writes, rows, saved, unsavedReplies);
       saved.forEach((write, result) -> write.uncertainResult = result);
       nanos = metrics.validate.recordSince(nanos);
-      transaction.commit();
+      transaction.commit(deadlineEpochMillis);
     }
     nanos = metrics.commit.recordSince(nanos);
     metrics.recordCommit(saved.size());
     publishResults(saved, nanos);
     // Only now: a refusal may depend on an earlier write of this transaction.
     unsavedReplies.forEach(Runnable::run);
+  }
+
+  /**
+   * Fails and removes the writes whose deadline is too close, and returns the earliest deadline of
+   * the others. This node's clock is read after the database's, so a pause shortens a deadline.
+   */
+  private long enforceDeadlines(List<PendingWrite> writes, WorkingSet rows) {
+    long nowNanos = System.nanoTime();
+    long earliestDeadline = rows.getLockEpochMillis() + requestTimeout.toMillis();
+    for (PendingWrite write : writes) {
+      if (write.uncertainResult != null) {
+        continue;
+      }
+      long remainingMillis = requestTimeout.minusNanos(nowNanos - write.arrivalNanos).toMillis();
+      long deadline =
+          Math.min(
+              rows.getLockEpochMillis() + remainingMillis,
+              write.request.guard().deadlineEpochMillis());
+      if (deadline - rows.getLockEpochMillis() < DEADLINE_MARGIN_MILLIS) {
+        write.fail(
+            Reason.UNAVAILABLE,
+            "The write could not commit before deadline=%s; the database's time is %s"
+                .formatted(
+                    Instant.ofEpochMilli(deadline),
+                    Instant.ofEpochMilli(rows.getLockEpochMillis())),
+            null);
+      } else {
+        earliestDeadline = Math.min(earliestDeadline, deadline);
+      }
+    }
+    writes.removeIf(write -> write.future.isDone());
+    return earliestDeadline;
   }
 
   static LockRequest createLockRequest(List<PendingWrite> writes) {
@@ -199,6 +238,10 @@ final class BatchCommitter {
       } else if (write.request instanceof EditNames edit
           && edit.editor() instanceof SingleUseEditor editor) {
         locks.requestIds().add(editor.getRequestId());
+      }
+      RequestId requestId = write.request.guard().requestId();
+      if (requestId != null) {
+        locks.requestIds().add(requestId.id());
       }
       if (write.uncertainResult != null) {
         locks.uncertainChanges().add(write.uncertainResult.change());

@@ -30,7 +30,7 @@ public final class GroupCommitWriter implements ZoneWriter, AutoCloseable {
    * @param threadCount the number of shared transactions that run at once
    * @param maxEvents the capacity for names in admitted writes
    * @param maxBytes the capacity for the memory of admitted writes
-   * @param requestTimeout how long a write is retried
+   * @param requestTimeout the time from the arrival of a write until it can no longer commit
    */
   public record Limits(int threadCount, long maxEvents, long maxBytes, Duration requestTimeout) {
     public static Limits createDefault(int shardCount) {
@@ -47,6 +47,7 @@ public final class GroupCommitWriter implements ZoneWriter, AutoCloseable {
   private final Cost capacity;
   private final List<ShardQueue> shardQueues = new ArrayList<>();
   private final List<Thread> threads = new ArrayList<>();
+  private final ArrivalClock arrivalClock = new ArrivalClock(Ticker.systemTicker());
   private volatile boolean isClosed;
 
   public GroupCommitWriter(
@@ -66,11 +67,23 @@ public final class GroupCommitWriter implements ZoneWriter, AutoCloseable {
       startThreads(queue, committer, Lane.LOCK_WAIT, LOCK_WAIT_THREAD_COUNT);
       startThreads(queue, committer, Lane.LARGE, LARGE_THREAD_COUNT);
     }
+    threads.add(Thread.ofPlatform().daemon().name("write-clock").start(this::runClock));
     GaugeWithCallback.builder()
         .name("sablewire_write_pending_bytes")
         .help("Memory of admitted writes")
         .callback(callback -> callback.call((double) countPendingBytes()))
         .register(registry);
+  }
+
+  private void runClock() {
+    try {
+      while (true) {
+        Thread.sleep(ArrivalClock.TICK_INTERVAL);
+        arrivalClock.recordTick();
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
   }
 
   private void startThreads(WriteQueue queue, BatchCommitter committer, Lane lane, int count) {
@@ -100,7 +113,7 @@ public final class GroupCommitWriter implements ZoneWriter, AutoCloseable {
           case DomainWrite write -> database.getShard(write.domain());
         };
     ShardQueue target = shardQueues.get(shard.getIndex());
-    PendingWrite write = new PendingWrite(request);
+    PendingWrite write = new PendingWrite(request, arrivalClock.getArrivalNanos());
     if (isClosed) {
       return refuseWrite(Reason.UNAVAILABLE, "This API node is shutting down; use another one");
     }

@@ -57,6 +57,7 @@ final class PendingWrite {
   final Flow flow;
   final Cost cost;
   final long submitNanos = System.nanoTime();
+  final long arrivalNanos;
   final CompletableFuture<WriteResult> future = new CompletableFuture<>();
 
   /** The result in a transaction whose COMMIT got no reply, until a later one has checked it. */
@@ -66,7 +67,12 @@ final class PendingWrite {
   boolean isIsolated;
 
   PendingWrite(WriteRequest request) {
+    this(request, System.nanoTime());
+  }
+
+  PendingWrite(WriteRequest request, long arrivalNanos) {
     this.request = request;
+    this.arrivalNanos = arrivalNanos;
     flow = Flow.of(request);
     long nameCount = RequestExecutor.getNames(request).size();
     cost =

@@ -30,7 +30,9 @@ import io.sablewire.core.model.Zone;
 import io.sablewire.core.model.ZoneSettings;
 import io.sablewire.core.model.ZoneStatus;
 import io.sablewire.zonedb.write.NameAddress;
+import io.sablewire.zonedb.write.RequestId;
 import io.sablewire.zonedb.write.WorkingSet;
+import io.sablewire.zonedb.write.WorkingSet.SavedRequest;
 import io.sablewire.zonedb.write.ZoneRow;
 import java.security.SecureRandom;
 import java.util.ArrayList;
@@ -76,6 +78,11 @@ final class RequestExecutor {
 
   /** Executes a request whose domain is locked and whose names are read. */
   WriteResult executeRequest(WriteRequest request) {
+    RequestId requestId = request.guard().requestId();
+    SavedRequest saved = requestId == null ? null : rows.findSavedRequest(requestId.id());
+    if (requestId != null && saved != null && !(request instanceof DryRun)) {
+      return replayResult(request, requestId, saved);
+    }
     try {
       WriteResult result = computeResult(request);
       if (!(request instanceof DryRun)) {
@@ -85,6 +92,29 @@ final class RequestExecutor {
     } catch (InvalidInputException e) {
       throw new WriteException(Reason.INVALID, String.valueOf(e.getMessage()), e);
     }
+  }
+
+  /** Returns the original change with the zone's current row. */
+  private WriteResult replayResult(WriteRequest request, RequestId requestId, SavedRequest saved) {
+    Change change = saved.change();
+    if (saved.fingerprint() != requestId.fingerprint()) {
+      throw new WriteException(
+          Reason.INVALID,
+          "The Idempotency-Key belongs to a different request, which was saved as version %d"
+              .formatted(change.version().number()));
+    }
+    ZoneRow row = rows.findZone(change.zoneId());
+    if (row == null) {
+      throw new WriteException(
+          Reason.CONFLICT,
+          "This request already created zone %d, which has since been deleted"
+              .formatted(change.zoneId()));
+    }
+    if (request instanceof SwitchGeneration switching
+        && rows.attachGeneration(switching.generation(), change.zoneId())) {
+      rows.retireGeneration(switching.generation(), change.zoneId());
+    }
+    return new WriteResult(change, row.withVersion(change.version().number()), List.of());
   }
 
   private WriteResult computeResult(WriteRequest request) {
@@ -126,8 +156,12 @@ final class RequestExecutor {
     if (request instanceof EditNames edit) {
       rows.updateRecordIds(edit.recordIds());
       if (edit.editor() instanceof SingleUseEditor editor) {
-        rows.putRequestId(change, editor.getRequestId());
+        rows.putRequestId(change, new RequestId(editor.getRequestId(), 0));
       }
+    }
+    RequestId requestId = request.guard().requestId();
+    if (requestId != null) {
+      rows.putRequestId(change, requestId);
     }
     rows.appendChange(change);
     ZoneRow row = result.row();
@@ -249,7 +283,8 @@ final class RequestExecutor {
     Zone zone = row.zone();
     Map<DnsName, SortedMap<Integer, RRset>> editable = new HashMap<>();
     request.names().forEach(name -> editable.put(name, copyRRsets(zone, name)));
-    if (request.editor() instanceof SingleUseEditor editor && rows.isSaved(editor.getRequestId())) {
+    if (request.editor() instanceof SingleUseEditor editor
+        && rows.findSavedRequest(editor.getRequestId()) != null) {
       throw editor.createDuplicateException(editable);
     }
     request.editor().editNames(zone, rows.getVersion(zone.domain()).number(), Map.copyOf(editable));

@@ -15,9 +15,16 @@ import org.jspecify.annotations.Nullable;
  * ZoneSettings.validatePatch} returned; it may be empty.
  */
 public sealed interface WriteRequest {
+  RetryGuard guard();
+
   /** A write to an existing zone. */
   sealed interface ZoneWrite extends WriteRequest {
     ZoneTarget target();
+
+    @Override
+    default RetryGuard guard() {
+      return target().guard();
+    }
   }
 
   /** A write that is addressed by domain name. */
@@ -26,11 +33,21 @@ public sealed interface WriteRequest {
   }
 
   /** Creates a zone. If {@code status} makes it the owner, the previous owner becomes moved. */
-  record CreateZone(DnsName domain, String account, ZoneStatus status, ObjectNode settings)
-      implements DomainWrite {}
+  record CreateZone(
+      DnsName domain, String account, ZoneStatus status, ObjectNode settings, RetryGuard guard)
+      implements DomainWrite {
+    public CreateZone(DnsName domain, String account, ZoneStatus status, ObjectNode settings) {
+      this(domain, account, status, settings, RetryGuard.NONE);
+    }
+  }
 
   /** Overrides a forked history: raises the version above {@code edgeVersion} and rebuilds. */
-  record AcceptHistory(DnsName domain, DomainVersion edgeVersion) implements DomainWrite {}
+  record AcceptHistory(DnsName domain, DomainVersion edgeVersion) implements DomainWrite {
+    @Override
+    public RetryGuard guard() {
+      return RetryGuard.NONE;
+    }
+  }
 
   /** Patches the settings, and sets the status unless it is null. */
   record UpdateZone(ZoneTarget target, @Nullable ZoneStatus status, ObjectNode settings)

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * A write that is committed and acknowledged by the change log, or the outcome of a dry run.
  *
  * @param row the zone after the write; null only for {@code AcceptHistory} of a domain without one
- * @param records the RRsets at {@code change.names()} after the write
+ * @param records the RRsets at {@code change.names()} after the write; empty for a repeated request
  */
 public record WriteResult(Change change, @Nullable ZoneRow row, List<NameRecords> records) {
   /** Returns the domain's version after the write. */

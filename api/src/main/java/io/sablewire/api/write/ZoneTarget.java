@@ -16,7 +16,16 @@ public record ZoneTarget(
     long zoneId,
     @Nullable String account,
     @Nullable Long ifMatchVersion,
-    BooleanSupplier isAbandoned) {
+    BooleanSupplier isAbandoned,
+    RetryGuard guard) {
+  public ZoneTarget(
+      long zoneId,
+      @Nullable String account,
+      @Nullable Long ifMatchVersion,
+      BooleanSupplier isAbandoned) {
+    this(zoneId, account, ifMatchVersion, isAbandoned, RetryGuard.NONE);
+  }
+
   public ZoneTarget(long zoneId, @Nullable String account, @Nullable Long ifMatchVersion) {
     this(zoneId, account, ifMatchVersion, () -> false);
   }

@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLongArray;
 
@@ -29,6 +30,8 @@ public final class ApiCaller {
   private static final Duration IMPORT_TIMEOUT = Duration.ofSeconds(40);
   private static final String ZONES = "/v1/zones";
   private static final long AVOIDANCE_MICROS = 1_000_000;
+
+  private record Call(String method, String zonePath, String body, Duration timeout) {}
 
   private final HttpCaller http;
   private final List<String> urls;
@@ -40,33 +43,48 @@ public final class ApiCaller {
     failureTimes = new AtomicLongArray(urls.size());
   }
 
-  /** Sends {@code operation} once. */
+  /** Sends {@code operation} once, with an idempotency key of its own. */
   public HttpCaller.Response sendOperation(String domain, Operation operation)
       throws IOException, InterruptedException {
+    return sendOperation(domain, operation, UUID.randomUUID());
+  }
+
+  public HttpCaller.Response sendOperation(String domain, Operation operation, UUID idempotencyKey)
+      throws IOException, InterruptedException {
+    Call call = createCall(domain, operation);
+    return sendToAnyNode(
+        call.method(),
+        ZONES + call.zonePath(),
+        call.body(),
+        call.timeout(),
+        Map.of("Idempotency-Key", idempotencyKey.toString()));
+  }
+
+  private static Call createCall(String domain, Operation operation) throws IOException {
     return switch (operation) {
       case CreateZone create ->
-          sendJson(
+          createJsonCall(
               "POST",
               "",
               Map.of("name", domain, "account", create.account(), "status", create.status()));
       case EditRecords edit -> {
         List<RRset> rrsets = new ArrayList<>(edit.rrsets());
         rrsets.add(RRset.createDeletion(edit.marker(), "TXT"));
-        yield sendJson(
+        yield createJsonCall(
             "PATCH",
             "/" + edit.zoneId() + "/rrsets",
             Map.of("rrsets", rrsets.stream().map(rrset -> formatPatch(domain, rrset)).toList()));
       }
       case UpdateSettings update ->
-          sendJson("PATCH", "/" + update.zoneId(), Map.of("settings", update.settings()));
+          createJsonCall("PATCH", "/" + update.zoneId(), Map.of("settings", update.settings()));
       case UpdateStatus update ->
-          sendJson("PATCH", "/" + update.zoneId(), Map.of("status", update.status()));
+          createJsonCall("PATCH", "/" + update.zoneId(), Map.of("status", update.status()));
       case ImportZone upload ->
-          sendRequest(
+          new Call(
               "PUT", "/" + upload.zoneId() + "/zonefile", formatZoneFile(upload), IMPORT_TIMEOUT);
       case RebuildZone rebuild ->
-          sendRequest("POST", "/" + rebuild.zoneId() + "/rebuild", "", TIMEOUT);
-      case DeleteZone delete -> sendRequest("DELETE", "/" + delete.zoneId(), "", TIMEOUT);
+          new Call("POST", "/" + rebuild.zoneId() + "/rebuild", "", TIMEOUT);
+      case DeleteZone delete -> new Call("DELETE", "/" + delete.zoneId(), "", TIMEOUT);
     };
   }
 
@@ -122,14 +140,14 @@ public final class ApiCaller {
     return zones;
   }
 
-  private HttpCaller.Response sendJson(String method, String path, Object body)
-      throws IOException, InterruptedException {
-    return sendRequest(method, path, History.JSON.writeValueAsString(body), TIMEOUT);
+  private static Call createJsonCall(String method, String path, Object body) throws IOException {
+    return new Call(method, path, History.JSON.writeValueAsString(body), TIMEOUT);
   }
 
   private JsonNode requestJson(String method, String path, String body)
       throws IOException, InterruptedException {
-    HttpCaller.Response response = sendToAnyNode(method, path, body, TIMEOUT.multipliedBy(3));
+    HttpCaller.Response response =
+        sendToAnyNode(method, path, body, TIMEOUT.multipliedBy(3), Map.of());
     if (response.statusCode() >= 300) {
       throw new IOException(
           "path=%s: %d %s".formatted(path, response.statusCode(), response.body()));
@@ -137,21 +155,15 @@ public final class ApiCaller {
     return History.JSON.readTree(response.body());
   }
 
-  private HttpCaller.Response sendRequest(
-      String method, String zonePath, String body, Duration timeout)
-      throws IOException, InterruptedException {
-    return sendToAnyNode(method, ZONES + zonePath, body, timeout);
-  }
-
   private HttpCaller.Response sendToAnyNode(
-      String method, String path, String body, Duration timeout)
+      String method, String path, String body, Duration timeout, Map<String, String> headers)
       throws IOException, InterruptedException {
     int index = ThreadLocalRandom.current().nextInt(urls.size());
     if (History.readClock() - failureTimes.get(index) < AVOIDANCE_MICROS) {
       index = (index + 1) % urls.size();
     }
     try {
-      return http.sendRequest(method, urls.get(index) + path, body, timeout);
+      return http.sendRequest(method, urls.get(index) + path, body, timeout, headers);
     } catch (IOException e) {
       failureTimes.set(index, History.readClock());
       throw e;

@@ -100,7 +100,14 @@ public final class HttpCaller implements AutoCloseable {
    */
   public Response sendRequest(String method, String url, String body, Duration timeout)
       throws IOException, InterruptedException {
+    return sendRequest(method, url, body, timeout, Map.of());
+  }
+
+  Response sendRequest(
+      String method, String url, String body, Duration timeout, Map<String, String> headers)
+      throws IOException, InterruptedException {
     HttpUriRequestBase request = new HttpUriRequestBase(method, URI.create(url));
+    headers.forEach(request::addHeader);
     request.setConfig(
         RequestConfig.custom()
             .setResponseTimeout(Timeout.of(timeout))

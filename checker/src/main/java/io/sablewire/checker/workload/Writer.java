@@ -15,9 +15,11 @@ import io.sablewire.checker.history.Operation.UpdateSettings;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.OptionalLong;
+import java.util.UUID;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.hc.client5.http.ConnectTimeoutException;
 
@@ -32,6 +34,8 @@ final class Writer {
       return new Reply(outcome, isFinal, 0, 0, detail.toString());
     }
   }
+
+  private record Attempt(long start, long end, boolean hasKey, Reply reply) {}
 
   private final Clients clients;
   private final Semaphore sqlConnections = new Semaphore(MAX_SQL_CONNECTIONS);
@@ -53,18 +57,27 @@ final class Writer {
     if (!domain.tryReserve(operation, History.readClock())) {
       return OptionalLong.empty();
     }
-    AtomicBoolean hadUnknownOutcome = new AtomicBoolean();
-    Reply reply =
-        Retries.callUntilSuccess(
-            () -> {
-              Reply attempt = recordAttempt(domain, operation);
-              hadUnknownOutcome.compareAndSet(false, attempt.outcome() == Outcome.UNKNOWN);
-              if (!attempt.isFinal()) {
-                throw new IOException(operation + ": " + attempt.detail());
-              }
-              return attempt;
-            });
-    domain.releaseReservation(operation, History.readClock(), hadUnknownOutcome.get());
+    UUID idempotencyKey = UUID.randomUUID();
+    List<Attempt> attempts = new ArrayList<>();
+    Reply reply;
+    try {
+      reply =
+          Retries.callUntilSuccess(
+              () -> {
+                attempts.add(sendAttempt(domain, operation, idempotencyKey));
+                Reply attempt = attempts.getLast().reply();
+                if (!attempt.isFinal()) {
+                  throw new IOException(operation + ": " + attempt.detail());
+                }
+                return attempt;
+              });
+    } finally {
+      recordAttempts(domain, operation, attempts);
+    }
+    domain.releaseReservation(
+        operation,
+        History.readClock(),
+        attempts.stream().anyMatch(attempt -> attempt.reply().outcome() == Outcome.UNKNOWN));
     if (operation instanceof DeleteZone delete) {
       domain.zoneIds.remove(delete.zoneId());
     } else if (operation instanceof CreateZone && reply.outcome() == Outcome.SAVED) {
@@ -78,8 +91,10 @@ final class Writer {
         : OptionalLong.empty();
   }
 
-  private Reply recordAttempt(Domain domain, Operation operation) throws InterruptedException {
+  private Attempt sendAttempt(Domain domain, Operation operation, UUID idempotencyKey)
+      throws InterruptedException {
     long start = History.readClock();
+    boolean hasKey = false;
     Reply reply;
     if (operation instanceof UpdateSettings update
         && update.route() != Route.HTTP
@@ -90,31 +105,55 @@ final class Writer {
         sqlConnections.release();
       }
     } else {
-      reply = sendHttp(domain, operation);
+      hasKey = true;
+      reply = sendHttp(domain, operation, idempotencyKey);
     }
     if (reply.outcome() == Outcome.SAVED) {
       domain.savedVersions.add(reply.version());
     } else if (reply.outcome() == Outcome.UNKNOWN) {
       lastUnknownTime.set(History.readClock());
     }
-    clients
-        .history()
-        .appendEvent(
-            new Write(
-                domain.name,
-                start,
-                History.readClock(),
-                operation,
-                reply.outcome(),
-                reply.version(),
-                reply.zoneId(),
-                reply.detail()));
-    return reply;
+    return new Attempt(start, History.readClock(), hasKey, reply);
   }
 
-  private Reply sendHttp(Domain domain, Operation operation) throws InterruptedException {
+  /**
+   * Records the attempts that share a saved write's key as that one write, which began with the
+   * first of them. A second effect of theirs is then a version that no write explains.
+   */
+  private void recordAttempts(Domain domain, Operation operation, List<Attempt> attempts) {
+    boolean isKeySaved =
+        attempts.stream()
+            .anyMatch(attempt -> attempt.hasKey() && attempt.reply().outcome() == Outcome.SAVED);
+    long firstStart = Long.MAX_VALUE;
+    for (Attempt attempt : attempts) {
+      Reply reply = attempt.reply();
+      Outcome outcome = reply.outcome();
+      if (isKeySaved && attempt.hasKey() && outcome == Outcome.UNKNOWN) {
+        firstStart = Math.min(firstStart, attempt.start());
+        outcome = Outcome.REFUSED;
+      }
+      clients
+          .history()
+          .appendEvent(
+              new Write(
+                  domain.name,
+                  outcome == Outcome.SAVED
+                      ? Math.min(firstStart, attempt.start())
+                      : attempt.start(),
+                  attempt.end(),
+                  operation,
+                  outcome,
+                  reply.version(),
+                  reply.zoneId(),
+                  reply.detail()));
+    }
+  }
+
+  private Reply sendHttp(Domain domain, Operation operation, UUID idempotencyKey)
+      throws InterruptedException {
     try {
-      HttpCaller.Response response = clients.api().sendOperation(domain.name, operation);
+      HttpCaller.Response response =
+          clients.api().sendOperation(domain.name, operation, idempotencyKey);
       int status = response.statusCode();
       if (status < 300) {
         JsonNode body = History.JSON.readTree(response.body());

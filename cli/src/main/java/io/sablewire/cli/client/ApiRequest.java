@@ -21,6 +21,11 @@ public record ApiRequest(
     return new ApiRequest("GET", path, null);
   }
 
+  /** Returns whether API nodes save this request at most once for each {@code Idempotency-Key}. */
+  boolean acceptsIdempotencyKey() {
+    return !method.equals("GET") && path.startsWith("/v1/zones");
+  }
+
   /** Adds a header. An {@code Authorization} header replaces the client's token. */
   public ApiRequest withHeader(String name, String value) {
     return new ApiRequest(

@@ -8,8 +8,9 @@ import java.io.UncheckedIOException;
 /**
  * One HTTP reply of any status.
  *
- * @param mayHaveDuplicate whether an earlier attempt had an unknown outcome, so that the write may
- *     take effect twice, also after this reply
+ * @param mayHaveDuplicate whether an earlier attempt with an unknown outcome may take effect
+ *     besides this reply, also after it. Never true for a saved write with an {@code
+ *     Idempotency-Key}.
  */
 public record ApiResponse(int status, MultiMap headers, String body, boolean mayHaveDuplicate) {
   public boolean isSuccess() {

@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
  * @param attemptTimeout how long one attempt may wait for a connection, and then for reply bytes
  * @param retryTimeout no attempt starts later than this after the first; zero disables retries
  * @param retriesUnknownWrites whether a write is repeated after a 5xx reply or a lost connection.
- *     Reads, and writes that were never sent, are always repeated on another node.
+ *     Reads, writes to zones, which carry an {@code Idempotency-Key}, and writes that were never
+ *     sent are always repeated on another node.
  * @param retriesOverload whether a 429 reply is retried after its {@code Retry-After}
  * @param connectionsPerNode the limit on concurrent requests to one node; more requests queue
  * @param caFile PEM certificates to trust for https URLs, or null for the JDK's trust store

@@ -23,11 +23,13 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.URI;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -42,6 +44,8 @@ final class HttpTransport implements AutoCloseable {
   private static final long NODE_BACKOFF_NANOS = Duration.ofSeconds(1).toNanos();
   private static final int MAX_QUEUED_REQUESTS = 200_000;
   private static final int UPLOAD_CHUNK_BYTES = 256 * 1024;
+
+  private static final long KEY_SALT = new SecureRandom().nextLong();
 
   private record EventLoop(Context context, HttpClient client) {}
 
@@ -147,7 +151,10 @@ final class HttpTransport implements AutoCloseable {
     Throwable failure = null;
     for (int i = 0; i < nodeUrls.size(); i++) {
       Future<HttpClientRequest> connection =
-          eventLoops.getFirst().client().request(createRequestOptions(request, selectNode(i)));
+          eventLoops
+              .getFirst()
+              .client()
+              .request(createRequestOptions(request, null, selectNode(i)));
       connection.otherwiseEmpty().await();
       if (connection.succeeded()) {
         return connection.result();
@@ -157,7 +164,8 @@ final class HttpTransport implements AutoCloseable {
     throw new IOException("Cannot connect to any of " + nodeUrls, failure);
   }
 
-  private RequestOptions createRequestOptions(ApiRequest request, int nodeIndex) {
+  private RequestOptions createRequestOptions(
+      ApiRequest request, @Nullable String idempotencyKey, int nodeIndex) {
     URI url = nodeUrls.get(nodeIndex);
     boolean usesTls = url.getScheme().equals("https");
     RequestOptions requestOptions =
@@ -172,8 +180,18 @@ final class HttpTransport implements AutoCloseable {
     if (request.body() != null) {
       requestOptions.putHeader("Content-Type", "application/json");
     }
+    if (idempotencyKey != null) {
+      requestOptions.putHeader("Idempotency-Key", idempotencyKey);
+    }
     request.headers().forEach(requestOptions::putHeader);
     return requestOptions;
+  }
+
+  /** Returns a version 7 UUID (RFC 9562), the kind of key that costs the database least. */
+  private static String createIdempotencyKey() {
+    ThreadLocalRandom random = ThreadLocalRandom.current();
+    long highBits = System.currentTimeMillis() << 16 | 0x7000 | random.nextInt(0x1000);
+    return new UUID(highBits, Long.MIN_VALUE | (random.nextLong() ^ KEY_SALT) >>> 2).toString();
   }
 
   private int selectNode(int preferredIndex) {
@@ -209,12 +227,15 @@ final class HttpTransport implements AutoCloseable {
     private final ApiRequest request;
     private final long retryDeadlineNanos = System.nanoTime() + options.retryTimeout().toNanos();
     private final byte[] body;
+    private final @Nullable String idempotencyKey;
     private int nodeIndex;
     private int attemptCount;
+    private boolean hasUnknownOutcome;
     private boolean mayHaveDuplicate;
 
     Exchange(ApiRequest request) {
       this.request = request;
+      idempotencyKey = request.acceptsIdempotencyKey() ? createIdempotencyKey() : null;
       int requestIndex = requestCount.getAndIncrement() & Integer.MAX_VALUE;
       nodeIndex = requestIndex % nodeUrls.size();
       eventLoop = eventLoops.get(requestIndex / nodeUrls.size() % eventLoops.size());
@@ -229,7 +250,11 @@ final class HttpTransport implements AutoCloseable {
       attemptCount++;
       nodeIndex = selectNode(nodeIndex);
       Future.succeededFuture()
-          .compose(_ -> eventLoop.client().request(createRequestOptions(request, nodeIndex)))
+          .compose(
+              _ ->
+                  eventLoop
+                      .client()
+                      .request(createRequestOptions(request, idempotencyKey, nodeIndex)))
           .onFailure(cause -> handleNodeFailure(false, null, cause))
           .onSuccess(
               httpRequest ->
@@ -247,7 +272,11 @@ final class HttpTransport implements AutoCloseable {
       } else if (response.status() != 429
           || !options.retriesOverload()
           || !retryAfterOverload(response)) {
-        result.complete(response);
+        // A refusal does not use up the key, so an earlier attempt may still take effect.
+        result.complete(
+            hasUnknownOutcome && !response.isSuccess()
+                ? new ApiResponse(response.status(), response.headers(), response.body(), true)
+                : response);
       }
     }
 
@@ -262,9 +291,11 @@ final class HttpTransport implements AutoCloseable {
       URI url = nodeUrls.get(nodeIndex);
       backoffEndNanos.set(nodeIndex++, System.nanoTime() + NODE_BACKOFF_NANOS);
       boolean isUnknownWrite = wasSent && !request.method().equals("GET");
-      mayHaveDuplicate |= isUnknownWrite;
+      hasUnknownOutcome |= isUnknownWrite;
+      boolean mayDuplicate = isUnknownWrite && idempotencyKey == null;
+      mayHaveDuplicate |= mayDuplicate;
       long delayMillis = attemptCount < nodeUrls.size() ? 1 : Math.min(25L * attemptCount, 250);
-      if ((!isUnknownWrite || options.retriesUnknownWrites()) && scheduleRetry(delayMillis)) {
+      if ((!mayDuplicate || options.retriesUnknownWrites()) && scheduleRetry(delayMillis)) {
         return;
       }
       if (response != null) {
@@ -278,7 +309,7 @@ final class HttpTransport implements AutoCloseable {
                       request.method(),
                       url,
                       request.path(),
-                      mayHaveDuplicate ? "outcome unknown" : "nothing changed",
+                      hasUnknownOutcome ? "outcome unknown" : "nothing changed",
                       cause == null ? null : cause.getMessage()),
               cause));
     }

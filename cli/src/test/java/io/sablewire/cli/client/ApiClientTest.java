@@ -17,7 +17,9 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -25,7 +27,7 @@ import org.junit.jupiter.api.Timeout;
 
 @Timeout(60)
 final class ApiClientTest {
-  private static final ApiRequest WRITE = new ApiRequest("POST", "/v1/zones/1/rebuild", null);
+  private static final ApiRequest WRITE = new ApiRequest("POST", "/v1/accounts/acme/tokens", null);
 
   private final List<HttpServer> servers = new ArrayList<>();
   private final AtomicInteger healthyRequestCount = new AtomicInteger();
@@ -59,6 +61,24 @@ final class ApiClientTest {
       assertThat(client.send(WRITE).join().mayHaveDuplicate()).isTrue();
       assertThat(healthyRequestCount).hasValue(1);
     }
+  }
+
+  @Test
+  void repeatsZoneWriteWithTheSameIdempotencyKey() throws IOException {
+    List<String> keys = new CopyOnWriteArrayList<>();
+    String url =
+        startServer(
+            exchange -> {
+              keys.add(exchange.getRequestHeaders().getFirst("Idempotency-Key"));
+              sendReply(exchange, keys.size() == 1 ? 503 : 200, "{}");
+            });
+    ApiRequest rebuild = new ApiRequest("POST", "/v1/zones/1/rebuild", null);
+    try (ApiClient client = new ApiClient(List.of(url), "token")) {
+      assertThat(client.send(rebuild).join().mayHaveDuplicate()).isFalse();
+      assertThat(client.send(rebuild).join().status()).isEqualTo(200);
+    }
+    assertThat(UUID.fromString(keys.get(0)).version()).isEqualTo(7);
+    assertThat(keys.get(1)).isEqualTo(keys.get(0)).isNotEqualTo(keys.get(2));
   }
 
   @Test

@@ -30,6 +30,9 @@ import org.jspecify.annotations.Nullable;
  * Each request of a group commit sees the effects of those before it. Does no I/O.
  */
 public final class WorkingSet {
+  /** The change that a request with an id made, and that request's fingerprint. */
+  public record SavedRequest(Change change, int fingerprint) {}
+
   // Holds exactly the locked domains.
   final Map<DnsName, DomainVersion> versions = new HashMap<>();
   final Map<Long, ZoneRow> storedZones = new HashMap<>();
@@ -38,10 +41,11 @@ public final class WorkingSet {
   final ListMultimap<Integer, Long> unusedZoneIdsByPartition = ArrayListMultimap.create();
   final Map<Long, Long> zoneIdsByImportingGeneration = new HashMap<>();
   final Set<DomainVersion> committedVersions = new HashSet<>();
-  final Set<UUID> savedRequestIds = new HashSet<>();
+  final Map<UUID, SavedRequest> savedRequests = new HashMap<>();
+  long lockEpochMillis;
 
   final List<Change> changes = new ArrayList<>();
-  final Map<DomainVersion, UUID> requestIdsByVersion = new HashMap<>();
+  final Map<DomainVersion, RequestId> requestIdsByVersion = new HashMap<>();
   final Map<DnsName, Long> acceptedTokens = new HashMap<>();
   final Map<Long, ZoneRow> modifiedZones = new LinkedHashMap<>();
   final Map<NameAddress, SortedMap<Integer, RRset>> modifiedNames = new LinkedHashMap<>();
@@ -124,14 +128,19 @@ public final class WorkingSet {
     changes.add(change);
   }
 
-  /** Returns whether a change has {@code requestId}, one of {@link LockRequest#requestIds}. */
-  public boolean isSaved(UUID requestId) {
-    return savedRequestIds.contains(requestId);
+  /** Returns the database's time when the locks were taken. */
+  public long getLockEpochMillis() {
+    return lockEpochMillis;
   }
 
-  public void putRequestId(Change change, UUID requestId) {
+  /** Returns the saved request with {@code requestId}, one of {@link LockRequest#requestIds}. */
+  public @Nullable SavedRequest findSavedRequest(UUID requestId) {
+    return savedRequests.get(requestId);
+  }
+
+  public void putRequestId(Change change, RequestId requestId) {
     requestIdsByVersion.put(change.version(), requestId);
-    savedRequestIds.add(requestId);
+    savedRequests.put(requestId.id(), new SavedRequest(change, requestId.fingerprint()));
   }
 
   public void updateRecordIds(RecordIdUpdates updates) {

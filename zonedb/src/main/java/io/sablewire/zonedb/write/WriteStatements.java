@@ -14,7 +14,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Optional;
 import java.util.StringJoiner;
 import java.util.function.Function;
 
@@ -35,12 +35,13 @@ final class WriteStatements {
       """
       INSERT INTO changes
         (domain, version, history_token, previous_token, zone_id, kind, name_keys, types, setting_names,
-          request_id)
+          request_id, request_fingerprint)
       SELECT domain, version, token, previous, zone_id, kind, names::bytea[], types::int[], settings::text[],
-        nullif(request_id, '')::uuid
+        nullif(request_id, '')::uuid, CASE WHEN request_id <> '' THEN fingerprint END
       FROM unnest(?::text[], ?::bigint[], ?::bigint[], ?::bigint[], ?::bigint[], ?::text[],
-        ?::text[], ?::text[], ?::text[], ?::text[])
-        AS new(domain, version, token, previous, zone_id, kind, names, types, settings, request_id)
+        ?::text[], ?::text[], ?::text[], ?::text[], ?::int[])
+        AS new(domain, version, token, previous, zone_id, kind, names, types, settings, request_id,
+          fingerprint)
       """;
   private static final String UPDATE_ZONE_VERSIONS =
       """
@@ -91,9 +92,9 @@ final class WriteStatements {
       statements.addHistory();
       statements.addZones();
       statements.addRRsets();
-      statements.addGenerations();
       rows.recordIds.addStatements(statements.pipeline);
     }
+    statements.addGenerations();
     return statements.pipeline;
   }
 
@@ -124,9 +125,12 @@ final class WriteStatements {
             changes, change -> formatArray(change.names(), name -> "\\x" + name.bytes().toHex())),
         toTexts(changes, change -> formatArray(change.types(), String::valueOf)),
         toTexts(changes, change -> formatArray(change.settingNames(), name -> name)),
-        toTexts(
-            changes,
-            change -> Objects.toString(rows.requestIdsByVersion.get(change.version()), "")));
+        toTexts(changes, change -> findRequestId(change).map(id -> id.id().toString()).orElse("")),
+        toInts(changes, change -> findRequestId(change).map(RequestId::fingerprint).orElse(0)));
+  }
+
+  private Optional<RequestId> findRequestId(Change change) {
+    return Optional.ofNullable(rows.requestIdsByVersion.get(change.version()));
   }
 
   /** Returns an array literal, because {@code unnest} cannot return rows of nested arrays. */

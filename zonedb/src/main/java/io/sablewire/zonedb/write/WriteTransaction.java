@@ -90,7 +90,13 @@ public final class WriteTransaction implements AutoCloseable {
       """;
 
   private static final String FIND_REQUESTS =
-      "SELECT request_id FROM changes WHERE request_id = ANY (?::text[]::uuid[])";
+      """
+      SELECT request_id, request_fingerprint, domain, version, history_token, previous_token, zone_id,
+        kind, name_keys, types, setting_names
+      FROM changes WHERE request_id = ANY (?::text[]::uuid[])
+      """;
+  private static final String READ_CLOCK =
+      "SELECT (extract(epoch FROM clock_timestamp()) * 1000)::bigint";
 
   /** Returns a null {@code rdata} past the byte limit. */
   private static final String SELECT_NAMES =
@@ -159,6 +165,7 @@ public final class WriteTransaction implements AutoCloseable {
         row -> rows.versions.put(parseDomain(row.getString("name")), Rows.readVersion(row)),
         zoneIds,
         names);
+    pipeline.addQuery(READ_CLOCK, row -> rows.lockEpochMillis = row.getLong(1));
     pipeline.addQuery(READ_ZONES, this::storeZone, zoneIds);
     if (!request.domains().isEmpty() || !request.statusZoneIds().isEmpty()) {
       pipeline.addQuery(
@@ -173,7 +180,11 @@ public final class WriteTransaction implements AutoCloseable {
     if (!request.requestIds().isEmpty()) {
       pipeline.addQuery(
           FIND_REQUESTS,
-          row -> rows.savedRequestIds.add(row.getObject(1, UUID.class)),
+          row ->
+              rows.savedRequests.put(
+                  row.getObject(1, UUID.class),
+                  new WorkingSet.SavedRequest(
+                      Rows.readChange(row, parseDomain(row.getString("domain"))), row.getInt(2))),
           toTexts(request.requestIds(), id -> id));
     }
     if (!request.uncertainChanges().isEmpty()) {
@@ -302,9 +313,16 @@ public final class WriteTransaction implements AutoCloseable {
     }
   }
 
-  /** Writes the modifications and commits. After an exception, the outcome is unknown. */
-  public void commit() throws SQLException {
-    WriteStatements.createPipeline(rows).addCommand("COMMIT").execute(connection);
+  /**
+   * Writes the modifications and commits. After an exception, the outcome is unknown.
+   *
+   * @param deadlineEpochMillis the database rolls back instead if its clock has passed this time
+   */
+  public void commit(long deadlineEpochMillis) throws SQLException {
+    WriteStatements.createPipeline(rows)
+        .addCommand("SELECT check_commit_deadline(?)", deadlineEpochMillis)
+        .addCommand("COMMIT")
+        .execute(connection);
     isEnded = true;
   }
 

@@ -1,0 +1,50 @@
+package io.sablewire.api.write;
+
+import com.google.common.base.Ticker;
+import java.time.Duration;
+
+/**
+ * Dates requests. One that is read just after a pause of this process may have waited in a socket
+ * buffer throughout it, and so gets the time at which the pause began. Thread-safe.
+ */
+final class ArrivalClock {
+  static final Duration TICK_INTERVAL = Duration.ofMillis(250);
+
+  private static final long MIN_PAUSE_NANOS = Duration.ofSeconds(1).toNanos();
+
+  /** The time that a resumed process needs to read its socket buffers. */
+  private static final long DRAIN_NANOS = Duration.ofSeconds(2).toNanos();
+
+  private record State(long tickNanos, long pauseStartNanos, long drainEndNanos) {
+    State advance(long nowNanos) {
+      if (nowNanos - tickNanos < MIN_PAUSE_NANOS) {
+        return this;
+      }
+      boolean wasDraining = tickNanos - drainEndNanos < 0;
+      return new State(nowNanos, wasDraining ? pauseStartNanos : tickNanos, nowNanos + DRAIN_NANOS);
+    }
+  }
+
+  private final Ticker ticker;
+  private volatile State state;
+
+  ArrivalClock(Ticker ticker) {
+    this.ticker = ticker;
+    long nowNanos = ticker.read();
+    state = new State(nowNanos, nowNanos, nowNanos);
+  }
+
+  /** Must be called by one thread, every {@link #TICK_INTERVAL}. */
+  void recordTick() {
+    long nowNanos = ticker.read();
+    State current = state.advance(nowNanos);
+    state = new State(nowNanos, current.pauseStartNanos(), current.drainEndNanos());
+  }
+
+  /** Returns the earliest time at which a request that is read now may have arrived. */
+  long getArrivalNanos() {
+    long nowNanos = ticker.read();
+    State current = state.advance(nowNanos);
+    return nowNanos - current.drainEndNanos() < 0 ? current.pauseStartNanos() : nowNanos;
+  }
+}
