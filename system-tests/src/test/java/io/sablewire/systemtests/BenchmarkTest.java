@@ -42,6 +42,33 @@ final class BenchmarkTest {
     assertThat(report.at("/nodes/builder-1/peak_rss_bytes").asLong()).isPositive();
   }
 
+  @Test
+  void mixedTimesEveryKindOfChangeBesideImports() throws IOException, InterruptedException {
+    // Deletions of short-lived records and zones begin after about 5 seconds.
+    JsonNode report =
+        runBenchmark(
+            "mixed",
+            "--seed=2",
+            "--records=5000",
+            "--importers=1",
+            "--duration=8",
+            "--no-verify",
+            "--cluster=" + TestCluster.getSharedSmall().getDirectory());
+    for (String stream :
+        List.of(
+            "addresses",
+            "other_types",
+            "batches",
+            "settings",
+            "hot_zones",
+            "challenges",
+            "zones")) {
+      assertThat(report.at("/latencies/" + stream + "/count").asInt()).as(stream).isPositive();
+    }
+    assertThat(report.at("/results/imported_records").asLong()).isGreaterThanOrEqualTo(40_000);
+    assertThat(report.at("/metrics/builder_us_per_change").asLong()).isPositive();
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"bind", "knot"})
   void measuresPeer(String peer) throws IOException, InterruptedException {

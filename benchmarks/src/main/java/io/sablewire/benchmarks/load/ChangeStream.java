@@ -1,6 +1,7 @@
 package io.sablewire.benchmarks.load;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.random.RandomGenerator;
@@ -18,37 +19,36 @@ public final class ChangeStream {
   private final LatencySeries sendDelays = new LatencySeries();
   private final AtomicLong remainingReplyCount;
   private final Thread thread;
+  private volatile double rate;
   private volatile long stopNanos;
   private volatile boolean isStopped;
 
   /**
-   * Sends Poisson arrivals until stopped or, if {@code changeCount} is positive, exactly that many
-   * evenly spaced changes.
+   * How a stream's changes arrive.
+   *
+   * @param changeCount if positive, exactly this many changes are evenly spaced; otherwise they are
+   *     Poisson arrivals until the stream is stopped
+   * @param rampUp the rate rises linearly from a tenth of {@code rate} over this time
+   * @param maxTimedRate the most changes per second that are timed
    */
-  ChangeStream(
-      String name,
-      double rate,
-      long changeCount,
-      int timedInterval,
-      RandomGenerator random,
-      Submitter submitter) {
+  record Arrivals(double rate, long changeCount, Duration rampUp, double maxTimedRate) {}
+
+  ChangeStream(String name, Arrivals arrivals, RandomGenerator random, Submitter submitter) {
     this.name = name;
-    remainingReplyCount = new AtomicLong(changeCount);
+    rate = arrivals.rate();
+    remainingReplyCount = new AtomicLong(arrivals.changeCount());
     thread =
         Thread.ofPlatform()
             .daemon()
             .name("stream-" + name)
-            .unstarted(() -> sendChanges(rate, changeCount, timedInterval, random, submitter));
+            .unstarted(() -> sendChanges(arrivals, random, submitter));
     thread.start();
   }
 
-  private void sendChanges(
-      double rate,
-      long changeCount,
-      int timedInterval,
-      RandomGenerator random,
-      Submitter submitter) {
-    long scheduledNanos = System.nanoTime();
+  private void sendChanges(Arrivals arrivals, RandomGenerator random, Submitter submitter) {
+    long startNanos = System.nanoTime();
+    long scheduledNanos = startNanos;
+    long changeCount = arrivals.changeCount();
     for (long index = 0; rate > 0 && (changeCount == 0 || index < changeCount); index++) {
       while (!isStopped && scheduledNanos - System.nanoTime() > 0) {
         LockSupport.parkNanos(scheduledNanos - System.nanoTime());
@@ -57,13 +57,21 @@ public final class ChangeStream {
       if (isStopped && scheduledNanos - stopNanos > 0) {
         return;
       }
-      boolean isTimed = index % timedInterval == 0;
+      boolean isTimed = index % (long) Math.ceil(rate / arrivals.maxTimedRate()) == 0;
       if (isTimed) {
         sendDelays.addSample(scheduledNanos, System.nanoTime() - scheduledNanos);
       }
       submitter.submitChange(this, scheduledNanos, isTimed);
-      scheduledNanos += (long) (1e9 / rate * (changeCount == 0 ? random.nextExponential() : 1));
+      double rampFraction =
+          Math.clamp((scheduledNanos - startNanos + 1.0) / arrivals.rampUp().toNanos(), 0.1, 1);
+      scheduledNanos +=
+          (long) (1e9 / (rate * rampFraction) * (changeCount == 0 ? random.nextExponential() : 1));
     }
+  }
+
+  /** Sets the changes per second from the next arrival on. */
+  public void setRate(double rate) {
+    this.rate = rate;
   }
 
   /** Records a reply and returns whether it is the last of a stream with a fixed count. */

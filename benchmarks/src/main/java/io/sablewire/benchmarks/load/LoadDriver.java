@@ -1,9 +1,11 @@
 package io.sablewire.benchmarks.load;
 
 import io.sablewire.benchmarks.data.Randomness;
+import io.sablewire.benchmarks.load.ChangeStream.Arrivals;
 import io.sablewire.benchmarks.load.ChangeWriter.Outcome;
 import io.sablewire.benchmarks.load.Findings.Kind;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -30,6 +32,9 @@ public final class LoadDriver implements AutoCloseable {
   /** Changes are sampled so that confirming them costs a stream at most this many queries. */
   private static final int MAX_CONFIRMATIONS_PER_SECOND = 9_000;
 
+  /** Past this many registers, only the timed changes to distinct names are kept and read back. */
+  private static final int MAX_UNTIMED_HISTORIES = 500_000;
+
   private static final int READ_BACK_WINDOW = 128;
   private static final int MAX_READ_BACK_QUERIES = 500_000;
 
@@ -55,36 +60,48 @@ public final class LoadDriver implements AutoCloseable {
 
   /** Starts Poisson arrivals at {@code rate} changes per second. */
   public ChangeStream startStream(String name, double rate, Workload workload) {
-    return startStream(name, rate, 0, workload);
+    return startStream(name, rate, Duration.ZERO, workload);
+  }
+
+  /** Starts Poisson arrivals that reach {@code rate} changes per second after {@code rampUp}. */
+  public ChangeStream startStream(String name, double rate, Duration rampUp, Workload workload) {
+    return startStream(
+        name, new Arrivals(rate, 0, rampUp, limitTimedRate(settings.maxTimedRate())), workload);
   }
 
   /** Starts {@code changeCount} changes, evenly spaced over one second. */
   public ChangeStream startBurst(String name, int changeCount, Workload workload) {
-    return startStream(name, changeCount, changeCount, workload);
+    return startStream(
+        name,
+        new Arrivals(changeCount, changeCount, Duration.ZERO, limitTimedRate(changeCount)),
+        workload);
   }
 
-  private ChangeStream startStream(String name, double rate, long changeCount, Workload workload) {
-    SplittableRandom arrivals = new SplittableRandom(Randomness.hash(seed, streams.size()));
-    RandomGenerator selections = arrivals.split();
-    double maxTimedRate =
-        Math.min(
-            changeCount == 0 ? settings.maxTimedRate() : rate,
-            (double) MAX_CONFIRMATIONS_PER_SECOND / settings.nodes().size());
-    int timedInterval = (int) Math.max(1, Math.ceil(rate / maxTimedRate));
+  private double limitTimedRate(double rate) {
+    return Math.min(rate, (double) MAX_CONFIRMATIONS_PER_SECOND / settings.nodes().size());
+  }
+
+  private ChangeStream startStream(String name, Arrivals arrivals, Workload workload) {
+    SplittableRandom random = new SplittableRandom(Randomness.hash(seed, streams.size()));
+    RandomGenerator selections = random.split();
     ChangeStream stream =
         new ChangeStream(
             name,
-            rate,
-            changeCount,
-            timedInterval,
             arrivals,
+            random,
             (source, scheduledNanos, isTimed) ->
-                submitChange(source, selectHistory(workload, selections), scheduledNanos, isTimed));
+                submitChange(
+                    source, selectHistory(workload, selections, isTimed), scheduledNanos, isTimed));
     streams.add(stream);
     return stream;
   }
 
-  private RegisterHistory selectHistory(Workload workload, RandomGenerator random) {
+  private RegisterHistory selectHistory(
+      Workload workload, RandomGenerator random, boolean isTimed) {
+    if (workload.hasDistinctRegisters() && !isTimed && histories.size() >= MAX_UNTIMED_HISTORIES) {
+      return new RegisterHistory(
+          workload.selectRegisters(random).findFirst().orElseThrow(), runNonce);
+    }
     RegisterHistory first = null;
     for (Iterator<Register> candidates = workload.selectRegisters(random).iterator();
         candidates.hasNext(); ) {
@@ -218,6 +235,11 @@ public final class LoadDriver implements AutoCloseable {
 
   public List<ChangeStream> getStreams() {
     return List.copyOf(streams);
+  }
+
+  /** Returns the number of changes that await their reply or, if timed, their visibility. */
+  public int getOutstandingCount() {
+    return outstandingCount.get();
   }
 
   public long getQueryCount() {

@@ -21,7 +21,7 @@ import org.xbill.DNS.Section;
  */
 final class NodeMonitor<T> {
   private static final long SILENCE_NANOS = Duration.ofSeconds(2).toNanos();
-  private static final long RECHECK_INTERVAL_NANOS = Duration.ofMillis(2).toNanos();
+  private static final int RECHECKS_PER_TIMED_CHANGE = 2;
   private static final int MAX_RECHECK_CANDIDATES = 100_000;
 
   private record Candidate<T>(Query query, T context) {}
@@ -66,8 +66,8 @@ final class NodeMonitor<T> {
       return;
     }
     // Each node gets at least ten queries within the silence limit.
-    nextRecheckNanos =
-        nowNanos + Math.min(RECHECK_INTERVAL_NANOS, SILENCE_NANOS / 10 / nodes.size());
+    long intervalNanos = 1_000_000_000L / RECHECKS_PER_TIMED_CHANGE / settings.maxTimedRate();
+    nextRecheckNanos = nowNanos + Math.min(intervalNanos, SILENCE_NANOS / 10 / nodes.size());
     recheckNodeIndex = (recheckNodeIndex + 1) % nodes.size();
     if (nowNanos - nodes.get(recheckNodeIndex).lastAnswerNanos > SILENCE_NANOS
         && !silentNodes.get(recheckNodeIndex)) {

@@ -12,6 +12,7 @@ import java.util.List;
  * @param visibilityTimeout a change that is not visible after this time has infinite latency
  * @param isFreshData whether this run seeded the zones, so that every initial value is known
  * @param subtractsNetworkDelay whether each node's one-way delay is subtracted from its latency
+ * @param probePort the port of the {@link SiteProbe} on each node's host, or 0 to poll directly
  */
 public record ProbeSettings(
     List<InetSocketAddress> nodes,
@@ -19,4 +20,5 @@ public record ProbeSettings(
     int maxTimedRate,
     Duration visibilityTimeout,
     boolean isFreshData,
-    boolean subtractsNetworkDelay) {}
+    boolean subtractsNetworkDelay,
+    int probePort) {}

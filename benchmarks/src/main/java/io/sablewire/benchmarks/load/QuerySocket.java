@@ -8,6 +8,8 @@ import java.net.SocketAddress;
 import java.net.StandardSocketOptions;
 import java.nio.ByteBuffer;
 import java.nio.channels.DatagramChannel;
+import java.nio.channels.SelectionKey;
+import java.nio.channels.Selector;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -26,11 +28,15 @@ final class QuerySocket<T> implements Closeable {
   private static final int RECEIVE_BUFFER_BYTES = 4 << 20;
 
   /** A question and its wire format, encoded once for all polls. */
-  record Query(Record question, ByteBuffer wire) {
+  record Query(Record question, Field field, ByteBuffer wire) {
     static Query create(Register register) {
-      Message message =
-          DnsProbe.createQuery(register.getQueryName(), register.field().getQueryType());
-      return new Query(message.getQuestion(), ByteBuffer.wrap(message.toWire()));
+      return create(
+          DnsProbe.createQuery(register.getQueryName(), register.field().getQueryType()),
+          register.field());
+    }
+
+    static Query create(Message message, Field field) {
+      return new Query(message.getQuestion(), field, ByteBuffer.wrap(message.toWire()));
     }
   }
 
@@ -41,6 +47,9 @@ final class QuerySocket<T> implements Closeable {
   }
 
   private final List<InetSocketAddress> nodes;
+  // The address to which each node's queries are sent: its own, or its host's probe.
+  private final List<InetSocketAddress> destinations;
+  private final boolean usesProbes;
   private final DatagramChannel channel;
   private final ByteBuffer receiveBuffer = ByteBuffer.allocateDirect(4096);
   private final List<@Nullable SentQuery<T>> queriesById =
@@ -48,18 +57,44 @@ final class QuerySocket<T> implements Closeable {
   private volatile long queryCount;
 
   QuerySocket(List<InetSocketAddress> nodes) throws IOException {
+    this(nodes, 0);
+  }
+
+  /** Sends the queries through each host's {@link SiteProbe}, unless {@code probePort} is 0. */
+  QuerySocket(List<InetSocketAddress> nodes, int probePort) throws IOException {
     this.nodes = nodes;
+    usesProbes = probePort != 0;
+    destinations =
+        usesProbes
+            ? nodes.stream()
+                .map(node -> new InetSocketAddress(node.getAddress(), probePort))
+                .toList()
+            : nodes;
     channel =
         DatagramChannel.open().setOption(StandardSocketOptions.SO_RCVBUF, RECEIVE_BUFFER_BYTES);
     channel.configureBlocking(false);
   }
 
+  void registerWith(Selector selector) throws IOException {
+    channel.register(selector, SelectionKey.OP_READ);
+  }
+
   void sendQuery(Query query, int nodeIndex, T context) throws IOException {
+    sendQuery(query, nodeIndex, ProbeRequest.ANY_VALUE, context);
+  }
+
+  /** A probe withholds the response for a while unless it shows {@code expectedValue}. */
+  void sendQuery(Query query, int nodeIndex, long expectedValue, T context) throws IOException {
     long queryIndex = queryCount;
     queryCount = queryIndex + 1;
     int id = (int) (queryIndex % ID_COUNT);
     queriesById.set(id, new SentQuery<>(query, nodeIndex, System.nanoTime(), context));
-    channel.send(query.wire().rewind().putShort(0, (short) id), nodes.get(nodeIndex));
+    ByteBuffer datagram = query.wire().rewind().putShort(0, (short) id);
+    if (usesProbes) {
+      int dnsPort = nodes.get(nodeIndex).getPort();
+      datagram = new ProbeRequest(dnsPort, query.field(), expectedValue).encode(datagram);
+    }
+    channel.send(datagram, destinations.get(nodeIndex));
   }
 
   /** Handles every response that has arrived, without blocking. */
@@ -70,7 +105,7 @@ final class QuerySocket<T> implements Closeable {
       int id = response.getHeader().getID();
       SentQuery<T> sent = queriesById.get(id);
       if (sent != null
-          && source.equals(nodes.get(sent.nodeIndex()))
+          && source.equals(destinations.get(sent.nodeIndex()))
           && sent.query().question().equals(response.getQuestion())) {
         queriesById.set(id, null);
         handler.handleResponse(sent, response, receivedNanos);

@@ -1,9 +1,10 @@
 package io.sablewire.benchmarks.load;
 
+import com.google.common.base.Ascii;
 import io.sablewire.benchmarks.data.SeededZone;
 import org.xbill.DNS.Type;
 
-/** One value that changes write and queries read: a record's address or a zone's setting. */
+/** One value that changes write and queries read: a record's data or a zone's setting. */
 public record Register(SeededZone zone, Field field, long nameIndex) {
   public static Register ofAddress(SeededZone zone, long nameIndex) {
     return new Register(zone, Field.ADDRESS, nameIndex);
@@ -15,7 +16,18 @@ public record Register(SeededZone zone, Field field, long nameIndex) {
   }
 
   public String getQueryName() {
-    return field.getQueryType() == Type.SOA ? zone.name() : zone.getOwnerName(nameIndex);
+    if (field.getQueryType() == Type.SOA) {
+      return zone.name();
+    }
+    String ownerName = zone.getOwnerName(nameIndex);
+    return field == Field.ADDRESS || field == Field.MIN_TTL
+        ? ownerName
+        : Ascii.toLowerCase(field.name()) + "-" + ownerName;
+  }
+
+  /** Returns whether the register has a value before its first write. */
+  boolean isSeeded() {
+    return field == Field.ADDRESS ? nameIndex < zone.recordCount() : Field.SETTINGS.contains(field);
   }
 
   @Override

@@ -24,6 +24,8 @@ final class RegisterHistory {
   private static final long MIN_WRITTEN_ADDRESS = 1L << 31;
   // Written settings start here, above all defaults.
   private static final long MIN_WRITTEN_SETTING = 1L << 24;
+  // The write that deletes a transient register.
+  private static final int DELETION_ORDINAL = 2;
   private static final CompletableFuture<?> NO_WRITE = CompletableFuture.completedFuture(null);
 
   final Register register;
@@ -47,11 +49,15 @@ final class RegisterHistory {
   }
 
   private long getMinWrittenValue() {
-    return register.field() == Field.ADDRESS ? MIN_WRITTEN_ADDRESS : MIN_WRITTEN_SETTING;
+    return register.field().getSetting() == null ? MIN_WRITTEN_ADDRESS : MIN_WRITTEN_SETTING;
   }
 
   long getValue(int ordinal) {
-    return baseValue + ordinal;
+    return isDeletion(ordinal) ? Field.ABSENT : baseValue + ordinal;
+  }
+
+  private boolean isDeletion(int ordinal) {
+    return register.field().isTransient() && ordinal == DELETION_ORDINAL;
   }
 
   int getSavedOrdinal() {
@@ -91,29 +97,32 @@ final class RegisterHistory {
    */
   int decodeOrdinal(Message response, boolean isFreshData) {
     List<Record> answers = response.getSection(Section.ANSWER);
-    if (!response.getHeader().getFlag(Flags.AA)) {
-      return WRONG_ANSWER;
+    boolean isAuthoritative = response.getHeader().getFlag(Flags.AA);
+    if (register.field() == Field.ZONE
+        ? response.getRcode() == Rcode.REFUSED
+        : isAuthoritative && response.getRcode() == Rcode.NXDOMAIN) {
+      if (!answers.isEmpty() || register.isSeeded()) {
+        return WRONG_ANSWER;
+      }
+      return isDeletion(writeCount) ? DELETION_ORDINAL : 0;
     }
-    if (response.getRcode() == Rcode.NXDOMAIN) {
-      return answers.isEmpty() && register.nameIndex() >= register.zone().recordCount()
-          ? 0
-          : WRONG_ANSWER;
-    }
-    if (response.getRcode() != Rcode.NOERROR
+    if (!isAuthoritative
+        || response.getRcode() != Rcode.NOERROR
         || answers.size() != 1
         || answers.getFirst().getType() != register.field().getQueryType()
         || !answers.getFirst().getName().equals(response.getQuestion().getName())) {
       return WRONG_ANSWER;
     }
     long value = register.field().readValue(answers.getFirst());
-    if (value > baseValue && value <= getValue(writeCount)) {
+    if (value > baseValue && value <= baseValue + writeCount) {
       return (int) (value - baseValue);
     }
     if (value >= getMinWrittenValue()) {
       return isFreshData ? WRONG_ANSWER : 0;
     }
-    return register.field() != Field.ADDRESS
-            || register.zone().isSeededAddress(register.nameIndex(), value)
+    return register.isSeeded()
+            && (register.field() != Field.ADDRESS
+                || register.zone().isSeededAddress(register.nameIndex(), value))
         ? 0
         : WRONG_ANSWER;
   }
@@ -137,7 +146,9 @@ final class RegisterHistory {
       servedOrdinals[nodeIndex] = ordinal;
       servedNanos[nodeIndex] = receivedNanos;
     }
+    // A node that lacks the creation of a transient register seems to have its deletion.
     return ordinal < servedOrdinals[nodeIndex]
+        && !isDeletion(servedOrdinals[nodeIndex])
         && sentNanos - servedNanos[nodeIndex] >= 0
         && isOrdered();
   }

@@ -86,11 +86,12 @@ final class VisibilityTracker implements AutoCloseable {
   VisibilityTracker(ProbeSettings settings, Findings findings) throws IOException {
     this.settings = settings;
     this.findings = findings;
-    socket = new QuerySocket<>(settings.nodes());
+    socket = new QuerySocket<>(settings.nodes(), settings.probePort());
     monitor = new NodeMonitor<>(settings, findings, socket);
     nodeCount = settings.nodes().size();
     hasRemoteNodes =
-        settings.nodes().stream().anyMatch(node -> !node.getAddress().isLoopbackAddress());
+        settings.probePort() != 0
+            || settings.nodes().stream().anyMatch(node -> !node.getAddress().isLoopbackAddress());
     thread = Thread.ofPlatform().daemon().name("visibility-tracker").unstarted(this::runLoop);
     thread.start();
   }
@@ -168,6 +169,11 @@ final class VisibilityTracker implements AutoCloseable {
     } else {
       queryCount = queryUnconfirmedNodes(watch);
     }
+    if (settings.probePort() != 0) {
+      watch.nextPollNanos = nowNanos + SiteProbe.REQUEST_INTERVAL.toNanos();
+      pollQueue.add(watch);
+      return;
+    }
     long budgetNanos = 1_000_000_000L * pendingCount * queryCount / MAX_POLLS_PER_SECOND;
     watch.nextPollNanos =
         nowNanos
@@ -194,7 +200,7 @@ final class VisibilityTracker implements AutoCloseable {
     // A distant node needs several polls in flight to keep the interval.
     if (hasRemoteNodes || sentNanos == null || nowNanos - sentNanos > RESEND_NANOS) {
       watch.unansweredPolls.put(nodeIndex, nowNanos);
-      socket.sendQuery(watch.query, nodeIndex, watch);
+      socket.sendQuery(watch.query, nodeIndex, watch.history.getValue(watch.ordinal), watch);
     }
   }
 

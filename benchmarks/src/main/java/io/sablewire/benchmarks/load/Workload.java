@@ -2,8 +2,10 @@ package io.sablewire.benchmarks.load;
 
 import io.sablewire.benchmarks.data.Randomness;
 import io.sablewire.benchmarks.data.SeededZone;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import java.util.function.LongFunction;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -17,23 +19,72 @@ public interface Workload {
    */
   Stream<Register> selectRegisters(RandomGenerator random);
 
+  /** Returns whether no register is selected twice, so that the driver may discard its history. */
+  default boolean hasDistinctRegisters() {
+    return false;
+  }
+
   /** Edits Zipf-distributed names. The successors of a busy name may lie beyond the seeded ones. */
   static Workload editRecords(Function<RandomGenerator, SeededZone> zoneSampler) {
+    return editFields(zoneSampler, List.of(Field.ADDRESS));
+  }
+
+  /** Edits records of several types other than addresses. */
+  static Workload editOtherTypes(Function<RandomGenerator, SeededZone> zoneSampler) {
+    return editFields(zoneSampler, Field.RECORD_TYPES);
+  }
+
+  /** Edits many names of one zone in each request. */
+  static Workload editBatches(Function<RandomGenerator, SeededZone> zoneSampler) {
+    return editFields(zoneSampler, List.of(Field.BATCH));
+  }
+
+  private static Workload editFields(
+      Function<RandomGenerator, SeededZone> zoneSampler, List<Field> fields) {
     return random -> {
       SeededZone zone = zoneSampler.apply(random);
       long nameIndex = Randomness.sampleZipf(random, zone.recordCount());
+      Field field = fields.get(fields.size() == 1 ? 0 : random.nextInt(fields.size()));
       return LongStream.range(nameIndex, nameIndex + 1000)
-          .mapToObj(index -> Register.ofAddress(zone, index));
+          .mapToObj(index -> new Register(zone, field, index));
     };
   }
 
   /** Creates a name that no other change of this workload writes. */
   static Workload createRecords(Function<RandomGenerator, SeededZone> zoneSampler) {
-    AtomicLong changeCount = new AtomicLong();
-    return random -> {
-      SeededZone zone = zoneSampler.apply(random);
+    return createRecords(zoneSampler, 0, 1);
+  }
+
+  /** Creates a name that no other change writes, in any of {@code generatorCount} generators. */
+  static Workload createRecords(
+      Function<RandomGenerator, SeededZone> zoneSampler, int generatorIndex, int generatorCount) {
+    AtomicLong nextIndex = new AtomicLong(generatorIndex);
+    return new Workload() {
+      @Override
+      public Stream<Register> selectRegisters(RandomGenerator random) {
+        SeededZone zone = zoneSampler.apply(random);
+        return Stream.of(
+            Register.ofAddress(zone, zone.recordCount() + nextIndex.getAndAdd(generatorCount)));
+      }
+
+      @Override
+      public boolean hasDistinctRegisters() {
+        return true;
+      }
+    };
+  }
+
+  /**
+   * Creates the transient {@code registers} in order. Once {@code liveCount} exist, every second
+   * change deletes the oldest.
+   */
+  static Workload createAndDelete(LongFunction<Register> registers, long liveCount) {
+    AtomicLong createdCount = new AtomicLong();
+    AtomicLong deletedCount = new AtomicLong();
+    return _ -> {
+      boolean isDeletion = createdCount.get() - deletedCount.get() > liveCount;
       return Stream.of(
-          Register.ofAddress(zone, zone.recordCount() + changeCount.getAndIncrement()));
+          registers.apply((isDeletion ? deletedCount : createdCount).getAndIncrement()));
     };
   }
 

@@ -1,5 +1,9 @@
 package io.sablewire.benchmarks.report;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Sets;
+import io.sablewire.benchmarks.system.ProcessUsage;
 import io.sablewire.launcher.node.Role;
 import java.io.PrintWriter;
 import java.util.LinkedHashMap;
@@ -20,12 +24,10 @@ public final class ClusterUsage {
 
   public ClusterUsage(Map<String, NodeSnapshot> start, Map<String, NodeSnapshot> end) {
     increases =
-        end.values().stream()
+        Sets.intersection(end.keySet(), start.keySet()).stream()
             .map(
-                snapshot ->
-                    Optional.ofNullable(start.get(snapshot.node().name()))
-                        .map(snapshot::subtractStart)
-                        .orElse(snapshot))
+                name ->
+                    requireNonNull(end.get(name)).subtractStart(requireNonNull(start.get(name))))
             .toList();
   }
 
@@ -46,21 +48,68 @@ public final class ClusterUsage {
                 summary.p99Ms()));
   }
 
-  public void addToReport(Report report, double seconds) {
+  /** Returns the changes per second that all API nodes together have saved. */
+  public double getSavedRate() {
+    return sumRates("sablewire_write_changes_total");
+  }
+
+  private double sumRates(String sampleName) {
+    return increases.stream()
+        .mapToDouble(
+            increase -> increase.computeRate(increase.samples().getOrDefault(sampleName, 0.0)))
+        .sum();
+  }
+
+  /**
+   * Returns the cluster's rate, and for each role its cores, its CPU time for each change and the
+   * utilization of its busiest host.
+   */
+  public Map<String, Number> summarizeCpu() {
+    Map<Role, Double> cores = new TreeMap<>();
+    Map<Role, Double> hostUtilizations = new TreeMap<>();
+    for (NodeSnapshot increase : increases) {
+      if (increase.usage().pid() != 0) {
+        Role role = increase.node().role();
+        cores.merge(role, increase.computeRate(increase.usage().cpuSeconds()), Double::sum);
+        hostUtilizations.merge(
+            role, increase.computeRate(increase.usage().hostBusySeconds()), Math::max);
+      }
+    }
+    Map<String, Number> figures = new LinkedHashMap<>();
+    double totalCores = cores.values().stream().mapToDouble(Double::doubleValue).sum();
+    cores.forEach((role, roleCores) -> figures.put(role + "_cores", roleCores));
+    if (!cores.isEmpty()) {
+      figures.put("total_cores", totalCores);
+    }
+    double savedRate = getSavedRate();
+    if (savedRate > 0) {
+      figures.put("cluster_saved_per_s", Math.round(savedRate));
+      figures.put(
+          "changes_per_transaction", savedRate / sumRates("sablewire_write_transactions_total"));
+      cores.forEach(
+          (role, roleCores) ->
+              figures.put(role + "_us_per_change", Math.round(1e6 * roleCores / savedRate)));
+      figures.put("total_us_per_change", Math.round(1e6 * totalCores / savedRate));
+    }
+    hostUtilizations.forEach(
+        (role, utilization) -> figures.put(role + "_host_percent", Math.round(100 * utilization)));
+    return figures;
+  }
+
+  public void addToReport(Report report) {
     Map<String, NodeUsage> nodes = new LinkedHashMap<>();
-    Map<Role, Double> cpuSeconds = new TreeMap<>();
     Map<Role, Long> peakRssBytes = new TreeMap<>();
     for (NodeSnapshot increase : increases) {
+      ProcessUsage usage = increase.usage();
       nodes.put(
           increase.node().name(),
-          new NodeUsage(increase.cpuSeconds(), increase.peakRssBytes(), increase.samples()));
-      if (increase.peakRssBytes() > 0) {
-        cpuSeconds.merge(increase.node().role(), increase.cpuSeconds(), Double::sum);
-        peakRssBytes.merge(increase.node().role(), increase.peakRssBytes(), Math::max);
+          new NodeUsage(usage.cpuSeconds(), usage.peakRssBytes(), increase.samples()));
+      if (usage.peakRssBytes() > 0) {
+        peakRssBytes.merge(increase.node().role(), usage.peakRssBytes(), Math::max);
       }
     }
     report.addDetail("nodes", nodes);
-    cpuSeconds.forEach((role, total) -> report.addMetric(role + "_cores", total / seconds));
+    summarizeCpu().forEach(report::addMetric);
     for (Role role : List.of(Role.API, Role.BUILDER, Role.EDGE)) {
       Optional.ofNullable(peakRssBytes.get(role))
           .ifPresent(bytes -> report.addMetric(role + "_peak_rss_mib", bytes / MEBIBYTE));

@@ -1,68 +1,78 @@
 package io.sablewire.benchmarks.report;
 
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.collect.ImmutableMap;
-import io.sablewire.benchmarks.system.NodeProcesses;
+import io.sablewire.benchmarks.system.ProcessUsage;
 import io.sablewire.launcher.local.ClusterFile;
 import io.sablewire.launcher.local.ClusterFile.NodeEntry;
-import java.io.IOException;
+import io.sablewire.runtime.UsageException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse.BodyHandlers;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
+import java.util.Optional;
+import java.util.stream.Gatherers;
 
 /**
- * One node's counters at one time. What cannot be read, as on a stopped or remote node, is zero.
+ * One node's counters at one time. What cannot be read, as on a stopped node, is zero.
  *
  * @param samples the Prometheus samples, keyed by name and labels
- * @param cpuSeconds the CPU time of the node's processes
  */
 public record NodeSnapshot(
-    NodeEntry node, Map<String, Double> samples, double cpuSeconds, long peakRssBytes) {
-  private static final Pattern PEAK_RSS = Pattern.compile("VmHWM:\\s+(\\d+) kB");
+    NodeEntry node, long timeNanos, Map<String, Double> samples, ProcessUsage usage) {
+  private static final ObjectMapper JSON = new ObjectMapper();
 
-  /** Returns the snapshots by node name. */
-  public static Map<String, NodeSnapshot> captureCluster(ClusterFile cluster) {
+  /**
+   * Returns the snapshots by node name.
+   *
+   * @param probePort the port of {@code bench probe} on each host, or 0 if there is none
+   */
+  public static Map<String, NodeSnapshot> captureCluster(ClusterFile cluster, int probePort) {
     try (HttpClient client =
         cluster.createHttpClientBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
-      return cluster.nodes().parallelStream()
-          .map(node -> captureNode(client, node))
+      return cluster.nodes().stream()
+          .gather(Gatherers.mapConcurrent(100, node -> captureNode(client, node, probePort)))
           .collect(
               ImmutableMap.toImmutableMap(
                   snapshot -> snapshot.node().name(), snapshot -> snapshot));
     }
   }
 
-  private static NodeSnapshot captureNode(HttpClient client, NodeEntry node) {
-    List<ProcessHandle> processes = NodeProcesses.listProcesses(node);
-    double cpuSeconds = processes.stream().mapToDouble(NodeProcesses::getCpuSeconds).sum();
-    return new NodeSnapshot(
-        node,
-        fetchSamples(client, node),
-        cpuSeconds,
-        processes.stream().mapToLong(NodeSnapshot::readPeakRss).max().orElse(0));
+  private static NodeSnapshot captureNode(HttpClient client, NodeEntry node, int probePort) {
+    Map<String, Double> samples =
+        Optional.ofNullable(node.adminUrl())
+            .flatMap(url -> fetchText(client, url + "/metrics"))
+            .map(NodeSnapshot::parseSamples)
+            .orElse(Map.of());
+    ProcessUsage usage =
+        probePort == 0 ? ProcessUsage.measureNode(node) : fetchUsage(client, node, probePort);
+    return new NodeSnapshot(node, System.nanoTime(), samples, usage);
   }
 
-  private static Map<String, Double> fetchSamples(HttpClient client, NodeEntry node) {
-    if (node.adminUrl() == null) {
-      return Map.of();
+  private static ProcessUsage fetchUsage(HttpClient client, NodeEntry node, int probePort) {
+    String host =
+        URI.create(Objects.requireNonNullElse(node.adminUrl(), "//" + node.address())).getHost();
+    Optional<String> text =
+        fetchText(client, "http://%s:%d/%s".formatted(host, probePort, node.name()));
+    try {
+      return text.isEmpty() ? ProcessUsage.UNKNOWN : JSON.readValue(text.get(), ProcessUsage.class);
+    } catch (JsonProcessingException e) {
+      throw new UsageException("%s:%d is not a 'bench probe': %s", host, probePort, e);
     }
+  }
+
+  private static Optional<String> fetchText(HttpClient client, String url) {
     HttpRequest request =
-        HttpRequest.newBuilder(URI.create(node.adminUrl() + "/metrics"))
-            .timeout(Duration.ofSeconds(5))
-            .build();
+        HttpRequest.newBuilder(URI.create(url)).timeout(Duration.ofSeconds(5)).build();
     return client
         .sendAsync(request, BodyHandlers.ofString())
-        .thenApply(response -> parseSamples(response.body()))
-        .exceptionally(_ -> Map.of())
+        .thenApply(response -> Optional.of(response.body()))
+        .exceptionally(_ -> Optional.empty())
         .join();
   }
 
@@ -83,24 +93,22 @@ public record NodeSnapshot(
     return Double.parseDouble(text.replace("Inf", "Infinity"));
   }
 
-  private static long readPeakRss(ProcessHandle process) {
-    try {
-      Matcher matcher =
-          PEAK_RSS.matcher(Files.readString(Path.of("/proc/" + process.pid() + "/status")));
-      return matcher.find() ? 1024 * Long.parseLong(matcher.group(1)) : 0;
-    } catch (IOException _) {
-      return 0; // The process has ended.
-    }
-  }
-
   /** Returns the increase since {@code start}, or this snapshot if the node has restarted. */
   public NodeSnapshot subtractStart(NodeSnapshot start) {
-    if (!Objects.equals(node.pid(), start.node.pid())) {
-      return this;
+    if (usage.pid() != start.usage.pid()) {
+      ProcessUsage runUsage =
+          new ProcessUsage(usage.pid(), usage.cpuSeconds(), usage.peakRssBytes(), 0);
+      return new NodeSnapshot(node, timeNanos - start.timeNanos, samples, runUsage);
     }
     Map<String, Double> increases = new LinkedHashMap<>();
     samples.forEach(
         (key, value) -> increases.put(key, value - start.samples.getOrDefault(key, 0.0)));
-    return new NodeSnapshot(node, increases, cpuSeconds - start.cpuSeconds, peakRssBytes);
+    return new NodeSnapshot(
+        node, timeNanos - start.timeNanos, increases, usage.subtractStart(start.usage));
+  }
+
+  /** Returns {@code increase} per second, in a result of {@link #subtractStart}. */
+  double computeRate(double increase) {
+    return increase / (timeNanos / 1e9);
   }
 }

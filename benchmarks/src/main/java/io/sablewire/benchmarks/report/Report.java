@@ -112,7 +112,7 @@ public final class Report {
         .writeValue(file.toFile(), document);
   }
 
-  private static String formatValues(Map<String, Number> values) {
+  public static String formatValues(Map<String, Number> values) {
     return values.entrySet().stream()
         .map(
             entry ->

@@ -100,13 +100,14 @@ public final class BenchRun implements AutoCloseable {
             options.maxTimedRate,
             Duration.ofSeconds(options.visibilityTimeoutSeconds),
             target.isFreshData(),
-            options.subtractsNetworkDelay);
+            options.subtractsNetworkDelay,
+            options.probePort);
     LoadDriver driver =
         new LoadDriver(
             target.openWriter(options.getRequestTimeout()),
             settings,
             findings,
-            options.seed + drivers.size());
+            options.seed + drivers.size() + ((long) options.generator.index() << Integer.SIZE));
     drivers.add(driver);
     return driver;
   }
@@ -154,7 +155,7 @@ public final class BenchRun implements AutoCloseable {
         "steal_cores", (NodeProcesses.getStealSeconds() - startStealSeconds) / drainedSeconds);
     ClusterUsage usage = new ClusterUsage(startSnapshots, captureSnapshots());
     usage.reportStages(report, log);
-    usage.addToReport(report, drainedSeconds);
+    usage.addToReport(report);
     for (LoadDriver driver : drivers) {
       driver
           .getStreams()
@@ -182,9 +183,10 @@ public final class BenchRun implements AutoCloseable {
     return LatencySeries.merge(streams.stream().map(selector).toList());
   }
 
-  private Map<String, NodeSnapshot> captureSnapshots() {
+  Map<String, NodeSnapshot> captureSnapshots() {
     return target instanceof SablewireTarget sablewire
-        ? NodeSnapshot.captureCluster(sablewire.getController().readClusterFile())
+        ? NodeSnapshot.captureCluster(
+            sablewire.getController().readClusterFile(), options.probePort)
         : Map.of();
   }
 
@@ -198,7 +200,9 @@ public final class BenchRun implements AutoCloseable {
           "registers_read_back", drivers.stream().mapToLong(LoadDriver::readBackRegisters).sum());
       close();
     }
-    if (options.skipsVerify || !(target instanceof SablewireTarget sablewire)) {
+    if (options.skipsVerify
+        || options.generator.index() > 0
+        || !(target instanceof SablewireTarget sablewire)) {
       return;
     }
     logProgress("verifying");

@@ -22,7 +22,11 @@ record LargeZone(SeededZone zone, int revision) {
   private static final int NO_REVISION = -1;
 
   static SeededZone defineGiant(BenchRun run) {
-    return run.dataset.defineZone("giant", run.options.getRecordCount(DEFAULT_RECORD_COUNT));
+    return defineGiant(run, "giant");
+  }
+
+  static SeededZone defineGiant(BenchRun run, String label) {
+    return run.dataset.defineZone(label, run.options.getRecordCount(DEFAULT_RECORD_COUNT));
   }
 
   /** Creates {@code zone} if necessary, and finds the revision that an earlier run has left. */

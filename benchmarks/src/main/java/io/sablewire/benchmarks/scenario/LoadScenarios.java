@@ -21,7 +21,6 @@ final class LoadScenarios {
   static final int STEADY_RATE = 920;
 
   private static final double SETTINGS_FRACTION = 120.0 / STEADY_RATE;
-  private static final int THROUGHPUT_RATE = 10_000;
   private static final int BURST_ZONE_RECORD_COUNT = 100;
   private static final List<String> ALL_ROLES =
       List.of("api", "builder", "edge", "log", "database");
@@ -48,19 +47,6 @@ final class LoadScenarios {
             run.createSettingsWorkload(run.dataset::sampleZone)));
   }
 
-  static void runThroughput(BenchRun run) throws IOException, InterruptedException {
-    run.seedDataset();
-    measureConstantLoad(run, List.of(startDistinctNames(run)));
-  }
-
-  private static ChangeStream startDistinctNames(BenchRun run) throws IOException {
-    return run.createDriver()
-        .startStream(
-            "edits",
-            run.options.getRate(THROUGHPUT_RATE),
-            Workload.createRecords(run.dataset::sampleZone));
-  }
-
   static void measureConstantLoad(BenchRun run, List<ChangeStream> streams)
       throws InterruptedException {
     run.waitForWarmup();
@@ -73,12 +59,13 @@ final class LoadScenarios {
     run.report.addResult("saved_per_s", savedCount / window.getSeconds());
     run.report.addResult("p50_ms", summary.p50Ms());
     run.report.addResult("p99_ms", summary.p99Ms());
+    run.report.addResult("max_ms", summary.maxMs());
   }
 
   static void runFault(BenchRun run) throws IOException, InterruptedException {
     FaultInjector injector = new FaultInjector(run, run.dataset.getZone(0));
-    run.seedDataset();
-    ChangeStream stream = startDistinctNames(run);
+    ChangeStream stream =
+        ThroughputScenarios.startLoad(run, ThroughputScenarios.prepareDriver(run));
     run.waitForWarmup();
     run.startMeasurement();
     Duration duration = run.options.getDuration(10);

@@ -1,6 +1,7 @@
 package io.sablewire.benchmarks.scenario;
 
 import com.google.common.base.Ascii;
+import io.sablewire.runtime.UsageException;
 import java.io.IOException;
 
 /** The scenarios of the command line. docs/benchmarks.md describes each. */
@@ -8,6 +9,8 @@ public enum Scenario {
   SEED,
   STEADY,
   THROUGHPUT,
+  SATURATION,
+  MIXED,
   HEADLINE,
   SETTING_FLIP,
   BURST,
@@ -21,10 +24,15 @@ public enum Scenario {
   WIDTH;
 
   public void runScenario(BenchRun run) throws IOException, InterruptedException {
+    if (run.options.generator.count() > 1 && this != THROUGHPUT && this != SATURATION) {
+      throw new UsageException("--generator applies only to throughput and saturation");
+    }
     switch (this) {
       case SEED -> run.seedDataset();
       case STEADY -> LoadScenarios.runSteady(run);
-      case THROUGHPUT -> LoadScenarios.runThroughput(run);
+      case THROUGHPUT -> ThroughputScenarios.runThroughput(run);
+      case SATURATION -> ThroughputScenarios.runSaturation(run);
+      case MIXED -> new MixedScenario(run).runMixed();
       case HEADLINE -> HeadlineScenario.runHeadline(run);
       case SETTING_FLIP -> GiantScenarios.runSettingFlip(run);
       case BURST -> LoadScenarios.runBurst(run);

@@ -34,7 +34,8 @@ public final class ScenarioOptions {
   @Option(
       names = "--rate",
       converter = CountConverter.class,
-      description = "Changes per second. Default: 920, or 10k for throughput and fault.")
+      description =
+          "Changes per second of all generators. Default: 920, or 10k for throughput, saturation and fault.")
   @Nullable Integer rate;
 
   @Option(
@@ -42,7 +43,7 @@ public final class ScenarioOptions {
       paramLabel = "SECONDS",
       converter = CountConverter.class,
       description =
-          "Length of a timed window. Default: 30, or 10 for each fault and dns query mix. In a sweep, the time before each fault; default: 5.")
+          "Length of a timed window. Default: 30, 15 for each step of saturation, or 10 for each fault and dns query mix. In a sweep, the time before each fault; default: 5.")
   @Nullable Integer durationSeconds;
 
   @Option(
@@ -61,8 +62,39 @@ public final class ScenarioOptions {
       names = "--count",
       converter = CountConverter.class,
       description =
-          "Simultaneous bursts (default 1), rebuilds (1000) or repetitions in width (200).")
+          "Simultaneous bursts (default 1), rebuilds (1000), most steps of saturation (20) or repetitions in width (200).")
   @Nullable Integer count;
+
+  @Option(
+      names = "--importers",
+      description =
+          "Zones of 30,000 records that mixed imports continuously. Default: ${DEFAULT-VALUE}.")
+  int importerCount = 8;
+
+  @Option(
+      names = "--giants",
+      description =
+          "Zones of --records that mixed imports continuously. Default: ${DEFAULT-VALUE}.")
+  int giantCount = 2;
+
+  @Option(
+      names = "--generator",
+      paramLabel = "NUMBER/COUNT",
+      converter = GeneratorShare.Converter.class,
+      description = "Sends one share of --rate, beside other generators. Only the first verifies.")
+  GeneratorShare generator = GeneratorShare.SOLE;
+
+  @Option(
+      names = "--start-at",
+      paramLabel = "UNIX_SECONDS",
+      description =
+          "Start of the warm-up of throughput and saturation; the same for all generators.")
+  @Nullable Long startEpochSeconds;
+
+  @Option(
+      names = "--probe-port",
+      description = "Port of 'bench probe' on every host. Default: nodes are polled from here.")
+  int probePort;
 
   @Option(
       names = "--victims",

@@ -28,9 +28,6 @@ public final class SablewireTarget implements Target {
   /** More zones are copied into the database and backfilled, which is faster. */
   private static final int MAX_API_SEEDED_ZONES = 100_000;
 
-  private static final int EVENT_LOOP_COUNT =
-      Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 8);
-
   private final ClusterController controller;
   private final ClusterFile cluster;
   private final Dataset dataset;
@@ -70,8 +67,12 @@ public final class SablewireTarget implements Target {
   }
 
   private ApiClient createClient(List<String> urls, ClientOptions options) {
+    // A generator leaves most cores to the nodes on its machine.
+    boolean hasLocalNodes = cluster.nodes().stream().anyMatch(node -> node.pid() != null);
+    int coreCount = Runtime.getRuntime().availableProcessors();
+    int eventLoopCount = Math.clamp(coreCount / (hasLocalNodes ? 4 : 2), 1, 8);
     return ApiClient.forCluster(
-        cluster, urls, options.withConcurrency(EVENT_LOOP_COUNT, connectionsPerNode));
+        cluster, urls, options.withConcurrency(eventLoopCount, connectionsPerNode));
   }
 
   @Override

@@ -10,12 +10,19 @@ import io.sablewire.benchmarks.load.Findings.Kind;
 import io.sablewire.benchmarks.load.LatencySeries.Summary;
 import io.sablewire.benchmarks.load.LatencySeries.Window;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.function.BiFunction;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -37,6 +44,7 @@ final class LoadDriverTest {
   private final Workload newNames = Workload.createRecords(_ -> ZONE);
   private final long startNanos = System.nanoTime();
   private LoadDriver driver;
+  private int probePort;
 
   @BeforeEach
   void startEdges() throws IOException {
@@ -55,6 +63,10 @@ final class LoadDriverTest {
 
   @Test
   void measuresTheSlowestNode() throws IOException {
+    assertSlowestNodeIsMeasured();
+  }
+
+  private void assertSlowestNodeIsMeasured() throws IOException {
     startDriver(
         LONG_TIMEOUT,
         (name, value) -> {
@@ -148,6 +160,47 @@ final class LoadDriverTest {
     assertThat(findings.getCounts()).containsOnlyKeys(Kind.NODE_NOT_ANSWERING);
   }
 
+  @Test
+  void measuresAndChecksNodesThroughSiteProbe() throws Exception {
+    try (SiteProbe probe =
+            new SiteProbe(
+                new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+                edges.stream().map(FakeEdge::getAddress).toList());
+        ExecutorService executor = Executors.newSingleThreadExecutor()) {
+      Future<?> server =
+          executor.submit(
+              () -> {
+                probe.serveRequests();
+                return null;
+              });
+      try {
+        probePort = probe.getPort();
+        assertSlowestNodeIsMeasured();
+        edges.getFirst().addresses.clear();
+        while (!findings.hasViolation()) {
+          Thread.sleep(10);
+        }
+        assertThat(findings.getCounts()).containsKey(Kind.REGRESSION);
+      } finally {
+        server.cancel(true);
+      }
+    }
+  }
+
+  @Test
+  void generatorsWriteDistinctNames() throws IOException {
+    Set<String> names = ConcurrentHashMap.newKeySet();
+    startDriver(
+        LONG_TIMEOUT,
+        (name, value) -> {
+          names.add(name);
+          return writeToAllEdges(name, value);
+        });
+    runChanges(Workload.createRecords(_ -> ZONE, 0, 2));
+    runChanges(Workload.createRecords(_ -> ZONE, 1, 2));
+    assertThat(names).hasSize(2 * CHANGE_COUNT);
+  }
+
   private CompletableFuture<Outcome> writeToAllEdges(String name, long value) {
     edges.forEach(edge -> edge.addresses.put(name, value));
     return SAVED;
@@ -177,7 +230,8 @@ final class LoadDriverTest {
             250,
             visibilityTimeout,
             true,
-            false);
+            false,
+            probePort);
     driver = new LoadDriver(writer, settings, findings, 1);
   }
 

@@ -9,6 +9,7 @@ import io.sablewire.launcher.node.Role;
 import io.sablewire.launcher.node.Secret;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Derives {@link ClusterFile} from a layout and the files in a cluster directory. */
@@ -33,6 +34,16 @@ public final class ClusterFiles {
         layout.nodes().stream()
             .map(node -> describeNode(new NodeContext(layout, node, directory)))
             .toList());
+  }
+
+  /** Describes the nodes whose files are in {@code hostDirectory}. */
+  public static List<NodeEntry> describeHostNodes(Path hostDirectory) {
+    ClusterLayout layout = ClusterLayout.read(hostDirectory);
+    return layout.nodes().stream()
+        .map(node -> new NodeContext(layout, node, hostDirectory))
+        .filter(context -> Files.exists(context.getDirectory()))
+        .map(ClusterFiles::describeNode)
+        .toList();
   }
 
   private static NodeEntry describeNode(NodeContext context) {
