@@ -24,7 +24,7 @@ abstract class AbstractFailoverTest {
 
   @BeforeAll
   void startCluster() {
-    cluster = TestCluster.start("--small", "--standbys=2", "--brokers=3");
+    cluster = TestCluster.start("--small", "--tls", "--standbys=2", "--brokers=3");
     shard = new TestShard(cluster);
   }
 

@@ -16,7 +16,7 @@ class NodeCrashTest {
 
   @BeforeAll
   static void startCluster() {
-    cluster = TestCluster.start("--small", "--apis=2", "--builders=2", "--shards=2");
+    cluster = TestCluster.start("--small", "--tls", "--apis=2", "--builders=2", "--shards=2");
   }
 
   @ParameterizedTest

@@ -20,7 +20,8 @@ import org.xbill.DNS.Type;
 class RestoreFromBackupTest {
   private static final List<String> DATABASES = List.of("database-1", "database-2", "database-3");
 
-  @AutoClose private final TestCluster cluster = TestCluster.start("--small", "--standbys=2");
+  @AutoClose
+  private final TestCluster cluster = TestCluster.start("--small", "--tls", "--standbys=2");
 
   @AutoClose
   private final ApiClient api =

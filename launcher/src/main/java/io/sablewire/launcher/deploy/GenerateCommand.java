@@ -4,13 +4,12 @@ import io.sablewire.launcher.local.ClusterFile;
 import io.sablewire.launcher.local.ClusterFiles;
 import io.sablewire.launcher.node.ClusterLayout;
 import io.sablewire.launcher.node.JsonFiles;
-import io.sablewire.launcher.node.KafkaDriver;
 import io.sablewire.launcher.node.NodeContext;
 import io.sablewire.launcher.node.NodeSpec;
 import io.sablewire.launcher.node.OverrideOptions;
-import io.sablewire.launcher.node.PrivateFiles;
 import io.sablewire.launcher.node.Role;
 import io.sablewire.launcher.node.Secret;
+import io.sablewire.launcher.node.TlsCredentials;
 import io.sablewire.runtime.UsageException;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -70,7 +69,10 @@ final class GenerateCommand implements Callable<Integer> {
       Secret.copyForNode(node, secrets, resolveNodeDirectory(layout, node));
     }
     if (layout.tls()) {
-      writeTlsFiles(layout, secrets);
+      TlsCredentials credentials = new TlsCredentials(secrets);
+      for (NodeSpec node : layout.nodes()) {
+        credentials.issueCertificates(node, resolveNodeDirectory(layout, node));
+      }
     }
     JsonFiles.write(
         directory.resolve(ClusterFile.FILE_NAME), ClusterFiles.describeCluster(layout, directory));
@@ -104,25 +106,6 @@ final class GenerateCommand implements Callable<Integer> {
     }
     return new ClusterLayout(
         existing.clusterId(), basePort, isSmall, layout.tls(), layout.overrides(), layout.nodes());
-  }
-
-  private void writeTlsFiles(ClusterLayout layout, Path secrets)
-      throws IOException, GeneralSecurityException {
-    CertificateAuthority authority = CertificateAuthority.readOrCreate(secrets, "");
-    CertificateAuthority coordinatorAuthority =
-        CertificateAuthority.readOrCreate(secrets, NodeContext.COORDINATOR_PREFIX);
-    for (NodeSpec node : layout.nodes()) {
-      authority.issueCertificate(node, resolveNodeDirectory(layout, node));
-      if (node.role() == Role.COORDINATOR || node.role() == Role.DATABASE) {
-        coordinatorAuthority.issueCertificate(node, resolveNodeDirectory(layout, node));
-      }
-    }
-    PrivateFiles.writeProperties(
-        secrets.resolve(ClusterFiles.KAFKA_CONFIG_FILE),
-        KafkaDriver.createSecurityProperties(
-                secrets.resolve(NodeContext.AUTHORITY_FILE),
-                Secret.KAFKA_PASSWORD.readValue(secrets))
-            .entrySet());
   }
 
   private Path resolveHostDirectory(String host) {

@@ -7,6 +7,7 @@ import io.sablewire.launcher.node.NodeProcess;
 import io.sablewire.launcher.node.NodeSpec;
 import io.sablewire.launcher.node.Role;
 import io.sablewire.launcher.node.Secret;
+import io.sablewire.launcher.node.TlsCredentials;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -15,7 +16,6 @@ import org.jspecify.annotations.Nullable;
 /** Derives {@link ClusterFile} from a layout and the files in a cluster directory. */
 public final class ClusterFiles {
   public static final String SECRETS_DIRECTORY = "secrets";
-  public static final String KAFKA_CONFIG_FILE = "kafka-client.properties";
 
   private ClusterFiles() {}
 
@@ -30,7 +30,7 @@ public final class ClusterFiles {
         layout.listDatabaseUrls(Secret.DATABASE_PASSWORD.readValue(secrets), authority),
         layout.listRootStoreAddresses(),
         layout.tls() ? authority.toString() : null,
-        layout.tls() ? secrets.resolve(KAFKA_CONFIG_FILE).toString() : null,
+        layout.tls() ? secrets.resolve(TlsCredentials.KAFKA_CONFIG_FILE).toString() : null,
         layout.nodes().stream()
             .map(node -> describeNode(new NodeContext(layout, node, directory)))
             .toList());

@@ -19,6 +19,9 @@ public final class ClusterSize {
   @Option(names = "--small", description = "One node of each role, with little memory.")
   boolean isSmall;
 
+  @Option(names = "--tls", description = "TLS on every connection, as in a generated deployment.")
+  boolean usesTls;
+
   @Option(names = "--apis", paramLabel = "N", description = "API nodes. Default: 2.")
   @Nullable Integer apiCount;
 
@@ -47,7 +50,8 @@ public final class ClusterSize {
 
   public ClusterLayout createLayout() {
     ClusterLayout layout =
-        ClusterLayout.createEmpty(basePort == null ? DEFAULT_BASE_PORT : basePort, isSmall, false);
+        ClusterLayout.createEmpty(
+            basePort == null ? DEFAULT_BASE_PORT : basePort, isSmall, usesTls);
     layout = growRole(layout, Role.API, "--apis", selectCount(apiCount, 2, 1));
     layout = growRole(layout, Role.BUILDER, "--builders", selectCount(builderCount, 2, 1));
     layout = growRole(layout, Role.LOG, "--brokers", selectCount(brokerCount, 3, 1));
@@ -71,6 +75,9 @@ public final class ClusterSize {
   /** Adds the requested nodes and overrides to the layout of an existing cluster. */
   ClusterLayout updateLayout(ClusterLayout existing) {
     checkUnchanged("--base-port", basePort, existing.basePort());
+    if (usesTls && !existing.tls()) {
+      throw new UsageException("--tls: the existing cluster has no TLS; use another --dir");
+    }
     checkUnchanged("--shards", shardCount, existing.countShards());
     checkUnchanged("--standbys", standbyCount, existing.findShardNodes(0).size() - 1);
     checkUnchanged("--brokers", brokerCount, existing.findNodes(Role.LOG).size());

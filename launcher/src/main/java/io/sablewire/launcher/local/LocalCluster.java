@@ -7,6 +7,7 @@ import io.sablewire.launcher.node.NodeGroup;
 import io.sablewire.launcher.node.NodeProcess;
 import io.sablewire.launcher.node.PrivateFiles;
 import io.sablewire.launcher.node.Secret;
+import io.sablewire.launcher.node.TlsCredentials;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -87,12 +88,16 @@ public final class LocalCluster {
     }
     Path secrets = directory.resolve(ClusterFiles.SECRETS_DIRECTORY);
     Secret.generateMissing(secrets);
+    TlsCredentials credentials = layout.tls() ? new TlsCredentials(secrets) : null;
     NodeGroup.create(layout, layout.nodes(), directory)
         .applyInParallel(
             process -> {
+              NodeContext context = process.context();
               if (!process.isRunning()) {
-                Secret.copyForNode(
-                    process.context().node(), secrets, process.context().getDirectory());
+                Secret.copyForNode(context.node(), secrets, context.getDirectory());
+                if (credentials != null) {
+                  credentials.issueCertificates(context.node(), context.getDirectory());
+                }
               }
             });
     JsonFiles.write(layoutFile, layout);

@@ -20,7 +20,7 @@ public final class TlsClients {
   }
 
   /** As above, and presents the PEM key and certificate in {@code identity}. */
-  static HttpClient.Builder createHttpClientBuilder(
+  public static HttpClient.Builder createHttpClientBuilder(
       @Nullable Path authority, @Nullable Path identity) {
     HttpClient.Builder builder =
         HttpClient.newBuilder()

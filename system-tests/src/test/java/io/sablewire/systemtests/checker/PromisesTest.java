@@ -14,7 +14,7 @@ import org.junit.jupiter.api.io.TempDir;
 class PromisesTest {
   @Test
   void keepsPromisesUnderFaults(@TempDir Path history) throws Exception {
-    try (TestCluster cluster = TestCluster.start()) {
+    try (TestCluster cluster = TestCluster.start("--tls")) {
       CommandResult result =
           cluster.runSablewire(
               "check",

@@ -147,7 +147,9 @@ public final class TestCluster implements AutoCloseable {
         new ApiClient(
             List.of(file.findNode(nodeName).adminUrl()),
             file.operatorToken(),
-            ClientOptions.DEFAULT.withTimeouts(TIMEOUT, Duration.ZERO))) {
+            ClientOptions.DEFAULT
+                .withTimeouts(TIMEOUT, Duration.ZERO)
+                .withCaFile(file.tlsCa() == null ? null : Path.of(file.tlsCa())))) {
       return admin.send(request).join();
     }
   }

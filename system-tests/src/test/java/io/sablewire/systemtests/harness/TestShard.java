@@ -8,6 +8,8 @@ import io.sablewire.launcher.node.Commands;
 import io.sablewire.launcher.node.DatabaseDriver;
 import io.sablewire.launcher.node.DatabaseUser;
 import io.sablewire.launcher.node.Installation;
+import io.sablewire.launcher.node.NodeContext;
+import io.sablewire.launcher.node.TlsClients;
 import java.io.RandomAccessFile;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -137,12 +139,16 @@ public record TestShard(TestCluster cluster) {
   /** Reserves the id after the primary's timeline, as a candidate that then fails would. */
   public int reserveTimeline() throws Exception {
     int timeline = Integer.parseInt(readWalFileName(waitForPrimary()), 0, 8, 16) + 1;
-    String address = cluster.getContext("coordinator-1").node().formatAddress("client");
+    NodeContext etcd = cluster.getContext("coordinator-1");
     URI uri =
         URI.create(
-            "http://%s/v2/keys/service/shard-0/last-timeline?value=%d"
-                .formatted(address, timeline));
-    try (HttpClient http = HttpClient.newHttpClient()) {
+            "%s/v2/keys/service/shard-0/last-timeline?value=%d"
+                .formatted(etcd.layout().formatUrl(etcd.node(), "client"), timeline));
+    try (HttpClient http =
+        TlsClients.createHttpClientBuilder(
+                etcd.resolveFile(NodeContext.COORDINATOR_PREFIX + NodeContext.AUTHORITY_FILE),
+                etcd.resolveFile(NodeContext.COORDINATOR_PREFIX + NodeContext.IDENTITY_FILE))
+            .build()) {
       int status =
           http.send(
                   HttpRequest.newBuilder(uri).PUT(BodyPublishers.noBody()).build(),

@@ -1,10 +1,6 @@
-package io.sablewire.launcher.deploy;
+package io.sablewire.launcher.node;
 
 import com.google.common.net.InetAddresses;
-import io.sablewire.launcher.node.ClusterLayout;
-import io.sablewire.launcher.node.NodeContext;
-import io.sablewire.launcher.node.NodeSpec;
-import io.sablewire.launcher.node.PrivateFiles;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.math.BigInteger;
