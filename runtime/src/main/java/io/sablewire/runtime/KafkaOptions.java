@@ -9,9 +9,12 @@ import java.util.Properties;
 import org.apache.kafka.clients.CommonClientConfigs;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.producer.ProducerConfig;
+import org.apache.kafka.common.config.ConfigDef;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Option;
 
 /**
@@ -19,6 +22,8 @@ import picocli.CommandLine.Option;
  * Keys and values are {@code byte[]}. Each method returns a new, mutable copy.
  */
 public final class KafkaOptions {
+  private static final Logger LOG = LoggerFactory.getLogger(KafkaOptions.class);
+
   private static final Map<String, Object> COMMON_DEFAULTS =
       Map.of(
           CommonClientConfigs.REQUEST_TIMEOUT_MS_CONFIG,
@@ -44,27 +49,28 @@ public final class KafkaOptions {
 
   private static final Map<String, Object> PRODUCER_DEFAULTS =
       Map.of(
+          ProducerConfig.LINGER_MS_CONFIG, "0",
+          ProducerConfig.BATCH_SIZE_CONFIG, "131072",
+          ProducerConfig.MAX_BLOCK_MS_CONFIG, "10000");
+
+  /** Durability depends on these, so {@code --kafka-config} cannot override them. */
+  private static final Map<String, Object> PRODUCER_REQUIREMENTS =
+      Map.of(
           ProducerConfig.KEY_SERIALIZER_CLASS_CONFIG, ByteArraySerializer.class,
           ProducerConfig.VALUE_SERIALIZER_CLASS_CONFIG, ByteArraySerializer.class,
           ProducerConfig.ACKS_CONFIG, "all",
-          ProducerConfig.LINGER_MS_CONFIG, "0",
-          ProducerConfig.BATCH_SIZE_CONFIG, "131072",
-          ProducerConfig.MAX_REQUEST_SIZE_CONFIG, KafkaTopics.MAX_RECORD_BYTES,
-          ProducerConfig.MAX_BLOCK_MS_CONFIG, "10000",
-          ProducerConfig.DELIVERY_TIMEOUT_MS_CONFIG, "20000");
+          ProducerConfig.MAX_REQUEST_SIZE_CONFIG, KafkaTopics.MAX_RECORD_BYTES);
+
+  private static final Map<String, Object> CONSUMER_REQUIREMENTS =
+      Map.of(
+          ConsumerConfig.KEY_DESERIALIZER_CLASS_CONFIG, ByteArrayDeserializer.class,
+          ConsumerConfig.VALUE_DESERIALIZER_CLASS_CONFIG, ByteArrayDeserializer.class,
+          ConsumerConfig.ENABLE_AUTO_COMMIT_CONFIG, "false",
+          ConsumerConfig.ALLOW_AUTO_CREATE_TOPICS_CONFIG, "false",
+          ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "earliest");
 
   private static final Map<String, Object> CONSUMER_DEFAULTS =
       Map.of(
-          ConsumerConfig.KEY_DESERIALIZER_CLASS_CONFIG,
-          ByteArrayDeserializer.class,
-          ConsumerConfig.VALUE_DESERIALIZER_CLASS_CONFIG,
-          ByteArrayDeserializer.class,
-          ConsumerConfig.ENABLE_AUTO_COMMIT_CONFIG,
-          "false",
-          ConsumerConfig.ALLOW_AUTO_CREATE_TOPICS_CONFIG,
-          "false",
-          ConsumerConfig.AUTO_OFFSET_RESET_CONFIG,
-          "earliest",
           ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG,
           scaleMillis(250),
           ConsumerConfig.MAX_POLL_RECORDS_CONFIG,
@@ -108,24 +114,40 @@ public final class KafkaOptions {
   }
 
   public Properties createAdminProperties(String clientId) {
-    return createProperties(
-        clientId, Map.of(CommonClientConfigs.DEFAULT_API_TIMEOUT_MS_CONFIG, "10000"));
+    Properties properties = createProperties(clientId, Map.of(), Map.of());
+    putCallTimeout(properties, CommonClientConfigs.DEFAULT_API_TIMEOUT_MS_CONFIG, 10_000);
+    return properties;
   }
 
   public Properties createProducerProperties(String clientId) {
-    return createProperties(clientId, PRODUCER_DEFAULTS);
+    Properties properties = createProperties(clientId, PRODUCER_DEFAULTS, PRODUCER_REQUIREMENTS);
+    putCallTimeout(properties, ProducerConfig.DELIVERY_TIMEOUT_MS_CONFIG, 20_000);
+    return properties;
   }
 
   /** Group members add {@code group.id}; the session timeout is already set. */
   public Properties createConsumerProperties(String clientId) {
-    return createProperties(clientId, CONSUMER_DEFAULTS);
+    return createProperties(clientId, CONSUMER_DEFAULTS, CONSUMER_REQUIREMENTS);
+  }
+
+  /**
+   * Sets the timeout of a call with its retries, unless the file does. Kafka refuses one that is
+   * shorter than the request timeout, which the file may have raised.
+   */
+  private static void putCallTimeout(Properties properties, String name, long minMillis) {
+    String requestName = CommonClientConfigs.REQUEST_TIMEOUT_MS_CONFIG;
+    int requestMillis =
+        (Integer) ConfigDef.parseType(requestName, properties.get(requestName), ConfigDef.Type.INT);
+    properties.putIfAbsent(
+        name, Long.toString(Math.clamp(2L * requestMillis, minMillis, Integer.MAX_VALUE)));
   }
 
   private static String scaleMillis(long millis) {
     return Long.toString(Timeouts.scaleMillis(millis).toMillis());
   }
 
-  private Properties createProperties(String clientId, Map<String, Object> defaults) {
+  private Properties createProperties(
+      String clientId, Map<String, Object> defaults, Map<String, Object> requirements) {
     if (bootstrapServers == null) {
       throw new UsageException("--kafka-bootstrap is required");
     }
@@ -141,6 +163,13 @@ public final class KafkaOptions {
         throw new UsageException("Cannot read --kafka-config=%s: %s", configFile, e);
       }
     }
+    requirements.forEach(
+        (name, required) -> {
+          Object configured = properties.put(name, required);
+          if (configured != null && !configured.equals(required.toString())) {
+            LOG.warn("Ignoring {}={} in --kafka-config; using {}", name, configured, required);
+          }
+        });
     return properties;
   }
 }

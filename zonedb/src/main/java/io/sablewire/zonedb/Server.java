@@ -14,6 +14,7 @@ import org.postgresql.PGProperty;
 import org.postgresql.ds.PGSimpleDataSource;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 
 /** One PostgreSQL server of a shard, with a thread that keeps probing its role. */
 final class Server implements AutoCloseable {
@@ -29,8 +30,16 @@ final class Server implements AutoCloseable {
       """
       SELECT CASE WHEN pg_is_in_recovery() THEN 0
         ELSE ('x' || left(pg_walfile_name(pg_current_wal_lsn()), 8))::bit(32)::int END,
-        pg_is_in_recovery() AND current_setting('sablewire.untrusted_pages', true) = 'on'
+        pg_is_in_recovery() AND current_setting('sablewire.untrusted_pages', true) = 'on',
+        CASE WHEN current_setting('sablewire.skip_durability_checks', true) = 'on' THEN NULL
+          WHEN NOT current_setting('fsync')::bool THEN 'fsync=off'
+          WHEN NOT current_setting('full_page_writes')::bool THEN 'full_page_writes=off'
+          WHEN ? AND NOT pg_is_in_recovery() AND current_setting('synchronous_standby_names') = ''
+            THEN 'synchronous_standby_names is empty although the URL lists several servers' END
       """;
+
+  /** SQLSTATE object_not_in_prerequisite_state. */
+  private static final String NOT_DURABLE_STATE = "55000";
 
   /** A standby if {@code timeline} is 0, or else a primary. Each promotion raises the timeline. */
   record Role(int timeline) {
@@ -47,6 +56,7 @@ final class Server implements AutoCloseable {
   private final DatabaseUrl url;
   private final HostAndPort address;
   private final Thread prober;
+  private final SocketGroup probeSockets = new SocketGroup();
   private volatile @Nullable Role role;
   private volatile @Nullable SQLException lastError;
   private volatile long lastProbeNanos;
@@ -95,6 +105,13 @@ final class Server implements AutoCloseable {
         && (error.getCause() instanceof ConnectException || "57P03".equals(error.getSQLState()));
   }
 
+  /** Returns whether the last probe found a setting with which a crash can lose commits. */
+  boolean hasUnsafeSetting() {
+    SQLException error = lastError;
+    return error != null && NOT_DURABLE_STATE.equals(error.getSQLState());
+  }
+
+  /** Connections of {@code source} must be opened through a {@link SocketGroup}. */
   void configureDataSource(PGSimpleDataSource source, SessionProfile profile) {
     source.setServerNames(new String[] {address.toString().replaceFirst(":\\d+$", "")});
     source.setPortNumbers(new int[] {address.getPort()});
@@ -102,6 +119,7 @@ final class Server implements AutoCloseable {
     url.properties().forEach((name, value) -> source.setProperty(PGProperty.forName(name), value));
     source.setApplicationName("sablewire-" + profile.name());
     source.setOptions(profile.formatOptions());
+    source.setSocketFactory(SocketGroup.Factory.class.getName());
     source.setConnectTimeout(2);
     source.setSocketTimeout(Math.toIntExact(profile.readTimeout().toSeconds()));
     source.setTcpKeepAlive(true);
@@ -113,11 +131,13 @@ final class Server implements AutoCloseable {
     configureDataSource(source, PROBE_PROFILE);
     try {
       while (!isClosed) {
-        try (Connection connection = source.getConnection();
+        try (Connection connection = probeSockets.openConnection(source::getConnection);
             PreparedStatement statement = connection.prepareStatement(PROBE_QUERY)) {
+          statement.setBoolean(1, url.servers().size() > 1);
           while (!isClosed) {
             try (ResultSet row = statement.executeQuery()) {
               row.next();
+              checkDurability(row.getString(3));
               if (row.getBoolean(2)) {
                 updateRole(
                     null, new SQLException("sablewire.untrusted_pages=on", "57P03"), listener);
@@ -137,13 +157,22 @@ final class Server implements AutoCloseable {
     }
   }
 
+  private static void checkDurability(@Nullable String unsafeSetting) throws SQLException {
+    if (unsafeSetting != null) {
+      throw new SQLException(
+          unsafeSetting
+              + ", so a failure could lose saved changes; the shard is not used until that is corrected",
+          NOT_DURABLE_STATE);
+    }
+  }
+
   private void updateRole(@Nullable Role next, @Nullable SQLException error, Runnable listener) {
     String previous = toString();
     lastProbeNanos = System.nanoTime();
     role = next;
     lastError = error;
-    if (!previous.equals(toString())) {
-      LOG.info("Database {}", this);
+    if (!isClosed && !previous.equals(toString())) {
+      LOG.atLevel(hasUnsafeSetting() ? Level.ERROR : Level.INFO).log("Database {}", this);
       listener.run();
     }
   }
@@ -152,6 +181,7 @@ final class Server implements AutoCloseable {
   public void close() {
     isClosed = true;
     prober.interrupt();
+    probeSockets.close();
   }
 
   @Override

@@ -1,25 +1,18 @@
 package io.sablewire.zonedb;
 
-import com.google.common.collect.MapMaker;
 import com.zaxxer.hikari.HikariConfig;
 import com.zaxxer.hikari.HikariDataSource;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.SQLTransientConnectionException;
 import java.sql.Statement;
-import java.util.Collections;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import javax.sql.DataSource;
 import org.postgresql.ds.PGSimpleDataSource;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** The connection pools of one server, for as long as it keeps its role. */
 final class ServerPools implements AutoCloseable {
-  private static final Logger LOG = LoggerFactory.getLogger(ServerPools.class);
-
   /** Short, so that a caller that waits for a connection notices a failover. */
   private static final int BORROW_TIMEOUT_MS = 250;
 
@@ -30,11 +23,17 @@ final class ServerPools implements AutoCloseable {
   private static final String REPLICATION_BARRIER =
       "SELECT pg_logical_emit_message(true, 'sablewire', '')";
 
+  /** A session's own value outlasts a reload. Only remote_apply is stronger than "on". */
+  private static final String FORCE_SYNCHRONOUS_COMMIT =
+      """
+      SELECT set_config('synchronous_commit', CASE current_setting('synchronous_commit')
+        WHEN 'remote_apply' THEN 'remote_apply' ELSE 'on' END, false)
+      """;
+
   private final Server server;
   private final Server.Role role;
   private final Map<SessionProfile, HikariDataSource> pools = new ConcurrentHashMap<>();
-  private final Set<Connection> connections =
-      Collections.newSetFromMap(new MapMaker().weakKeys().makeMap());
+  private final SocketGroup sockets = new SocketGroup();
   private volatile boolean isClosed;
 
   ServerPools(Server server, Server.Role role) {
@@ -73,7 +72,7 @@ final class ServerPools implements AutoCloseable {
         new PGSimpleDataSource() {
           @Override
           public Connection getConnection() throws SQLException {
-            return initializeConnection(super.getConnection());
+            return initializeConnection(sockets.openConnection(super::getConnection));
           }
 
           @Override
@@ -92,10 +91,9 @@ final class ServerPools implements AutoCloseable {
   }
 
   private Connection initializeConnection(Connection connection) throws SQLException {
-    connections.add(connection);
     try (Statement statement = connection.createStatement()) {
-      checkOpen();
       if (role.isPrimary()) {
+        statement.execute(FORCE_SYNCHRONOUS_COMMIT);
         statement.execute(REPLICATION_BARRIER);
       }
       return connection;
@@ -112,17 +110,13 @@ final class ServerPools implements AutoCloseable {
     }
   }
 
-  /** Closes every socket, so that calls that wait for a frozen server fail at once. */
+  /**
+   * Closes every socket, so that calls that wait for a frozen server fail at once. Never blocks.
+   */
   @Override
   public synchronized void close() {
     isClosed = true;
-    for (Connection connection : connections) {
-      try {
-        connection.abort(Runnable::run);
-      } catch (SQLException e) {
-        LOG.warn("Cannot abort a connection to server={}", server.getAddress(), e);
-      }
-    }
+    sockets.close();
     pools.values().forEach(pool -> Thread.ofPlatform().daemon().start(pool::close));
   }
 }

@@ -112,12 +112,15 @@ public final class Shard implements AutoCloseable {
   }
 
   private synchronized void updateRoles() {
-    Map<Server, Server.Role> roles = isClosed ? Map.of() : selectRoles();
+    // A standby counts too: its acknowledgement is a commit's only other copy.
+    boolean isUsable = !isClosed && servers.stream().noneMatch(Server::hasUnsafeSetting);
+    Map<Server, Server.Role> roles = isUsable ? selectRoles() : Map.of();
+    List<ServerPools> retiredPools = new ArrayList<>();
     for (Server server : servers) {
       ServerPools pools = poolsByServer.get(server);
       if (pools != null && !pools.getRole().equals(roles.get(server))) {
         poolsByServer.remove(server);
-        pools.close();
+        retiredPools.add(pools);
       }
     }
     roles.forEach(
@@ -134,6 +137,8 @@ public final class Shard implements AutoCloseable {
     }
     primary = nextPrimary;
     standbys = List.copyOf(nextStandbys);
+    // Last, so that the calls that this fails are repeated on the new servers.
+    retiredPools.forEach(ServerPools::close);
   }
 
   /**

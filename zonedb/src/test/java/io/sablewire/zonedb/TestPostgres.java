@@ -88,6 +88,17 @@ public final class TestPostgres implements AutoCloseable {
     execute("SELECT pg_reload_conf()");
   }
 
+  /** Restarts the server with a self-signed certificate for 127.0.0.1, and returns its file. */
+  public Path enableTls() throws Exception {
+    String request =
+        "req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=127.0.0.1"
+            + " -keyout data/server.key -out data/server.crt";
+    runProgram("openssl", request.split(" ", -1));
+    execute("ALTER SYSTEM SET ssl = on");
+    runProgram("pg_ctl", "-D", "data", "-l", "server.log", "-w", "restart");
+    return directory.resolve("data/server.crt");
+  }
+
   /** Returns the libpq URL of a database that is on all {@code servers}. */
   public static String formatUrl(String databaseName, TestPostgres... servers) {
     return Stream.of(servers)
@@ -126,6 +137,8 @@ public final class TestPostgres implements AutoCloseable {
         hot_standby_feedback = on
         wal_keep_size = 256MB
         wal_retrieve_retry_interval = 100ms
+        # Tests use asynchronous standbys, and promote a standby that has none of its own.
+        sablewire.skip_durability_checks = on
         """
             .formatted(port),
         StandardOpenOption.APPEND);
@@ -190,7 +203,7 @@ public final class TestPostgres implements AutoCloseable {
     }
     try (Stream<Path> paths = Files.list(versions)) {
       return paths
-          .filter(path -> Files.exists(path.resolve("bin/initdb")))
+          .filter(path -> Files.exists(path.resolve("bin").resolve(program)))
           .map(path -> path.resolve("bin").resolve(program).toString())
           .max(Comparator.naturalOrder())
           .orElse(program);

@@ -1,0 +1,42 @@
+package io.sablewire.runtime;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.junit.jupiter.api.Test;
+
+class TopicSpecTest {
+  private static final TopicSpec TOPIC = new TopicSpec("topic", 2, _ -> 0, Map.of());
+
+  @Test
+  void givesAllPartitionsOneLeaderIfEveryBrokerHoldsAReplica() {
+    NewTopic topic = TOPIC.defineTopic(List.of(7, 5, 6));
+
+    assertThat(topic.replicasAssignments())
+        .isEqualTo(Map.of(0, List.of(7, 5, 6), 1, List.of(7, 5, 6)));
+    assertThat(topic.configs()).containsEntry("min.insync.replicas", "2");
+  }
+
+  @Test
+  void letsKafkaAssignReplicasInALargerCluster() {
+    NewTopic topic = TOPIC.defineTopic(List.of(1, 2, 3, 4));
+
+    assertThat(topic.replicasAssignments()).isNull();
+    assertThat(topic.numPartitions()).isEqualTo(2);
+    assertThat(topic.replicationFactor()).isEqualTo((short) 3);
+  }
+
+  @Test
+  void correctsOnlySettingsThatAreWeakerThanRequired() {
+    Map<String, String> actual = new HashMap<>(TOPIC.defineTopic(List.of(1, 2, 3)).configs());
+    actual.put("min.insync.replicas", "3");
+    assertThat(TOPIC.findCorrections(actual, 3)).isEmpty();
+
+    actual.putAll(Map.of("min.insync.replicas", "1", "cleanup.policy", "compact,delete"));
+    assertThat(TOPIC.findCorrections(actual, 3))
+        .isEqualTo(Map.of("min.insync.replicas", "2", "cleanup.policy", "delete"));
+  }
+}
