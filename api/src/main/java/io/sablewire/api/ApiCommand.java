@@ -4,6 +4,7 @@ import com.google.common.base.Ticker;
 import com.google.common.net.HostAndPort;
 import io.sablewire.api.auth.AccountRegistry;
 import io.sablewire.api.auth.Authenticator;
+import io.sablewire.api.auth.RevocationLog;
 import io.sablewire.api.cloudflare.CloudflareRoutes;
 import io.sablewire.api.dnsupdate.DatagramShedder;
 import io.sablewire.api.dnsupdate.DnsOperations;
@@ -107,7 +108,10 @@ public final class ApiCommand implements Callable<Integer> {
     OperationsRoutes.registerSiteMetrics(store, node.getMetrics());
 
     AccountStore accounts = new AccountStore(database);
-    Authenticator authenticator = new Authenticator(operatorTokenHash, accounts);
+    RevocationLog revocations = new RevocationLog(kafkaOptions);
+    node.startThread("revocations", revocations::followLog);
+    Authenticator authenticator =
+        new Authenticator(operatorTokenHash, accounts, revocations::isRevoked);
     ZoneQueries zones = new ZoneQueries(database);
     StatusReader statusReader = new StatusReader(store, zones);
     AccountRegistry registry = new AccountRegistry(accounts);
@@ -122,7 +126,7 @@ public final class ApiCommand implements Callable<Integer> {
             zoneFiles,
             new CloudflareRoutes(writer, database, registry, zoneFiles),
             new ExplainRoutes(writer, zones),
-            new AccountRoutes(accounts, authenticator),
+            new AccountRoutes(accounts, authenticator, revocations),
             new OperationsRoutes(nodeOptions.getName(), writer, lagReader, store));
     new WarmUp(node.getVertx(), database, warmUpTimeout).runRounds();
     node.closeOnShutdown(

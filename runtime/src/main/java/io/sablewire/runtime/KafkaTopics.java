@@ -9,6 +9,7 @@ public final class KafkaTopics {
   public static final String CHANGES = "sablewire.changes";
   public static final String DEAD_LETTERS = "sablewire.changes.dead-letter";
   public static final String EDGE_LOG = "sablewire.edge-log";
+  public static final String REVOCATIONS = "sablewire.revocations";
   public static final int CHANGE_PARTITION_COUNT = 16;
   public static final int MAX_RECORD_BYTES = 8 << 20;
 
@@ -16,6 +17,15 @@ public final class KafkaTopics {
       List.of(
           new TopicSpec(CHANGES, CHANGE_PARTITION_COUNT, _ -> 0, Map.of()),
           new TopicSpec(DEAD_LETTERS, 1, _ -> 0, Map.of()),
+          new TopicSpec(
+              REVOCATIONS,
+              1,
+              _ -> 0,
+              Map.of(
+                  TopicConfig.CLEANUP_POLICY_CONFIG,
+                  TopicConfig.CLEANUP_POLICY_COMPACT,
+                  TopicConfig.FLUSH_MESSAGES_INTERVAL_CONFIG,
+                  "1")),
           // Each append is flushed: losing a tail that some nodes have applied forks the store.
           new TopicSpec(
               EDGE_LOG, 1, _ -> -1, Map.of(TopicConfig.FLUSH_MESSAGES_INTERVAL_CONFIG, "1")));

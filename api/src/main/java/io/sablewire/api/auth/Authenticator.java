@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Predicate;
 
 /**
  * Resolves credentials without blocking. A credential in use is reloaded in the background, so it
@@ -31,10 +32,19 @@ public final class Authenticator {
   private final AsyncLoadingCache<Bytes, Optional<Credential>> tokensByHash;
   private final AsyncLoadingCache<String, Optional<Credential>> tsigKeysById;
 
+  /** Creates an authenticator that accepts only the operator token. */
   public Authenticator(TokenHash operatorTokenHash, AccountStore accounts) {
+    this(operatorTokenHash, accounts, _ -> true);
+  }
+
+  /** Creates an authenticator. {@code isRevoked} may block. */
+  public Authenticator(
+      TokenHash operatorTokenHash, AccountStore accounts, Predicate<Credential> isRevoked) {
     this.operatorTokenHash = operatorTokenHash;
-    tokensByHash = createCache("token lookup", accounts::findToken);
-    tsigKeysById = createCache("TSIG key lookup", accounts::findTsigKey);
+    tokensByHash =
+        createCache("token lookup", hash -> accounts.findToken(hash).filter(isRevoked.negate()));
+    tsigKeysById =
+        createCache("TSIG key lookup", id -> accounts.findTsigKey(id).filter(isRevoked.negate()));
   }
 
   public CompletableFuture<Optional<Principal>> authenticateToken(String token) {

@@ -2,6 +2,7 @@ package io.sablewire.api.routes;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.sablewire.api.auth.Authenticator;
+import io.sablewire.api.auth.RevocationLog;
 import io.sablewire.api.auth.Secrets;
 import io.sablewire.api.http.ApiException;
 import io.sablewire.api.http.ApiRequest;
@@ -22,6 +23,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -64,8 +66,10 @@ public final class AccountRoutes implements RouteGroup {
 
   private final AccountStore store;
   private final Authenticator authenticator;
+  private final RevocationLog revocations;
 
-  public AccountRoutes(AccountStore store, Authenticator authenticator) {
+  public AccountRoutes(AccountStore store, Authenticator authenticator, RevocationLog revocations) {
+    this.revocations = revocations;
     this.store = store;
     this.authenticator = authenticator;
   }
@@ -143,27 +147,42 @@ public final class AccountRoutes implements RouteGroup {
 
   private ApiResponse listCredentials(ApiRequest request, Kind kind, String memberName)
       throws SQLException {
-    List<CredentialBody> credentials =
-        store
-            .listCredentials(getAccount(request), kind, getCursor(request), request.getLimit() + 1)
-            .stream()
-            .map(credential -> CredentialBody.from(credential, null))
-            .toList();
-    return createPage(request, memberName, credentials, CredentialBody::id);
+    String account = getAccount(request);
+    List<Credential> credentials;
+    do {
+      credentials =
+          store.listCredentials(account, kind, getCursor(request), request.getLimit() + 1);
+    } while (deleteRevoked(credentials));
+    return createPage(
+        request,
+        memberName,
+        credentials.stream().map(credential -> CredentialBody.from(credential, null)).toList(),
+        CredentialBody::id);
   }
 
-  private ApiResponse revokeCredential(ApiRequest request, Kind kind) throws SQLException {
+  /**
+   * Deletes the rows that a restore from backup has brought back. Returns whether there were any.
+   */
+  private boolean deleteRevoked(List<Credential> credentials) throws SQLException {
+    List<Credential> revoked = credentials.stream().filter(revocations::isRevoked).toList();
+    for (Credential credential : revoked) {
+      store.revokeCredential(credential.account(), credential.kind(), credential.id());
+    }
+    return !revoked.isEmpty();
+  }
+
+  private ApiResponse revokeCredential(ApiRequest request, Kind kind)
+      throws SQLException, InterruptedException {
     String account = getAccount(request);
     String id = request.parsePathParameter("id", AccountRoutes::parseIdentifier);
-    Credential credential =
-        store
-            .revokeCredential(account, kind, id)
-            .orElseThrow(
-                () ->
-                    new ApiException(
-                        404, "Account name=%s has no credential id=%s".formatted(account, id)));
-    authenticator.evictCredential(credential);
-    return ApiResponse.ok(CredentialBody.from(credential, null));
+    Optional<Credential> credential = store.revokeCredential(account, kind, id);
+    credential.ifPresent(authenticator::evictCredential);
+    // Also without a row, because an earlier attempt may have deleted it and then failed here.
+    revocations.appendRevocation(account, kind, id);
+    if (credential.isEmpty()) {
+      throw new ApiException(404, "Account name=%s has no credential id=%s".formatted(account, id));
+    }
+    return ApiResponse.ok(CredentialBody.from(credential.get(), null));
   }
 
   private static String getAccount(ApiRequest request) {

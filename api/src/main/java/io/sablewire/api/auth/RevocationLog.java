@@ -1,0 +1,112 @@
+package io.sablewire.api.auth;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.sablewire.api.http.ApiException;
+import io.sablewire.runtime.Backoff;
+import io.sablewire.runtime.KafkaOptions;
+import io.sablewire.runtime.KafkaTopics;
+import io.sablewire.zonedb.query.Credential;
+import java.time.Duration;
+import java.util.List;
+import java.util.Properties;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutionException;
+import org.apache.kafka.clients.CommonClientConfigs;
+import org.apache.kafka.clients.consumer.ConsumerConfig;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.InterruptException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The revoked credentials, in a compacted Kafka topic. A revocation also deletes the database row,
+ * which a restore from backup brings back; this log then keeps the credential invalid. Thread-safe.
+ */
+public final class RevocationLog {
+  private static final Logger LOG = LoggerFactory.getLogger(RevocationLog.class);
+  private static final TopicPartition PARTITION = new TopicPartition(KafkaTopics.REVOCATIONS, 0);
+  private static final Duration LOAD_TIMEOUT = Duration.ofSeconds(2);
+  private static final int FETCH_WAIT_MILLIS = 5_000;
+
+  private final KafkaOptions kafka;
+  private final Set<String> revokedKeys = ConcurrentHashMap.newKeySet();
+  private final CountDownLatch loaded = new CountDownLatch(1);
+
+  public RevocationLog(KafkaOptions kafka) {
+    this.kafka = kafka;
+  }
+
+  /** Reads the log until the thread is interrupted. */
+  public void followLog() throws InterruptedException {
+    Properties properties = kafka.createConsumerProperties("revocations");
+    properties.put(ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG, FETCH_WAIT_MILLIS);
+    properties.put(CommonClientConfigs.REQUEST_TIMEOUT_MS_CONFIG, 2 * FETCH_WAIT_MILLIS);
+    Backoff backoff = new Backoff(Duration.ofMillis(100), Duration.ofSeconds(5));
+    while (true) {
+      try (KafkaConsumer<byte[], byte[]> consumer = new KafkaConsumer<>(properties)) {
+        consumer.assign(List.of(PARTITION));
+        consumer.seekToBeginning(List.of(PARTITION));
+        long endOffset =
+            consumer.endOffsets(List.of(PARTITION)).getOrDefault(PARTITION, Long.MAX_VALUE);
+        while (true) {
+          if (consumer.position(PARTITION) >= endOffset) {
+            loaded.countDown();
+          }
+          consumer
+              .poll(Duration.ofMillis(FETCH_WAIT_MILLIS))
+              .forEach(record -> revokedKeys.add(new String(record.key(), UTF_8)));
+        }
+      } catch (InterruptException _) {
+        throw new InterruptedException();
+      } catch (KafkaException e) {
+        LOG.warn("Cannot read topic={}; retrying: {}", PARTITION.topic(), e.toString());
+        backoff.sleep();
+      }
+    }
+  }
+
+  /** Returns when Kafka has acknowledged the revocation, or answers 503. */
+  public void appendRevocation(String account, Credential.Kind kind, String id)
+      throws InterruptedException {
+    String key = formatKey(account, kind, id);
+    // Revocations are too rare to keep a producer and its thread.
+    try (KafkaProducer<byte[], byte[]> producer =
+        new KafkaProducer<>(kafka.createProducerProperties("revocations"))) {
+      // A null value would be a tombstone, which compaction removes.
+      producer
+          .send(
+              new ProducerRecord<>(
+                  PARTITION.topic(), PARTITION.partition(), key.getBytes(UTF_8), new byte[0]))
+          .get();
+    } catch (ExecutionException | KafkaException e) {
+      LOG.warn("Cannot append the revocation of credential={}: {}", key, e.toString());
+      throw new ApiException(
+          503,
+          "Credential id=%s is revoked, but Kafka is unavailable, so a restore from backup would undo that; repeat the request"
+              .formatted(id));
+    }
+    revokedKeys.add(key);
+  }
+
+  /** Blocks until this node has read the log once, or answers 503. */
+  public boolean isRevoked(Credential credential) {
+    if (!Uninterruptibles.awaitUninterruptibly(loaded, LOAD_TIMEOUT)) {
+      throw new ApiException(
+          503, "This node has not yet read the revoked credentials from Kafka; retry later");
+    }
+    return revokedKeys.contains(
+        formatKey(credential.account(), credential.kind(), credential.id()));
+  }
+
+  private static String formatKey(String account, Credential.Kind kind, String id) {
+    return account + "/" + kind.name() + "/" + id;
+  }
+}
