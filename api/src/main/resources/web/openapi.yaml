@@ -61,6 +61,7 @@ paths:
                 status:
                   $ref: "#/components/schemas/ZoneStatus"
                   description: Operator only. The default is `pending`.
+                allow_takeover: {$ref: "#/components/schemas/AllowTakeover"}
                 settings: {$ref: "#/components/schemas/Settings"}
       responses:
         "201": {$ref: "#/components/responses/Zone"}
@@ -113,6 +114,7 @@ paths:
               additionalProperties: false
               properties:
                 status: {$ref: "#/components/schemas/ZoneStatus", description: Operator only}
+                allow_takeover: {$ref: "#/components/schemas/AllowTakeover"}
                 settings: {$ref: "#/components/schemas/Settings"}
       responses:
         "200": {$ref: "#/components/responses/Zone"}
@@ -183,6 +185,14 @@ paths:
           in: query
           description: With `import`, the file's apex SOA and NS become settings.
           schema: {type: string, enum: [skip, import]}
+        - name: dry_run
+          in: query
+          description: Validates the file and counts the changes, but saves nothing.
+          schema: {type: boolean}
+        - name: allow_mass_deletion
+          in: query
+          description: Confirms an import that removes most RRsets, which otherwise answers 409.
+          schema: {type: boolean}
         - $ref: "#/components/parameters/IfMatch"
         - $ref: "#/components/parameters/IdempotencyKey"
         - $ref: "#/components/parameters/Deadline"
@@ -193,7 +203,7 @@ paths:
             schema: {type: string}
       responses:
         "200":
-          description: The import is saved
+          description: The import is saved, unless it is a dry run
           content:
             application/json:
               schema:
@@ -202,7 +212,18 @@ paths:
                 properties:
                   version: {$ref: "#/components/schemas/Version"}
                   record_count: {type: integer, format: int64}
+                  dry_run: {type: boolean}
+                  rrsets:
+                    type: object
+                    properties:
+                      added: {type: integer, format: int64}
+                      changed: {type: integer, format: int64}
+                      removed: {type: integer, format: int64}
+                      unchanged: {type: integer, format: int64}
+                  mass_deletion: {type: boolean, description: Whether it needs `allow_mass_deletion`}
                   skipped: {type: array, items: {type: object}}
+                  warning_count: {type: integer, format: int64}
+                  warnings: {type: array, items: {type: object}}
         default: {$ref: "#/components/responses/Problem"}
     get:
       operationId: exportZoneFile
@@ -523,6 +544,11 @@ components:
     Identifier: {type: string, pattern: "^[A-Za-z0-9_][A-Za-z0-9._@:+-]{0,127}$"}
     Seconds: {type: [integer, "null"], minimum: 0, maximum: 2147483647}
     ZoneStatus: {type: string, enum: [pending, active, suspended, moved]}
+    AllowTakeover:
+      type: boolean
+      description: >-
+        Confirms that the zone becomes active or suspended at or below another account's active or
+        suspended zone. Without it, such a request answers 409.
     BuildState: {type: string, enum: [in_sync, pending, delayed, failed]}
     Scope: {type: string, enum: [names, names_and_metadata, apex_and_metadata, full, purge]}
     Settings:

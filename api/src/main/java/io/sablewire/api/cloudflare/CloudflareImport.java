@@ -1,7 +1,5 @@
 package io.sablewire.api.cloudflare;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.codec.http.DefaultFullHttpRequest;
@@ -41,13 +39,15 @@ record CloudflareImport(ZoneWriter writer, ZoneFileRoutes zoneFiles) {
   ApiResponse importRecords(ApiRequest request, Zone zone) throws Exception {
     byte[] file = readFile(request);
     ZoneFileRoutes.ParsedFile parsed =
-        zoneFiles.parseSmallFile(request.getPrincipal(), zone.domain(), file, MAX_RECORD_COUNT);
+        zoneFiles.parseCloudflareFile(
+            request.getPrincipal(), zone.domain(), file, MAX_RECORD_COUNT);
+    if (parsed.hasProxiedRecords()) {
+      throw createProxyError();
+    }
     Map<DnsName, List<RRset>> additions = new HashMap<>();
     int rdataBytes = 0;
     for (NameRecords records : parsed.names()) {
-      additions.put(
-          zone.domain().resolve(records.name()),
-          records.rrsets().stream().map(CloudflareImport::resolveAutomaticTtl).toList());
+      additions.put(zone.domain().resolve(records.name()), records.rrsets());
       rdataBytes += records.getRdataBytes();
     }
     AtomicInteger addedCount = new AtomicInteger();
@@ -72,10 +72,9 @@ record CloudflareImport(ZoneWriter writer, ZoneFileRoutes zoneFiles) {
             true, List.of(), messages, new Result(addedCount.get(), parsed.recordCount()), null));
   }
 
-  private static RRset resolveAutomaticTtl(RRset rrset) {
-    return rrset.ttl() == DnsRecord.AUTOMATIC_TTL
-        ? new RRset(rrset.type(), DnsRecord.DEFAULT_TTL, rrset.encodedRdata())
-        : rrset;
+  private static ApiException createProxyError() {
+    return new ApiException(
+        400, "Proxying is not supported; remove proxied=true and the file's cf-proxied:true tags");
   }
 
   private static byte[] readFile(ApiRequest request) throws IOException {
@@ -100,13 +99,9 @@ record CloudflareImport(ZoneWriter writer, ZoneFileRoutes zoneFiles) {
       if (!(decoder.getBodyHttpData("file") instanceof HttpData file)) {
         throw new ApiException(400, "The multipart body has no complete part \"file\"");
       }
-      // Cloudflare's own exports mark proxied records with a comment.
-      if ((decoder.getBodyHttpData("proxied") instanceof HttpData proxied
-              && !proxied.getString().matches("(?i)false|"))
-          || file.getString(ISO_8859_1).contains("cf-proxied:true")) {
-        throw new ApiException(
-            400,
-            "Proxying is not supported; remove proxied=true and the file's cf-proxied:true tags");
+      if (decoder.getBodyHttpData("proxied") instanceof HttpData proxied
+          && !proxied.getString().matches("(?i)false|")) {
+        throw createProxyError();
       }
       return file.get();
     } finally {

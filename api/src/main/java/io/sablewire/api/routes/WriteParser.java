@@ -30,7 +30,7 @@ final class WriteParser {
   private WriteParser() {}
 
   static WriteRequest.CreateZone parseZoneCreation(ApiRequest request) {
-    JsonInput body = request.parseBody("name", "account", "status", "settings");
+    JsonInput body = request.parseBody("name", "account", "status", "settings", "allow_takeover");
     String account = Objects.requireNonNullElse(request.getPrincipal().account(), OPERATOR_ACCOUNT);
     JsonInput namedAccount = body.findMember("account");
     if (namedAccount != null) {
@@ -40,12 +40,20 @@ final class WriteParser {
     ZoneStatus status = Objects.requireNonNullElse(parseStatus(request, body), ZoneStatus.PENDING);
     DnsName domain = body.getMember("name").parseText(DnsName::parse);
     return new WriteRequest.CreateZone(
-        domain, account, status, parseSettings(body), request.getRetryGuard(domain));
+        domain,
+        account,
+        status,
+        parseSettings(body),
+        body.isMemberTrue("allow_takeover"),
+        request.getRetryGuard(domain));
   }
 
   static WriteRequest.UpdateZone parseZoneUpdate(ApiRequest request, JsonInput body) {
     return new WriteRequest.UpdateZone(
-        request.getZoneTarget(), parseStatus(request, body), parseSettings(body));
+        request.getZoneTarget(),
+        parseStatus(request, body),
+        parseSettings(body),
+        body.isMemberTrue("allow_takeover"));
   }
 
   static WriteRequest.PatchRRsets parseRRsetPatches(ApiRequest request, JsonInput body) {

@@ -37,6 +37,7 @@ public final class ZoneRoutes implements RouteGroup {
   private final ZoneQueries zones;
   private final StatusReader statusReader;
   private final AccountRegistry accounts;
+  private final TakeoverGuard takeoverGuard;
 
   public ZoneRoutes(
       ZoneWriter writer, ZoneQueries zones, StatusReader statusReader, AccountRegistry accounts) {
@@ -44,6 +45,7 @@ public final class ZoneRoutes implements RouteGroup {
     this.zones = zones;
     this.statusReader = statusReader;
     this.accounts = accounts;
+    takeoverGuard = new TakeoverGuard(zones);
   }
 
   @Override
@@ -66,15 +68,20 @@ public final class ZoneRoutes implements RouteGroup {
 
   private CompletionStage<ApiResponse> createZone(ApiRequest request) {
     WriteRequest.CreateZone creation = WriteParser.parseZoneCreation(request);
-    return accounts
-        .ensureAccount(creation.account())
+    return takeoverGuard
+        .checkCreation(creation)
+        .thenCompose(_ -> accounts.ensureAccount(creation.account()))
         .thenCompose(_ -> writer.submit(creation))
         .thenApply(result -> new ApiResponse(201, ZoneBody.from(result)));
   }
 
   private CompletionStage<ApiResponse> updateZone(ApiRequest request) {
-    return writer
-        .submit(WriteParser.parseZoneUpdate(request, request.parseBody("status", "settings")))
+    WriteRequest.UpdateZone update =
+        WriteParser.parseZoneUpdate(
+            request, request.parseBody("status", "settings", "allow_takeover"));
+    return takeoverGuard
+        .checkUpdate(update)
+        .thenCompose(_ -> writer.submit(update))
         .thenApply(result -> ApiResponse.ok(ZoneBody.from(result)));
   }
 

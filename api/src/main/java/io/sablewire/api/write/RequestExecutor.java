@@ -140,9 +140,13 @@ final class RequestExecutor {
     };
   }
 
-  /** Modifies the working set. Only its first step can refuse the request. */
+  /** Modifies the working set. Only its first steps can refuse the request. */
   private void applyResult(WriteRequest request, WriteResult result) {
     Change change = result.change();
+    if ((request instanceof CreateZone create && !create.allowsTakeover())
+        || (request instanceof UpdateZone update && !update.allowsTakeover())) {
+      refuseTakeover(result.zone());
+    }
     if (request instanceof SwitchGeneration switching
         && !rows.attachGeneration(switching.generation(), change.zoneId())) {
       throw new WriteException(
@@ -188,6 +192,16 @@ final class RequestExecutor {
       SortedMap<Integer, RRset> rrsets = new TreeMap<>();
       records.rrsets().forEach(rrset -> rrsets.put(rrset.type(), rrset));
       rows.putRRsets(new NameAddress(zone.generation(), records.name()), rrsets);
+    }
+  }
+
+  private void refuseTakeover(Zone zone) {
+    for (ZoneRow other : rows.getLiveZones(zone.domain())) {
+      if (zone.status().isOwner()
+          && other.zone().status().isOwner()
+          && other.zone().id() != zone.id()) {
+        throw WriteException.createTakeoverError(zone.domain(), other.zone(), other.account());
+      }
     }
   }
 

@@ -1,5 +1,7 @@
 package io.sablewire.api.write;
 
+import io.sablewire.core.model.DnsName;
+import io.sablewire.core.model.Zone;
 import org.jspecify.annotations.Nullable;
 
 /** A write that is not confirmed. Nothing changed, unless the reason is {@code OUTCOME_UNKNOWN}. */
@@ -8,7 +10,10 @@ public final class WriteException extends RuntimeException {
   public enum Reason {
     /** The zone does not exist, is deleted or belongs to another account. */
     NOT_FOUND,
-    /** The account already has a zone of this name, or an import was cleaned up. */
+    /**
+     * The account already has a zone of this name, a takeover is not confirmed, or an import was
+     * cleaned up.
+     */
     CONFLICT,
     /** The zone changed after {@code ifMatchVersion}. */
     PRECONDITION_FAILED,
@@ -33,6 +38,14 @@ public final class WriteException extends RuntimeException {
   public WriteException(Reason reason, String message, @Nullable Throwable cause) {
     super(message, cause, false, false);
     this.reason = reason;
+  }
+
+  /** Refuses an unconfirmed activation of {@code domain} at or below the zone {@code owner}. */
+  public static WriteException createTakeoverError(DnsName domain, Zone owner, String account) {
+    return new WriteException(
+        Reason.CONFLICT,
+        "This would take over the names at and below %s from the %s zone %s (id %d) of account '%s'. To confirm, repeat it with \"allow_takeover\": true (--allow-takeover)"
+            .formatted(domain, owner.status(), owner.domain(), owner.id(), account));
   }
 
   public Reason getReason() {

@@ -32,12 +32,20 @@ public sealed interface WriteRequest {
     DnsName domain();
   }
 
-  /** Creates a zone. If {@code status} makes it the owner, the previous owner becomes moved. */
+  /**
+   * Creates a zone. If {@code status} makes it the owner, the previous owner becomes moved, which
+   * needs {@code allowsTakeover}.
+   */
   record CreateZone(
-      DnsName domain, String account, ZoneStatus status, ObjectNode settings, RetryGuard guard)
+      DnsName domain,
+      String account,
+      ZoneStatus status,
+      ObjectNode settings,
+      boolean allowsTakeover,
+      RetryGuard guard)
       implements DomainWrite {
     public CreateZone(DnsName domain, String account, ZoneStatus status, ObjectNode settings) {
-      this(domain, account, status, settings, RetryGuard.NONE);
+      this(domain, account, status, settings, false, RetryGuard.NONE);
     }
   }
 
@@ -50,8 +58,13 @@ public sealed interface WriteRequest {
   }
 
   /** Patches the settings, and sets the status unless it is null. */
-  record UpdateZone(ZoneTarget target, @Nullable ZoneStatus status, ObjectNode settings)
-      implements ZoneWrite {}
+  record UpdateZone(
+      ZoneTarget target, @Nullable ZoneStatus status, ObjectNode settings, boolean allowsTakeover)
+      implements ZoneWrite {
+    public UpdateZone(ZoneTarget target, @Nullable ZoneStatus status, ObjectNode settings) {
+      this(target, status, settings, false);
+    }
+  }
 
   /** Deletes a zone and retires its generation. */
   record DeleteZone(ZoneTarget target) implements ZoneWrite {}

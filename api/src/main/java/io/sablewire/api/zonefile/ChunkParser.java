@@ -24,10 +24,15 @@ final class ChunkParser {
    *
    * @param owner the last owner; null if there is none
    * @param ttl the last explicit TTL, or {@link Directives#NO_TTL}
+   * @param soaTtl the minimum field of an SOA record that had no TTL to inherit, or {@code NO_TTL}.
+   *     As in BIND, it is the default until a {@code $TTL} line.
    */
-  record Inherited(@Nullable DnsName owner, int ttl) {
-    static final Inherited NONE = new Inherited(null, Directives.NO_TTL);
+  record Inherited(@Nullable DnsName owner, int ttl, int soaTtl) {
+    static final Inherited NONE = new Inherited(null, Directives.NO_TTL, Directives.NO_TTL);
   }
+
+  private static final int AUTOMATIC_TTL = 1;
+  private static final int RESOLVED_AUTOMATIC_TTL = 300;
 
   private final DnsName domain;
   private final Chunk chunk;
@@ -35,7 +40,10 @@ final class ChunkParser {
   private final ImportReport report;
   private final Consumer<ParsedRecord> consumer;
   private final List<Runnable> deferredRecords = new ArrayList<>();
+  private final RecordLinter linter;
   private Directives directives;
+  private String comment = "";
+  private int soaTtl = Directives.NO_TTL;
   private @Nullable DnsName lastOwner;
   private int lastTtl = Directives.NO_TTL;
 
@@ -51,6 +59,7 @@ final class ChunkParser {
     this.previousChunk = previousChunk;
     this.report = report;
     this.consumer = consumer;
+    linter = new RecordLinter(domain, report);
     directives = chunk.directives();
   }
 
@@ -63,6 +72,7 @@ final class ChunkParser {
       boolean isIndented = tokenizer.isNextEntryIndented();
       try {
         List<String> tokens = tokenizer.readEntry();
+        comment = tokenizer.getComment();
         if (isDirective) {
           parseDirective(tokens, line);
         } else if (!tokens.isEmpty()) {
@@ -78,10 +88,11 @@ final class ChunkParser {
       }
     }
     deferredRecords.forEach(Runnable::run);
-    boolean needsTtl = lastTtl == Directives.NO_TTL && directives.defaultTtl() == Directives.NO_TTL;
+    boolean needsTtl = directives.defaultTtl() == Directives.NO_TTL;
     return new Inherited(
         lastOwner != null ? lastOwner : previousChunk.get().owner(),
-        needsTtl ? previousChunk.get().ttl() : lastTtl);
+        needsTtl ? getLastTtl() : Directives.NO_TTL,
+        needsTtl ? getSoaTtl() : Directives.NO_TTL);
   }
 
   private void parseDirective(List<String> tokens, long line) {
@@ -97,17 +108,13 @@ final class ChunkParser {
   }
 
   private DnsName parseOwner(String token, long line) {
-    DnsName owner = DnsName.fromName(directives.parseName(token));
-    if (!token.endsWith(".") && !domain.isRoot() && endsWithDomainTwice(owner)) {
-      report.addWarning(
-          line, () -> "%s repeats the zone name; is a final dot missing?".formatted(owner));
-    }
+    // GoDaddy exports SRV owners as _service._protocol.@
+    boolean hasOriginSuffix = token.length() > 2 && token.endsWith(".@") && !token.endsWith("\\.@");
+    DnsName owner =
+        DnsName.fromName(
+            directives.parseName(hasOriginSuffix ? token.substring(0, token.length() - 2) : token));
+    linter.checkOwner(token, owner, directives.origin(), line);
     return owner;
-  }
-
-  private boolean endsWithDomainTwice(DnsName name) {
-    return name.isWithin(domain)
-        && domain.relativize(name).bytes().startsWith(domain.key().bytes());
   }
 
   /** Parses {@code [ttl] [class] type rdata}. A null {@code owner} is the previous chunk's. */
@@ -129,17 +136,16 @@ final class ChunkParser {
     }
     int type = parseType(tokens.get(index), index == 0);
     List<String> data = tokens.subList(index + 1, tokens.size());
-    Bytes rdata =
-        RdataCodec.parse(type, isGenerated ? unquoteData(type, data) : data, directives.origin());
+    data = isGenerated ? unquoteData(type, data) : data;
+    Bytes rdata = RdataCodec.parse(type, data, directives.origin());
+    linter.checkData(type, data, rdata, directives.origin(), comment, line);
     if (ttl != Directives.NO_TTL) {
+      ttl = resolveAutomaticTtl(ttl, line);
       lastTtl = ttl;
     } else if (directives.defaultTtl() != Directives.NO_TTL) {
-      ttl = directives.defaultTtl();
+      ttl = resolveAutomaticTtl(directives.defaultTtl(), line);
     } else {
-      if (lastTtl == Directives.NO_TTL) {
-        lastTtl = inheritTtl(type, rdata);
-      }
-      ttl = lastTtl;
+      ttl = inheritTtl(type, rdata);
     }
     if (owner != null) {
       addRecord(owner, type, ttl, rdata, line);
@@ -185,16 +191,42 @@ final class ChunkParser {
     return type;
   }
 
+  /** In Cloudflare's files, TTL 1 means automatic. */
+  private int resolveAutomaticTtl(int ttl, long line) {
+    if (ttl != AUTOMATIC_TTL) {
+      return ttl;
+    }
+    if (report.isCloudflareFile() || comment.contains("cf_tags=")) {
+      return RESOLVED_AUTOMATIC_TTL;
+    }
+    report.addWarning(
+        WarningCause.AUTOMATIC_TTL,
+        line,
+        () ->
+            "the TTL is 1 second; if it is Cloudflare's automatic TTL, write "
+                + RESOLVED_AUTOMATIC_TTL);
+    return ttl;
+  }
+
   private int inheritTtl(int type, Bytes rdata) {
-    int ttl = previousChunk.get().ttl();
+    int ttl = getSoaTtl() != Directives.NO_TTL ? getSoaTtl() : getLastTtl();
     if (ttl == Directives.NO_TTL && type == Type.SOA) {
       // Before RFC 2308, the last field of the SOA record was the default TTL.
       ttl = Ints.fromByteArray(rdata.slice(rdata.length() - Integer.BYTES, rdata.length()).array());
+      soaTtl = ttl;
     }
     if (ttl < 0) {
       throw new InvalidInputException("The record has no TTL; add one, or a $TTL line before it");
     }
     return ttl;
+  }
+
+  private int getLastTtl() {
+    return lastTtl != Directives.NO_TTL ? lastTtl : previousChunk.get().ttl();
+  }
+
+  private int getSoaTtl() {
+    return soaTtl != Directives.NO_TTL ? soaTtl : previousChunk.get().soaTtl();
   }
 
   private DnsName inheritOwner(long line) {

@@ -56,7 +56,8 @@ final class ChunkReader {
       if (remainder == null && new String(text, 0, length, ISO_8859_1).isBlank()) {
         // A failed export or download leaves such a file.
         throw new ZoneFileException(
-            1, "the file is empty; to delete every record, import a file that has only a comment");
+            1,
+            "the file is empty; to delete every record, import a comment with ?allow_mass_deletion=true");
       }
       return whole;
     }

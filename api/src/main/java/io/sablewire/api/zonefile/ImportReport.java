@@ -11,7 +11,10 @@ import io.sablewire.core.model.ZoneSettings;
 import io.sablewire.core.rdata.RdataCodec;
 import io.sablewire.core.rdata.RecordTypes;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.xbill.DNS.Type;
@@ -28,9 +31,11 @@ final class ImportReport {
 
   private final DnsName domain;
   private final boolean importsApex;
-  private final TreeMap<Long, String> warningsByLine = new TreeMap<>();
+  private final Map<WarningCause, TreeMap<Long, String>> warningsByCause =
+      new EnumMap<>(WarningCause.class);
   private final List<SkippedRecord> skipped = new ArrayList<>();
   private final ObjectNode settings = JsonNodeFactory.instance.objectNode();
+  private volatile boolean isCloudflareFile;
   private long warningCount;
   private long generatedRecordCount;
   private long firstOutOfZoneLine = Long.MAX_VALUE;
@@ -45,8 +50,18 @@ final class ImportReport {
     return name.isApex() && (type == Type.SOA || type == Type.NS || type == Type.DS);
   }
 
-  /** Keeps one warning for each of the lowest lines. */
-  synchronized void addWarning(long line, Supplier<String> message) {
+  void markCloudflareFile() {
+    isCloudflareFile = true;
+  }
+
+  boolean isCloudflareFile() {
+    return isCloudflareFile;
+  }
+
+  /** Keeps one warning of {@code cause} for each of its lowest lines. */
+  synchronized void addWarning(WarningCause cause, long line, Supplier<String> message) {
+    TreeMap<Long, String> warningsByLine =
+        warningsByCause.computeIfAbsent(cause, _ -> new TreeMap<>());
     warningCount++;
     if (warningsByLine.size() < MAX_WARNING_COUNT || line < warningsByLine.lastKey()) {
       warningsByLine.computeIfAbsent(line, _ -> message.get());
@@ -58,7 +73,10 @@ final class ImportReport {
 
   synchronized void addOutOfZoneRecord(long line, DnsName owner) {
     firstOutOfZoneLine = Math.min(firstOutOfZoneLine, line);
-    addWarning(line, () -> "%s is outside the zone %s and was ignored".formatted(owner, domain));
+    addWarning(
+        WarningCause.OUT_OF_ZONE,
+        line,
+        () -> "%s is outside the zone %s and was ignored".formatted(owner, domain));
   }
 
   /** Refuses another zone's file, which would otherwise delete every record of this zone. */
@@ -135,13 +153,19 @@ final class ImportReport {
     return List.copyOf(skipped);
   }
 
+  synchronized boolean hasWarning(WarningCause cause) {
+    return warningsByCause.containsKey(cause);
+  }
+
   synchronized long getWarningCount() {
     return warningCount;
   }
 
   synchronized List<Warning> getWarnings() {
-    return warningsByLine.entrySet().stream()
+    return warningsByCause.values().stream()
+        .flatMap(warningsByLine -> warningsByLine.entrySet().stream())
         .map(entry -> new Warning(entry.getKey(), entry.getValue()))
+        .sorted(Comparator.comparingLong(Warning::line))
         .toList();
   }
 }

@@ -70,6 +70,7 @@ final class NameAssembler extends AbstractIterator<NameRecords> {
     ParsedRecord first = readRecord();
     int type = first.getType();
     int ttl = first.getTtl();
+    long lastStoredLine = lastLine;
     lastLine = Math.max(lastLine, first.getLine());
     if (!hasNextAt(name, type) && !name.isApex()) {
       recordCount++;
@@ -89,6 +90,7 @@ final class NameAssembler extends AbstractIterator<NameRecords> {
         // RFC 2181 section 5.2.
         ttl = Math.min(ttl, record.getTtl());
         report.addWarning(
+            WarningCause.DIFFERENT_TTLS,
             record.getLine(),
             () ->
                 "TTL %d differs from TTL %d on line %d in the same RRset; the lowest is used"
@@ -99,7 +101,7 @@ final class NameAssembler extends AbstractIterator<NameRecords> {
     recordCount += distinct.size();
     if (ImportReport.isUnstored(name, type)) {
       report.addApexRRset(rrset, List.copyOf(distinct.values()));
-      lastLine = 0;
+      lastLine = lastStoredLine;
     }
     return rrset;
   }

@@ -6,6 +6,7 @@ import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.sablewire.core.keys.KeyRange;
 import io.sablewire.core.model.DnsName;
+import io.sablewire.core.model.NameRecords;
 import io.sablewire.zonedb.bulk.GenerationLoader;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -14,6 +15,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 
 /** Merges, validates and loads the key ranges of a spill file in parallel. Thread-safe. */
 final class RangeLoader {
@@ -23,7 +25,7 @@ final class RangeLoader {
   private static final int MAX_RANGE_COUNT = 4;
 
   /** {@code recordCount} includes the apex SOA, NS and DS records. */
-  record Counts(long recordCount, long rrsetCount) {}
+  record Counts(long recordCount, RRsetCounts rrsets) {}
 
   /** Every import has one thread. All imports of a node share these further ones. */
   private final Semaphore spareThreads;
@@ -32,9 +34,16 @@ final class RangeLoader {
     spareThreads = new Semaphore(threadCount - 1);
   }
 
-  /** Returns when all names are committed, or throws the error of the lowest failed range. */
+  /**
+   * Returns when all names are committed, or throws the error of the lowest failed range. A null
+   * {@code generation} only validates and counts.
+   */
   Counts loadRecords(
-      DnsName domain, SpillFile spillFile, ImportReport report, GenerationLoader generation)
+      DnsName domain,
+      SpillFile spillFile,
+      ImportReport report,
+      LiveZoneReader liveZone,
+      @Nullable GenerationLoader generation)
       throws SQLException, InterruptedException {
     long maxRangeCount =
         Math.min(MAX_RANGE_COUNT, spillFile.getRecordCount() / MIN_RECORDS_PER_RANGE);
@@ -53,14 +62,24 @@ final class RangeLoader {
             new FutureTask<>(
                 () -> {
                   try {
-                    GenerationLoader loader = generation.createSibling();
+                    GenerationLoader loader =
+                        generation == null ? null : generation.createSibling();
+                    RRsetCounter counter = new RRsetCounter(liveZone.scanRange(range));
                     NameAssembler names =
                         new NameAssembler(domain, spillFile.mergeRuns(range), report);
                     while (index < cancelledIndex.get() && names.hasNext()) {
-                      loader.addName(requireNonNull(names.next()));
+                      NameRecords name = requireNonNull(names.next());
+                      counter.countName(name);
+                      if (loader != null) {
+                        loader.addName(name);
+                      }
                     }
-                    loader.finishLoad();
-                    return new Counts(names.getRecordCount(), loader.getRRsetCount());
+                    if (loader != null) {
+                      loader.finishLoad();
+                    }
+                    return new Counts(
+                        names.getRecordCount(),
+                        index < cancelledIndex.get() ? counter.finishCounts() : RRsetCounts.ZERO);
                   } catch (SQLException | RuntimeException e) {
                     cancelledIndex.accumulateAndGet(index, Math::min);
                     throw e;
@@ -80,11 +99,11 @@ final class RangeLoader {
   private static Counts sumCounts(List<FutureTask<Counts>> tasks)
       throws SQLException, InterruptedException {
     long recordCount = 0;
-    long rrsetCount = 0;
+    RRsetCounts rrsets = RRsetCounts.ZERO;
     for (FutureTask<Counts> task : tasks) {
       try {
         recordCount += task.get().recordCount();
-        rrsetCount += task.get().rrsetCount();
+        rrsets = rrsets.addCounts(task.get().rrsets());
       } catch (ExecutionException e) {
         Throwable cause = requireNonNull(e.getCause());
         Throwables.throwIfInstanceOf(cause, SQLException.class);
@@ -92,6 +111,6 @@ final class RangeLoader {
         throw new IllegalStateException("Cannot load a key range", cause);
       }
     }
-    return new Counts(recordCount, rrsetCount);
+    return new Counts(recordCount, rrsets);
   }
 }

@@ -46,7 +46,8 @@ public final class ZoneFileRoutes implements RouteGroup {
       Math.clamp(Runtime.getRuntime().maxMemory() >> 27, 4, 16);
 
   /** A parsed file. {@code notes} are its warnings and the reasons for skipped records. */
-  public record ParsedFile(List<NameRecords> names, long recordCount, List<String> notes) {}
+  public record ParsedFile(
+      List<NameRecords> names, long recordCount, List<String> notes, boolean hasProxiedRecords) {}
 
   private final ZoneQueries zones;
   private final ZoneImporter importer;
@@ -92,7 +93,8 @@ public final class ZoneFileRoutes implements RouteGroup {
 
   @Override
   public void registerRoutes(Routes routes) {
-    routes.addStreaming(HttpMethod.PUT, PATH, this::importZoneFile, "apex");
+    routes.addStreaming(
+        HttpMethod.PUT, PATH, this::importZoneFile, "apex", "dry_run", "allow_mass_deletion");
     routes.addStreaming(
         HttpMethod.GET,
         PATH,
@@ -105,8 +107,11 @@ public final class ZoneFileRoutes implements RouteGroup {
     if (encoding != null && !encoding.equalsIgnoreCase("identity")) {
       throw new ApiException(415, "Content-Encoding=%s is not supported".formatted(encoding));
     }
-    boolean importsApex =
-        Boolean.TRUE.equals(request.getQueryParameter("apex", ZoneFileRoutes::parseApexMode));
+    ZoneImporter.Mode mode =
+        new ZoneImporter.Mode(
+            Boolean.TRUE.equals(request.getQueryParameter("apex", ZoneFileRoutes::parseApexMode)),
+            isParameterTrue(request, "dry_run"),
+            isParameterTrue(request, "allow_mass_deletion"));
     ZoneTarget target = request.getZoneTarget();
     boolean isForm =
         context
@@ -126,7 +131,7 @@ public final class ZoneFileRoutes implements RouteGroup {
                           target,
                           row.zone().domain(),
                           isForm ? requireLineBreaks(body) : body,
-                          importsApex));
+                          mode));
             })
         .onSuccess(result -> request.sendResponse(ApiResponse.ok(result)));
   }
@@ -146,6 +151,18 @@ public final class ZoneFileRoutes implements RouteGroup {
     return new SequenceInputStream(new ByteArrayInputStream(start), body);
   }
 
+  /** Refuses {@code ?dry_run} without a value, which would otherwise run the import. */
+  private static boolean isParameterTrue(ApiRequest request, String name) {
+    List<String> values = request.getContext().queryParam(name);
+    if (!values.isEmpty() && !values.equals(List.of("true")) && !values.equals(List.of("false"))) {
+      throw new ApiException(
+          400,
+          "Invalid parameter %s=%s: expected true or false"
+              .formatted(name, String.join(",", values)));
+    }
+    return values.contains("true");
+  }
+
   private static boolean parseApexMode(String mode) {
     return switch (mode) {
       case "import" -> true;
@@ -155,10 +172,10 @@ public final class ZoneFileRoutes implements RouteGroup {
   }
 
   /** Parses a file into memory, without its apex SOA and NS. It changes no zone. */
-  public ParsedFile parseSmallFile(
+  public ParsedFile parseCloudflareFile(
       Principal principal, DnsName domain, byte[] file, int maxRecordCount) throws Exception {
     return importSlots.runTransfer(
-        principal, () -> importer.parseFile(domain, file, maxRecordCount));
+        principal, () -> importer.parseCloudflareFile(domain, file, maxRecordCount));
   }
 
   /** Streams the zone that {@code zoneReader} returns as the response of a streaming handler. */

@@ -5,6 +5,8 @@ import io.sablewire.api.zonefile.ChunkReader.Chunk;
 import io.sablewire.core.model.DnsName;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.PushbackInputStream;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
@@ -13,10 +15,14 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 
 /** Parses zone files into sorted runs, on a bounded pool that all imports of a node share. */
 final class ZoneFileSorter implements AutoCloseable {
   static final int DEFAULT_CHUNK_BYTES = 4 << 20;
+  private static final int HEADER_BYTES = 1024;
+  private static final Pattern CLOUDFLARE_HEADER =
+      Pattern.compile("(?i);;\\s+Domain:\\s+\\S+\\s+;;\\s+Exported:");
 
   private final ExecutorService pool;
   private final Semaphore idleThreads;
@@ -33,7 +39,7 @@ final class ZoneFileSorter implements AutoCloseable {
   /** Adds the records of {@code input} to {@code spillFile}, or throws the file's first error. */
   void sortRecords(DnsName domain, InputStream input, ImportReport report, SpillFile spillFile)
       throws IOException, InterruptedException {
-    ChunkReader reader = new ChunkReader(input, domain.toName(), chunkBytes);
+    ChunkReader reader = new ChunkReader(detectFormat(input, report), domain.toName(), chunkBytes);
     Deque<CompletableFuture<Inherited>> pending = new ArrayDeque<>();
     CompletableFuture<Inherited> last = CompletableFuture.completedFuture(Inherited.NONE);
     try {
@@ -66,6 +72,19 @@ final class ZoneFileSorter implements AutoCloseable {
     }
     awaitChunks(pending);
     report.checkZoneMatches(spillFile.getRecordCount());
+  }
+
+  /** Examines the header of the file, and returns the whole file. */
+  private static InputStream detectFormat(InputStream input, ImportReport report)
+      throws IOException {
+    byte[] header = input.readNBytes(HEADER_BYTES);
+    if (CLOUDFLARE_HEADER.matcher(new String(header, StandardCharsets.ISO_8859_1)).find()) {
+      report.markCloudflareFile();
+    }
+    // Unlike SequenceInputStream, this stream does not close the input at its end.
+    PushbackInputStream file = new PushbackInputStream(input, HEADER_BYTES);
+    file.unread(header);
+    return file;
   }
 
   private static Inherited sortChunk(

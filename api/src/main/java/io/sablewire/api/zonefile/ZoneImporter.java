@@ -27,12 +27,19 @@ final class ZoneImporter implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ZoneImporter.class);
   private static final int MAX_PARSED_RDATA_BYTES = 8 << 20;
 
+  /** The query parameters of an import. */
+  record Mode(boolean importsApex, boolean isDryRun, boolean allowsMassDeletion) {}
+
   /**
    * The response to an import. {@code recordCount} counts distinct records, except skipped ones.
+   * After a dry run, {@code version} is the one that was compared, for use in {@code If-Match}.
    */
   record Result(
       long version,
+      boolean dryRun,
       long recordCount,
+      RRsetCounts rrsets,
+      boolean massDeletion,
       List<SkippedRecord> skipped,
       long warningCount,
       List<Warning> warnings) {}
@@ -54,23 +61,42 @@ final class ZoneImporter implements AutoCloseable {
   }
 
   /** Replaces all records of the zone or, if it throws anything but an unknown outcome, none. */
-  Result importZoneFile(ZoneTarget target, DnsName domain, InputStream input, boolean importsApex)
+  Result importZoneFile(ZoneTarget target, DnsName domain, InputStream input, Mode mode)
       throws IOException, SQLException, InterruptedException {
     long startNanos = System.nanoTime();
-    ImportReport report = new ImportReport(domain, importsApex);
+    ImportReport report = new ImportReport(domain, mode.importsApex());
     try (SpillFile spillFile = new SpillFile(space)) {
       sorter.sortRecords(domain, input, report, spillFile);
       long sortedNanos = System.nanoTime();
+      LiveZoneReader liveZone =
+          LiveZoneReader.open(database.getShard(domain), domain, target.zoneId());
+      if (mode.isDryRun()) {
+        RangeLoader.Counts counts =
+            rangeLoader.loadRecords(domain, spillFile, report, liveZone, null);
+        writer
+            .submit(
+                new WriteRequest.DryRun(
+                    new WriteRequest.UpdateZone(target, null, report.getSettings())))
+            .join();
+        return createResult(liveZone.minVersion(), mode, counts, report);
+      }
       GenerationLoader loader =
           GenerationLoader.createGeneration(
               database.getShard(domain),
               target.zoneId(),
               spillFile.getRecordCount() >= packedRecordCount);
       try {
-        RangeLoader.Counts counts = rangeLoader.loadRecords(domain, spillFile, report, loader);
+        RangeLoader.Counts counts =
+            rangeLoader.loadRecords(domain, spillFile, report, liveZone, loader);
+        if (counts.rrsets().needsConfirmation() && !mode.allowsMassDeletion()) {
+          throw createMassDeletionError(domain, counts.rrsets());
+        }
         WriteRequest request =
             new WriteRequest.SwitchGeneration(
-                target, loader.getGeneration(), counts.rrsetCount(), report.getSettings());
+                target,
+                loader.getGeneration(),
+                counts.rrsets().countImported(),
+                report.getSettings());
         long version = writer.submit(request).join().getVersion();
         LOG.atInfo()
             .addKeyValue("domain", domain)
@@ -80,13 +106,7 @@ final class ZoneImporter implements AutoCloseable {
             .addKeyValue("sort_ms", Duration.ofNanos(sortedNanos - startNanos).toMillis())
             .addKeyValue("load_ms", Duration.ofNanos(System.nanoTime() - sortedNanos).toMillis())
             .log("Imported a zone file");
-        List<SkippedRecord> skipped = report.getSkippedRecords();
-        return new Result(
-            version,
-            counts.recordCount() - skipped.size(),
-            skipped,
-            report.getWarningCount(),
-            report.getWarnings());
+        return createResult(version, mode, counts, report);
       } catch (SQLException | RuntimeException e) {
         loader.abandonGeneration();
         throw e;
@@ -94,9 +114,31 @@ final class ZoneImporter implements AutoCloseable {
     }
   }
 
-  ZoneFileRoutes.ParsedFile parseFile(DnsName domain, byte[] file, int maxRecordCount)
+  private static Result createResult(
+      long version, Mode mode, RangeLoader.Counts counts, ImportReport report) {
+    List<SkippedRecord> skipped = report.getSkippedRecords();
+    return new Result(
+        version,
+        mode.isDryRun(),
+        counts.recordCount() - skipped.size(),
+        counts.rrsets(),
+        counts.rrsets().needsConfirmation(),
+        skipped,
+        report.getWarningCount(),
+        report.getWarnings());
+  }
+
+  private static ApiException createMassDeletionError(DnsName domain, RRsetCounts counts) {
+    return new ApiException(
+        409,
+        "The import would remove %d of the %d RRsets of %s and add %d; nothing was changed. To confirm, repeat it with ?allow_mass_deletion=true (--allow-mass-deletion)"
+            .formatted(counts.removed(), counts.countPrevious(), domain, counts.added()));
+  }
+
+  ZoneFileRoutes.ParsedFile parseCloudflareFile(DnsName domain, byte[] file, int maxRecordCount)
       throws IOException, InterruptedException {
     ImportReport report = new ImportReport(domain, false);
+    report.markCloudflareFile();
     try (SpillFile spillFile = new SpillFile(space)) {
       sorter.sortRecords(domain, new ByteArrayInputStream(file), report, spillFile);
       NameAssembler assembler = new NameAssembler(domain, spillFile.mergeRuns(), report);
@@ -123,7 +165,8 @@ final class ZoneImporter implements AutoCloseable {
           .getWarnings()
           .forEach(
               warning -> notes.add("Line %d: %s".formatted(warning.line(), warning.message())));
-      return new ZoneFileRoutes.ParsedFile(names, assembler.getRecordCount(), notes);
+      return new ZoneFileRoutes.ParsedFile(
+          names, assembler.getRecordCount(), notes, report.hasWarning(WarningCause.PROXIED));
     }
   }
 

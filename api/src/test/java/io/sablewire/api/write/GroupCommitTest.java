@@ -78,7 +78,13 @@ class GroupCommitTest {
       DnsName domain = DnsName.parse("race" + i % 5 + ".test");
       replies.add(
           fixture.writer.submit(
-              new CreateZone(domain, "a" + i % 20, ZoneStatus.ACTIVE, parseJson("{}"))));
+              new CreateZone(
+                  domain,
+                  "a" + i % 20,
+                  ZoneStatus.ACTIVE,
+                  parseJson("{}"),
+                  true,
+                  RetryGuard.NONE)));
     }
     assertThat(awaitOutcomes(replies))
         .containsOnly("ok", "CONFLICT")

@@ -71,6 +71,7 @@ class RetryGuardTest {
             "alice",
             ZoneStatus.ACTIVE,
             parseJson("{}"),
+            false,
             createGuard("create", 0));
     Zone zone = fixture.execute(creation).zone();
     assertThat(fixture.execute(creation).zone()).isEqualTo(zone);

@@ -133,9 +133,12 @@ class WriteRulesTest {
 
     String statuses = "SELECT status FROM zones WHERE domain = 'owner.test.' ORDER BY account";
     fixture.execute(
-        new UpdateZone(new ZoneTarget(second.id(), null), ZoneStatus.SUSPENDED, parseJson("{}")));
+        new UpdateZone(
+            new ZoneTarget(second.id(), null), ZoneStatus.SUSPENDED, parseJson("{}"), true));
     assertThat(fixture.queryTexts(first, statuses)).containsExactly("moved", "suspended");
-    fixture.createZone("owner.test", "carol", ZoneStatus.ACTIVE);
+    fixture.execute(
+        new CreateZone(
+            first.domain(), "carol", ZoneStatus.ACTIVE, parseJson("{}"), true, RetryGuard.NONE));
     assertThat(fixture.queryTexts(first, statuses)).containsExactly("moved", "moved", "active");
   }
 

@@ -233,7 +233,10 @@ class LargeZoneTest {
 
   private ZoneImporter.Result importText(String text) throws Exception {
     return importer.importZoneFile(
-        target, zone.domain(), new ByteArrayInputStream(text.getBytes(US_ASCII)), false);
+        target,
+        zone.domain(),
+        new ByteArrayInputStream(text.getBytes(US_ASCII)),
+        new ZoneImporter.Mode(false, false, true));
   }
 
   private static List<NameRecords> readNames(ZoneSpool spool) {

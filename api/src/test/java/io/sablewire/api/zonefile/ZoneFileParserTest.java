@@ -49,7 +49,7 @@ class ZoneFileParserTest {
           "h00a.sub 7 MX 9 mx\\$.sub.example.com.",
           "h00c.sub 7 MX 11 mx\\$.sub.example.com.",
           "www 5400 A 192.0.2.1",
-          "www 60 TXT \"a;b(\" \"\\195\\169\"",
+          "www 50 TXT \"a;b(\" \"\\195\\169\"",
           "www 60 AAAA 2001:db8::1");
 
   @Test
@@ -97,11 +97,11 @@ class ZoneFileParserTest {
             b.example.com 60 A 192.0.2.1
             A 30 A 192.0.2.1
             a 60 A 192.0.2.2
-            $GENERATE 26-26 ${0,7,n} 1 PTR x.
+            $GENERATE 26-26 ${0,7,n} 2 PTR x.
             """);
     assertThat(zone.formatRecords())
         .containsExactly(
-            "a.1.0.0 1 PTR x.",
+            "a.1.0.0 2 PTR x.",
             "a 30 A 192.0.2.1",
             "a 30 A 192.0.2.2",
             "b.example.com 60 A 192.0.2.1");

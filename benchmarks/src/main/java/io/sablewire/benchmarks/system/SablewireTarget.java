@@ -19,6 +19,7 @@ import java.io.InputStream;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 
 /** A Sablewire cluster, written through its HTTP API or, for timed changes, through RFC 2136. */
@@ -122,7 +123,8 @@ public final class SablewireTarget implements Target {
   /** Imports and closes {@code zoneFile}, which must hold the zone's record count. */
   public AcceptedImport importFile(SeededZone zone, InputStream zoneFile) throws IOException {
     try (zoneFile) {
-      JsonNode reply = client.importZoneFile(getZoneId(zone), zoneFile, false);
+      JsonNode reply =
+          client.importZoneFile(getZoneId(zone), zoneFile, Map.of("allow_mass_deletion", "true"));
       Preconditions.checkState(
           reply.path("record_count").asLong() == zone.recordCount(),
           "Import of %s replied %s",

@@ -66,7 +66,15 @@ public final class ApiCaller {
           createJsonCall(
               "POST",
               "",
-              Map.of("name", domain, "account", create.account(), "status", create.status()));
+              Map.of(
+                  "name",
+                  domain,
+                  "account",
+                  create.account(),
+                  "status",
+                  create.status(),
+                  "allow_takeover",
+                  true));
       case EditRecords edit -> {
         List<RRset> rrsets = new ArrayList<>(edit.rrsets());
         rrsets.add(RRset.createDeletion(edit.marker(), "TXT"));
@@ -78,10 +86,16 @@ public final class ApiCaller {
       case UpdateSettings update ->
           createJsonCall("PATCH", "/" + update.zoneId(), Map.of("settings", update.settings()));
       case UpdateStatus update ->
-          createJsonCall("PATCH", "/" + update.zoneId(), Map.of("status", update.status()));
+          createJsonCall(
+              "PATCH",
+              "/" + update.zoneId(),
+              Map.of("status", update.status(), "allow_takeover", true));
       case ImportZone upload ->
           new Call(
-              "PUT", "/" + upload.zoneId() + "/zonefile", formatZoneFile(upload), IMPORT_TIMEOUT);
+              "PUT",
+              "/" + upload.zoneId() + "/zonefile?allow_mass_deletion=true",
+              formatZoneFile(upload),
+              IMPORT_TIMEOUT);
       case RebuildZone rebuild ->
           new Call("POST", "/" + rebuild.zoneId() + "/rebuild", "", TIMEOUT);
       case DeleteZone delete -> new Call("DELETE", "/" + delete.zoneId(), "", TIMEOUT);

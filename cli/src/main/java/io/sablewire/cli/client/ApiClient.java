@@ -140,7 +140,13 @@ public final class ApiClient implements AutoCloseable {
   /** Uploads a zone file in constant memory and returns the reply. Blocks; never retries. */
   public JsonNode importZoneFile(String zoneId, InputStream zoneFile, boolean importsApex)
       throws IOException {
-    String path = getZonePath(zoneId) + "/zonefile" + (importsApex ? "?apex=import" : "");
+    return importZoneFile(zoneId, zoneFile, importsApex ? Map.of("apex", "import") : Map.of());
+  }
+
+  /** Uploads a zone file with the query parameters {@code query}. */
+  public JsonNode importZoneFile(String zoneId, InputStream zoneFile, Map<String, String> query)
+      throws IOException {
+    String path = getZonePath(zoneId) + "/zonefile" + formatQuery(query);
     ApiRequest request = new ApiRequest("PUT", path, null).withHeader("Content-Type", "text/dns");
     return transport.uploadBody(request, zoneFile).requireSuccess(request).parseJson();
   }

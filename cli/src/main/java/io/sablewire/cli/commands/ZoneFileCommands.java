@@ -48,6 +48,16 @@ final class ZoneFileCommands {
             "Turns the file's SOA and apex NS records into settings instead of skipping them.")
     private boolean importsApex;
 
+    @Option(
+        names = "--dry-run",
+        description = "Validates the file and counts the changes. Saves nothing.")
+    private boolean isDryRun;
+
+    @Option(
+        names = "--allow-mass-deletion",
+        description = "Confirms an import that removes more than half of the zone's RRsets.")
+    private boolean allowsMassDeletion;
+
     @Override
     public Integer call() {
       return options.runSession(this::importFile);
@@ -70,15 +80,24 @@ final class ZoneFileCommands {
                 return input.read(buffer, offset, length);
               }
             };
-        reply = session.client().importZoneFile(zoneId, reportingInput, importsApex);
+        Fields query =
+            new Fields()
+                .addField("apex", importsApex ? "import" : null)
+                .addField("dry_run", isDryRun ? "true" : null)
+                .addField("allow_mass_deletion", allowsMassDeletion ? "true" : null);
+        reply = session.client().importZoneFile(zoneId, reportingInput, query.toMap());
       }
       if (!session.printer().printsJson()) {
         printReport(session, reply);
       }
-      session.reportWrite(zoneId, reply, wait);
+      if (!isDryRun) {
+        session.reportWrite(zoneId, reply, wait);
+      } else if (session.printer().printsJson()) {
+        session.printer().printObject(reply);
+      }
     }
 
-    private static void printReport(Session session, JsonNode reply) {
+    private void printReport(Session session, JsonNode reply) {
       PrintWriter errors = session.errors();
       for (JsonNode skipped : reply.path("skipped")) {
         errors.printf(
@@ -95,8 +114,17 @@ final class ZoneFileCommands {
           .printer()
           .output()
           .printf(
-              "Imported %s records with %s warnings%n",
-              reply.path("record_count"), reply.path("warning_count"));
+              "%s %s records with %s warnings%nRRsets: %s added, %s changed, %s removed, %s unchanged%n",
+              isDryRun ? "Would import" : "Imported",
+              reply.path("record_count"),
+              reply.path("warning_count"),
+              reply.at("/rrsets/added"),
+              reply.at("/rrsets/changed"),
+              reply.at("/rrsets/removed"),
+              reply.at("/rrsets/unchanged"));
+      if (isDryRun && reply.path("mass_deletion").asBoolean()) {
+        errors.println("warning: this import needs --allow-mass-deletion");
+      }
     }
   }
 

@@ -3,6 +3,7 @@ package io.sablewire.cli.commands;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sablewire.cli.client.ApiRequest;
 import io.sablewire.runtime.UsageException;
+import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -17,6 +18,8 @@ import picocli.CommandLine.Parameters;
     subcommands = {ZoneFileCommands.Import.class, ZoneFileCommands.Export.class})
 public final class ZonesCommand {
   static final String STATUS_DESCRIPTION = "pending, active, suspended or moved. Operators only.";
+  private static final String TAKEOVER_DESCRIPTION =
+      "Confirms an activation at or below another account's active or suspended zone.";
 
   @Command(name = "list", description = "Lists zones.")
   int listZones(
@@ -68,19 +71,20 @@ public final class ZonesCommand {
               names = "--status",
               paramLabel = "STATUS",
               description = STATUS_DESCRIPTION + " Default: pending.")
-          @Nullable String status) {
+          @Nullable String status,
+      @Option(names = "--allow-takeover", description = TAKEOVER_DESCRIPTION)
+          boolean allowsTakeover) {
+    Map<String, Object> fields =
+        new HashMap<>(
+            new Fields()
+                .addField("name", name)
+                .addField("account", account)
+                .addField("status", status)
+                .toMap());
+    fields.put("allow_takeover", allowsTakeover);
     return options.runSession(
         session -> {
-          JsonNode zone =
-              session
-                  .client()
-                  .createZone(
-                      new Fields()
-                          .addField("name", name)
-                          .addField("account", account)
-                          .addField("status", status)
-                          .toMap())
-                  .join();
+          JsonNode zone = session.client().createZone(fields).join();
           session.reportWrite(zone.required("id").asText(), zone, wait);
         });
   }
@@ -100,12 +104,19 @@ public final class ZonesCommand {
       @Mixin SessionOptions options,
       @Mixin WaitOptions wait,
       @Parameters(paramLabel = "ZONE", description = Session.ZONE_DESCRIPTION) String zone,
-      @Parameters(paramLabel = "STATUS", description = STATUS_DESCRIPTION) String status) {
+      @Parameters(paramLabel = "STATUS", description = STATUS_DESCRIPTION) String status,
+      @Option(names = "--allow-takeover", description = TAKEOVER_DESCRIPTION)
+          boolean allowsTakeover) {
     return options.runSession(
         session -> {
           String zoneId = session.findZone(zone).getId();
           session.reportWrite(
-              zoneId, session.client().updateZone(zoneId, Map.of("status", status)).join(), wait);
+              zoneId,
+              session
+                  .client()
+                  .updateZone(zoneId, Map.of("status", status, "allow_takeover", allowsTakeover))
+                  .join(),
+              wait);
         });
   }
 

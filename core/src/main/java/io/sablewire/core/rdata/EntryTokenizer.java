@@ -16,7 +16,8 @@ public final class EntryTokenizer {
   private final int end;
   private int offset;
   private int lineBreakCount;
-  private boolean hasSeenComment;
+  private int commentStart;
+  private int commentEnd;
 
   public EntryTokenizer(byte[] text, int start, int end) {
     this.text = text;
@@ -28,7 +29,7 @@ public final class EntryTokenizer {
   static List<String> splitValue(byte[] text) {
     EntryTokenizer tokenizer = new EntryTokenizer(text, 0, text.length);
     List<String> tokens = tokenizer.readEntry();
-    if (tokenizer.hasSeenComment) {
+    if (!tokenizer.getComment().isEmpty()) {
       throw new InvalidInputException("';' starts a comment; put the text in double quotes");
     }
     if (tokenizer.hasRemaining()) {
@@ -55,6 +56,13 @@ public final class EntryTokenizer {
     return offset;
   }
 
+  /** Returns the last comment of the last entry, with its semicolon; empty if there is none. */
+  public String getComment() {
+    return commentStart == commentEnd
+        ? ""
+        : new String(text, commentStart, commentEnd - commentStart, ISO_8859_1);
+  }
+
   /** Reads one line, or several inside parentheses. A blank line has no tokens. */
   public List<String> readEntry() {
     List<String> tokens = new ArrayList<>(8);
@@ -71,6 +79,7 @@ public final class EntryTokenizer {
 
   private boolean scanEntry(@Nullable List<String> tokens) {
     int depth = 0;
+    commentStart = commentEnd;
     while (offset < end) {
       switch (text[offset]) {
         case ' ', '\t' -> offset++;
@@ -83,10 +92,11 @@ public final class EntryTokenizer {
           }
         }
         case ';' -> {
-          hasSeenComment = true;
+          commentStart = offset;
           while (!isAtLineEnd()) {
             offset++;
           }
+          commentEnd = offset;
         }
         case '(' -> {
           depth++;

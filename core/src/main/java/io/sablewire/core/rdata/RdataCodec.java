@@ -145,7 +145,8 @@ public final class RdataCodec {
     }
   }
 
-  private static boolean isStringList(int type) {
+  /** Returns whether the RDATA of {@code type} is a list of character strings. */
+  public static boolean isStringList(int type) {
     return ExtraTypes.getLayoutType(type) == Type.TXT || type == Type.SPF;
   }
 

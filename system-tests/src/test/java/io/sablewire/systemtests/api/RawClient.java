@@ -64,7 +64,13 @@ record RawClient(HttpClient http, String url, String token) {
   }
 
   TestZone createZone(String name, String account, String status) {
-    String body = "{'name':'%s','account':'%s','status':'%s'}".formatted(name, account, status);
+    return createZone(name, account, status, false);
+  }
+
+  TestZone createZone(String name, String account, String status, boolean allowsTakeover) {
+    String body =
+        "{'name':'%s','account':'%s','status':'%s','allow_takeover':%b}"
+            .formatted(name, account, status, allowsTakeover);
     JsonNode created = send("POST", "/v1/zones", body).expectStatus(201);
     TestZone zone = new TestZone(created.get("id").asText(), name, account);
     waitUntilInSync(zone, created);

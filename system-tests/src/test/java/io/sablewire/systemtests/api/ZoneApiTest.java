@@ -86,7 +86,7 @@ class ZoneApiTest {
   void movesPreviousOwnerAndRefusesDuplicateZone() {
     TestZone first = OPERATOR.createZone();
     TestZone second =
-        OPERATOR.createZone(Ascii.toUpperCase(first.name()) + ".", "successor", "active");
+        OPERATOR.createZone(Ascii.toUpperCase(first.name()) + ".", "successor", "active", true);
 
     List<JsonNode> zones = OPERATOR.readPages("/v1/zones?limit=1&name=" + first.name(), "zones");
 

@@ -389,7 +389,7 @@ class BuilderTest {
   private static long setStatus(TestZone zone, String status) {
     return fixture
         .api
-        .updateZone(zone.id(), Map.of("status", status))
+        .updateZone(zone.id(), Map.of("status", status, "allow_takeover", true))
         .join()
         .get("version")
         .asLong();

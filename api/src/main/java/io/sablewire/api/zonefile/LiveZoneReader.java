@@ -1,0 +1,96 @@
+package io.sablewire.api.zonefile;
+
+import com.google.common.collect.AbstractIterator;
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.sablewire.api.routes.ZoneAccess;
+import io.sablewire.core.build.ZoneSnapshot;
+import io.sablewire.core.build.ZoneSnapshot.DomainRow;
+import io.sablewire.core.build.ZoneSnapshot.Page;
+import io.sablewire.core.build.ZoneSnapshot.RangeQuery;
+import io.sablewire.core.keys.KeyRange;
+import io.sablewire.core.model.Bytes;
+import io.sablewire.core.model.DnsName;
+import io.sablewire.core.model.NameRecords;
+import io.sablewire.core.model.Zone;
+import io.sablewire.runtime.Backoff;
+import io.sablewire.zonedb.Shard;
+import io.sablewire.zonedb.snapshot.SnapshotException;
+import io.sablewire.zonedb.snapshot.SnapshotSource;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Scans the names of a zone with one short snapshot for each page. Every page includes the writes
+ * that were saved before the reader was opened.
+ */
+record LiveZoneReader(Shard shard, DnsName domain, long zoneId, long minVersion) {
+  private static final int PAGE_RRSET_COUNT = 8_192;
+  private static final int PAGE_RDATA_BYTES = 1 << 20;
+  private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(30);
+  private static final SnapshotSource SNAPSHOTS =
+      new SnapshotSource("compare", 4, Duration.ofSeconds(30));
+
+  static LiveZoneReader open(Shard shard, DnsName domain, long zoneId) {
+    try (ZoneSnapshot snapshot = SNAPSHOTS.openOnPrimary(shard)) {
+      return new LiveZoneReader(
+          shard, domain, zoneId, snapshot.readDomain(domain).version().number());
+    }
+  }
+
+  /** Returns the names of {@code range} in key order. */
+  Iterator<NameRecords> scanRange(KeyRange range) {
+    return new AbstractIterator<>() {
+      private Iterator<NameRecords> names = Collections.emptyIterator();
+      private Bytes cursor = range.from();
+
+      @Override
+      protected @Nullable NameRecords computeNext() {
+        while (!names.hasNext() && !cursor.equals(range.to())) {
+          Page page = readPageWithRetries(new KeyRange(cursor, range.to()));
+          names = page.names().iterator();
+          cursor = page.next();
+        }
+        return names.hasNext() ? names.next() : endOfData();
+      }
+    };
+  }
+
+  /** Retries during a failover, as the load does. */
+  private Page readPageWithRetries(KeyRange range) {
+    long deadline = System.nanoTime() + RETRY_TIMEOUT.toNanos();
+    Backoff backoff = new Backoff(Duration.ofMillis(50), Duration.ofSeconds(1));
+    while (true) {
+      try {
+        return readPage(range);
+      } catch (SnapshotException e) {
+        if (System.nanoTime() - deadline > 0) {
+          throw e;
+        }
+        Uninterruptibles.sleepUninterruptibly(backoff.computeNextDelay());
+      }
+    }
+  }
+
+  private Page readPage(KeyRange range) {
+    try (ZoneSnapshot snapshot = SNAPSHOTS.openPreferringStandby(shard)) {
+      DomainRow row = snapshot.readDomain(domain);
+      if (row.version().number() >= minVersion) {
+        return readPage(snapshot, row, range);
+      }
+    } catch (SnapshotException _) {
+      // The standby has failed, or has cancelled the query.
+    }
+    try (ZoneSnapshot snapshot = SNAPSHOTS.openOnPrimary(shard)) {
+      return readPage(snapshot, snapshot.readDomain(domain), range);
+    }
+  }
+
+  private Page readPage(ZoneSnapshot snapshot, DomainRow row, KeyRange range) {
+    Zone zone = row.findZone(zoneId).orElseThrow(() -> ZoneAccess.createNotFoundError(zoneId));
+    RangeQuery query = new RangeQuery(zone.generation(), range, PAGE_RRSET_COUNT);
+    return snapshot.readRanges(List.of(query), PAGE_RDATA_BYTES).getFirst();
+  }
+}

@@ -1,0 +1,15 @@
+package io.sablewire.api.zonefile;
+
+/** Why a line gets a warning. Each cause has its own limit, so a frequent one hides no other. */
+enum WarningCause {
+  OUT_OF_ZONE,
+  MISSING_FINAL_DOT,
+  AT_SIGN,
+  OCTAL_ESCAPE,
+  UNQUOTED_SPACES,
+  TEXT_IN_COMMENT,
+  AUTOMATIC_TTL,
+  DIFFERENT_TTLS,
+  PROXIED,
+  ROUTING_POLICY
+}

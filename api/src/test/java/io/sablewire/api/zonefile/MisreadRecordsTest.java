@@ -1,0 +1,102 @@
+package io.sablewire.api.zonefile;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Files that RFC 1035 reads differently from their authors. In a file, {@code ~} is a line break.
+ */
+class MisreadRecordsTest {
+  private static ParsedZone parseFile(String text, int chunkBytes) throws Exception {
+    return ParsedZone.parse("example.com", text.replace('~', '\n').getBytes(UTF_8), chunkBytes);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          a 60 MX 1 mx.EXAMPLE.com             | a 60 MX 1 mx.example.com.example.com.       | final dot
+          a 60 CNAME example.com               | a 60 CNAME example.com.example.com.         | final dot
+          a 60 CNAME cdn.example.net           | a 60 CNAME cdn.example.net.example.com.     | final dot
+          a 60 SRV 1 2 3 s.example.com         | a 60 SRV 1 2 3 s.example.com.example.com.   | final dot
+          a 60 HTTPS 1 s.example.net           | a 60 HTTPS 1 s.example.net.example.com.     | final dot
+          $ORIGIN s~a.example.com 60 TXT "x"   | a.example.com.s 60 TXT "x"                  | final dot
+          a 60 TXT one two                     | a 60 TXT "one" "two"                        | unquoted spaces
+          a 60 SPF "one" two                   | a 60 SPF "one" "two"                        | unquoted spaces
+          a 60 TXT k=rsa; p=abc                | a 60 TXT "k=rsa"                            | '; p=abc' is a comment
+          a 60 CAA 0 issue ca.test;id=1        | a 60 CAA 0 issue "ca.test"                  | is a comment
+          _x._tcp.@ 60 SRV 1 2 3 .             | _x._tcp 60 SRV 1 2 3 .                      | was read as _x._tcp.example.com.
+          a 60 CNAME b.@                       | a 60 CNAME b.\\@.example.com.               | only by itself
+          \\052.a 60 A 192.0.2.1               | 4.a 60 A 192.0.2.1                          | Route 53 writes '*'
+          a 60 TXT "x\\073y"                   | a 60 TXT "xIy"                              | Route 53 writes ';'
+          a 1 A 192.0.2.1                      | a 1 A 192.0.2.1                             | automatic TTL
+          a 60 CNAME b ; cf_tags=x,cf-proxied:true | a 60 CNAME b.example.com.               | proxied
+          a 60 A 192.0.2.1 ; AWS routing="WEIGHTED" | a 60 A 192.0.2.1                       | routing policy
+          """)
+  void warnsOnTheLine(String text, String expectedRecord, String expectedCause) throws Exception {
+    ParsedZone zone = parseFile(text, 4096);
+
+    assertThat(zone.formatRecords()).containsExactly(expectedRecord);
+    assertThat(zone.report().getWarnings()).hasSize(1);
+    ImportReport.Warning warning = zone.report().getWarnings().getFirst();
+    assertThat(warning.line()).isEqualTo(text.split("~", -1).length);
+    assertThat(warning.message()).contains(expectedCause);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "a 60 MX 1 mx.internal1",
+        "a 60 MX 1 mx.example.com. ; a comment",
+        "a 60 TXT \"one two\" \"\\195\\169\\032\\\\052\" ; a comment",
+        "a 60 TXT mx.example.com",
+        "a 60 CAA 0 issue example.com",
+        "a 60 TXT \"cf-proxied:true\"",
+        "a\\@b 60 A 192.0.2.1 ; cf_tags=cf-proxied:false",
+        "$ORIGIN .~a.example.com 60 CNAME b.example.com"
+      })
+  void acceptsUnambiguousRecordsWithoutWarning(String text) throws Exception {
+    assertThat(parseFile(text, 4096).report().getWarnings()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          ;;~;; Domain: example.com.~;; Exported: 2020~z 1 A 192.0.2.1        | 300
+          z 1 A 192.0.2.1 ; cf_tags=cf-proxied:false                          | 300
+          @ SOA a b 1 2 3 4 900~a 0 A 192.0.2.1~b 7 A 192.0.2.1~z A 192.0.2.1 | 900
+          @ 60 SOA a b 1 2 3 4 900~a 7 A 192.0.2.1~z A 192.0.2.1              | 7
+          @ SOA a b 1 2 3 4 900~$TTL 30~a 7 A 192.0.2.1~z A 192.0.2.1         | 30
+          """)
+  void resolvesTtl(String text, int expectedTtl) throws Exception {
+    for (int chunkBytes : new int[] {1, 20, 4096}) {
+      assertThat(parseFile(text, chunkBytes).formatRecords().getLast())
+          .isEqualTo("z %d A 192.0.2.1", expectedTtl);
+    }
+  }
+
+  @Test
+  void frequentWarningHidesNoOtherCause() throws Exception {
+    ImportReport report = parseFile("a 1 A 192.0.2.1~".repeat(150) + "b 1 TXT x y", 4096).report();
+
+    assertThat(report.getWarningCount()).isEqualTo(152);
+    assertThat(report.getWarnings()).hasSize(ImportReport.MAX_WARNING_COUNT + 1);
+    assertThat(report.getWarnings().getLast().message()).contains("unquoted spaces");
+  }
+
+  @Test
+  void namesTheLineOfAnApexCnameBeforeUnstoredTypes() {
+    assertThatThrownBy(() -> parseFile("@ 60 SOA a b 1 2 3 4 5~@ CNAME x.~@ NS a", 4096))
+        .hasMessageStartingWith("Zone file line 2: ");
+  }
+}
