@@ -26,7 +26,9 @@ TRANSACTION_STATUS_COMMITTED = 1
 
 
 class CrashState(Enum):
+    NO_CRASHED_PRIMARY = auto()
     CONSISTENT = auto()
+    """No proof: pg_xact has no LSNs, so it may still hold a commit whose record was erased."""
     PAGES_AHEAD = auto()
     """Also the result for an unfinished index, whose pages do not wait for their WAL."""
     CHECKPOINT_LOST = auto()
@@ -92,7 +94,7 @@ def read_crash_state(waldump: Path, data_directory: Path, control: dict[str, str
     """
     if (data_directory / "backup_label").exists() or control.get("Database cluster state") not in (
             "in production", "shutting down", "in crash recovery"):
-        return CrashState.CONSISTENT
+        return CrashState.NO_CRASHED_PRIMARY
     timeline = int(control["Latest checkpoint's TimeLineID"])
     start_lsn = control["Latest checkpoint's REDO location"]
     promoted_timeline = int(control["Min recovery ending loc's timeline"])

@@ -57,6 +57,14 @@ def has_replayed_all(shard: Shard, own: ServerState, peers: list[Peer]) -> bool:
     return wal.is_partial_record(own.replayed_lsn, lsn)
 
 
+def are_pages_acceptable(shard: Shard, own: ServerState, peers: list[Peer]) -> bool:
+    """A crashed primary is promoted only if no unmarked peer has replayed the same WAL."""
+    return not shard.untrusted_marker.exists() or not shard.has_failed_page_scan() and not any(
+        isinstance(peer, ServerState) and not peer.is_untrusted
+        and (peer.position[0], peer.replayed_lsn) == (own.position[0], own.replayed_lsn)
+        for peer in peers)
+
+
 def resume_replay(shard: Shard) -> None:
     """Patroni ends a pause of replay only on a standby that does not hold the leader lock."""
     with suppress(psycopg2.Error), closing(shard.connect(shard.name)) as connection:
@@ -74,10 +82,11 @@ def check_promotion(shard: Shard) -> bool:
     override_file = shard.config_file.with_name("force-promotion")
     if override_file.exists():
         override_file.unlink()
-        if shard.untrusted_marker.exists():
+        if shard.has_failed_page_scan():
             log(f"promotion refused, and {override_file} removed: force another node or, to accept"
                 f" pages that may be corrupt, first delete {shard.untrusted_marker}")
             return False
+        shard.trust_pages()
         shard.remove_marker(shard.incomplete_marker)
         log(f"promotion allowed by {override_file}")
         return True
@@ -100,9 +109,10 @@ def check_promotion(shard: Shard) -> bool:
         peers = list(states.values())
         own = shard.read_state(shard.name)
         # An untrusted candidate keeps the lock until the deadline, so that others stream its WAL.
-        if (own and not shard.untrusted_marker.exists()
+        if (own and are_pages_acceptable(shard, own, peers)
                 and is_promotion_safe(shard.format_address(shard.name), own, peers)):
             if has_replayed_all(shard, own, peers):
+                shard.trust_pages()
                 shard.remove_marker(shard.unreplayed_marker)
                 log(f"promotion allowed: own={own} peers={peers}")
                 return True

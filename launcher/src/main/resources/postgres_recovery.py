@@ -65,9 +65,14 @@ def mark_damaged_data(shard: Shard, waldump: Path, control: dict[str, str]) -> N
     if state == CrashState.CHECKPOINT_LOST:
         log("the WAL ends before its last checkpoint; this node counts as emptied")
         shard.write_incomplete_marker(EMPTIED)
-    elif state == CrashState.PAGES_AHEAD:
-        log("data pages are ahead of the WAL; this node needs a new copy")
+    elif state != CrashState.NO_CRASHED_PRIMARY:
         shard.untrusted_marker.touch()
+        if state == CrashState.CONSISTENT:
+            log("this primary crashed; it needs a new copy unless only it can be promoted")
+            shard.scan_marker.touch()
+        else:
+            log("data pages are ahead of the WAL; this node needs a new copy")
+            shard.scan_marker.unlink(missing_ok=True)
         flush_directory(shard.data_directory)
 
 

@@ -128,6 +128,6 @@ def repair_unusable_copy(shard: Shard) -> None:
         if shard.incomplete_marker.exists():
             reinitialize(shard, "a rewind or a copy is running or was interrupted")
         elif shard.untrusted_marker.exists() and has_running_primary(shard):
-            reinitialize(shard, "data pages are ahead of the WAL")
+            reinitialize(shard, "this node crashed as a primary")
         elif is_replay_overtaken(shard):
             reinitialize(shard, "the primary changed before this node had replayed its copy")

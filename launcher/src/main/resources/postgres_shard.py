@@ -33,7 +33,8 @@ SELECT pg_is_in_recovery(),
        (SELECT coalesce(sender_host || ':' || sender_port, 'connecting')
         FROM pg_stat_wal_receiver),
        ARRAY (SELECT application_name FROM pg_stat_replication WHERE state = 'streaming'),
-       pg_size_bytes(current_setting('wal_segment_size'))
+       pg_size_bytes(current_setting('wal_segment_size')),
+       current_setting('sablewire.untrusted_pages', true) IS NOT DISTINCT FROM 'on'
 """
 
 
@@ -55,6 +56,7 @@ class ServerState:
     is_retrying_replay: bool
     """Whether the last attempt to get the next record has failed."""
     wal_segment_bytes: int
+    is_untrusted: bool = False
 
 
 class Shard:
@@ -72,8 +74,18 @@ class Shard:
         self.incomplete_marker = config_file.with_name("incomplete-data")
         # The same file from then until the server has replayed enough WAL to accept a connection.
         self.unreplayed_marker = config_file.with_name("unreplayed-data")
-        # The WAL counts in elections, but the pages may have other rows. Only a copy removes it.
+        # Marks every crashed primary. Its WAL counts in elections, but its pages may be ahead.
         self.untrusted_marker = self.data_directory / "untrusted-pages"
+        # The scan after the crash found no such page, so the node is a candidate of last resort.
+        self.scan_marker = self.data_directory / "page-scan-passed"
+
+    def has_failed_page_scan(self) -> bool:
+        return self.untrusted_marker.exists() and not self.scan_marker.exists()
+
+    def trust_pages(self) -> None:
+        if self.untrusted_marker.exists():
+            self.remove_marker(self.untrusted_marker)
+            self.remove_marker(self.scan_marker)
 
     def format_address(self, name: str) -> str:
         return "{host}:{port}".format(**self.members[name])
@@ -160,7 +172,7 @@ class Shard:
                 cursor = connection.cursor()
                 cursor.execute(STATE_QUERY, (CAUGHT_UP_MARKER,))
                 (is_standby, is_caught_up, wait_event, replayed_lsn, received_lsn, conninfo, sender,
-                 streaming_names, wal_segment_bytes) = cursor.fetchone()
+                 streaming_names, wal_segment_bytes, is_untrusted) = cursor.fetchone()
                 # Read last: once a server has no upstream, its position is final.
                 cursor.execute("IDENTIFY_SYSTEM")
                 _, timeline, lsn, _ = cursor.fetchone()
@@ -177,7 +189,8 @@ class Shard:
             and (is_retrying_replay or wait_event == "RecoveryWalStream"))
         return ServerState(
             is_standby, is_caught_up, frozenset(upstreams), frozenset(streaming_names), position,
-            covers_all_wal, received_lsn, replayed_lsn, is_retrying_replay, wal_segment_bytes)
+            covers_all_wal, received_lsn, replayed_lsn, is_retrying_replay, wal_segment_bytes,
+            is_untrusted)
 
 
 def flush_directory(path: Path) -> None:

@@ -4,7 +4,7 @@ import unittest
 from dataclasses import replace
 from unittest.mock import Mock
 
-from postgres_promotion import Peer, check_promotion, has_replayed_all
+from postgres_promotion import Peer, are_pages_acceptable, check_promotion, has_replayed_all
 from postgres_shard import ServerState
 
 RESTARTED = ServerState(
@@ -29,9 +29,20 @@ class PromotionTest(unittest.TestCase):
     def test_forces_only_a_node_without_untrusted_pages(self) -> None:
         for is_untrusted in (False, True):
             shard = Mock()
-            shard.untrusted_marker.exists.return_value = is_untrusted
+            shard.has_failed_page_scan.return_value = is_untrusted
             self.assertEqual(not is_untrusted, check_promotion(shard))
             shard.config_file.with_name.return_value.unlink.assert_called_once()
+
+    def test_refuses_a_crashed_primary_while_an_unmarked_peer_has_its_position(self) -> None:
+        shard = Mock()
+        shard.untrusted_marker.exists.return_value = True
+        shard.has_failed_page_scan.return_value = False
+        marked = replace(RESTARTED, is_untrusted=True)
+        behind = replace(RESTARTED, replayed_lsn=8000)
+        self.assertFalse(are_pages_acceptable(shard, marked, [behind, RESTARTED]))
+        self.assertTrue(are_pages_acceptable(shard, marked, [behind, marked]))
+        shard.has_failed_page_scan.return_value = True
+        self.assertFalse(are_pages_acceptable(shard, marked, [behind, marked]))
 
     def test_accepts_a_torn_write_if_all_nodes_are_compared(self) -> None:
         self.assertTrue(is_replay_complete(RESTARTED, [RESTARTED, RESTARTED], is_damaged=True))

@@ -135,6 +135,25 @@ class DamagedWalTest extends AbstractFailoverTest {
     assertThat(cluster.getDataDirectory(primary).resolve("untrusted-pages")).doesNotExist();
   }
 
+  /** A page scan cannot prove that pg_xact holds no commit whose record was erased. */
+  @Test
+  void copiesCrashedPrimaryThatShowsNoDamage() throws Exception {
+    String primary = shard.waitForReplicatedPrimary();
+    Path staleFile = Files.createFile(cluster.getDataDirectory(primary).resolve("crashed"));
+    Commands.sendSignal("KILL", shard.listPids(List.of(primary)));
+    cluster.killNode(primary);
+    assertThat(shard.waitForPrimary()).isNotEqualTo(primary);
+    int logLength = cluster.readLog(primary).length();
+
+    cluster.startAll();
+
+    shard.waitForReplicatedPrimary();
+    assertThat(staleFile).doesNotExist();
+    assertThat(cluster.readLog(primary).substring(logLength))
+        .contains("this primary crashed")
+        .doesNotContainPattern("(?s)primary crashed.*started streaming.*Removing data directory");
+  }
+
   @Test
   void promotesAnotherNodeWithTheWalOfAnUntrustedFormerPrimary() throws Exception {
     String primary = shard.waitForReplicatedPrimary();
@@ -180,8 +199,8 @@ class DamagedWalTest extends AbstractFailoverTest {
       Commands.sendSignal("CONT", List.of(witnessStartup));
     }
 
-    assertOnlyFormerPrimaryIsPromoted(primary, refusalCount);
-    assertThat(shard.isIntact(primary, damagedByte)).isTrue();
+    String promoted = assertPromotionNeedsFormerPrimary(refusalCount);
+    assertThat(shard.isIntact(promoted, damagedByte)).isTrue();
   }
 
   /** The watcher's session is suspended, so no process but PostgreSQL sees the erased commits. */
@@ -222,11 +241,11 @@ class DamagedWalTest extends AbstractFailoverTest {
                     .substring(logLength)
                     .matches("(?s).*ready to accept.*promotion (refused|allowed).*"));
 
-    assertOnlyFormerPrimaryIsPromoted(primary, shard.countLogLines("promotion refused"));
+    assertPromotionNeedsFormerPrimary(shard.countLogLines("promotion refused"));
   }
 
-  private void assertOnlyFormerPrimaryIsPromoted(String primary, long refusalCount)
-      throws Exception {
+  /** Returns the next primary, which may be a peer that has streamed the former one's WAL. */
+  private String assertPromotionNeedsFormerPrimary(long refusalCount) throws Exception {
     await()
         .atMost(TIMEOUT)
         .until(
@@ -235,6 +254,6 @@ class DamagedWalTest extends AbstractFailoverTest {
                     || !shard.listPrimaries().isEmpty());
     assertThat(shard.listPrimaries()).isEmpty();
     cluster.startAll();
-    assertThat(shard.waitForReplicatedPrimary()).isEqualTo(primary);
+    return shard.waitForReplicatedPrimary();
   }
 }
