@@ -11,18 +11,20 @@ import org.xbill.DNS.Section;
  *
  * @param dnsPort the port of the edge node to query, on the probe's host
  * @param expectedValue the reply is withheld until {@code field} shows this value or a successor
+ * @param ageNanos the age of the change when the request was sent
  */
-record ProbeRequest(int dnsPort, Field field, long expectedValue) {
+record ProbeRequest(int dnsPort, Field field, long expectedValue, long ageNanos) {
   /** The {@code expectedValue} that the first answer satisfies. */
   static final long ANY_VALUE = 0;
 
-  static final int BYTES = Short.BYTES + Byte.BYTES + Long.BYTES;
+  private static final int BYTES = Short.BYTES + Byte.BYTES + 2 * Long.BYTES;
 
   private static final long MAX_SUCCESSORS = 1 << 16;
   private static final List<Field> FIELDS = List.of(Field.values());
 
   static ProbeRequest decode(ByteBuffer datagram) {
-    return new ProbeRequest(datagram.getChar(), FIELDS.get(datagram.get()), datagram.getLong());
+    return new ProbeRequest(
+        datagram.getChar(), FIELDS.get(datagram.get()), datagram.getLong(), datagram.getLong());
   }
 
   ByteBuffer encode(ByteBuffer query) {
@@ -30,6 +32,7 @@ record ProbeRequest(int dnsPort, Field field, long expectedValue) {
         .putChar((char) dnsPort)
         .put((byte) FIELDS.indexOf(field))
         .putLong(expectedValue)
+        .putLong(ageNanos)
         .put(query)
         .flip();
   }

@@ -80,11 +80,12 @@ final class QuerySocket<T> implements Closeable {
   }
 
   void sendQuery(Query query, int nodeIndex, T context) throws IOException {
-    sendQuery(query, nodeIndex, ProbeRequest.ANY_VALUE, context);
+    sendQuery(query, nodeIndex, ProbeRequest.ANY_VALUE, 0, context);
   }
 
   /** A probe withholds the response for a while unless it shows {@code expectedValue}. */
-  void sendQuery(Query query, int nodeIndex, long expectedValue, T context) throws IOException {
+  void sendQuery(Query query, int nodeIndex, long expectedValue, long ageNanos, T context)
+      throws IOException {
     long queryIndex = queryCount;
     queryCount = queryIndex + 1;
     int id = (int) (queryIndex % ID_COUNT);
@@ -92,7 +93,7 @@ final class QuerySocket<T> implements Closeable {
     ByteBuffer datagram = query.wire().rewind().putShort(0, (short) id);
     if (usesProbes) {
       int dnsPort = nodes.get(nodeIndex).getPort();
-      datagram = new ProbeRequest(dnsPort, query.field(), expectedValue).encode(datagram);
+      datagram = new ProbeRequest(dnsPort, query.field(), expectedValue, ageNanos).encode(datagram);
     }
     channel.send(datagram, destinations.get(nodeIndex));
   }

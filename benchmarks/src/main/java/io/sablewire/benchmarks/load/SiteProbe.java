@@ -30,7 +30,7 @@ public final class SiteProbe implements Closeable {
   /** Longer than {@link #REQUEST_INTERVAL}, so that consecutive requests leave no gap. */
   private static final long MAX_POLLING_NANOS = Duration.ofMillis(250).toNanos();
 
-  private static final long POLL_INTERVAL_MILLIS = 2;
+  private static final long MIN_POLL_INTERVAL_NANOS = Duration.ofMillis(2).toNanos();
   private static final int MAX_WAITING_POLLS = 10_000;
 
   private record Poll(
@@ -108,13 +108,19 @@ public final class SiteProbe implements Closeable {
   private void handleResponse(SentQuery<Poll> sent, Message response, long receivedNanos)
       throws IOException {
     Poll poll = sent.context();
+    long pollingNanos = receivedNanos - poll.receivedNanos();
     if (poll.request().isSatisfiedBy(response)
-        || receivedNanos - poll.receivedNanos() > MAX_POLLING_NANOS
+        || pollingNanos > MAX_POLLING_NANOS
         || waitingPolls.size() >= MAX_WAITING_POLLS) {
       response.getHeader().setID(poll.queryId());
       channel.send(ByteBuffer.wrap(response.toWire()), poll.generator());
     } else {
-      waitingPolls.add(new ScheduledPoll(poll, receivedNanos + POLL_INTERVAL_MILLIS * 1_000_000));
+      long intervalNanos =
+          Math.clamp(
+              (poll.request().ageNanos() + pollingNanos) / VisibilityTracker.AGE_PER_INTERVAL,
+              MIN_POLL_INTERVAL_NANOS,
+              MAX_POLLING_NANOS);
+      waitingPolls.add(new ScheduledPoll(poll, receivedNanos + intervalNanos));
     }
   }
 

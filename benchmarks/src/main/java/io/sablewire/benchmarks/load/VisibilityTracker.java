@@ -30,7 +30,7 @@ final class VisibilityTracker implements AutoCloseable {
   /**
    * The poll interval grows to this fraction of a change's age, which bounds the relative error.
    */
-  private static final int AGE_PER_INTERVAL = 32;
+  static final int AGE_PER_INTERVAL = 32;
 
   /**
    * A node is not polled for a change again until it answers or this time passes. Otherwise polls
@@ -200,7 +200,12 @@ final class VisibilityTracker implements AutoCloseable {
     // A distant node needs several polls in flight to keep the interval.
     if (hasRemoteNodes || sentNanos == null || nowNanos - sentNanos > RESEND_NANOS) {
       watch.unansweredPolls.put(nodeIndex, nowNanos);
-      socket.sendQuery(watch.query, nodeIndex, watch.history.getValue(watch.ordinal), watch);
+      socket.sendQuery(
+          watch.query,
+          nodeIndex,
+          watch.history.getValue(watch.ordinal),
+          nowNanos - watch.startNanos,
+          watch);
     }
   }
 
