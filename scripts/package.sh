@@ -17,7 +17,7 @@ release_directory=$output_directory/$release_name
 
 rm -rf "$release_directory"
 mkdir -p "$release_directory"
-cp -r --parents LICENSE docs deploy journal monitoring bin/sablewire scripts/{bench,find,install}-*.sh \
+cp -r --parents LICENSE docs deploy journal monitoring bin/sablewire scripts/{bench,find,install,test}-*.sh \
   "$release_directory"
 cp -r "$(scripts/build.sh)" "$release_directory/lib"
 find . -maxdepth 1 -name "*.md" -exec cp -t "$release_directory" {} +

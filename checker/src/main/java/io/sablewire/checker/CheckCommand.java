@@ -20,6 +20,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -35,6 +36,8 @@ import picocli.CommandLine.Spec;
     description =
         "Records clients under load and faults, and checks the record against each promise.")
 public final class CheckCommand implements Callable<Integer> {
+  private static final String TEST_NETWORK_COMMAND = "scripts/test-network.sh run sablewire check";
+
   @Spec CommandSpec spec;
   @Mixin WorkloadOptions workloadOptions;
 
@@ -50,7 +53,8 @@ public final class CheckCommand implements Callable<Integer> {
   @Option(
       names = "--dir",
       paramLabel = "D",
-      description = "Use the running cluster in D/cluster.json. Default: start a temporary one.")
+      description =
+          "Use the running cluster in D/cluster.json. Default: start a temporary one with TLS.")
   @Nullable Path clusterDirectory;
 
   @Option(
@@ -128,6 +132,8 @@ public final class CheckCommand implements Callable<Integer> {
       error = "--analyze needs --history and excludes --dir";
     } else if (faultKinds != null && (isFaultFree || faultLog != null)) {
       error = "--faults excludes --no-faults and --fault-log";
+    } else if (faultKinds != null && !faultKinds.stream().allMatch(FaultKind::isAvailable)) {
+      error = "Partitions and blackholes need " + TEST_NETWORK_COMMAND;
     } else if (clusterDirectory != null
         && !Files.exists(clusterDirectory.resolve(Cluster.FILE_NAME))) {
       error = "--dir=" + clusterDirectory + " has no " + Cluster.FILE_NAME;
@@ -141,7 +147,8 @@ public final class CheckCommand implements Callable<Integer> {
     Thread shutdownHook = new Thread(() -> stopCluster(nodes));
     Runtime.getRuntime().addShutdownHook(shutdownHook);
     try {
-      clusterFlags.addFirst("up");
+      clusterFlags.removeIf("--tls"::equals);
+      clusterFlags.addAll(0, List.of("up", "--tls"));
       nodes.runLocalCommand(clusterFlags.toArray(String[]::new));
       recordHistory(nodes, history);
     } finally {
@@ -170,10 +177,17 @@ public final class CheckCommand implements Callable<Integer> {
       new FailoverWatch(clients).watchLeaders(duration);
     } else {
       new FaultInjector(nodes, clients, seed, getOutput())
-          .injectFaults(
-              faultKinds == null ? List.of(FaultKind.values()) : faultKinds, roles, duration);
+          .injectFaults(faultKinds == null ? listAvailableFaults() : faultKinds, roles, duration);
     }
     getOutput().printf("%s load is ending%n", Instant.now());
+  }
+
+  private List<FaultKind> listAvailableFaults() {
+    List<FaultKind> kinds = Stream.of(FaultKind.values()).filter(FaultKind::isAvailable).toList();
+    if (kinds.size() < FaultKind.values().length) {
+      getOutput().println("Skipping partitions and blackholes, which need " + TEST_NETWORK_COMMAND);
+    }
+    return kinds;
   }
 
   private static void stopCluster(LocalNodes nodes) {

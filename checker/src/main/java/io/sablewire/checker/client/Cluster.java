@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -26,9 +27,14 @@ public record Cluster(
       long pid,
       String dataDirectory,
       String adminUrl,
+      @Nullable String address,
       String dnsAddress,
       @Nullable String dnsUpdateAddress,
-      @Nullable Integer shard) {}
+      @Nullable Integer shard) {
+    public String getHost() {
+      return URI.create(address == null ? adminUrl : "//" + address).getHost();
+    }
+  }
 
   public static Cluster readFile(Path directory) throws IOException {
     return JsonMapper.builder()

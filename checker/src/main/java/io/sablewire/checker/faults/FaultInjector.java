@@ -36,6 +36,7 @@ public final class FaultInjector {
   private final Clients clients;
   private final DataFaults dataFaults;
   private final RelayFaults relayFaults;
+  private final NetworkFaults networkFaults;
   private final SplittableRandom random;
   private final PrintWriter output;
 
@@ -46,6 +47,7 @@ public final class FaultInjector {
     dataFaults = new DataFaults(clients);
     relayFaults = new RelayFaults(nodes, clients);
     random = new SplittableRandom(seed);
+    networkFaults = new NetworkFaults(clients.cluster(), random, output);
   }
 
   /** Injects each pair of kind and role once, in random order, before it repeats any. */
@@ -89,6 +91,10 @@ public final class FaultInjector {
       case RETENTION -> role.equals("edge") ? 3 : 1;
       case KILL,
           PAUSE,
+          BLACKHOLE,
+          PARTITION,
+          ONE_WAY_PARTITION,
+          PARTIAL_PARTITION,
           KILL_ROLE,
           ROLLING_RESTART,
           UNREADABLE_EVENT,
@@ -143,6 +149,8 @@ public final class FaultInjector {
         nodes.startNode(node);
       }
       case PAUSE -> pauseNodes(List.of(node), downtime, () -> true);
+      case BLACKHOLE, PARTITION, ONE_WAY_PARTITION, PARTIAL_PARTITION ->
+          networkFaults.cutOffNode(target.kind(), node, downtime);
       case EMPTY_DISK -> {
         nodes.killNodes(List.of(node));
         LocalNodes.deleteDirectory(dataDirectory);

@@ -1,5 +1,6 @@
 package io.sablewire.checker.faults;
 
+import java.util.EnumSet;
 import java.util.List;
 
 /** The faults that the checker injects on one machine, and the roles that each applies to. */
@@ -10,6 +11,13 @@ public enum FaultKind {
   OLD_DISK("edge", "log", "database", "coordinator"),
   KILL_ROLE("api", "builder", "edge", "log", "database", "coordinator"),
   ROLLING_RESTART("api", "builder", "edge", "log", "database"),
+  /** No packet reaches or leaves the node. This and the next three need a test network. */
+  BLACKHOLE("api", "builder", "edge", "log", "database", "coordinator"),
+  /** The node is cut off from all other nodes, but not from the clients. */
+  PARTITION("api", "builder", "edge", "log", "database", "coordinator"),
+  ONE_WAY_PARTITION("api", "builder", "edge", "log", "database", "coordinator"),
+  /** The node is cut off from one or all of the nodes of one role. */
+  PARTIAL_PARTITION("api", "builder", "edge", "log", "database", "coordinator"),
   LAGGING_STANDBY("database"),
   /** A paused primary resumes after it was replaced, while the other two nodes are down. */
   STALE_PRIMARY("database"),
@@ -27,6 +35,12 @@ public enum FaultKind {
 
   FaultKind(String... roles) {
     this.roles = List.of(roles);
+  }
+
+  /** Returns whether the fault can be injected where this process runs. */
+  public boolean isAvailable() {
+    return System.getenv("SABLEWIRE_TEST_NETWORK") != null
+        || !EnumSet.range(BLACKHOLE, PARTIAL_PARTITION).contains(this);
   }
 
   boolean needsRelay() {

@@ -138,7 +138,7 @@ public record LocalNodes(Path directory) {
     MoreFiles.deleteRecursively(path, RecursiveDeleteOption.ALLOW_INSECURE);
   }
 
-  private static String runProgram(List<String> command) throws IOException, InterruptedException {
+  static String runProgram(List<String> command) throws IOException, InterruptedException {
     Path errorFile = Files.createTempFile("sablewire-check", ".log");
     try {
       Process process = new ProcessBuilder(command).redirectError(errorFile.toFile()).start();

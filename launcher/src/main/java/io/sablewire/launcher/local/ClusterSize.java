@@ -3,6 +3,7 @@ package io.sablewire.launcher.local;
 import io.sablewire.launcher.node.ClusterLayout;
 import io.sablewire.launcher.node.OverrideOptions;
 import io.sablewire.launcher.node.Role;
+import io.sablewire.launcher.node.TestNetwork;
 import io.sablewire.runtime.UsageException;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -64,7 +65,11 @@ public final class ClusterSize {
     for (int index = 0; index < shards * (standbys + 1); index++) {
       layout =
           layout.addNode(
-              Role.DATABASE, ClusterLayout.LOOPBACK_HOST, index / (standbys + 1), false, Map.of());
+              Role.DATABASE,
+              TestNetwork.selectHost(layout),
+              index / (standbys + 1),
+              false,
+              Map.of());
     }
     if (standbys > 0) {
       layout = growRole(layout, Role.COORDINATOR, "--standbys", 3);
@@ -104,7 +109,7 @@ public final class ClusterSize {
     }
     for (int index = existingCount; index < count; index++) {
       boolean isRelay = role == Role.EDGE && index >= rootEdgeCount;
-      layout = layout.addNode(role, ClusterLayout.LOOPBACK_HOST, 0, isRelay, Map.of());
+      layout = layout.addNode(role, TestNetwork.selectHost(layout), 0, isRelay, Map.of());
     }
     return layout;
   }

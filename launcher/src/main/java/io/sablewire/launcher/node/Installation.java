@@ -44,7 +44,7 @@ public final class Installation {
     return TOOLS_DIRECTORY.get();
   }
 
-  static List<String> createJavaCommand(List<String> options, String mainClass) {
+  public static List<String> createJavaCommand(List<String> options, String mainClass) {
     String classPath =
         Splitter.on(File.pathSeparator)
             .omitEmptyStrings()

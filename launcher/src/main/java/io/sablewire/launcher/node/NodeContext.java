@@ -57,7 +57,9 @@ public record NodeContext(ClusterLayout layout, NodeSpec node, Path clusterDirec
   }
 
   long countHostNodes() {
-    return layout.nodes().stream().filter(other -> other.host().equals(node.host())).count();
+    return layout.nodes().stream()
+        .filter(other -> other.host().equals(node.host()) || TestNetwork.isActive())
+        .count();
   }
 
   /** Returns this node's equal share of the machine's memory. */

@@ -67,7 +67,10 @@ public record NodeProcess(NodeContext context) {
   /** Configures the node, and returns the shell script that runs it in the foreground. */
   public Path prepareScript(boolean isBootstrap) throws Exception {
     waitForFreePorts();
-    List<String> command = RoleDriver.create(context).prepareCommand(isBootstrap);
+    List<String> command =
+        Commands.concatenate(
+            TestNetwork.createHostPrefix(context.node()),
+            RoleDriver.create(context).prepareCommand(isBootstrap));
     return PrivateFiles.write(
         resolveStateFile(".sh"), "exec " + Commands.quoteForShell(command) + "\n");
   }
