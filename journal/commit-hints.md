@@ -38,8 +38,9 @@ A trace of the scheduler showed the listener wake for a hint, sleep for 1.15 ms 
 pgjdbc 42.7 reads with a 1 ms timeout to see whether more follow, and starts again if one does. Under load it therefore returns only at a gap
 of 1 ms. It means to do this once a second, but does not record the time when the read times out.
 
-`HintChannel` sets that time by reflection. A socket factory that fails such reads at once would use only public API, but needs
-wrappers for the socket and its stream; a second driver would need its own TLS and failover settings. Neither was built.
+`HintChannel` first set that time by reflection, which the figures below measure. Once the pools needed their own socket factory
+to close TLS connections, the reflection was removed: `SocketGroup` fails a read with a 1 ms timeout at once if no byte is available.
+That uses only public API, and a driver that polls differently costs the millisecond instead of failing to link.
 
 At 920 changes/s, the part of the median that no stage accounts for fell from 6.3 and 4.8 ms to 3.4 and 4.0 ms, in two windows each. Beside a rewrite,
 [alternating within a run](sweep-pipelining.md#alternating-within-one-rewrite), the wait added 11 ± 4% and 4 ± 2% to small zones' median.

@@ -1,8 +1,6 @@
 package io.sablewire.zonedb;
 
 import com.google.common.primitives.Longs;
-import java.lang.reflect.AccessibleObject;
-import java.lang.reflect.Field;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
@@ -17,9 +15,6 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import org.postgresql.PGConnection;
 import org.postgresql.PGNotification;
-import org.postgresql.core.BaseConnection;
-import org.postgresql.core.PGStream;
-import org.postgresql.core.QueryExecutorBase;
 
 /**
  * Best-effort messages from API nodes to builders, through LISTEN and NOTIFY on a shard's primary.
@@ -76,7 +71,6 @@ public final class HintChannel {
     try (Connection connection = shard.createPrimaryDataSource(PROFILE).getConnection();
         Statement statement = connection.createStatement()) {
       statement.execute("LISTEN sablewire_hints");
-      disableReadAheadWait(connection);
       while (!Thread.interrupted()) {
         PGNotification[] notifications =
             connection.unwrap(PGConnection.class).getNotifications(POLL_TIMEOUT_MS);
@@ -86,22 +80,6 @@ public final class HintChannel {
                 .toList());
       }
       throw new InterruptedException();
-    }
-  }
-
-  /**
-   * The driver returns notifications only after 1 ms without a further one, which under load takes
-   * several milliseconds. It has no setting for that wait, but skips it until this field's time.
-   */
-  private static void disableReadAheadWait(Connection connection) throws SQLException {
-    try {
-      Field stream = QueryExecutorBase.class.getDeclaredField("pgStream");
-      Field nextWaitTime = PGStream.class.getDeclaredField("nextStreamAvailableCheckTime");
-      AccessibleObject.setAccessible(new Field[] {stream, nextWaitTime}, true);
-      nextWaitTime.setLong(
-          stream.get(connection.unwrap(BaseConnection.class).getQueryExecutor()), Long.MAX_VALUE);
-    } catch (ReflectiveOperationException e) {
-      throw new LinkageError("This version of the PostgreSQL driver is not supported", e);
     }
   }
 }

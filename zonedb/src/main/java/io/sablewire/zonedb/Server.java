@@ -1,7 +1,10 @@
 package io.sablewire.zonedb;
 
 import com.google.common.net.HostAndPort;
+import io.sablewire.runtime.Timeouts;
 import java.net.ConnectException;
+import java.net.NoRouteToHostException;
+import java.net.SocketTimeoutException;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -24,8 +27,11 @@ final class Server implements AutoCloseable {
   /** While a primary answers. Two such intervals are shorter than any promotion. */
   private static final Duration STABLE_PROBE_INTERVAL = Duration.ofMillis(400);
 
+  /** For a reply, and then for a new connection: a silent server fails after twice this time. */
+  private static final Duration PROBE_TIMEOUT = Timeouts.scaleMillis(1000);
+
   private static final SessionProfile PROBE_PROFILE =
-      new SessionProfile("probe", 1, Duration.ofSeconds(2), Map.of());
+      new SessionProfile("probe", 1, PROBE_TIMEOUT, Map.of());
   private static final String PROBE_QUERY =
       """
       SELECT CASE WHEN pg_is_in_recovery() THEN 0
@@ -98,11 +104,16 @@ final class Server implements AutoCloseable {
             < STABLE_PROBE_INTERVAL.plus(PROBE_INTERVAL).toNanos();
   }
 
-  /** Returns whether the last probe was refused because the server is stopped or restarting. */
-  boolean isStopped() {
+  /**
+   * Returns whether the server is stopped, restarting or cut off. A slow or frozen one is not,
+   * because its kernel still accepts connections.
+   */
+  boolean isUnreachable() {
     SQLException error = lastError;
     return error != null
-        && (error.getCause() instanceof ConnectException || "57P03".equals(error.getSQLState()));
+        && (error.getCause() instanceof ConnectException
+            || error.getCause() instanceof NoRouteToHostException
+            || "57P03".equals(error.getSQLState()));
   }
 
   /** Returns whether the last probe found a setting with which a crash can lose commits. */
@@ -129,14 +140,17 @@ final class Server implements AutoCloseable {
   private void runProbes(Runnable listener, BooleanSupplier isShardStable) {
     PGSimpleDataSource source = new PGSimpleDataSource();
     configureDataSource(source, PROBE_PROFILE);
+    source.setConnectTimeout(Math.toIntExact(PROBE_TIMEOUT.toSeconds()));
     try {
       while (!isClosed) {
+        boolean hasAnswered = false;
         try (Connection connection = probeSockets.openConnection(source::getConnection);
             PreparedStatement statement = connection.prepareStatement(PROBE_QUERY)) {
           statement.setBoolean(1, url.servers().size() > 1);
           while (!isClosed) {
             try (ResultSet row = statement.executeQuery()) {
               row.next();
+              hasAnswered = true;
               checkDurability(row.getString(3));
               if (row.getBoolean(2)) {
                 updateRole(
@@ -148,8 +162,11 @@ final class Server implements AutoCloseable {
             Thread.sleep(isShardStable.getAsBoolean() ? STABLE_PROBE_INTERVAL : PROBE_INTERVAL);
           }
         } catch (SQLException e) {
-          updateRole(null, e, listener);
-          Thread.sleep(PROBE_INTERVAL);
+          // After a late reply, a new connection tells a slow server from an unreachable one.
+          if (!hasAnswered || !(e.getCause() instanceof SocketTimeoutException)) {
+            updateRole(null, e, listener);
+            Thread.sleep(PROBE_INTERVAL);
+          }
         }
       }
     } catch (InterruptedException e) {
@@ -187,7 +204,11 @@ final class Server implements AutoCloseable {
   @Override
   public String toString() {
     SQLException error = lastError;
-    return "server=%s %s"
-        .formatted(address, error == null ? "role=" + role : "failed: " + error.getMessage());
+    if (error == null) {
+      return "server=%s role=%s".formatted(address, role);
+    }
+    return "server=%s failed: %s%s"
+        .formatted(
+            address, error.getMessage(), error.getCause() == null ? "" : " " + error.getCause());
   }
 }

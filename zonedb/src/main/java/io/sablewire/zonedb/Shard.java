@@ -144,6 +144,8 @@ public final class Shard implements AutoCloseable {
   /**
    * Returns the standbys that answer and the primary with the highest timeline. A primary that is
    * merely slow keeps its role until another one appears, so that load causes no false failover.
+   * One that is cut off loses its connections, which would otherwise wait for TCP's retransmission
+   * backoff after the network heals.
    */
   private Map<Server, Server.Role> selectRoles() {
     Map<Server, Server.Role> roles = new HashMap<>();
@@ -153,7 +155,7 @@ public final class Shard implements AutoCloseable {
       Server.Role role = server.getRole();
       ServerPools pools = poolsByServer.get(server);
       if (role == null) {
-        if (pools != null && pools.getRole().isPrimary() && !server.isStopped()) {
+        if (pools != null && pools.getRole().isPrimary() && !server.isUnreachable()) {
           silent = Map.entry(server, pools.getRole());
         }
       } else if (!role.isPrimary()) {

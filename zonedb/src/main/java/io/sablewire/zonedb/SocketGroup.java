@@ -1,9 +1,14 @@
 package io.sablewire.zonedb;
 
+import java.io.FilterInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.InetAddress;
+import java.net.NoRouteToHostException;
 import java.net.Socket;
+import java.net.SocketAddress;
 import java.net.SocketException;
+import java.net.SocketTimeoutException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Set;
@@ -58,6 +63,41 @@ public final class SocketGroup implements AutoCloseable {
   }
 
   private final class MemberSocket extends Socket {
+    private volatile boolean isPolling;
+
+    /** Makes a connect timeout distinguishable from a read timeout. */
+    @Override
+    public void connect(SocketAddress address, int timeoutMillis) throws IOException {
+      try {
+        super.connect(address, timeoutMillis);
+      } catch (SocketTimeoutException e) {
+        throw new NoRouteToHostException("No reply within timeoutMillis=" + timeoutMillis);
+      }
+    }
+
+    /**
+     * The driver polls for further messages by reading with a timeout of 1 ms, which would delay
+     * each notification until the next gap of that length (journal/commit-hints.md).
+     */
+    @Override
+    public InputStream getInputStream() throws IOException {
+      return new FilterInputStream(super.getInputStream()) {
+        @Override
+        public int read(byte[] buffer, int offset, int length) throws IOException {
+          if (isPolling && available() == 0) {
+            throw new SocketTimeoutException("No bytes are available");
+          }
+          return in.read(buffer, offset, length);
+        }
+      };
+    }
+
+    @Override
+    public void setSoTimeout(int timeoutMillis) throws SocketException {
+      super.setSoTimeout(timeoutMillis);
+      isPolling = timeoutMillis == 1;
+    }
+
     /** The TLS layer calls this after its close_notify, and would then wait for the peer's. */
     @Override
     public void shutdownOutput() throws IOException {

@@ -5,12 +5,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.collect.Lists;
+import io.sablewire.zonedb.HintChannel.Hint;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.FutureTask;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -110,6 +116,40 @@ class ShardTest {
       // The driver does the same after a read timeout.
       connection.abort(Runnable::run);
       assertThat(connection.isClosed()).isTrue();
+    }
+  }
+
+  @Test
+  void deliversEveryHintInOrderOverTls() throws Exception {
+    primary.enableTls();
+    try (Shard shard = openShard("?sslmode=require", primary)) {
+      waitUntilConnected(shard);
+      List<Hint> received = new CopyOnWriteArrayList<>();
+      CountDownLatch listening = new CountDownLatch(1);
+      FutureTask<Void> listener =
+          new FutureTask<>(
+              () -> {
+                HintChannel.receiveHints(
+                    shard,
+                    hints -> {
+                      received.addAll(hints);
+                      listening.countDown();
+                    });
+                return null;
+              });
+      Thread.ofPlatform().daemon().start(listener);
+      listening.await();
+      // Groups of several TLS records, which arrive in parts.
+      List<Hint> hints =
+          IntStream.range(0, 500)
+              .mapToObj(index -> new Hint(Instant.ofEpochSecond(index), "x".repeat(15 * index)))
+              .toList();
+      for (List<Hint> group : Lists.partition(hints, 10)) {
+        HintChannel.sendHints(shard, group);
+      }
+      await().atMost(TIMEOUT).until(() -> received.size() >= hints.size());
+      assertThat(received).isEqualTo(hints);
+      listener.cancel(true);
     }
   }
 

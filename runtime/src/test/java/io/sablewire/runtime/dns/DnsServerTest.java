@@ -2,6 +2,7 @@ package io.sablewire.runtime.dns;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.DataInputStream;
 import java.io.IOException;
@@ -10,6 +11,7 @@ import java.net.DatagramPacket;
 import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.NetworkInterface;
 import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -244,6 +246,27 @@ class DnsServerTest {
         new UdpServer(
             ipv4Wildcard, new DnsServerLimits(1, 1, LONG_TIMEOUT, BUFFER_BYTES), ASYNC_ECHO)) {
       assertReplySource(ipv4Wildcard.getPort());
+    }
+  }
+
+  @Test
+  void answersOverIpv6WhenBoundToTheIpv4Wildcard() throws IOException {
+    InetAddress loopback = InetAddress.ofLiteral("::1");
+    assumeTrue(NetworkInterface.getByInetAddress(loopback) != null, "This host has no IPv6");
+    server =
+        new DnsServer(
+            new InetSocketAddress(InetAddress.ofLiteral("0.0.0.0"), 0),
+            new DnsServerLimits(1, 1, LONG_TIMEOUT, BUFFER_BYTES),
+            ECHO);
+    int port = server.getLocalAddress().getPort();
+    try (DatagramSocket udp = new DatagramSocket(0, loopback);
+        Socket tcp = new Socket(loopback, port)) {
+      udp.setSoTimeout(30_000);
+      DatagramPacket packet = new DatagramPacket(new byte[12], 12, loopback, port);
+      udp.send(packet);
+      udp.receive(packet);
+      assertThat(packet.getAddress()).isEqualTo(loopback);
+      assertRoundTrip(tcp);
     }
   }
 
