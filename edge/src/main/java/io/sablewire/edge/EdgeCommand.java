@@ -1,5 +1,6 @@
 package io.sablewire.edge;
 
+import com.google.common.base.Ticker;
 import com.google.common.net.HostAndPort;
 import io.grpc.Server;
 import io.sablewire.edge.dns.DnsResponder;
@@ -62,7 +63,10 @@ public final class EdgeCommand implements Callable<Integer> {
     StoreTransport transport = StoreTransport.fromOptions(nodeOptions);
     Path directory = lockDataDirectory(node);
     RocksSettings settings =
-        new RocksSettings(options.cacheMegabytes << 20, options.frameRetentionMegabytes << 20);
+        new RocksSettings(
+            options.cacheMegabytes << 20,
+            options.frameRetentionMegabytes << 20,
+            kafka.isConfigured());
     EdgeStore store = node.closeOnShutdown(new EdgeStore(directory.resolve("replica"), settings));
     FrameCache frames = node.closeOnShutdown(new FrameCache(directory.resolve("frames"), settings));
     node.addReadinessCheck("caught_up", store::isReady);
@@ -81,7 +85,7 @@ public final class EdgeCommand implements Callable<Integer> {
             new CpuMeter(responder::getUdpCpuNanos),
             metrics);
     Subtree subtree = new Subtree(status, options.maxChildCount, metrics);
-    PriorityLog priorityLog = new PriorityLog();
+    PriorityLog priorityLog = new PriorityLog(Ticker.systemTicker());
     Upstream upstream =
         node.closeOnShutdown(
             kafka.isConfigured()

@@ -79,21 +79,26 @@ public final class BatchBuilder {
       Supplier<? extends ZoneSnapshot> snapshots) {
     StoredValues stored = new StoredValues(store, minPosition, requests);
     return new GroupBuild(planner, attempt, batchIds, stored, requests)
-        .run(snapshots).stream().map(this::checkBatch).toList();
+        .run(snapshots).stream()
+            .map(
+                outcome ->
+                    outcome instanceof BuildOutcome.Built built
+                        ? checkBatch(
+                            new BuildOutcome.Built(
+                                stored.addReadPosition(built.batch()), built.rowsRead()))
+                        : outcome)
+            .toList();
   }
 
   /** Turns a batch that the edge log would refuse into a failure of its own domain. */
-  private BuildOutcome checkBatch(BuildOutcome outcome) {
-    if (!(outcome instanceof BuildOutcome.Built built)) {
-      return outcome;
-    }
+  private BuildOutcome checkBatch(BuildOutcome.Built built) {
     long sizeBytes = built.batch().estimateSizeBytes();
     if (sizeBytes > limits.maxBatchBytes()) {
       return new BuildOutcome.Failed(new BatchLimitException(sizeBytes, limits.maxBatchBytes()));
     }
     String violation = built.batch().findViolation();
     return violation == null
-        ? outcome
+        ? built
         : new BuildOutcome.Failed(new InvalidInputException(violation));
   }
 

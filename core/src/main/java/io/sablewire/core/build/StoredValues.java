@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.DnsName;
+import io.sablewire.core.store.DomainState;
 import io.sablewire.core.store.EdgeBatch;
 import io.sablewire.core.store.Mutation;
 import java.util.Collections;
@@ -19,7 +20,10 @@ final class StoredValues {
   private final List<BuildRequest> requests;
   // A key that was read and is absent maps to null.
   private final Map<Bytes, @Nullable Bytes> values = new HashMap<>();
+  private final Map<DnsName, ReadState> states = new HashMap<>();
   private long position;
+
+  private record ReadState(DomainState state, long position) {}
 
   StoredValues(StoreReader store, long minPosition, List<BuildRequest> requests) {
     this.store = store;
@@ -45,6 +49,7 @@ final class StoredValues {
 
   private StoreReader.Result recordResult(List<Bytes> keys, StoreReader.Result result) {
     position = result.position();
+    result.states().forEach(state -> states.put(state.domain(), new ReadState(state, position)));
     keys.forEach(key -> values.put(key, result.values().get(key)));
     for (BuildRequest request : requests) {
       for (EdgeBatch batch : request.unconfirmedBatches()) {
@@ -87,5 +92,11 @@ final class StoredValues {
   @Nullable Bytes getValue(Bytes key) {
     checkState(values.containsKey(key), "Cannot diff key=%s: it was not read", key);
     return values.get(key);
+  }
+
+  /** Sets {@link EdgeBatch#readPosition} if the batch continues from a state that was read. */
+  EdgeBatch addReadPosition(EdgeBatch batch) {
+    ReadState read = states.get(batch.domain());
+    return read == null ? batch : batch.withStoredState(read.state(), read.position());
   }
 }

@@ -10,7 +10,11 @@ public final class BatchGuard {
    * leave b.
    */
   public static boolean accepts(DomainState current, EdgeBatch batch) {
-    return batch.parentBatchId() == current.batchId()
-        && batch.state().version().number() >= current.version().number();
+    return accepts(current.batchId(), current.version().number(), batch);
+  }
+
+  public static boolean accepts(long currentBatchId, long currentVersion, EdgeBatch batch) {
+    return batch.parentBatchId() == currentBatchId
+        && batch.state().version().number() >= currentVersion;
   }
 }

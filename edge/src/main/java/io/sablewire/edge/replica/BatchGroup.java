@@ -18,54 +18,86 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Guards batches of one log position, and adds the accepted ones to a write batch. It must get all
- * of a domain's batches at that position, or none.
+ * Guards batches in log order, and adds the accepted ones to a write batch. It must get all of a
+ * domain's batches at each of its positions, or none.
  */
 final class BatchGroup {
   private static final Logger LOG = LoggerFactory.getLogger(BatchGroup.class);
 
-  final WriteBatchEncoder writes;
-  final Map<DnsName, DomainState> acceptedStates = new HashMap<>();
-  final List<Batch> acceptedBatches = new ArrayList<>();
+  /** A batch in the frame that ends at {@code position}. */
+  record Entry(Batch message, long position, long domainHash) {
+    Entry(Batch message, long position) {
+      this(message, position, RecentBatches.hashDomain(message.getState().getDomain()));
+    }
+  }
+
+  private record PositionedState(DomainState state, long position) {}
+
+  final List<Entry> entries = new ArrayList<>();
+  final ReplicaWrites writes;
+  final List<Entry> acceptedEntries = new ArrayList<>();
   final Multiset<ScopeKind> newBuilds = EnumMultiset.create(ScopeKind.class);
+  long keyCount;
   int rejectedCount;
   int malformedCount;
+  int stateReadCount;
 
+  /** The highest position of a batch that this group did not accept; 0 if none. */
+  long lastRejectionPosition;
+
+  private final Map<DnsName, PositionedState> acceptedStates = new HashMap<>();
   private final List<List<Mutation>> batchMutations = new ArrayList<>();
   private final List<Mutation> cachedKeyMutations = new ArrayList<>();
   private final Replica replica;
   private final ReplicaSnapshot snapshot;
   private final Map<DnsName, DomainState> uncommittedStates;
-  private final long position;
+  private final boolean isPriority;
 
-  /** {@code uncommittedStates} are those between {@code snapshot} and {@code position}. */
+  /**
+   * @param uncommittedStates the states between {@code snapshot} and the first entry
+   * @param isPriority whether earlier frames are missing, so that every state must be read
+   */
   BatchGroup(
       Replica replica,
       ReplicaSnapshot snapshot,
       Map<DnsName, DomainState> uncommittedStates,
-      long position,
-      WriteBatchEncoder writes) {
+      boolean isPriority,
+      ReplicaWrites writes) {
     this.replica = replica;
     this.snapshot = snapshot;
     this.uncommittedStates = uncommittedStates;
-    this.position = position;
+    this.isPriority = isPriority;
     this.writes = writes;
   }
 
-  void addBatches(List<Batch> messages) {
-    for (Batch message : messages) {
+  void guardEntries() {
+    for (Entry entry : entries) {
       try {
-        addBatch(message);
+        if (tryAccept(entry)) {
+          acceptedEntries.add(entry);
+          continue;
+        }
       } catch (FormatException e) {
         if (malformedCount++ == 0) {
-          LOG.warn("Skipping a batch at position={}: {}", position, e.getMessage());
+          LOG.warn("Skipping a batch at position={}: {}", entry.position(), e.getMessage());
         }
       }
+      lastRejectionPosition = entry.position();
     }
+    acceptedStates.forEach(
+        (domain, last) ->
+            writes.addPut(
+                ReplicaKeys.getStateKey(domain).array(),
+                StoreCodec.encodeStoredState(last.state(), last.position())));
+  }
+
+  void copyAcceptedStates(Map<DnsName, DomainState> target) {
+    acceptedStates.forEach((domain, last) -> target.put(domain, last.state()));
   }
 
   /** Must follow the previous commit, and precede the write of {@link #writes}. */
@@ -75,22 +107,45 @@ final class BatchGroup {
         current, batchMutations, cachedKeyMutations, acceptedStates.keySet());
   }
 
-  private void addBatch(Batch message) {
-    EdgeBatch batch = StoreCodec.decodeBatch(message);
-    DnsName domain = batch.domain();
-    DomainState current = acceptedStates.getOrDefault(domain, uncommittedStates.get(domain));
-    if (current == null) {
-      State stored = snapshot.readState(domain);
-      if (stored.getPosition() >= position) {
-        // The domain is ahead of the cursor. Its newer state could accept a rejected batch.
-        return;
+  private boolean tryAccept(Entry entry) {
+    EdgeBatch batch = StoreCodec.decodeBatch(entry.message());
+    RecentBatches recent = replica.recentBatches;
+    boolean hadOpenWork = false;
+    if (isPriority || !recent.provesAcceptance(entry.domainHash(), batch, entry.position())) {
+      DomainState current = findCurrentState(batch.domain(), entry);
+      if (current == null) {
+        return false;
       }
-      current = StoreCodec.decodeState(stored);
+      if (!BatchGuard.accepts(current, batch)) {
+        rejectedCount++;
+        return false;
+      }
+      hadOpenWork = current.hasOpenWork();
     }
-    if (!BatchGuard.accepts(current, batch)) {
-      rejectedCount++;
-      return;
+    recent.recordState(entry.domainHash(), batch.state(), entry.position());
+    acceptedStates.put(batch.domain(), new PositionedState(batch.state(), entry.position()));
+    addWrites(batch, hadOpenWork);
+    return true;
+  }
+
+  /** Returns null if the domain is ahead of the entry: its state could accept a rejected batch. */
+  private @Nullable DomainState findCurrentState(DnsName domain, Entry entry) {
+    PositionedState accepted = acceptedStates.get(domain);
+    DomainState unwritten = accepted != null ? accepted.state() : uncommittedStates.get(domain);
+    if (unwritten != null) {
+      return unwritten;
     }
+    stateReadCount++;
+    State stored = snapshot.readState(domain);
+    DomainState state = StoreCodec.decodeState(stored);
+    if (stored.getPosition() < entry.position()) {
+      return state;
+    }
+    replica.recentBatches.recordState(entry.domainHash(), state, stored.getPosition());
+    return null;
+  }
+
+  private void addWrites(EdgeBatch batch, boolean hadOpenWork) {
     for (Mutation mutation : batch.mutations()) {
       if (QueryCache.isAffectedBy(mutation)) {
         cachedKeyMutations.add(mutation);
@@ -102,26 +157,24 @@ final class BatchGroup {
             writes.addDeleteRange(range.from().array(), range.to().array());
       }
     }
+    keyCount += batch.mutations().size();
+    batchMutations.add(batch.mutations());
     DomainState state = batch.state();
-    writes.addPut(
-        ReplicaKeys.getStateKey(domain).array(),
-        StoreCodec.encodeState(state).toBuilder().setPosition(position).build().toByteArray());
-    if (state.hasOpenWork() && !current.hasOpenWork()) {
-      writes.addPut(ReplicaKeys.getOpenWorkKey(domain).array(), new byte[0]);
-    } else if (current.hasOpenWork() && !state.hasOpenWork()) {
-      writes.addDelete(ReplicaKeys.getOpenWorkKey(domain).array());
+    if (state.hasOpenWork() && !hadOpenWork) {
+      writes.addPut(ReplicaKeys.getOpenWorkKey(batch.domain()).array(), new byte[0]);
+    } else if (hadOpenWork && !state.hasOpenWork()) {
+      writes.addDelete(ReplicaKeys.getOpenWorkKey(batch.domain()).array());
     }
     for (BuildRecord build : batch.builds()) {
       if (build.sequence() == state.sequence()) {
         newBuilds.add(build.scope());
       }
-      writes.addPut(
-          replica.builds.getID(),
-          ReplicaKeys.getBuildKey(build.zoneId(), build.sequence()),
-          StoreCodec.encodeBuild(build).toByteArray());
+      if (replica.settings.keepsBuildHistory) {
+        writes.addPut(
+            replica.builds,
+            ReplicaKeys.getBuildKey(build.zoneId(), build.sequence()),
+            StoreCodec.encodeBuild(build).toByteArray());
+      }
     }
-    acceptedStates.put(domain, state);
-    acceptedBatches.add(message);
-    batchMutations.add(batch.mutations());
   }
 }

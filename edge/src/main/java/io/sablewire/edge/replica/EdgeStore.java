@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,24 +50,49 @@ public final class EdgeStore implements DnsStore, AutoCloseable {
     }
   }
 
-  /** Applies intact frames, and calls {@code listener} as soon as each one is visible. */
-  public void applyFrames(List<byte[]> frames, Consumer<AppliedFrame> listener) {
-    FrameApplier.applyFrames(
-        requireNonNull(replica),
-        frames,
-        applied -> {
-          releaseWaiters(applied);
-          listener.accept(applied);
+  /** Applies intact frames, and calls {@code listener} as soon as each commit is visible. */
+  public void applyFrames(List<byte[]> frames, Consumer<AppliedCommit> listener) {
+    runWrite(
+        getCursor().position() + frames.size(),
+        open -> {
+          FrameApplier.applyFrames(
+              open,
+              frames,
+              applied -> {
+                releaseWaiters(applied);
+                listener.accept(applied);
+              });
+          return true;
         });
+  }
+
+  /** After a failure, any batch up to {@code endPosition} may be written or only prepared. */
+  private <T> T runWrite(long endPosition, Function<Replica, T> write) {
+    Replica open = requireNonNull(replica);
+    try {
+      return write.apply(open);
+    } catch (RuntimeException e) {
+      priorityPosition = Math.max(priorityPosition, endPosition);
+      open.recentBatches.clear(endPosition);
+      throw e;
+    }
   }
 
   /**
    * Applies {@code batches} ahead of the cursor, to each domain that has all its earlier batches.
    * Those domains then hold what they will hold when the cursor reaches that position.
    */
-  public AppliedFrame applyPriorityBatches(PriorityBatches batches) {
+  public AppliedCommit applyPriorityBatches(PriorityBatches batches) {
     priorityPosition = Math.max(priorityPosition, batches.position());
-    AppliedFrame applied = new PreparedFrame(requireNonNull(replica), batches).commitFrame();
+    AppliedCommit applied =
+        runWrite(
+            batches.position(),
+            open -> {
+              try (PreparedCommit commit = new PreparedCommit(open, open.getCursor())) {
+                commit.preparePriorityBatches(batches);
+                return commit.commit();
+              }
+            });
     releaseWaiters(applied);
     return applied;
   }
@@ -76,7 +102,7 @@ public final class EdgeStore implements DnsStore, AutoCloseable {
     return priorityPosition > getCursor().position();
   }
 
-  private void releaseWaiters(AppliedFrame applied) {
+  private void releaseWaiters(AppliedCommit applied) {
     positionWaiters.releaseWaiters(getCursor().position());
     for (DomainState state : applied.states()) {
       ThresholdWaiters waiters = versionWaiters.get(state.domain());

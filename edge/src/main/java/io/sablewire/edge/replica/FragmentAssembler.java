@@ -22,11 +22,11 @@ final class FragmentAssembler {
       Math.ceilDiv(EdgeBatch.MAX_BYTES, Frames.FRAGMENT_BYTES);
 
   private final ReplicaSnapshot snapshot;
-  private final WriteBatchEncoder writes;
+  private final ReplicaWrites writes;
   // Maps each transfer id to its number of staged fragments, oldest transfer first.
   private final SequencedMap<Long, Integer> transfers = new LinkedHashMap<>();
 
-  private FragmentAssembler(ReplicaSnapshot snapshot, WriteBatchEncoder writes) {
+  private FragmentAssembler(ReplicaSnapshot snapshot, ReplicaWrites writes) {
     this.snapshot = snapshot;
     this.writes = writes;
     byte[] value = snapshot.getValue(ReplicaKeys.TRANSFERS);
@@ -37,8 +37,7 @@ final class FragmentAssembler {
   }
 
   /** Returns the whole payload if {@code fragment} completes a transfer, or else no bytes. */
-  static ByteString addFragment(
-      Fragment fragment, ReplicaSnapshot snapshot, WriteBatchEncoder writes) {
+  static ByteString addFragment(Fragment fragment, ReplicaSnapshot snapshot, ReplicaWrites writes) {
     FragmentAssembler assembler = new FragmentAssembler(snapshot, writes);
     ByteString payload = assembler.stageFragment(fragment);
     ByteBuffer table =

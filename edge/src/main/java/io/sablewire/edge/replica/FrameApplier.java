@@ -12,8 +12,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Applies frames in order. While one is written, a second thread prepares the next, if that is
- * large enough to repay the handoff.
+ * Applies frames in order, small ones several at a time. While one commit is written, a second
+ * thread prepares the next.
  */
 final class FrameApplier {
   private static final int MIN_LOOKAHEAD_FRAME_BYTES = 1024;
@@ -22,29 +22,46 @@ final class FrameApplier {
 
   private FrameApplier() {}
 
-  /** Calls {@code listener} after each frame, before the next one is committed. */
-  static void applyFrames(Replica replica, List<byte[]> frames, Consumer<AppliedFrame> listener) {
-    CompletableFuture<PreparedFrame> next = null;
-    for (int i = 0; i < frames.size(); i++) {
-      PreparedFrame current =
-          next != null
-              ? getResult(next)
-              : new PreparedFrame(replica, replica.getWriterSnapshot(), null, frames.get(i));
-      next = i + 1 < frames.size() ? startLookahead(replica, current, frames.get(i + 1)) : null;
-      listener.accept(current.commitFrame());
+  /** Calls {@code listener} after each commit, before the next one is written. */
+  static void applyFrames(Replica replica, List<byte[]> frames, Consumer<AppliedCommit> listener) {
+    List<byte[]> remaining = frames;
+    PreparedCommit next = new PreparedCommit(replica, replica.getCursor());
+    CompletableFuture<?> lookahead = null;
+    try {
+      while (!remaining.isEmpty()) {
+        if (lookahead == null) {
+          next.prepareFrames(replica.getWriterSnapshot(), null, remaining);
+        } else {
+          getResult(lookahead);
+        }
+        try (PreparedCommit current = next) {
+          remaining = remaining.subList(current.getFrameCount(), remaining.size());
+          next = new PreparedCommit(replica, current.getCursor());
+          lookahead = startLookahead(replica, current, next, remaining);
+          listener.accept(current.commit());
+        }
+      }
+    } finally {
+      if (lookahead != null) {
+        lookahead.handle((_, _) -> true).join();
+      }
+      next.close();
     }
   }
 
-  private static @Nullable CompletableFuture<PreparedFrame> startLookahead(
-      Replica replica, PreparedFrame current, byte[] frame) {
-    if (frame.length < MIN_LOOKAHEAD_FRAME_BYTES || !current.allowsLookahead()) {
+  /** Returns null if {@code next} cannot be prepared yet, or is too small to repay the handoff. */
+  private static @Nullable CompletableFuture<?> startLookahead(
+      Replica replica, PreparedCommit current, PreparedCommit next, List<byte[]> frames) {
+    if (!current.allowsLookahead()
+        || frames.stream().limit(16).mapToInt(frame -> frame.length).sum()
+            < MIN_LOOKAHEAD_FRAME_BYTES) {
       return null;
     }
     ReplicaSnapshot snapshot = requireNonNull(replica.tryOpenSnapshot());
-    return CompletableFuture.supplyAsync(
+    return CompletableFuture.runAsync(
         () -> {
           try (snapshot) {
-            return new PreparedFrame(replica, snapshot, current, frame);
+            next.prepareFrames(snapshot, current, frames);
           }
         },
         WORKERS);

@@ -44,7 +44,9 @@ public final class Replica implements AutoCloseable {
   /** Differs for each opening, because only then are table file names never reused. */
   final String instanceId = UUID.randomUUID().toString();
 
-  private final RocksSettings settings;
+  final RocksSettings settings;
+  final RecentBatches recentBatches;
+
   private final List<ColumnFamilyHandle> handles = new ArrayList<>();
   // One party for each snapshot that is not released, and one for close().
   private final Phaser openSnapshots = new Phaser(1);
@@ -74,15 +76,16 @@ public final class Replica implements AutoCloseable {
     }
     builds = handles.get(1);
     try {
+      LogCursor cursor = readCursor(directory);
+      BitSet unfilled =
+          UnfilledPartitions.decodeValue(readOwnRecord(UnfilledPartitions.KEY.array()));
       current =
-          createSnapshot(
-              readCursor(directory),
-              UnfilledPartitions.decodeValue(readOwnRecord(UnfilledPartitions.KEY.array())),
-              null);
+          createSnapshot(new ReplicaSnapshot.Header(cursor, unfilled, cursor.position()), null);
     } catch (RuntimeException e) {
       closeDatabase();
       throw e;
     }
+    recentBatches = new RecentBatches(settings.queryCacheBytes / 4, getCursor().position());
   }
 
   private @Nullable Bytes readOwnRecord(byte[] key) {
@@ -115,7 +118,7 @@ public final class Replica implements AutoCloseable {
   }
 
   boolean isFilled() {
-    return current.unfilledPartitions.isEmpty();
+    return current.header.unfilledPartitions().isEmpty();
   }
 
   /** Returns the newest snapshot, which the caller closes; null once the replica is closing. */
@@ -135,8 +138,9 @@ public final class Replica implements AutoCloseable {
   }
 
   /** Writes {@code writes}, which readers see after the next commit. Calls may be concurrent. */
-  void writeBatch(WriteBatchEncoder writes) {
-    try (WriteBatch batch = writes.createBatch()) {
+  void writeBatch(ReplicaWrites writes) {
+    WriteBatch batch = writes.batch;
+    try {
       database.write(
           batch.hasDeleteRange() ? settings.rangeDeleteWrite : settings.replicaWrite, batch);
     } catch (RocksDBException e) {
@@ -145,8 +149,10 @@ public final class Replica implements AutoCloseable {
   }
 
   /** Writes {@code writes} atomically with {@code cursor}, and publishes the result to readers. */
-  void commitBatch(WriteBatchEncoder writes, LogCursor cursor, BitSet unfilled) {
-    if (!unfilled.equals(current.unfilledPartitions)) {
+  void commitBatch(ReplicaWrites writes, ReplicaSnapshot.Header next) {
+    LogCursor cursor = next.cursor();
+    BitSet unfilled = next.unfilledPartitions();
+    if (!unfilled.equals(current.header.unfilledPartitions())) {
       if (unfilled.isEmpty()) {
         writes.addDelete(UnfilledPartitions.KEY.array());
       } else {
@@ -159,7 +165,7 @@ public final class Replica implements AutoCloseable {
         header.putLong(cursor.position()).putInt(cursor.frameChecksum()).array());
     writeBatch(writes);
     ReplicaSnapshot previous = current;
-    current = createSnapshot(cursor, unfilled, previous.queryCache);
+    current = createSnapshot(next, previous.queryCache);
     previous.close();
     if (System.nanoTime() - lastFlushNanos > FLUSH_PERIOD.toNanos()) {
       lastFlushNanos = System.nanoTime();
@@ -179,10 +185,10 @@ public final class Replica implements AutoCloseable {
 
   /** Older snapshots keep a filter that is replaced, because the new one lacks deleted domains. */
   private ReplicaSnapshot createSnapshot(
-      LogCursor cursor, BitSet unfilled, @Nullable QueryCache cache) {
+      ReplicaSnapshot.Header header, @Nullable QueryCache cache) {
     openSnapshots.register();
     if (cache != null && !cache.domains().isFull()) {
-      return new ReplicaSnapshot(this, cursor, unfilled, cache);
+      return new ReplicaSnapshot(this, header, cache);
     }
     long domainCount = cache == null ? 0 : cache.domains().estimateDomainCount();
     DomainFilter replacement =
@@ -195,7 +201,7 @@ public final class Replica implements AutoCloseable {
                 new TombstoneRuns(
                     ReplicaSnapshot.SHORT_SEEK_LIMIT, ReplicaSnapshot.LONG_SEEK_LIMIT))
             : new QueryCache(cache.values(), replacement, cache.tombstones());
-    ReplicaSnapshot snapshot = new ReplicaSnapshot(this, cursor, unfilled, next);
+    ReplicaSnapshot snapshot = new ReplicaSnapshot(this, header, next);
     checkState(snapshot.tryRetain());
     replacement.startLoading(snapshot);
     return snapshot;

@@ -66,29 +66,33 @@ public final class ReplicaSnapshot implements DnsSnapshot {
     boolean visitEntry(byte[] key, byte[] value);
   }
 
+  /** What a commit records beside its batches. {@code unfilledPartitions} is never modified. */
+  record Header(LogCursor cursor, BitSet unfilledPartitions, long lastRejectionPosition) {}
+
   final QueryCache queryCache;
-  // Never modified.
-  final BitSet unfilledPartitions;
+  final Header header;
   private final Replica replica;
-  private final LogCursor cursor;
   private final Snapshot snapshot;
   private final long sequenceNumber;
   private final ReadOptions readOptions;
   private final AtomicInteger referenceCount = new AtomicInteger(1);
 
-  ReplicaSnapshot(
-      Replica replica, LogCursor cursor, BitSet unfilledPartitions, QueryCache queryCache) {
-    this.unfilledPartitions = unfilledPartitions;
+  ReplicaSnapshot(Replica replica, Header header, QueryCache queryCache) {
     this.queryCache = queryCache;
     this.replica = replica;
-    this.cursor = cursor;
+    this.header = header;
     snapshot = replica.database.getSnapshot();
     sequenceNumber = snapshot.getSequenceNumber();
     readOptions = new ReadOptions().setSnapshot(snapshot);
   }
 
   public LogCursor getCursor() {
-    return cursor;
+    return header.cursor();
+  }
+
+  /** Returns a position such that every batch after it, up to the cursor, was accepted. */
+  public long getLastRejectionPosition() {
+    return header.lastRejectionPosition();
   }
 
   /** Returns RocksDB's sequence number, which unlike the cursor also counts priority batches. */
@@ -222,7 +226,7 @@ public final class ReplicaSnapshot implements DnsSnapshot {
               return remainingBytes[0] > 0;
             });
     return Digest.newBuilder()
-        .setPosition(cursor.position())
+        .setPosition(getCursor().position())
         .setHash(hasher.hash().asLong())
         .setNextKey(StoreCodec.encodeBytes(next.equals(ReplicaKeys.END) ? Bytes.EMPTY : next))
         .build();

@@ -43,6 +43,7 @@ public final class RocksSettings {
   final ColumnFamilyOptions keys;
   final ColumnFamilyOptions builds;
   final Options frames;
+  final boolean keepsBuildHistory;
   final long queryCacheBytes;
   final long minDomainFilterCapacity;
 
@@ -58,8 +59,11 @@ public final class RocksSettings {
   /**
    * Half of {@code memoryBytes} is block cache, and the rest bounds the write buffers. The query
    * cache takes up to an eighth more, from the heap.
+   *
+   * @param keepsBuildHistory whether to store build records, which clients read only from roots
    */
-  public RocksSettings(long memoryBytes, long frameRetentionBytes) {
+  public RocksSettings(long memoryBytes, long frameRetentionBytes, boolean keepsBuildHistory) {
+    this.keepsBuildHistory = keepsBuildHistory;
     // Compaction yields to queries and frames. If it falls far behind, RocksDB stalls the writes.
     ThreadPriority.startIdleThreads(
         () -> Env.getDefault().incBackgroundThreadsIfNeeded(MAX_BACKGROUND_JOBS, Priority.LOW));

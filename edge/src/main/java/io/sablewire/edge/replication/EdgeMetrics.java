@@ -3,7 +3,7 @@ package io.sablewire.edge.replication;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
-import io.sablewire.edge.replica.AppliedFrame;
+import io.sablewire.edge.replica.AppliedCommit;
 import io.sablewire.runtime.LatencyHistogram;
 import java.util.function.DoubleSupplier;
 
@@ -20,6 +20,7 @@ public final class EdgeMetrics {
   private final PrometheusRegistry registry;
   private final Counter keysWritten;
   private final Counter priorityBatches;
+  private final Counter stateReads;
   private final LatencyHistogram.Stage applyTime;
 
   public EdgeMetrics(PrometheusRegistry registry) {
@@ -28,6 +29,7 @@ public final class EdgeMetrics {
     batches =
         addCounter("batches", "Batches by outcome: accepted, rejected, malformed.", "outcome");
     priorityBatches = addCounter("priority_batches", "Batches applied ahead of their frames.");
+    stateReads = addCounter("state_reads", "States that the guard had to read from RocksDB.");
     parentConnections = addCounter("parent_connections", "Subscriptions to a parent.");
     installedCheckpoints = addCounter("checkpoints_installed", "Checkpoints installed from peers.");
     quarantines = addCounter("quarantines", "Replicas discarded as corrupt or divergent.");
@@ -56,17 +58,18 @@ public final class EdgeMetrics {
         .register(registry);
   }
 
-  void recordPriorityBatches(AppliedFrame applied) {
+  void recordPriorityBatches(AppliedCommit applied) {
     priorityBatches.inc(applied.acceptedCount());
     recordAcceptedBatches(applied);
   }
 
-  private void recordAcceptedBatches(AppliedFrame applied) {
+  private void recordAcceptedBatches(AppliedCommit applied) {
+    stateReads.inc(applied.stateReadCount());
     keysWritten.inc(applied.keyCount());
     batches.labelValues("accepted").inc(applied.acceptedCount());
   }
 
-  void recordFrame(AppliedFrame frame, long startNanos) {
+  void recordFrame(AppliedCommit frame, long startNanos) {
     applyTime.recordSince(startNanos);
     recordAcceptedBatches(frame);
     batches.labelValues("rejected").inc(frame.rejectedCount());

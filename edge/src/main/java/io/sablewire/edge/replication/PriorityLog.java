@@ -2,6 +2,7 @@ package io.sablewire.edge.replication;
 
 import static java.util.stream.Collectors.toSet;
 
+import com.google.common.base.Ticker;
 import com.google.protobuf.ByteString;
 import io.sablewire.store.proto.LogFormat.Batch;
 import io.sablewire.store.proto.LogFormat.LogRecord;
@@ -10,6 +11,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,14 +26,32 @@ public final class PriorityLog {
   /** More new domains than this at one position are a backfill. */
   private static final int MAX_NEW_DOMAINS = 8;
 
+  /**
+   * Above this rate a child lags because of the small batches themselves, and sending them twice
+   * would keep it from catching up.
+   */
+  static final int MAX_BATCHES_PER_SECOND = 4000;
+
   private static final long MAX_BYTES = 8 << 20;
 
   // Encoded LogRecord messages by position.
   private final NavigableMap<Long, byte[]> records = new TreeMap<>();
+  private final Ticker ticker;
   private long byteCount;
+  // Only the replication thread uses the fields below.
+  private long second;
+  private int batchCount;
+  private int previousBatchCount;
+
+  public PriorityLog(Ticker ticker) {
+    this.ticker = ticker;
+  }
 
   /** Records the small ones of the batches that were accepted at {@code position}. */
   void recordBatches(long position, List<Batch> acceptedBatches) {
+    if (exceedsRate(acceptedBatches)) {
+      return;
+    }
     boolean isBackfill =
         acceptedBatches.stream().filter(PriorityLog::isNewDomain).count() > MAX_NEW_DOMAINS;
     Set<ByteString> bulkDomains =
@@ -53,6 +73,20 @@ public final class PriorityLog {
     if (record.getBatchesCount() > 0 && record.getSerializedSize() <= MAX_POSITION_BYTES) {
       addRecord(position, record.toByteArray());
     }
+  }
+
+  /** Counts the batches other than a backfill's, and checks this second and the one before. */
+  private boolean exceedsRate(List<Batch> batches) {
+    long now = TimeUnit.NANOSECONDS.toSeconds(ticker.read());
+    if (now != second) {
+      previousBatchCount = now == second + 1 ? batchCount : 0;
+      batchCount = 0;
+      second = now;
+    }
+    for (Batch batch : batches) {
+      batchCount += isNewDomain(batch) ? 0 : 1;
+    }
+    return Math.max(batchCount, previousBatchCount) > MAX_BATCHES_PER_SECOND;
   }
 
   private static boolean isNewDomain(Batch batch) {

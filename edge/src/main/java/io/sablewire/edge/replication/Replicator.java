@@ -1,7 +1,8 @@
 package io.sablewire.edge.replication;
 
+import com.google.common.collect.Multimaps;
 import com.google.common.net.HostAndPort;
-import io.sablewire.edge.replica.AppliedFrame;
+import io.sablewire.edge.replica.AppliedCommit;
 import io.sablewire.edge.replica.EdgeStore;
 import io.sablewire.edge.replica.FrameCache;
 import io.sablewire.edge.replica.LogCursor;
@@ -104,10 +105,10 @@ public final class Replicator {
     barrier = new StartupBarrier(upstream::appendBarrier, System::nanoTime);
   }
 
-  private void handleAppliedFrame(AppliedFrame applied) {
+  private void handleAppliedFrame(AppliedCommit applied) {
     subtree.publishChange();
     metrics.recordFrame(applied, applyStartNanos);
-    priorityLog.recordBatches(status.getPosition(), applied.acceptedBatches());
+    Multimaps.asMap(applied.acceptedBatches()).forEach(priorityLog::recordBatches);
     applyStartNanos = System.nanoTime();
     status.recordBuilds(applied.newBuilds());
     digestChecker.handleRecord(applied.record());

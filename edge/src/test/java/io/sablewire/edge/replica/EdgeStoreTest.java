@@ -48,7 +48,7 @@ import org.rocksdb.RocksDBException;
 
 @Timeout(120)
 final class EdgeStoreTest {
-  static final RocksSettings SETTINGS = new RocksSettings(64 << 20, 1 << 20);
+  static final RocksSettings SETTINGS = new RocksSettings(64 << 20, 1 << 20, true);
   private static final DnsName DOMAIN = DnsName.parse("a.test");
 
   @TempDir Path directory;
@@ -67,7 +67,7 @@ final class EdgeStoreTest {
 
   @Test
   void acceptsAChainOfBatchesInOneFrameAndRejectsAStaleParent() {
-    AppliedFrame applied =
+    AppliedCommit applied =
         applyBatches(
             createBatch("a.test", 1, createPuts(1, 3, 8)),
             createBatch("a.test", 2, List.of(new Mutation.Delete(createKey(1, 0)))),
@@ -81,11 +81,12 @@ final class EdgeStoreTest {
 
   @Test
   void guardsAFrameAgainstItsUncommittedPredecessor() {
+    // Two frames of this size exceed one commit.
     List<byte[]> frames = new ArrayList<>();
     for (long batchId : List.of(1, 2, 2, 3, 1, 4)) {
       frames.add(
           Frames.encodeFrame(
-              StoreCodec.encodeRecord(createBatch("a.test", batchId, createPuts(1, 10, 500)))));
+              StoreCodec.encodeRecord(createBatch("a.test", batchId, createPuts(1, 80, 500)))));
     }
     frames.addAll(encodeSpanningBatch("b.test", 1));
     List<Integer> acceptedCounts = new ArrayList<>();
@@ -309,8 +310,8 @@ final class EdgeStoreTest {
         .hasMessageContaining("formatVersion=2");
   }
 
-  static AppliedFrame applyFrame(EdgeStore target, byte[] frame) {
-    List<AppliedFrame> applied = new ArrayList<>();
+  static AppliedCommit applyFrame(EdgeStore target, byte[] frame) {
+    List<AppliedCommit> applied = new ArrayList<>();
     target.applyFrames(List.of(frame), applied::add);
     return Iterables.getOnlyElement(applied);
   }
@@ -337,7 +338,7 @@ final class EdgeStoreTest {
     return frames;
   }
 
-  private AppliedFrame applyBatches(EdgeBatch... batches) {
+  private AppliedCommit applyBatches(EdgeBatch... batches) {
     ByteArrayOutputStream payload = new ByteArrayOutputStream();
     Arrays.stream(batches).map(StoreCodec::encodeRecord).forEach(payload::writeBytes);
     return applyFrame(store, Frames.encodeFrame(payload.toByteArray()));

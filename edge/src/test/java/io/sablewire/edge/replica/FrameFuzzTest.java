@@ -38,7 +38,7 @@ final class FrameFuzzTest {
 
   @BeforeAll
   static void disableWarningsAboutSkippedFrames() {
-    for (Class<?> type : List.of(PreparedFrame.class, BatchGroup.class)) {
+    for (Class<?> type : List.of(PreparedCommit.class, BatchGroup.class)) {
       ((ch.qos.logback.classic.Logger) LoggerFactory.getLogger(type))
           .setLevel(ch.qos.logback.classic.Level.ERROR);
     }
@@ -52,7 +52,7 @@ final class FrameFuzzTest {
       long malformedCount = 0;
       for (int iteration = 0; iteration < ITERATION_COUNT; iteration++) {
         for (byte[] frame : createFrames(iteration)) {
-          AppliedFrame applied = EdgeStoreTest.applyFrame(first, frame);
+          AppliedCommit applied = EdgeStoreTest.applyFrame(first, frame);
           second.applyFrames(List.of(frame), _ -> {});
           acceptedCount += applied.acceptedCount();
           malformedCount += applied.malformedCount();

@@ -40,7 +40,7 @@ final class QueryCacheTest {
   private static final int DOMAIN_COUNT = 200;
   private static final int STEP_COUNT = 1500;
   // So small that buckets overflow and the domain filter is replaced many times.
-  private static final RocksSettings SETTINGS = new RocksSettings(32 << 10, 1 << 20);
+  private static final RocksSettings SETTINGS = new RocksSettings(32 << 10, 1 << 20, true);
 
   @TempDir Path directory;
   private final long[] batchIds = new long[DOMAIN_COUNT];

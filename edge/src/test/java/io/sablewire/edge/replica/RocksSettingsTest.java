@@ -20,7 +20,7 @@ class RocksSettingsTest {
   @Test
   void runsOnlyCompactionThreadsAsIdle(@TempDir Path directory) throws IOException {
     try (Replica _ =
-        new Replica(directory.resolve("replica"), new RocksSettings(1L << 30, 1 << 20))) {
+        new Replica(directory.resolve("replica"), new RocksSettings(1L << 30, 1 << 20, true))) {
       assertThat(listPolicies("rocksdb:low")).containsOnly(SCHED_IDLE);
       assertThat(listPolicies("rocksdb:high")).isNotEmpty().doesNotContain(SCHED_IDLE);
     }

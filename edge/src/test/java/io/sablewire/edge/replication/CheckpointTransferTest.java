@@ -44,7 +44,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(60)
 final class CheckpointTransferTest {
-  private static final RocksSettings SETTINGS = new RocksSettings(64 << 20, 1 << 20);
+  private static final RocksSettings SETTINGS = new RocksSettings(64 << 20, 1 << 20, true);
   private static final long KEPT_BYTES = 100_000;
 
   @TempDir Path directory;

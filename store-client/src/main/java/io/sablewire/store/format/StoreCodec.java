@@ -53,6 +53,7 @@ public final class StoreCodec {
     Batch.Builder message =
         Batch.newBuilder()
             .setParentBatchId(batch.parentBatchId())
+            .setReadPosition(batch.readPosition())
             .setState(encodeState(batch.state()));
     batch.mutations().forEach(mutation -> message.addWrites(encodeMutation(mutation)));
     batch.builds().forEach(build -> message.addBuilds(encodeBuild(build)));
@@ -70,7 +71,8 @@ public final class StoreCodec {
             message.getParentBatchId(),
             decodeState(message.getState()),
             Lists.transform(message.getWritesList(), StoreCodec::decodeMutation),
-            Lists.transform(message.getBuildsList(), StoreCodec::decodeBuild));
+            Lists.transform(message.getBuildsList(), StoreCodec::decodeBuild),
+            message.getReadPosition());
     checkBatch(batch);
     return batch;
   }
@@ -105,6 +107,15 @@ public final class StoreCodec {
   }
 
   public static State encodeState(DomainState state) {
+    return createStateBuilder(state).build();
+  }
+
+  /** Returns the value that a replica stores for a state that it accepted at {@code position}. */
+  public static byte[] encodeStoredState(DomainState state, long position) {
+    return createStateBuilder(state).setPosition(position).build().toByteArray();
+  }
+
+  private static State.Builder createStateBuilder(DomainState state) {
     State.Builder message =
         State.newBuilder()
             .setDomain(encodeDomain(state.domain()))
@@ -129,7 +140,7 @@ public final class StoreCodec {
               .setReason(state.failure().reason())
               .setIsFork(state.failure().isFork()));
     }
-    return message.build();
+    return message;
   }
 
   public static DomainState decodeState(State state) {

@@ -1,32 +1,33 @@
 package io.sablewire.edge.replica;
 
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multiset;
 import io.sablewire.core.plan.ScopeKind;
 import io.sablewire.core.store.DomainState;
 import io.sablewire.store.proto.LogFormat.Batch;
 import io.sablewire.store.proto.LogFormat.LogRecord;
 import java.util.Collection;
-import java.util.List;
 
 /**
- * The outcome of one frame.
+ * The outcome of consecutive frames that became visible together.
  *
+ * @param record the last frame's record. The others hold nothing but batches.
  * @param states the new state of each domain with an accepted batch
  * @param newBuilds the scopes of the builds that the accepted batches began
+ * @param acceptedBatches by position, in log order for each domain
+ * @param keyCount the puts, deletes and range deletes of the accepted batches
+ * @param stateReadCount how many states the guard read from RocksDB
  */
-public record AppliedFrame(
+public record AppliedCommit(
     LogRecord record,
     Collection<DomainState> states,
     Multiset<ScopeKind> newBuilds,
-    List<Batch> acceptedBatches,
+    ListMultimap<Long, Batch> acceptedBatches,
+    long keyCount,
     int rejectedCount,
-    int malformedCount) {
+    int malformedCount,
+    int stateReadCount) {
   public int acceptedCount() {
     return acceptedBatches.size();
-  }
-
-  /** Returns the number of puts, deletes and range deletes of the accepted batches. */
-  public long keyCount() {
-    return acceptedBatches.stream().mapToLong(Batch::getWritesCount).sum();
   }
 }

@@ -1,0 +1,197 @@
+package io.sablewire.edge.replica;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.primitives.Longs;
+import com.google.protobuf.ByteString;
+import io.sablewire.core.keys.EdgeKeys;
+import io.sablewire.core.model.Bytes;
+import io.sablewire.core.model.DnsName;
+import io.sablewire.core.model.DomainVersion;
+import io.sablewire.core.model.Partitions;
+import io.sablewire.core.store.Backlog;
+import io.sablewire.core.store.BatchGuard;
+import io.sablewire.core.store.DomainState;
+import io.sablewire.core.store.EdgeBatch;
+import io.sablewire.core.store.Mutation;
+import io.sablewire.store.format.Frames;
+import io.sablewire.store.format.StoreCodec;
+import io.sablewire.store.proto.LogFormat.Batch;
+import io.sablewire.store.proto.LogFormat.LogRecord;
+import io.sablewire.store.proto.LogFormat.State;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * A replica that skips state reads, combines frames, runs ahead and restarts must equal a model
+ * that guards each batch against the exact state.
+ */
+final class GuardShortcutTest {
+  private static final int FRAME_COUNT = 600;
+  private static final int DOMAIN_COUNT = 400;
+
+  @TempDir Path directory;
+  // The model's states after each position.
+  private final List<Map<DnsName, DomainState>> history = new ArrayList<>(List.of(Map.of()));
+  private final List<byte[]> frames = new ArrayList<>();
+  private final List<List<Batch>> acceptedBatches = new ArrayList<>();
+  private final NavigableSet<Long> rejectionPositions = new TreeSet<>(List.of(0L));
+  private long lastBatchId;
+
+  @ParameterizedTest
+  @ValueSource(longs = {32 << 10, 64 << 20})
+  void acceptsExactlyWhatTheGuardAccepts(long memoryBytes) {
+    Random random = new Random(memoryBytes);
+    for (int i = 0; i < FRAME_COUNT; i++) {
+      appendFrame(random);
+    }
+    List<AppliedCommit> commits = new ArrayList<>();
+    try (EdgeStore store =
+        new EdgeStore(directory, new RocksSettings(memoryBytes, 1 << 20, false))) {
+      store.ensureOpen();
+      int aheadPosition = 0;
+      int servingPosition = 0;
+      for (int position = 0; position < FRAME_COUNT; ) {
+        if (random.nextInt(10) == 0) {
+          int end = Math.min(FRAME_COUNT, position + random.nextInt(1, 12));
+          for (int index = position; index < end; index++) {
+            store.applyPriorityBatches(new PriorityBatches(index + 1, acceptedBatches.get(index)));
+          }
+          aheadPosition = Math.max(aheadPosition, end);
+          if (random.nextBoolean()) {
+            store.close();
+            store.ensureOpen();
+            servingPosition = aheadPosition;
+          }
+        }
+        int end = Math.min(FRAME_COUNT, position + random.nextInt(1, 8));
+        store.applyFrames(frames.subList(position, end), commits::add);
+        position = end;
+        if (position >= servingPosition) {
+          store.startServing();
+          checkReplica(store, position, Math.max(position, aheadPosition));
+        }
+      }
+    }
+    assertThat(commits).hasSizeLessThan(FRAME_COUNT / 2);
+    assertThat(commits.stream().mapToInt(AppliedCommit::rejectedCount).sum()).isPositive();
+  }
+
+  @Test
+  void readsNoStateOfADomainThatIsUnchangedSinceItsReadPosition() {
+    try (EdgeStore store = new EdgeStore(directory, EdgeStoreTest.SETTINGS)) {
+      store.ensureOpen();
+      EdgeStoreTest.applyFrame(store, Frames.encodeFrame(new byte[0]));
+      DomainState empty = DomainState.createEmpty(DnsName.parse("a.test"));
+      EdgeBatch first = createBatch(empty, false).withStoredState(empty, 1);
+      for (EdgeBatch batch : List.of(first, createBatch(first.state(), false))) {
+        AppliedCommit applied =
+            EdgeStoreTest.applyFrame(store, Frames.encodeFrame(StoreCodec.encodeRecord(batch)));
+        assertThat(applied.acceptedCount()).isOne();
+        assertThat(applied.stateReadCount()).isZero();
+      }
+    }
+  }
+
+  /** Each domain has a state of a position from {@code position} to {@code maxPosition}. */
+  private void checkReplica(EdgeStore store, int position, int maxPosition) {
+    try (ReplicaSnapshot snapshot = store.openSnapshot()) {
+      Set<DnsName> openDomains = new HashSet<>();
+      for (int index = 0; index < DOMAIN_COUNT; index++) {
+        DnsName domain = getDomain(index);
+        State stored = snapshot.readState(domain);
+        assertThat(stored.getPosition()).isLessThanOrEqualTo(maxPosition);
+        DomainState expected = getState(domain, Math.max(position, (int) stored.getPosition()));
+        assertThat(StoreCodec.decodeState(stored)).isEqualTo(expected);
+        byte[] value = snapshot.getValue(EdgeKeys.getDomainKey(domain).array());
+        assertThat(value == null ? 0 : Longs.fromByteArray(value)).isEqualTo(expected.batchId());
+        if (expected.hasOpenWork()) {
+          openDomains.add(domain);
+        }
+      }
+      assertThat(
+              snapshot.listOpenWork(
+                  IntStream.range(0, Partitions.COUNT).boxed().toList(), null, DOMAIN_COUNT))
+          .map(state -> StoreCodec.decodeDomain(state.getDomain()))
+          .containsExactlyInAnyOrderElementsOf(openDomains);
+      assertThat(snapshot.getLastRejectionPosition())
+          .isGreaterThanOrEqualTo(rejectionPositions.floor((long) position));
+    }
+  }
+
+  /** Builds from stale reads, as competing builders do, and pipelines and repeats some batches. */
+  private void appendFrame(Random random) {
+    List<EdgeBatch> batches = new ArrayList<>();
+    for (int count = random.nextInt(8) == 0 ? 100 : random.nextInt(6); count > 0; count--) {
+      int readPosition = Math.max(0, frames.size() - random.nextInt(10));
+      DomainState read = getState(getDomain(random.nextInt(DOMAIN_COUNT)), readPosition);
+      EdgeBatch batch =
+          createBatch(read, random.nextInt(10) == 0).withStoredState(read, readPosition);
+      switch (random.nextInt(10)) {
+        case 0 -> batches.addAll(List.of(batch, batch));
+        case 1 -> batches.addAll(List.of(batch, createBatch(batch.state(), false)));
+        case 2 -> batches.add(createBatch(batch.state(), false));
+        default -> batches.add(batch);
+      }
+    }
+    Map<DnsName, DomainState> states = new HashMap<>(history.getLast());
+    LogRecord.Builder record = LogRecord.newBuilder();
+    List<Batch> accepted = new ArrayList<>();
+    for (EdgeBatch batch : batches) {
+      Batch message =
+          Frames.parseRecord(ByteString.copyFrom(StoreCodec.encodeRecord(batch))).getBatches(0);
+      record.addBatches(message);
+      if (BatchGuard.accepts(
+          states.getOrDefault(batch.domain(), DomainState.createEmpty(batch.domain())), batch)) {
+        states.put(batch.domain(), batch.state());
+        accepted.add(message);
+      } else {
+        rejectionPositions.add(frames.size() + 1L);
+      }
+    }
+    history.add(states);
+    acceptedBatches.add(accepted);
+    frames.add(Frames.encodeFrame(record.build().toByteArray()));
+  }
+
+  private EdgeBatch createBatch(DomainState parent, boolean hasOpenWork) {
+    long batchId = ++lastBatchId;
+    DomainState state =
+        new DomainState(
+            parent.domain(),
+            new DomainVersion(parent.version().number() + 1, batchId),
+            batchId,
+            parent.sequence() + 1,
+            EdgeKeys.FORMAT_VERSION,
+            List.of(),
+            List.of(),
+            0,
+            hasOpenWork ? new Backlog(1, 2, 0) : null,
+            null);
+    Mutation put =
+        new Mutation.Put(
+            EdgeKeys.getDomainKey(parent.domain()), Bytes.wrap(Longs.toByteArray(batchId)));
+    return new EdgeBatch(parent.batchId(), state, List.of(put), List.of());
+  }
+
+  private DomainState getState(DnsName domain, int position) {
+    return history.get(position).getOrDefault(domain, DomainState.createEmpty(domain));
+  }
+
+  private static DnsName getDomain(int index) {
+    return DnsName.parse("d" + index + ".test");
+  }
+}
