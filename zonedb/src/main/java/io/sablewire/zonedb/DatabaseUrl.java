@@ -3,9 +3,11 @@ package io.sablewire.zonedb;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Joiner;
 import com.google.common.base.Splitter;
 import com.google.common.net.HostAndPort;
 import java.net.URLDecoder;
+import java.net.URLEncoder;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -65,6 +67,19 @@ public record DatabaseUrl(
             .map(server -> HostAndPort.fromString(server).withDefaultPort(5432))
             .toList();
     return new DatabaseUrl(servers, decode(matcher.group("database")), Map.copyOf(properties));
+  }
+
+  /** Returns the servers and the database name as they appear in a URL. */
+  String formatAddress() {
+    return Joiner.on(',').join(servers)
+        + "/"
+        + URLEncoder.encode(databaseName, UTF_8).replace("+", "%20");
+  }
+
+  /** Returns a URL with these properties and the result of another URL's {@link #formatAddress}. */
+  DatabaseUrl withAddress(String address) {
+    DatabaseUrl other = parse("postgresql://" + address);
+    return new DatabaseUrl(other.servers, other.databaseName, properties);
   }
 
   private static String decode(String text) {

@@ -5,6 +5,7 @@ import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
@@ -12,6 +13,8 @@ import java.util.StringJoiner;
 import java.util.function.Function;
 import java.util.function.ToIntFunction;
 import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Prepared statements that share one round trip. Under READ COMMITTED each has its own snapshot. An
@@ -30,9 +33,29 @@ public final class Pipeline {
     T mapRow(ResultSet row) throws SQLException;
   }
 
+  private static final String FENCE =
+      """
+      SELECT raise_partition_moved(partition) FROM unnest(?::int[]) AS partition
+      WHERE get_byte((SELECT shard_indexes FROM partition_map WHERE is_singleton), partition)
+        IS DISTINCT FROM ?
+      """;
+
   private final StringJoiner sql = new StringJoiner(";");
   private final List<Object> parameters = new ArrayList<>();
   private final List<RowHandler> handlers = new ArrayList<>();
+  private @Nullable Shard fencedShard;
+
+  /**
+   * Adds a statement that fails unless {@code shard} has all {@code partitions}. It must precede a
+   * transaction's first use of their rows. The error is transient and makes this node read the
+   * shard's map, so the caller looks the shard up again before it retries.
+   */
+  public Pipeline addFence(Shard shard, IntStream partitions) {
+    fencedShard = shard;
+    BitSet distinct = new BitSet();
+    partitions.forEach(distinct::set);
+    return addCommand(FENCE, distinct.stream().toArray(), shard.getIndex());
+  }
 
   /** Adds a statement whose rows, if any, are ignored. A Java array binds as an SQL array. */
   public Pipeline addCommand(String statement, Object... values) {
@@ -62,6 +85,11 @@ public final class Pipeline {
         }
         hasRows = statement.getMoreResults();
       }
+    } catch (SQLException e) {
+      if (fencedShard != null && SqlErrors.isPartitionMoved(e)) {
+        fencedShard.reportStaleMap();
+      }
+      throw e;
     }
   }
 

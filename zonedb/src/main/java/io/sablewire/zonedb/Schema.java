@@ -1,9 +1,11 @@
 package io.sablewire.zonedb;
 
 import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Throwables;
 import io.sablewire.core.model.Labels;
+import io.sablewire.core.model.PartitionMap;
 import io.sablewire.core.model.Setting;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -13,6 +15,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
 import org.flywaydb.core.Flyway;
 import org.flywaydb.core.api.FlywayException;
@@ -23,7 +26,7 @@ import org.slf4j.LoggerFactory;
 /** Migrates the shards, and checks that each one is where the configuration says it is. */
 final class Schema {
   /** Raise this when a migration changes data that an older program would misread. */
-  static final int FORMAT_VERSION = 1;
+  static final int FORMAT_VERSION = 2;
 
   private static final Logger LOG = LoggerFactory.getLogger(Schema.class);
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(100);
@@ -31,16 +34,17 @@ final class Schema {
   private static final SessionProfile MIGRATION_PROFILE =
       new SessionProfile("migration", 2, Duration.ZERO, Map.of());
 
+  /** {@code shardCount} is the number of shards when this one was created. */
   private record Identity(int formatVersion, UUID deploymentId, int shardIndex, int shardCount) {}
 
   private interface Attempt {
     void run() throws SQLException;
   }
 
-  private final List<Shard> shards;
+  private final ShardDirectory directory;
 
-  Schema(List<Shard> shards) {
-    this.shards = shards;
+  Schema(ShardDirectory directory) {
+    this.directory = directory;
   }
 
   void migrate() throws InterruptedException {
@@ -48,6 +52,7 @@ final class Schema {
         () -> {
           // Checked first, so that a wrong configuration leaves no mark on an empty database.
           findMissingShards();
+          List<Shard> shards = directory.getShards();
           UUID deploymentId = UUID.randomUUID();
           for (Shard shard : shards) {
             runFlyway(shard);
@@ -55,18 +60,45 @@ final class Schema {
             deploymentId = registerShard(shard, deploymentId);
           }
           findMissingShards();
+          registerMaps(shards);
+          checkMigration();
         });
   }
 
   void awaitMigration() throws InterruptedException {
-    retryUntilAvailable(
-        () -> {
-          List<Integer> missing = findMissingShards();
-          if (!missing.isEmpty()) {
-            throw new SQLException(
-                "No API node has created the schema of shards=" + missing, "57P03");
-          }
-        });
+    retryUntilAvailable(this::checkMigration);
+  }
+
+  void checkMigration() throws SQLException {
+    List<Integer> missing = findMissingShards();
+    if (!missing.isEmpty()) {
+      throw new SQLException(
+          "shards=%s have no schema: start an API node or run 'sablewire shards add'"
+              .formatted(missing),
+          "57P03");
+    }
+    directory.loadMap();
+  }
+
+  /** Gives each shard a map and every address. A new shard has its map before others know of it. */
+  private void registerMaps(List<Shard> shards) throws SQLException {
+    PartitionMap map =
+        PartitionMap.createInitial(requireNonNull(readIdentity(shards.getFirst())).shardCount());
+    for (Shard shard : shards) {
+      map = map.merge(findMap(shard).map(StoredMap::map).orElse(map), _ -> true);
+    }
+    StoredMap stored = new StoredMap(map, directory.listAddresses().subList(0, shards.size()));
+    for (Shard shard : shards.reversed()) {
+      try (Connection connection = shard.getPrimaryConnection()) {
+        stored.register(connection);
+      }
+    }
+  }
+
+  private static Optional<StoredMap> findMap(Shard shard) throws SQLException {
+    try (Connection connection = shard.getPrimaryConnection()) {
+      return StoredMap.find(connection);
+    }
   }
 
   private static void retryUntilAvailable(Attempt attempt) throws InterruptedException {
@@ -133,7 +165,7 @@ final class Schema {
       statement.setInt(1, FORMAT_VERSION);
       statement.setObject(2, deploymentId);
       statement.setInt(3, shard.getIndex());
-      statement.setInt(4, shards.size());
+      statement.setInt(4, directory.getShards().size());
       try (ResultSet row = statement.executeQuery()) {
         row.next();
         return row.getObject(1, UUID.class);
@@ -145,24 +177,28 @@ final class Schema {
   private List<Integer> findMissingShards() throws SQLException {
     List<Integer> missing = new ArrayList<>();
     UUID deploymentId = null;
-    for (Shard shard : shards) {
+    for (int index = 0; index < directory.getShards().size(); index++) {
+      Shard shard = directory.getShards().get(index);
       Identity stored = readIdentity(shard);
       if (stored == null) {
         missing.add(shard.getIndex());
         continue;
       }
       checkState(
-          stored.formatVersion() == FORMAT_VERSION,
+          stored.formatVersion() <= FORMAT_VERSION,
           "Database shard=%s has format_version=%s, but this program reads format_version=%s",
           shard.getIndex(),
           stored.formatVersion(),
           FORMAT_VERSION);
+      int configuredCount = directory.getShards().size();
+      Optional<StoredMap> map = findMap(shard);
       checkState(
-          stored.shardIndex() == shard.getIndex() && stored.shardCount() == shards.size(),
+          stored.shardIndex() == index
+              && (map.isPresent() || stored.shardCount() <= configuredCount),
           "The database configured as shard %s of %s was created as shard %s of %s: give the same"
               + " --database-url options in the same order",
           shard.getIndex(),
-          shards.size(),
+          configuredCount,
           stored.shardIndex(),
           stored.shardCount());
       checkState(
@@ -172,6 +208,7 @@ final class Schema {
           stored.deploymentId(),
           deploymentId);
       deploymentId = stored.deploymentId();
+      map.ifPresent(directory::mergeMap);
     }
     return missing;
   }

@@ -23,6 +23,7 @@ public final class Shard implements AutoCloseable {
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(10);
 
   private final int index;
+  private final Runnable staleMapListener;
   private final List<Server> servers;
   private final AtomicInteger standbyCounter = new AtomicInteger();
 
@@ -32,7 +33,8 @@ public final class Shard implements AutoCloseable {
   private volatile List<ServerPools> standbys = List.of();
   private volatile boolean isClosed;
 
-  Shard(int index, DatabaseUrl url) {
+  Shard(int index, DatabaseUrl url, Runnable staleMapListener) {
+    this.staleMapListener = staleMapListener;
     this.index = index;
     servers =
         url.servers().stream()
@@ -43,6 +45,11 @@ public final class Shard implements AutoCloseable {
 
   public int getIndex() {
     return index;
+  }
+
+  /** Makes this node read this shard's partition map soon. Does not block. */
+  void reportStaleMap() {
+    staleMapListener.run();
   }
 
   /** Returns the number of standbys that answer. */

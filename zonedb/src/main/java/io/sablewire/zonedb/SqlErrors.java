@@ -1,5 +1,6 @@
 package io.sablewire.zonedb;
 
+import com.google.common.base.Throwables;
 import java.sql.SQLException;
 import java.sql.SQLTransientException;
 import java.util.Set;
@@ -22,6 +23,12 @@ public final class SqlErrors {
 
   public static boolean isLockTimeout(SQLException error) {
     return "55P03".equals(error.getSQLState());
+  }
+
+  /** Returns whether the fence of {@link Pipeline#addFence} caused {@code error}. */
+  public static boolean isPartitionMoved(Throwable error) {
+    return Throwables.getCausalChain(error).stream()
+        .anyMatch(cause -> cause instanceof SQLException sql && "55M00".equals(sql.getSQLState()));
   }
 
   static boolean isUndefinedTable(SQLException error) {

@@ -2,57 +2,77 @@ package io.sablewire.zonedb;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.sablewire.core.model.DnsName;
 import io.sablewire.core.model.PartitionMap;
 import io.sablewire.core.model.Partitions;
+import io.sablewire.runtime.Backoff;
+import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 
 /** All shards of the database. Call {@link #migrateSchema} or {@link #awaitSchema} before use. */
 public final class ZoneDatabase implements AutoCloseable {
-  private final List<Shard> shards;
-  private final PartitionMap partitionMap;
+  private static final Duration REROUTE_TIMEOUT = Duration.ofSeconds(5);
 
-  private ZoneDatabase(List<Shard> shards) {
-    this.shards = shards;
-    partitionMap = PartitionMap.createInitial(shards.size());
+  /** Looks up its shards, and has no effect if their fence refuses it. */
+  @FunctionalInterface
+  public interface Operation<T, E extends Exception> {
+    T run() throws E;
   }
 
-  /** Starts to connect to one libpq URL for each shard, without waiting. */
+  private final ShardDirectory directory;
+
+  private ZoneDatabase(ShardDirectory directory) {
+    this.directory = directory;
+  }
+
+  /**
+   * Starts to connect to one libpq URL for each shard, without waiting. Shards that were added
+   * after the first start may be left out: they are reached with the first URL's parameters.
+   */
   public static ZoneDatabase open(List<String> urls) {
     checkArgument(
         !urls.isEmpty() && urls.size() <= Partitions.COUNT,
         "Expected 1 to %s database URLs but got %s",
         Partitions.COUNT,
         urls.size());
-    List<DatabaseUrl> parsed = urls.stream().map(DatabaseUrl::parse).toList();
-    return new ZoneDatabase(
-        IntStream.range(0, urls.size()).mapToObj(i -> new Shard(i, parsed.get(i))).toList());
+    return new ZoneDatabase(new ShardDirectory(urls.stream().map(DatabaseUrl::parse).toList()));
   }
 
   /**
-   * Creates or upgrades the schema, waiting for as long as a shard has no primary.
+   * Creates or upgrades the schema, waiting for as long as a shard has no primary. An empty
+   * database after the existing shards becomes a shard without partitions.
    *
-   * @throws IllegalStateException if the shards' count, order or format differs from the stored one
+   * @throws IllegalStateException if the shards' order or format differs from the stored one
    */
   public void migrateSchema() throws InterruptedException {
-    new Schema(shards).migrate();
+    new Schema(directory).migrate();
   }
 
   /** Waits until an API node has created the schema, and checks it as {@link #migrateSchema}. */
   public void awaitSchema() throws InterruptedException {
-    new Schema(shards).awaitMigration();
+    new Schema(directory).awaitMigration();
+  }
+
+  /**
+   * Checks the schema and reads the map of every shard, like one attempt of {@link #awaitSchema}.
+   */
+  public void loadPartitionMap() throws SQLException {
+    new Schema(directory).checkMigration();
   }
 
   /** Returns the shards that are known now, in index order. Shards are never removed. */
   public List<Shard> getShards() {
-    return shards;
+    return directory.getShards();
   }
 
-  /** Returns the latest map that this node knows. It may be stale. */
+  /**
+   * Returns the latest map that this node knows. It may be stale: see {@link Pipeline#addFence}.
+   */
   public PartitionMap getPartitionMap() {
-    return partitionMap;
+    return directory.getMap();
   }
 
   /**
@@ -60,7 +80,7 @@ public final class ZoneDatabase implements AutoCloseable {
    * one before any partition maps to it. It must not block.
    */
   public void addShardListener(Consumer<Shard> listener) {
-    shards.forEach(listener);
+    directory.addShardListener(listener);
   }
 
   /**
@@ -68,7 +88,7 @@ public final class ZoneDatabase implements AutoCloseable {
    * follows it. Calls do not overlap, and must not block.
    */
   public void addMapListener(Consumer<PartitionMap> listener) {
-    listener.accept(partitionMap);
+    directory.addMapListener(listener);
   }
 
   public Shard getShard(DnsName domain) {
@@ -80,11 +100,31 @@ public final class ZoneDatabase implements AutoCloseable {
   }
 
   public Shard getShardOfPartition(int logicalPartition) {
-    return shards.get(partitionMap.getShardIndex(logicalPartition));
+    // The map is read first, because the list grows before the map refers to a new shard.
+    int shardIndex = getPartitionMap().getShardIndex(logicalPartition);
+    return getShards().get(shardIndex);
+  }
+
+  /**
+   * Runs {@code operation} again, for up to 5 seconds, while it finds that a partition has moved.
+   */
+  public <T, E extends Exception> T runWithRerouting(Operation<T, E> operation) throws E {
+    long deadline = System.nanoTime() + REROUTE_TIMEOUT.toNanos();
+    Backoff backoff = new Backoff(Duration.ofMillis(4), Duration.ofMillis(100));
+    while (true) {
+      try {
+        return operation.run();
+      } catch (Exception e) {
+        if (!SqlErrors.isPartitionMoved(e) || System.nanoTime() - deadline > 0) {
+          throw e;
+        }
+        Uninterruptibles.sleepUninterruptibly(backoff.computeNextDelay());
+      }
+    }
   }
 
   @Override
   public void close() {
-    shards.forEach(Shard::close);
+    directory.close();
   }
 }

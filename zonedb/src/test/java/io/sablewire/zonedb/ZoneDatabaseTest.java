@@ -2,12 +2,15 @@ package io.sablewire.zonedb;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import com.google.common.net.HostAndPort;
+import io.sablewire.core.model.PartitionMap;
 import java.sql.Connection;
 import java.sql.Statement;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
 
 class ZoneDatabaseTest {
@@ -28,7 +31,7 @@ class ZoneDatabaseTest {
   }
 
   @Test
-  void refusesChangedShardCountOrderDeploymentOrFormat() throws Exception {
+  void refusesChangedShardOrderDeploymentOrFormat() throws Exception {
     String first = createUrl();
     String second = createUrl();
     String foreign = createUrl();
@@ -38,9 +41,9 @@ class ZoneDatabaseTest {
     migrateSchema(createUrl(), foreign);
 
     assertThatThrownBy(() -> migrateSchema(second, first)).hasMessageContaining("as shard 1 of 2");
-    assertThatThrownBy(() -> migrateSchema(first)).hasMessageContaining("as shard 0 of 1");
-    assertThatThrownBy(() -> migrateSchema(first, second, empty))
-        .hasMessageContaining("as shard 0 of 3");
+    assertThatThrownBy(() -> migrateSchema(second)).hasMessageContaining("as shard 0 of 1");
+    assertThatThrownBy(() -> migrateSchema(first, empty, second))
+        .hasMessageContaining("as shard 2 of 3");
     assertThatThrownBy(() -> migrateSchema(first, foreign)).hasMessageContaining("deployment_id");
 
     try (ZoneDatabase database = ZoneDatabase.open(List.of(empty))) {
@@ -50,6 +53,25 @@ class ZoneDatabaseTest {
         statement.execute("UPDATE shard_identity SET format_version = 99");
       }
       assertThatThrownBy(database::awaitSchema).hasMessageContaining("format_version=99");
+    }
+  }
+
+  @Test
+  void discoversAddedShardWhichHasNoPartitions() throws Exception {
+    String first = createUrl();
+    String second = createUrl();
+    try (ZoneDatabase running = ZoneDatabase.open(List.of(first))) {
+      running.migrateSchema();
+      List<Integer> notified = new CopyOnWriteArrayList<>();
+      running.addShardListener(shard -> notified.add(shard.getIndex()));
+      migrateSchema(first, second);
+      await().until(() -> running.getShards().size() == 2);
+      assertThat(notified).containsExactly(0, 1);
+      assertThat(running.getPartitionMap()).isEqualTo(PartitionMap.createInitial(1));
+    }
+    try (ZoneDatabase restarted = ZoneDatabase.open(List.of(first, second))) {
+      restarted.awaitSchema();
+      assertThat(restarted.getPartitionMap()).isEqualTo(PartitionMap.createInitial(1));
     }
   }
 

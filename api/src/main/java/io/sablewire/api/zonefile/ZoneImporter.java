@@ -82,9 +82,7 @@ final class ZoneImporter implements AutoCloseable {
       }
       GenerationLoader loader =
           GenerationLoader.createGeneration(
-              database.getShard(domain),
-              target.zoneId(),
-              spillFile.getRecordCount() >= packedRecordCount);
+              database, target.zoneId(), spillFile.getRecordCount() >= packedRecordCount);
       try {
         RangeLoader.Counts counts =
             rangeLoader.loadRecords(domain, spillFile, report, liveZone, loader);

@@ -84,7 +84,7 @@ public final class ZoneSpooler {
       try (Attempt attempt = new Attempt(domain, zoneId, endsSnapshot)) {
         Outcome outcome = Outcome.CONTINUE;
         while (outcome == Outcome.CONTINUE) {
-          outcome = attempt.readNextSnapshot();
+          outcome = database.runWithRerouting(attempt::readNextSnapshot);
         }
         if (outcome != Outcome.RESTART) {
           return outcome == Outcome.COMPLETE ? attempt.releaseSpool() : Optional.empty();

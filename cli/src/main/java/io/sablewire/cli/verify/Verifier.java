@@ -6,6 +6,7 @@ import com.google.common.base.Throwables;
 import com.google.common.collect.Maps;
 import com.google.common.net.HostAndPort;
 import io.sablewire.builder.audit.DatabaseScan;
+import io.sablewire.core.model.PartitionMap;
 import io.sablewire.launcher.local.ClusterFile;
 import io.sablewire.launcher.node.Role;
 import io.sablewire.runtime.Token;
@@ -13,10 +14,12 @@ import io.sablewire.runtime.UsageException;
 import io.sablewire.store.StoreClient;
 import io.sablewire.store.StoreTransport;
 import io.sablewire.zonedb.Shard;
+import io.sablewire.zonedb.SqlErrors;
 import io.sablewire.zonedb.ZoneDatabase;
 import io.sablewire.zonedb.snapshot.SnapshotException;
 import io.sablewire.zonedb.snapshot.SnapshotSource;
 import java.nio.file.Path;
+import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -30,6 +33,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Verifier {
   static final int MAX_THREAD_COUNT = 64;
+  private static final int MAX_ATTEMPT_COUNT = 5;
   private static final Duration READ_TIMEOUT = Duration.ofMinutes(2);
 
   /**
@@ -65,22 +69,22 @@ public final class Verifier {
   public static VerifyReport verifyCluster(ClusterFile cluster, Options options)
       throws InterruptedException {
     Map<String, StoreClient> nodes = connectToNodes(cluster);
-    int threadCount =
-        Math.min(MAX_THREAD_COUNT, options.threadCount() * cluster.databaseUrls().size());
-    try (ZoneDatabase database = ZoneDatabase.open(cluster.databaseUrls());
-        TaskGroup tasks = new TaskGroup(threadCount)) {
-      SnapshotSource snapshots = new SnapshotSource("verify", threadCount + 1, READ_TIMEOUT);
-      Map<Shard, String> walPositions =
-          Maps.toMap(
-              database.getShards(),
-              shard -> DatabaseScan.retryRead(() -> snapshots.readWalPosition(shard)));
-      DatabaseScan scan =
-          new DatabaseScan(
-              database,
-              snapshots,
-              shard -> snapshots.openAtOrAfter(shard, requireNonNull(walPositions.get(shard))));
-      return new Verification(scan, Collections.unmodifiableMap(nodes), tasks, options.zoneId())
-          .run(options.settleTimeout());
+    try (ZoneDatabase database = ZoneDatabase.open(cluster.databaseUrls())) {
+      // A move can hide a partition from the scans of both of its shards.
+      for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
+        PartitionMap map = loadPartitionMap(database);
+        try {
+          VerifyReport report = compareNodes(database, nodes, options);
+          if (map.equals(loadPartitionMap(database))) {
+            return report;
+          }
+        } catch (RuntimeException e) {
+          if (!SqlErrors.isPartitionMoved(e)) {
+            throw e;
+          }
+        }
+      }
+      throw new UsageException("Partitions moved during each of %d attempts", MAX_ATTEMPT_COUNT);
     } catch (SnapshotException | CompletionException e) {
       for (Throwable cause : Throwables.getCausalChain(e)) {
         if (cause instanceof SnapshotException) {
@@ -90,6 +94,45 @@ public final class Verifier {
       throw e;
     } finally {
       nodes.values().forEach(StoreClient::close);
+    }
+  }
+
+  private static PartitionMap loadPartitionMap(ZoneDatabase database) {
+    return DatabaseScan.retryRead(
+        () -> {
+          try {
+            database.loadPartitionMap();
+            return database.getPartitionMap();
+          } catch (SQLException e) {
+            throw new SnapshotException(e);
+          }
+        });
+  }
+
+  private static VerifyReport compareNodes(
+      ZoneDatabase database, Map<String, StoreClient> nodes, Options options)
+      throws InterruptedException {
+    int threadCount =
+        Math.min(MAX_THREAD_COUNT, options.threadCount() * database.getShards().size());
+    try (TaskGroup tasks = new TaskGroup(threadCount)) {
+      SnapshotSource snapshots = new SnapshotSource("verify", threadCount + 1, READ_TIMEOUT);
+      // A shard that is added later has no position, and its primary is read.
+      Map<Shard, String> walPositions =
+          Maps.toMap(
+              database.getShards(),
+              shard -> DatabaseScan.retryRead(() -> snapshots.readWalPosition(shard)));
+      DatabaseScan scan =
+          new DatabaseScan(
+              database,
+              snapshots,
+              shard -> {
+                String position = walPositions.get(shard);
+                return position == null
+                    ? snapshots.openOnPrimary(shard)
+                    : snapshots.openAtOrAfter(shard, position);
+              });
+      return new Verification(scan, Collections.unmodifiableMap(nodes), tasks, options.zoneId())
+          .run(options.settleTimeout());
     }
   }
 

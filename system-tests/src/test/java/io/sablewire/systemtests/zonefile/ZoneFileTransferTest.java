@@ -131,8 +131,10 @@ class ZoneFileTransferTest {
     assertThat(files.getLastBuild(zoneId).get("keys_written").asLong()).isBetween(2L, 4L);
     long nextGeneration = queryNumber("SELECT generation FROM zones WHERE id = " + zoneId);
     api.deleteZone(zoneId).join();
-    awaitRemoval(generation);
-    awaitRemoval(nextGeneration);
+    awaitRemoval(zoneId);
+    for (long removed : List.of(generation, nextGeneration)) {
+      assertThat(countRows("name_segments", removed) + countRows("rrsets", removed)).isZero();
+    }
   }
 
   @Test
@@ -182,7 +184,7 @@ class ZoneFileTransferTest {
       assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
           .doesNotContain("200 OK");
     }
-    awaitRemoval(queryNumber("SELECT -last_value FROM generation_ids"));
+    awaitRemoval(zoneId);
     assertThat(files.exportText(zoneId)).isEqualTo(before);
   }
 
@@ -209,16 +211,14 @@ class ZoneFileTransferTest {
     files.importText(zoneId, "www 60 A 192.0.2.1");
     String before = files.exportText(zoneId);
     String node = cluster.readFile().findNodes(Role.API).getFirst().name();
-    long generation;
     try (Connection connection = database.getShards().getFirst().getPrimaryConnection()) {
       // The domain lock holds the import back between its load and its switch.
       connection.setAutoCommit(false);
       new Pipeline()
           .addCommand("SELECT FROM domains WHERE name = ? FOR UPDATE", zoneName + ".")
           .execute(connection);
-      generation = queryNumber("SELECT -last_value - 1 FROM generation_ids");
       try (Socket _ = startUpload(zoneId, GENERATED.formatted(5_000, "a"), 0)) {
-        await().atMost(TestCluster.TIMEOUT).until(() -> countRows("name_segments", generation) > 0);
+        await().atMost(TestCluster.TIMEOUT).until(() -> countImportedSegments(zoneId) > 0);
         cluster.killNode(node);
       }
       connection.rollback();
@@ -227,7 +227,7 @@ class ZoneFileTransferTest {
     queryNumber(
         "UPDATE detached_generations SET updated_at = now() - interval '1 minute' RETURNING generation");
     cluster.startNode(node);
-    awaitRemoval(generation);
+    awaitRemoval(zoneId);
     assertThat(files.exportText(zoneId)).isEqualTo(before);
     assertThat(cluster.getDataDirectory(node)).isDirectoryNotContaining("glob:**/spill-*");
   }
@@ -253,16 +253,36 @@ class ZoneFileTransferTest {
     return DnsProbe.getAnswerRdata(probe.sendQuery(label + "." + zoneName, type).join());
   }
 
-  private static void awaitRemoval(long generation) throws SQLException {
+  private static void awaitRemoval(String zoneId) throws SQLException {
     await()
         .atMost(TestCluster.TIMEOUT)
-        .until(() -> countRows("detached_generations", generation) == 0);
-    assertThat(countRows("name_segments", generation) + countRows("rrsets", generation)).isZero();
+        .until(
+            () ->
+                queryNumber("SELECT count(*) FROM detached_generations WHERE zone_id = " + zoneId)
+                    == 0);
+    assertThat(countOrphanRows("name_segments") + countOrphanRows("rrsets")).isZero();
   }
 
   private static long countRows(String table, long generation) throws SQLException {
     return queryNumber(
         "SELECT count(*) FROM %s WHERE generation = %d".formatted(table, generation));
+  }
+
+  private static long countImportedSegments(String zoneId) throws SQLException {
+    return queryNumber(
+        """
+        SELECT count(*) FROM name_segments JOIN detached_generations USING (generation)
+        WHERE state = 'importing' AND zone_id = %s"""
+            .formatted(zoneId));
+  }
+
+  /** Counts the rows whose generation is neither live nor awaiting its switch or deletion. */
+  private static long countOrphanRows(String table) throws SQLException {
+    return queryNumber(
+        """
+        SELECT count(*) FROM %s WHERE generation NOT IN (
+          SELECT generation FROM zones UNION SELECT generation FROM detached_generations)"""
+            .formatted(table));
   }
 
   private static long queryNumber(String sql) throws SQLException {

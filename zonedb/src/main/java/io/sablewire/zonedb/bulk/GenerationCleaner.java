@@ -130,7 +130,8 @@ public final class GenerationCleaner {
         """
             WITH locked AS (
               SELECT generation, zone_id, state FROM detached_generations
-              WHERE state = 'retired' OR updated_at < now() - ? * interval '1 millisecond'
+              WHERE (state = 'retired' OR updated_at < now() - ? * interval '1 millisecond')
+                AND zone_id & 255 = ANY ((SELECT get_owned_partitions())::int[])
               ORDER BY generation LIMIT ? FOR UPDATE SKIP LOCKED),
             expired AS (
               UPDATE detached_generations SET state = 'retired'

@@ -1,19 +1,22 @@
 package io.sablewire.zonedb.bulk;
 
 import io.sablewire.core.model.NameRecords;
+import io.sablewire.core.model.Partitions;
 import io.sablewire.runtime.Backoff;
+import io.sablewire.zonedb.Pipeline;
 import io.sablewire.zonedb.SessionProfile;
 import io.sablewire.zonedb.Shard;
 import io.sablewire.zonedb.SqlErrors;
+import io.sablewire.zonedb.ZoneDatabase;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
-import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.SQLTransientException;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.util.PSQLState;
 import org.slf4j.Logger;
@@ -33,36 +36,45 @@ public final class GenerationLoader {
 
   private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(30);
 
-  private final Shard shard;
+  private final ZoneDatabase database;
+  private final int partition;
   private final long generation;
   private CopyBuffer batch;
   private Segment.Builder segment = new Segment.Builder();
   private @Nullable FutureTask<?> pendingWrite;
   private long rrsetCount;
 
-  private GenerationLoader(Shard shard, long generation) {
-    this.shard = shard;
+  private GenerationLoader(ZoneDatabase database, int partition, long generation) {
+    this.database = database;
+    this.partition = partition;
     this.generation = generation;
     batch = createBatch();
   }
 
   /** Registers an {@code importing} generation; see {@link SegmentStore} for {@code isPacked}. */
-  public static GenerationLoader createGeneration(Shard shard, long zoneId, boolean isPacked)
-      throws SQLException {
-    try (Connection connection = shard.getPrimaryConnection(PROFILE);
-        PreparedStatement statement =
-            connection.prepareStatement(
-                """
-                INSERT INTO detached_generations (generation, zone_id, state)
-                VALUES (? * nextval('generation_ids'), ?, 'importing') RETURNING generation
-                """)) {
-      statement.setInt(1, isPacked ? -1 : 1);
-      statement.setLong(2, zoneId);
-      try (ResultSet row = statement.executeQuery()) {
-        row.next();
-        return new GenerationLoader(shard, row.getLong(1));
-      }
-    }
+  public static GenerationLoader createGeneration(
+      ZoneDatabase database, long zoneId, boolean isPacked) throws SQLException {
+    int partition = Partitions.getPartition(zoneId);
+    return database.runWithRerouting(
+        () -> {
+          Shard shard = database.getShard(zoneId);
+          long[] generation = new long[1];
+          try (Connection connection = shard.getPrimaryConnection(PROFILE)) {
+            new Pipeline()
+                .addFence(shard, IntStream.of(partition))
+                .addQuery(
+                    """
+                    INSERT INTO detached_generations (generation, zone_id, state)
+                    VALUES (? * generate_zone_id(?), ?, 'importing') RETURNING generation
+                    """,
+                    row -> generation[0] = row.getLong(1),
+                    isPacked ? -1 : 1,
+                    partition,
+                    zoneId)
+                .execute(connection);
+          }
+          return new GenerationLoader(database, partition, generation[0]);
+        });
   }
 
   /**
@@ -70,7 +82,7 @@ public final class GenerationLoader {
    * ranges.
    */
   public GenerationLoader createSibling() {
-    return new GenerationLoader(shard, generation);
+    return new GenerationLoader(database, partition, generation);
   }
 
   public long getGeneration() {
@@ -108,8 +120,11 @@ public final class GenerationLoader {
 
   /** Hands the generation to {@link GenerationCleaner}, unless it has become live. */
   public void abandonGeneration() {
+    Shard shard = database.getShardOfPartition(partition);
     try (Connection connection = shard.getPrimaryConnection(PROFILE)) {
+      beginTransaction(shard, connection);
       updateState(connection, "retired");
+      connection.commit();
     } catch (SQLException e) {
       LOG.warn("Cannot retire generation={}; it will expire: {}", generation, e.toString());
     }
@@ -156,9 +171,10 @@ public final class GenerationLoader {
     long deadline = System.nanoTime() + RETRY_TIMEOUT.toNanos();
     Backoff backoff = new Backoff(Duration.ofMillis(50), Duration.ofSeconds(1));
     for (boolean isRetry = false; ; isRetry = true) {
+      Shard shard = database.getShardOfPartition(partition);
       try (Connection connection = shard.getPrimaryConnection(PROFILE)) {
         StandbyPacer.awaitStandbys(connection);
-        connection.setAutoCommit(false);
+        beginTransaction(shard, connection);
         try {
           rows.copyRows(connection);
         } catch (SQLException e) {
@@ -168,6 +184,7 @@ public final class GenerationLoader {
           // An earlier attempt committed and its reply was lost, perhaps before a standby had it.
           // A commit of only the heartbeat, on the same server, waits for the standby.
           connection.rollback();
+          beginTransaction(shard, connection);
         }
         // The row lock fences this batch against the cleaner, and the time is the heartbeat. It is
         // taken last, so that sibling loaders copy their rows meanwhile.
@@ -186,6 +203,11 @@ public final class GenerationLoader {
     }
     throw new SQLTransientException(
         "The import into generation=%d stalled and has expired".formatted(generation));
+  }
+
+  private void beginTransaction(Shard shard, Connection connection) throws SQLException {
+    connection.setAutoCommit(false);
+    new Pipeline().addFence(shard, IntStream.of(partition)).execute(connection);
   }
 
   private boolean updateState(Connection connection, String state) throws SQLException {

@@ -7,7 +7,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 
 /** Delays bulk writes while a standby falls behind, because all commits share the WAL stream. */
-final class StandbyPacer {
+public final class StandbyPacer {
   private static final long MAX_LAG_BYTES = 8 << 20;
   private static final Duration POLL_INTERVAL = Duration.ofMillis(5);
 
@@ -24,7 +24,7 @@ final class StandbyPacer {
   private StandbyPacer() {}
 
   /** {@code primary} must be in auto-commit mode, in which each query sees new statistics. */
-  static void awaitStandbys(Connection primary) throws SQLException, InterruptedException {
+  public static void awaitStandbys(Connection primary) throws SQLException, InterruptedException {
     try (PreparedStatement statement = primary.prepareStatement(LAG_QUERY)) {
       for (int i = 0; i < MAX_POLL_COUNT; i++) {
         try (ResultSet row = statement.executeQuery()) {

@@ -7,9 +7,11 @@ import io.sablewire.zonedb.Shard;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
 /** Runs single statements on a shard's primary, so that a client reads its own writes. */
 record Statements(SessionProfile profile) {
@@ -23,6 +25,20 @@ record Statements(SessionProfile profile) {
     try (Connection connection = shard.getPrimaryConnection(profile)) {
       return Pipeline.queryRows(connection, sql, mapper, parameters);
     }
+  }
+
+  /** Reads rows of {@code partitions}, and fails unless {@code shard} has them all. */
+  <T> List<T> readFencedRows(
+      Shard shard, IntStream partitions, String sql, RowMapper<T> mapper, Object... parameters)
+      throws SQLException {
+    List<T> rows = new ArrayList<>();
+    try (Connection connection = shard.getPrimaryConnection(profile)) {
+      new Pipeline()
+          .addFence(shard, partitions)
+          .addQuery(sql, row -> rows.add(mapper.mapRow(row)), parameters)
+          .execute(connection);
+    }
+    return rows;
   }
 
   <T> Optional<T> findRow(Shard shard, String sql, RowMapper<T> mapper, Object... parameters)

@@ -1,7 +1,14 @@
 package io.sablewire.zonedb.query;
 
+import com.google.common.collect.ContiguousSet;
+import com.google.common.collect.Multimap;
+import com.google.common.collect.Multimaps;
+import com.google.common.primitives.Ints;
 import io.sablewire.core.model.Change;
 import io.sablewire.core.model.DnsName;
+import io.sablewire.core.model.Partitions;
+import io.sablewire.zonedb.Pipeline;
+import io.sablewire.zonedb.Pipeline.RowMapper;
 import io.sablewire.zonedb.Rows;
 import io.sablewire.zonedb.Shard;
 import io.sablewire.zonedb.ZoneDatabase;
@@ -13,10 +20,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads zones and changes for API clients. Methods block, and reach every row by an index. */
@@ -40,60 +48,116 @@ public final class ZoneQueries {
 
   /** Opens a snapshot of the primary that holds {@code domain}, for a {@link ZoneView}. */
   public PostgresSnapshot openSnapshot(DnsName domain) {
-    return SNAPSHOTS.openOnPrimary(database.getShard(domain));
+    return database.runWithRerouting(
+        () -> {
+          PostgresSnapshot snapshot = SNAPSHOTS.openOnPrimary(database.getShard(domain));
+          try {
+            snapshot.checkPartitions(IntStream.of(Partitions.getPartition(domain)));
+            return snapshot;
+          } catch (RuntimeException e) {
+            snapshot.close();
+            throw e;
+          }
+        });
   }
 
   /** Finds a zone, deleted or not. */
   public Optional<ZoneRow> findZone(long zoneId) throws SQLException {
-    return STATEMENTS.findRow(
-        database.getShard(zoneId), SELECT_ZONES + "WHERE id = ?", ZoneQueries::readZoneRow, zoneId);
+    return findRow(
+        Partitions.getPartition(zoneId),
+        SELECT_ZONES + "WHERE id = ?",
+        ZoneQueries::readZoneRow,
+        zoneId);
   }
 
   /** Returns the first zones after {@code afterId} in id order, of one account or of all. */
   public List<ZoneRow> listZones(@Nullable String account, long afterId, int limit)
       throws SQLException {
-    String sql = SELECT_ZONES + "WHERE NOT deleted AND id > ? %s ORDER BY id LIMIT ?";
-    List<ZoneRow> rows = new ArrayList<>();
-    for (Shard shard : database.getShards()) {
-      rows.addAll(
-          account == null
-              ? readZoneRows(shard, sql.formatted(""), afterId, limit)
-              : readZoneRows(shard, sql.formatted("AND account = ?"), afterId, account, limit));
-    }
-    return rows.stream().sorted(ID_ORDER).limit(limit).toList();
+    String sql =
+        SELECT_ZONES
+            + "WHERE NOT deleted AND id > ? AND id & 255 = ANY (?::int[]) %s ORDER BY id LIMIT ?";
+    List<ZoneRow> rows =
+        readPartitions(
+            ContiguousSet.closedOpen(0, Partitions.COUNT),
+            (shard, partitions) ->
+                account == null
+                    ? readZoneRows(shard, partitions, sql.formatted(""), afterId, partitions, limit)
+                    : readZoneRows(
+                        shard,
+                        partitions,
+                        sql.formatted("AND account = ?"),
+                        afterId,
+                        partitions,
+                        account,
+                        limit));
+    return rows.stream().limit(limit).toList();
   }
 
   /** Returns the zones of {@code domains} that are not deleted, in id order. */
   public List<ZoneRow> listZonesOfDomains(Collection<DnsName> domains) throws SQLException {
-    Map<Shard, List<String>> namesByShard = new HashMap<>();
-    for (DnsName domain : domains) {
-      namesByShard
-          .computeIfAbsent(database.getShard(domain), _ -> new ArrayList<>())
-          .add(domain.toString());
-    }
-    List<ZoneRow> rows = new ArrayList<>();
-    for (Map.Entry<Shard, List<String>> entry : namesByShard.entrySet()) {
-      Object names = entry.getValue().toArray(String[]::new);
-      String sql = SELECT_ZONES + "WHERE NOT deleted AND domain = ANY (?)";
-      rows.addAll(readZoneRows(entry.getKey(), sql, names));
-    }
-    rows.sort(ID_ORDER);
-    return rows;
+    String sql = SELECT_ZONES + "WHERE NOT deleted AND domain = ANY (?)";
+    Multimap<Integer, DnsName> domainsByPartition =
+        Multimaps.index(domains, Partitions::getPartition);
+    return readPartitions(
+        domainsByPartition.keySet(),
+        (shard, partitions) -> {
+          List<DnsName> names =
+              IntStream.of(partitions)
+                  .boxed()
+                  .flatMap(p -> domainsByPartition.get(p).stream())
+                  .toList();
+          return readZoneRows(shard, partitions, sql, Pipeline.toTexts(names, name -> name));
+        });
   }
 
   /** Finds a change, unless it does not exist or retention has removed it. */
   public Optional<Change> findChange(DnsName domain, long version) throws SQLException {
-    return STATEMENTS.findRow(
-        database.getShard(domain),
+    return findRow(
+        Partitions.getPartition(domain),
         "SELECT * FROM changes WHERE domain = ? AND version = ?",
         row -> Rows.readChange(row, domain),
         domain.toString(),
         version);
   }
 
-  private static List<ZoneRow> readZoneRows(Shard shard, String sql, Object... parameters)
+  private <T> Optional<T> findRow(
+      int partition, String sql, RowMapper<T> mapper, Object... parameters) throws SQLException {
+    return database
+        .runWithRerouting(
+            () ->
+                STATEMENTS.readFencedRows(
+                    database.getShardOfPartition(partition),
+                    IntStream.of(partition),
+                    sql,
+                    mapper,
+                    parameters))
+        .stream()
+        .findFirst();
+  }
+
+  private interface ShardReader {
+    List<ZoneRow> readRows(Shard shard, int[] partitions) throws SQLException;
+  }
+
+  /** Reads each partition from exactly one shard, even during a move. Returns rows in id order. */
+  private List<ZoneRow> readPartitions(Set<Integer> partitions, ShardReader reader)
       throws SQLException {
-    return STATEMENTS.readRows(shard, sql, ZoneQueries::readZoneRow, parameters);
+    return database.runWithRerouting(
+        () -> {
+          List<ZoneRow> rows = new ArrayList<>();
+          for (Map.Entry<Shard, Collection<Integer>> entry :
+              Multimaps.index(partitions, database::getShardOfPartition).asMap().entrySet()) {
+            rows.addAll(reader.readRows(entry.getKey(), Ints.toArray(entry.getValue())));
+          }
+          rows.sort(ID_ORDER);
+          return rows;
+        });
+  }
+
+  private static List<ZoneRow> readZoneRows(
+      Shard shard, int[] partitions, String sql, Object... parameters) throws SQLException {
+    return STATEMENTS.readFencedRows(
+        shard, IntStream.of(partitions), sql, ZoneQueries::readZoneRow, parameters);
   }
 
   private static ZoneRow readZoneRow(ResultSet row) throws SQLException {

@@ -2,10 +2,12 @@ package io.sablewire.zonedb.recordid;
 
 import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.NameKey;
+import io.sablewire.core.model.Partitions;
 import io.sablewire.core.model.Zone;
 import io.sablewire.zonedb.Pipeline;
 import io.sablewire.zonedb.Rows;
 import io.sablewire.zonedb.SessionProfile;
+import io.sablewire.zonedb.Shard;
 import io.sablewire.zonedb.ZoneDatabase;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -13,6 +15,7 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.stream.IntStream;
 
 /**
  * Reads {@code record_ids}, and gives ids to records that another interface wrote. A row may
@@ -60,11 +63,25 @@ public final class RecordIdStore {
       Map<RecordKey, RecordIdentity> identities,
       Collection<RecordKey> staleKeys)
       throws SQLException {
-    try (Connection connection = database.getShard(zone.id()).getPrimaryConnection(PROFILE)) {
+    database.runWithRerouting(
+        () -> {
+          writeRows(zone, version, identities, staleKeys);
+          return true;
+        });
+  }
+
+  private void writeRows(
+      Zone zone,
+      long version,
+      Map<RecordKey, RecordIdentity> identities,
+      Collection<RecordKey> staleKeys)
+      throws SQLException {
+    Shard shard = database.getShard(zone.id());
+    try (Connection connection = shard.getPrimaryConnection(PROFILE)) {
       connection.setAutoCommit(false);
       RecordIdUpdates updates = new RecordIdUpdates();
       // Under the domain lock, this transaction cannot deadlock with a group commit.
-      new Pipeline()
+      createFencedPipeline(shard, zone)
           .addCommand(
               "SELECT FROM domains WHERE name = ? FOR NO KEY UPDATE", zone.domain().toString())
           .addQuery(
@@ -95,9 +112,19 @@ public final class RecordIdStore {
                     row.getInt("type"),
                     Bytes.wrap(row.getBytes("rdata_hash"))),
                 new RecordIdentity(row.getString("id"), row.getString("attributes")));
-    try (Connection connection = database.getShard(zone.id()).getPrimaryConnection(PROFILE)) {
-      new Pipeline().addQuery(SELECT + clause, handler, zone.id(), parameter).execute(connection);
-    }
-    return identities;
+    return database.runWithRerouting(
+        () -> {
+          Shard shard = database.getShard(zone.id());
+          try (Connection connection = shard.getPrimaryConnection(PROFILE)) {
+            createFencedPipeline(shard, zone)
+                .addQuery(SELECT + clause, handler, zone.id(), parameter)
+                .execute(connection);
+          }
+          return identities;
+        });
+  }
+
+  private static Pipeline createFencedPipeline(Shard shard, Zone zone) {
+    return new Pipeline().addFence(shard, IntStream.of(Partitions.getPartition(zone.id())));
   }
 }

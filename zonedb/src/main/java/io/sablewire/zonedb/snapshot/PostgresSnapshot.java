@@ -11,11 +11,13 @@ import io.sablewire.core.model.Change;
 import io.sablewire.core.model.DnsName;
 import io.sablewire.core.model.NameKey;
 import io.sablewire.core.model.NameRecords;
+import io.sablewire.core.model.Partitions;
 import io.sablewire.core.model.RRset;
 import io.sablewire.core.model.ZoneTraits;
 import io.sablewire.core.plan.BuildScope;
 import io.sablewire.zonedb.Pipeline;
 import io.sablewire.zonedb.Rows;
+import io.sablewire.zonedb.Shard;
 import io.sablewire.zonedb.bulk.SegmentStore;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -27,6 +29,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,6 +41,7 @@ import org.slf4j.LoggerFactory;
 public final class PostgresSnapshot implements ZoneSnapshot {
   private static final Logger LOG = LoggerFactory.getLogger(PostgresSnapshot.class);
 
+  private final Shard shard;
   private final Connection connection;
   private final SegmentStore segments;
   private final boolean isPrimary;
@@ -58,7 +62,8 @@ public final class PostgresSnapshot implements ZoneSnapshot {
     T run() throws SQLException;
   }
 
-  PostgresSnapshot(Connection connection, boolean isPrimary) {
+  PostgresSnapshot(Shard shard, Connection connection, boolean isPrimary) {
+    this.shard = shard;
     this.connection = connection;
     this.isPrimary = isPrimary;
     segments = new SegmentStore(connection);
@@ -72,7 +77,11 @@ public final class PostgresSnapshot implements ZoneSnapshot {
   @Override
   public List<DomainRow> readDomains(
       List<ChangeQuery> queries, Map<Long, BuildScope> expectedScopes) {
-    Pipeline pipeline = new Pipeline();
+    Pipeline pipeline =
+        new Pipeline()
+            .addFence(
+                shard,
+                queries.stream().map(ChangeQuery::domain).mapToInt(Partitions::getPartition));
     DomainDecoder decoder = new DomainDecoder(queries, pipeline);
     ReadAhead expectedRows = new ReadAhead();
     expectedRows.addQueries(pipeline, expectedScopes);
@@ -244,6 +253,7 @@ public final class PostgresSnapshot implements ZoneSnapshot {
 
   /** Returns those of {@code domains} that have no row. */
   public List<DnsName> findAbsentDomains(List<DnsName> domains) {
+    checkPartitions(domains.stream().mapToInt(Partitions::getPartition));
     Object names = domains.stream().map(DnsName::toString).toArray(String[]::new);
     return queryRows(
         SnapshotSql.FIND_ABSENT_DOMAINS, row -> DnsName.parse(row.getString(1)), names);
@@ -251,6 +261,7 @@ public final class PostgresSnapshot implements ZoneSnapshot {
 
   /** Returns the domain of each of {@code zoneIds} that exists or was deleted. */
   public Map<Long, DnsName> findZoneDomains(Collection<Long> zoneIds) {
+    checkPartitions(zoneIds.stream().mapToInt(Partitions::getPartition));
     Map<Long, DnsName> domains = new HashMap<>();
     queryRows(
             SnapshotSql.FIND_ZONE_DOMAINS,
@@ -258,6 +269,17 @@ public final class PostgresSnapshot implements ZoneSnapshot {
             toLongArray(zoneIds))
         .forEach(entry -> domains.put(entry.getKey(), entry.getValue()));
     return domains;
+  }
+
+  /**
+   * Throws unless the shard has {@code partitions} in this snapshot, as {@link #readDomains} does.
+   */
+  public void checkPartitions(IntStream partitions) {
+    runStep(
+        () -> {
+          new Pipeline().addFence(shard, partitions).execute(connection);
+          return true;
+        });
   }
 
   String readWalPosition() {

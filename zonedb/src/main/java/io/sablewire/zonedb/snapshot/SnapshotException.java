@@ -7,7 +7,7 @@ import java.sql.SQLException;
 public final class SnapshotException extends RuntimeException {
   private final boolean isTransient;
 
-  SnapshotException(SQLException cause) {
+  public SnapshotException(SQLException cause) {
     super("Cannot read a database snapshot: " + cause.getMessage(), cause);
     isTransient = SqlErrors.isTransient(cause);
   }

@@ -36,7 +36,7 @@ public final class SnapshotSource {
 
   public PostgresSnapshot openOnPrimary(Shard shard) {
     try {
-      return new PostgresSnapshot(shard.getPrimaryConnection(profile), true);
+      return new PostgresSnapshot(shard, shard.getPrimaryConnection(profile), true);
     } catch (SQLException e) {
       throw new SnapshotException(e);
     }
@@ -48,7 +48,7 @@ public final class SnapshotSource {
       return Optional.empty();
     }
     try {
-      return Optional.of(new PostgresSnapshot(shard.getStandbyConnection(profile), false));
+      return Optional.of(new PostgresSnapshot(shard, shard.getStandbyConnection(profile), false));
     } catch (SQLException e) {
       throw new SnapshotException(e);
     }

@@ -101,7 +101,10 @@ final class SnapshotSql {
       ORDER BY name_key OFFSET ? LIMIT 1""";
 
   static final String LIST_DOMAINS =
-      "SELECT name, version FROM domains WHERE name > ? ORDER BY name LIMIT ?";
+      """
+      SELECT name, version FROM domains
+      WHERE name > ? AND partition = ANY ((SELECT get_owned_partitions())::int[])
+      ORDER BY name LIMIT ?""";
 
   /** Reads from a random heap page on. */
   static final String SAMPLE_DOMAINS =
@@ -111,7 +114,10 @@ final class SnapshotSql {
       LIMIT ?""";
 
   static final String LIST_ZONE_IDS =
-      "SELECT id FROM zones WHERE id > ? AND deleted IS NOT TRUE ORDER BY id LIMIT ?";
+      """
+      SELECT id FROM zones
+      WHERE id > ? AND deleted IS NOT TRUE AND id & 255 = ANY ((SELECT get_owned_partitions())::int[])
+      ORDER BY id LIMIT ?""";
 
   static final String FIND_ABSENT_DOMAINS =
       """

@@ -32,6 +32,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -127,6 +128,7 @@ public final class WriteTransaction implements AutoCloseable {
   private static final int MAX_PREFETCH_NAMES = 512;
   private static final long MAX_PREFETCH_BYTES = 4 << 20;
 
+  private final Shard shard;
   private final Connection connection;
   private final WorkingSet rows = new WorkingSet();
   private final Map<String, DnsName> parsedDomains = new HashMap<>();
@@ -134,6 +136,7 @@ public final class WriteTransaction implements AutoCloseable {
   private boolean isEnded;
 
   public WriteTransaction(Shard shard) throws SQLException {
+    this.shard = shard;
     connection = shard.getPrimaryConnection(PROFILE);
   }
 
@@ -147,6 +150,11 @@ public final class WriteTransaction implements AutoCloseable {
     Object zoneIds = toLongs(request.zoneIds(), id -> id);
     Object names = toTexts(request.domains(), domain -> domain);
     Pipeline pipeline = new Pipeline().addCommand("BEGIN ISOLATION LEVEL READ COMMITTED");
+    pipeline.addFence(
+        shard,
+        IntStream.concat(
+            request.zoneIds().stream().mapToInt(Partitions::getPartition),
+            request.domains().stream().mapToInt(Partitions::getPartition)));
     if (!lockTimeout.isZero()) {
       pipeline.addCommand("SET LOCAL lock_timeout = " + lockTimeout.toMillis());
     }

@@ -224,7 +224,7 @@ class GenerationStorageTest {
   }
 
   private GenerationLoader loadModel(boolean isPacked) throws Exception {
-    GenerationLoader loader = GenerationLoader.createGeneration(shard, 1, isPacked);
+    GenerationLoader loader = GenerationLoader.createGeneration(database, 1, isPacked);
     for (NameRecords records : model.values()) {
       loader.addName(records);
     }

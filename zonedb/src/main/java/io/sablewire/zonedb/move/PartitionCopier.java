@@ -1,0 +1,213 @@
+package io.sablewire.zonedb.move;
+
+import com.google.common.base.Stopwatch;
+import com.google.common.util.concurrent.RateLimiter;
+import io.sablewire.zonedb.Pipeline;
+import io.sablewire.zonedb.StoredMap;
+import io.sablewire.zonedb.bulk.StandbyPacer;
+import io.sablewire.zonedb.move.MoveListener.Event;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.SQLTransientException;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes a move from COPYING to SWITCHED, in steps of one short source snapshot and one target
+ * transaction. Each step copies all captured rows and the next pages of the initial copy.
+ *
+ * <p>Invariant: a row before the cursor is equal on both shards, or its key is captured. The target
+ * commits first, so a crash only repeats a step.
+ */
+final class PartitionCopier {
+  private static final int TARGET_STEP_BYTES = 1 << 20;
+  private static final int MAX_STEP_PAGES = 512;
+
+  /** Reading a page of the source counts as copying this much. */
+  private static final int PAGE_COST_BYTES = 1024;
+
+  private static final Duration VACUUM_INTERVAL = Duration.ofSeconds(1);
+
+  /** The switch follows a step that was this fast, or the last of {@link #MAX_CATCH_UP_STEPS}. */
+  private static final Duration CAUGHT_UP_STEP_DURATION = Duration.ofMillis(100);
+
+  private static final int MAX_CATCH_UP_STEPS = 10;
+  private static final Duration MAX_DRAIN_DURATION = Duration.ofSeconds(2);
+
+  /** The timeouts release the lock if the mover or the target stalls. */
+  private static final String LOCK_WRITERS =
+      """
+      SET LOCAL lock_timeout = '500ms'; SET LOCAL idle_in_transaction_session_timeout = '2s';
+      SET LOCAL tcp_user_timeout = '2s'; LOCK TABLE partition_move IN EXCLUSIVE MODE
+      """;
+
+  private final Move move;
+  private final List<MovedTable> tables;
+  private final MoveSession source;
+  private final MoveSession target;
+  private final MoveListener listener;
+  private final RateLimiter byteRate;
+  private final Stopwatch sinceVacuum = Stopwatch.createStarted();
+  private int stepPageCount = 8;
+  private long totalBytes;
+  private String progress = "";
+
+  /** The pages of the current table when its scan began. Rows of later pages are captured. */
+  private @Nullable PageRange scannedTable;
+
+  PartitionCopier(
+      Move move,
+      List<MovedTable> tables,
+      MoveSession source,
+      MoveSession target,
+      MoveListener listener,
+      long bytesPerSecond) {
+    this.move = move;
+    this.tables = tables;
+    this.source = source;
+    this.target = target;
+    this.listener = listener;
+    byteRate = RateLimiter.create((double) bytesPerSecond);
+  }
+
+  void copyAndSwitch() throws SQLException, InterruptedException {
+    while (source.runWithRetries(this::runStep)) {
+      listener.onEvent(move, Event.COPIED_ROWS, progress);
+    }
+    String detail = source.runWithRetries(this::switchPartitions);
+    listener.onEvent(move, Event.SWITCHED, detail);
+  }
+
+  /** Returns false if the initial copy was already complete. */
+  private boolean runStep(Connection from) throws SQLException, InterruptedException {
+    if (sinceVacuum.elapsed().compareTo(VACUUM_INTERVAL) > 0) {
+      ChangeCapture.vacuumKeys(from, tables);
+      sinceVacuum.reset().start();
+    }
+    byteRate.acquire();
+    return target.runOnce(
+        to -> {
+          StandbyPacer.awaitStandbys(to);
+          beginSnapshot(from);
+          source.lockMove(from);
+          RowCopier copier = copyCapturedRows(from, to, Long.MAX_VALUE);
+          long capturedBytes = copier.getByteCount();
+          PageRange pages = copyNextPages(from, copier);
+          commit(to);
+          commit(from);
+          totalBytes += copier.getByteCount();
+          if (pages == null) {
+            return false;
+          }
+          paceSteps(pages, copier.getByteCount() - capturedBytes);
+          progress =
+              "%s, page %d of %d; %d MB in all"
+                  .formatted(
+                      pages.table(),
+                      pages.endPage(),
+                      scannedTable == null ? 0 : scannedTable.endPage(),
+                      totalBytes / 1_000_000);
+          return true;
+        });
+  }
+
+  private void paceSteps(PageRange pages, long pageBytes) {
+    long fittingPageCount = pages.countPages() * TARGET_STEP_BYTES / Math.max(1, pageBytes);
+    stepPageCount = Math.clamp(fittingPageCount, 1, Math.min(2 * stepPageCount, MAX_STEP_PAGES));
+    // Guava charges a request to the next one, which the next step makes before its snapshot.
+    byteRate.acquire(
+        Math.clamp(pageBytes + pages.countPages() * PAGE_COST_BYTES, 1, Integer.MAX_VALUE));
+  }
+
+  private static void beginSnapshot(Connection from) throws SQLException {
+    from.setAutoCommit(false);
+    new Pipeline().addCommand("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ").execute(from);
+  }
+
+  private static void commit(Connection connection) throws SQLException {
+    connection.commit();
+    connection.setAutoCommit(true);
+  }
+
+  /** Makes the target's rows a subset of the snapshot's, so its constraints hold at the commit. */
+  private RowCopier copyCapturedRows(Connection from, Connection to, long timeoutNanos)
+      throws SQLException {
+    long startNanos = System.nanoTime();
+    to.setAutoCommit(false);
+    target.lockMove(to);
+    new Pipeline().addCommand("SET CONSTRAINTS ALL DEFERRED").execute(to);
+    RowCopier copier = new RowCopier(from, to);
+    for (MovedTable table : ChangeCapture.listChangedTables(from, tables)) {
+      if (System.nanoTime() - startNanos > timeoutNanos) {
+        throw new SQLTransientException(
+            "The last changes took over " + MAX_DRAIN_DURATION + " to copy");
+      }
+      copier.copyCapturedRows(table);
+    }
+    return copier;
+  }
+
+  /** Advances the cursor. Returns null if it has passed all tables. */
+  private @Nullable PageRange copyNextPages(Connection from, RowCopier copier) throws SQLException {
+    PageRange cursor =
+        Pipeline.queryRows(
+                from,
+                "SELECT cursor_table, cursor_file_node, cursor_page FROM partition_move",
+                row -> new PageRange(row.getString(1), row.getLong(2), 0, row.getLong(3)))
+            .getFirst();
+    for (MovedTable table : tables) {
+      if (table.name().compareTo(cursor.table()) < 0) {
+        continue;
+      }
+      PageRange all = PageRange.lockTable(from, table.name());
+      if (scannedTable == null || scannedTable.fileNode() != all.fileNode()) {
+        scannedTable = all;
+      }
+      PageRange pages = scannedTable.selectNext(cursor, stepPageCount);
+      // An empty range still advances the cursor to a new table.
+      if (pages.countPages() > 0 || !table.name().equals(cursor.table())) {
+        copier.copyPages(table, pages, move.partitions());
+        new Pipeline()
+            .addCommand(
+                "UPDATE partition_move SET cursor_table = ?, cursor_file_node = ?, cursor_page = ?",
+                pages.table(),
+                pages.fileNode(),
+                pages.endPage())
+            .execute(from);
+        return pages;
+      }
+    }
+    return null;
+  }
+
+  /** Blocks the partitions' writers, copies their last changes, and commits the source's map. */
+  private String switchPartitions(Connection from) throws SQLException, InterruptedException {
+    if (source.lockMove(from).state() == Move.State.SWITCHED) {
+      return "confirmed after a lost reply";
+    }
+    for (int i = 0; i < MAX_CATCH_UP_STEPS; i++) {
+      Stopwatch step = Stopwatch.createStarted();
+      runStep(from);
+      if (step.elapsed().compareTo(CAUGHT_UP_STEP_DURATION) < 0) {
+        break;
+      }
+    }
+    return target.runOnce(
+        to -> {
+          beginSnapshot(from);
+          Stopwatch pause = Stopwatch.createStarted();
+          // None of these statements fixes the snapshot, so it includes every earlier writer.
+          new Pipeline().addCommand(LOCK_WRITERS).execute(from);
+          source.lockMove(from);
+          copyCapturedRows(from, to, MAX_DRAIN_DURATION.minus(pause.elapsed()).toNanos());
+          commit(to);
+          listener.onEvent(move, Event.DRAINED, "");
+          StoredMap.updateMap(
+              from, map -> map.movePartitions(move.partitions(), move.targetShard()));
+          MoveSession.updateState(from, Move.State.SWITCHED);
+          commit(from);
+          return "writers were blocked for %d ms".formatted(pause.elapsed().toMillis());
+        });
+  }
+}

@@ -1,0 +1,430 @@
+package io.sablewire.zonedb.move;
+
+import static io.sablewire.zonedb.move.MirroredLoad.executeSql;
+import static io.sablewire.zonedb.move.MirroredLoad.getZoneId;
+import static io.sablewire.zonedb.move.MirroredLoad.queryTexts;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import io.sablewire.core.model.Bytes;
+import io.sablewire.core.model.DnsName;
+import io.sablewire.core.model.NameRecords;
+import io.sablewire.core.model.PartitionMap;
+import io.sablewire.core.model.Partitions;
+import io.sablewire.core.model.RRset;
+import io.sablewire.zonedb.Pipeline;
+import io.sablewire.zonedb.Shard;
+import io.sablewire.zonedb.SqlErrors;
+import io.sablewire.zonedb.TestPostgres;
+import io.sablewire.zonedb.ZoneDatabase;
+import io.sablewire.zonedb.bulk.GenerationCleaner;
+import io.sablewire.zonedb.bulk.GenerationLoader;
+import io.sablewire.zonedb.move.MoveListener.Event;
+import io.sablewire.zonedb.query.ZoneQueries;
+import io.sablewire.zonedb.snapshot.PostgresSnapshot;
+import io.sablewire.zonedb.snapshot.SnapshotSource;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
+import org.flywaydb.core.Flyway;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.function.Executable;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.ds.PGSimpleDataSource;
+
+/** Partition 0 starts on shard 0 of 2. The mover and the writers are different nodes. */
+@Timeout(300)
+class PartitionMoverTest {
+  private static final long BYTES_PER_SECOND = 1 << 30;
+
+  private final List<AutoCloseable> resources = new ArrayList<>();
+  private List<String> urls;
+  private ZoneDatabase node;
+  private ZoneDatabase operator;
+
+  private static final class Crash extends RuntimeException {}
+
+  @AfterEach
+  void closeResources() throws Exception {
+    for (AutoCloseable resource : resources.reversed()) {
+      resource.close();
+    }
+  }
+
+  @Test
+  void classifiesEveryTableAndRefusesAnUnknownOne() throws Exception {
+    openShards(createUrl(), createUrl());
+    try (Connection connection = node.getShard(0).getPrimaryConnection()) {
+      assertThat(MovedTable.readTables(connection))
+          .isNotEmpty()
+          .allSatisfy(table -> assertThat(table.keyColumns()).as(table.name()).isNotEmpty());
+    }
+    executeSql(node.getShard(0), "CREATE TABLE zone_notes (zone_id bigint PRIMARY KEY)");
+    assertThatThrownBy(() -> createMover().movePartitions(List.of(0), 1))
+        .hasMessageContaining("tables=[zone_notes]");
+    assertThat(PartitionMover.listMoves(operator)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void resumesOrAbortsAfterCrashAtEachStep(boolean aborts) throws Exception {
+    openShards(createUrl(), createUrl());
+    MirroredLoad load = closeLater(new MirroredLoad(node));
+    for (Event event : Event.values()) {
+      if (event.compareTo(Event.FINISHED) >= 0) {
+        break;
+      }
+      operator.loadPartitionMap();
+      int source = operator.getShard(0).getIndex();
+      crashAt(event, List.of(0, 2), 1 - source);
+      // No mover runs now, so after SWITCHED the writers' node activates the target.
+      load.awaitEdits();
+      assertThatThrownBy(() -> createMover().movePartitions(List.of(1), 0))
+          .hasMessageContaining("has not ended");
+      createMover().resumeMoves(aborts);
+      operator.loadPartitionMap();
+      boolean isUndone = aborts && event.compareTo(Event.SWITCHED) < 0;
+      assertThat(operator.getShard(2).getIndex())
+          .as("after %s", event)
+          .isEqualTo(isUndone ? source : 1 - source);
+    }
+    load.assertShardsEqualMirror();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "0,COPIED_ROWS",
+    "0,DRAINED",
+    "0,SWITCHED",
+    "1,COPIED_ROWS",
+    "1,DRAINED",
+    "1,ACTIVATED"
+  })
+  void continuesAfterFailover(int shardIndex, Event event) throws Exception {
+    TestPostgres primary = closeLater(TestPostgres.startPrimary());
+    TestPostgres standby = closeLater(primary.startStandby());
+    primary.requireStandby();
+    List<String> shardUrls = new ArrayList<>(List.of(createUrl()));
+    shardUrls.add(shardIndex, TestPostgres.formatUrl(primary.createDatabase(), primary, standby));
+    openShards(shardUrls.toArray(String[]::new));
+    MirroredLoad load = closeLater(new MirroredLoad(node));
+    createMover(
+            event,
+            () -> {
+              primary.crash();
+              standby.promote();
+            })
+        .movePartitions(List.of(0, 2), 1);
+    load.assertShardsEqualMirror();
+    assertThat(node.getShard(0).getIndex()).isEqualTo(1);
+  }
+
+  @Test
+  void rebalancesOntoAddedShardsThatTheWritersDiscover() throws Exception {
+    openShards(createUrl());
+    MirroredLoad load = closeLater(new MirroredLoad(node));
+    operator = closeLater(ZoneDatabase.open(List.of(urls.getFirst(), createUrl(), createUrl())));
+    operator.migrateSchema();
+    createMover().rebalancePartitions();
+    load.assertShardsEqualMirror();
+    assertThat(node.getPartitionMap().shardIndexes())
+        .isEqualTo(PartitionMap.createInitial(3).shardIndexes());
+  }
+
+  @Test
+  void pausedMoverReleasesWritersAndCannotSwitchAfterAbort() throws Exception {
+    openShards(createUrl(), createUrl());
+    MirroredLoad load = closeLater(new MirroredLoad(node));
+    PartitionMover paused =
+        createMover(
+            Event.DRAINED,
+            () -> {
+              load.awaitEdits();
+              try (ZoneDatabase other = ZoneDatabase.open(urls)) {
+                new PartitionMover(other, (_, _, _) -> {}, BYTES_PER_SECOND).resumeMoves(true);
+              }
+            });
+    assertThatThrownBy(() -> paused.movePartitions(List.of(0), 1))
+        .hasMessageContaining("Another process has taken over");
+    load.assertShardsEqualMirror();
+    assertThat(node.getShard(0).getIndex()).isZero();
+  }
+
+  @Test
+  void restartsTheScanOfARewrittenTable() throws Exception {
+    openShards(createUrl(), createUrl());
+    MirroredLoad load = closeLater(new MirroredLoad(node));
+    Shard source = node.getShard(0);
+    AtomicBoolean isRewritten = new AtomicBoolean();
+    MoveListener listener =
+        (_, _, detail) -> {
+          if (detail.startsWith("rrsets") && !isRewritten.getAndSet(true)) {
+            // Brings the last rows, which are not copied yet, to the first pages.
+            runUnchecked(
+                () -> {
+                  executeSql(source, "CREATE INDEX reversed ON rrsets (generation DESC)");
+                  executeSql(source, "CLUSTER rrsets USING reversed");
+                });
+          }
+        };
+    executeSql(source, "ALTER TABLE rrsets SET (fillfactor = 10)");
+    executeSql(source, "VACUUM FULL name_segments, rrsets");
+    new PartitionMover(operator, listener, BYTES_PER_SECOND).movePartitions(List.of(0, 2), 1);
+    assertThat(isRewritten).isTrue();
+    load.assertShardsEqualMirror();
+  }
+
+  @Test
+  void refusesTransactionsThatBeganBeforeTheSwitch() throws Exception {
+    openShards(createUrl(), createUrl());
+    Shard source = node.getShard(0);
+    insertZone(source, getZoneId(0));
+    try (Connection writer = source.getPrimaryConnection();
+        Connection product = source.getPrimaryConnection()) {
+      writer.setAutoCommit(false);
+      product.setAutoCommit(false);
+      new Pipeline().addFence(source, IntStream.of(0)).execute(writer);
+      new Pipeline()
+          .addCommand("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ")
+          .addCommand("SELECT 'fixes the snapshot'")
+          .execute(product);
+      crashAt(Event.ACTIVATED, List.of(0), 1);
+      FutureTask<?> cleanup =
+          new FutureTask<>(() -> runUnchecked(() -> createMover().resumeMoves(false)), true);
+      Thread.ofPlatform().start(cleanup);
+      await().during(Duration.ofMillis(500)).until(() -> !cleanup.isDone());
+      assertThatThrownBy(
+              () ->
+                  new Pipeline().addCommand("INSERT INTO domains VALUES ('b.', 0)").execute(writer))
+          .matches(SqlErrors::isPartitionMoved);
+      writer.rollback();
+      cleanup.get();
+      assertThatThrownBy(() -> updateSettings(product))
+          .isInstanceOfSatisfying(
+              SQLException.class, error -> assertThat(error.getSQLState()).isEqualTo("40001"));
+    }
+    try (Connection product = source.getPrimaryConnection()) {
+      assertThatThrownBy(() -> updateSettings(product)).hasMessageContaining("but on shard 1");
+    }
+    assertThat(queryTexts(source, "SELECT get_zone_shard(%d)".formatted(getZoneId(0))))
+        .containsExactly("1");
+  }
+
+  @Test
+  void hidesTheRowsOfAShardThatDoesNotOwnThem() throws Exception {
+    openShards(createUrl(), createUrl());
+    Shard source = node.getShards().getFirst();
+    Shard target = node.getShards().getLast();
+    insertZone(source, getZoneId(0));
+    executeSql(source, "INSERT INTO detached_generations VALUES (1::bigint << 41, 0, 'retired')");
+    crashAt(Event.DRAINED, List.of(0), 1);
+    assertHidden(target);
+    assertThat(new ZoneQueries(node).listZones(null, 0, 10)).hasSize(1);
+    assertThatThrownBy(() -> createMover(Event.SWITCHED, this::crash).resumeMoves(false))
+        .isInstanceOf(Crash.class);
+    assertThat(new ZoneQueries(node).findZone(getZoneId(0))).isPresent();
+    assertThat(new ZoneQueries(node).listZones(null, 0, 10)).hasSize(1);
+    assertHidden(source);
+    assertThat(new GenerationCleaner(target, Duration.ofDays(1)).cleanBatch()).isOne();
+  }
+
+  private static void assertHidden(Shard shard) throws Exception {
+    assertThat(queryTexts(shard, "SELECT name FROM domains")).hasSize(1);
+    assertThat(new GenerationCleaner(shard, Duration.ofDays(1)).cleanBatch()).isZero();
+    SnapshotSource snapshots = new SnapshotSource("test", 1, Duration.ofMinutes(1));
+    try (PostgresSnapshot snapshot = snapshots.openOnPrimary(shard)) {
+      assertThat(snapshot.listDomains("", 10)).isEmpty();
+      assertThat(snapshot.listZoneIds(0, 10)).isEmpty();
+      DnsName domain =
+          IntStream.iterate(0, i -> i + 1)
+              .mapToObj(i -> DnsName.parse(i + ".test"))
+              .filter(name -> Partitions.getPartition(name) == 0)
+              .findFirst()
+              .orElseThrow();
+      assertThatThrownBy(() -> snapshot.readDomain(domain)).matches(SqlErrors::isPartitionMoved);
+    }
+    try (Connection product = shard.getPrimaryConnection()) {
+      assertThatThrownBy(() -> updateSettings(product)).matches(SqlErrors::isPartitionMoved);
+    }
+  }
+
+  @Test
+  void replacesTheCollidingGenerationIdsOfFormat1() throws Exception {
+    List<String> shardUrls = new ArrayList<>();
+    for (int shard = 0; shard < 2; shard++) {
+      TestPostgres server = TestPostgres.getShared();
+      String name = server.createDatabase();
+      shardUrls.add(TestPostgres.formatUrl(name, server));
+      try (Connection connection = server.connect(name)) {
+        PGSimpleDataSource source = new PGSimpleDataSource();
+        source.setUrl(connection.getMetaData().getURL());
+        Flyway.configure()
+            .dataSource(source)
+            .placeholderReplacement(false)
+            .target("4")
+            .load()
+            .migrate();
+        new Pipeline()
+            .addCommand(
+                """
+                INSERT INTO shard_identity VALUES (true, 1, md5('')::uuid, <shard>, 2);
+                INSERT INTO zones (id, domain, account, status, generation, version)
+                  VALUES (<id>, '<id>.', 'a', 'active', -1, 1);
+                INSERT INTO name_segments VALUES (-1, 1, false, false, false, '', '<shard>');
+                INSERT INTO rrsets VALUES (-1, 1, <shard>, '', ''), (2, 1, 7, '', '');
+                INSERT INTO detached_generations VALUES (2, <id>, 'retired')
+                """
+                    .replace("<shard>", String.valueOf(shard))
+                    .replace("<id>", String.valueOf(getZoneId(shard))))
+            .execute(connection);
+      }
+    }
+    try (ZoneDatabase incomplete = ZoneDatabase.open(shardUrls.subList(0, 1))) {
+      assertThatThrownBy(incomplete::migrateSchema).hasMessageContaining("as shard 0 of 2");
+    }
+    openShards(shardUrls.toArray(String[]::new));
+    Shard source = node.getShard(0);
+    crashAt(Event.DRAINED, List.of(0), 1);
+    executeSql(source, "UPDATE rrsets SET ttl = 5 WHERE generation = -1");
+    createMover().resumeMoves(false);
+
+    Shard target = node.getShards().getLast();
+    assertThat(
+            queryTexts(
+                target,
+                """
+                SELECT concat_ws(' ', id & 255, sign(generation), ttl, encode(names, 'escape'))
+                FROM zones JOIN rrsets USING (generation) JOIN name_segments USING (generation)"""))
+        .containsExactlyInAnyOrder("0 -1 5 0", "1 -1 1 1");
+    assertThat(
+            queryTexts(
+                target,
+                "SELECT zone_id & 255 FROM detached_generations JOIN rrsets USING (generation)"))
+        .containsExactlyInAnyOrder("0", "1");
+    assertThat(queryTexts(source, "SELECT ttl FROM rrsets UNION SELECT 0 FROM name_segments"))
+        .isEmpty();
+  }
+
+  @Test
+  void continuesAnImportOnTheTarget() throws Exception {
+    openShards(createUrl(), createUrl());
+    GenerationLoader loader = GenerationLoader.createGeneration(node, getZoneId(0), false);
+    RRset rrset = new RRset(1, 60, List.of(Bytes.wrap(new byte[4])));
+    for (int shard : List.of(1, 0, 1)) {
+      DnsName name = DnsName.parse("name-%d.test".formatted(loader.getRRsetCount()));
+      createMover().movePartitions(List.of(0), shard);
+      loader.addName(new NameRecords(name.key(), List.of(rrset)));
+      loader.finishLoad();
+    }
+    String sql = "SELECT state FROM rrsets JOIN detached_generations USING (generation)";
+    assertThat(queryTexts(node.getShards().getLast(), sql)).hasSize(3).containsOnly("importing");
+  }
+
+  @Test
+  void acceptsTheLatestMapOnASourceRestoredFromBeforeTheMove() throws Exception {
+    TestPostgres server = TestPostgres.getShared();
+    String sourceName = server.createDatabase();
+    String targetUrl = createUrl();
+    try (ZoneDatabase original =
+        ZoneDatabase.open(List.of(TestPostgres.formatUrl(sourceName, server), targetUrl))) {
+      original.migrateSchema();
+      insertZone(original.getShard(0), getZoneId(0));
+      executeSql(
+          original.getShard(0), "INSERT INTO rrsets SELECT generation, 1, 1, '', '' FROM zones");
+    }
+    server.execute("CREATE DATABASE %s_backup TEMPLATE %1$s".formatted(sourceName));
+    openShards(TestPostgres.formatUrl(sourceName, server), targetUrl);
+    createMover().movePartitions(List.of(0), 1);
+    executeSql(node.getShards().getLast(), "DELETE FROM rrsets");
+
+    openShards(TestPostgres.formatUrl(sourceName + "_backup", server), targetUrl);
+    assertThat(node.getShard(0).getIndex()).isOne();
+    assertThat(PartitionMover.listOutdatedShards(node)).containsExactly(0);
+    assertThatThrownBy(() -> createMover().movePartitions(List.of(0), 0))
+        .hasMessageContaining("outdated");
+    PartitionMover.acceptMergedMap(operator);
+    createMover().movePartitions(List.of(0), 0);
+    assertThat(
+            queryTexts(
+                node.getShards().getFirst(),
+                "SELECT 'zone' FROM zones UNION ALL SELECT 'rrset' FROM rrsets"))
+        .containsExactly("zone");
+  }
+
+  private static void insertZone(Shard shard, long zoneId) throws SQLException {
+    executeSql(
+        shard,
+        """
+        INSERT INTO domains VALUES ('a.', %d & 255);
+        INSERT INTO zones (id, domain, account, status, generation, version)
+          VALUES (%1$d, 'a.', 'a', 'active', %1$d, 1)"""
+            .formatted(zoneId));
+  }
+
+  private static void updateSettings(Connection product) throws SQLException {
+    new Pipeline()
+        .addCommand("SELECT update_zone_settings(?, '{\"min_ttl\": 5}')", getZoneId(0))
+        .execute(product);
+  }
+
+  private void crashAt(Event event, List<Integer> partitions, int targetShard) {
+    assertThatThrownBy(
+            () -> createMover(event, this::crash).movePartitions(partitions, targetShard))
+        .isInstanceOf(Crash.class);
+  }
+
+  private void crash() {
+    throw new Crash();
+  }
+
+  private PartitionMover createMover() {
+    return createMover(Event.FINISHED, () -> {});
+  }
+
+  /** Runs {@code action} at the first {@code trigger}. */
+  private PartitionMover createMover(Event trigger, Executable action) {
+    AtomicBoolean hasRun = new AtomicBoolean();
+    MoveListener listener =
+        (_, event, _) -> {
+          if (event == trigger && !hasRun.getAndSet(true)) {
+            runUnchecked(action);
+          }
+        };
+    return new PartitionMover(operator, listener, BYTES_PER_SECOND);
+  }
+
+  private static void runUnchecked(Executable action) {
+    try {
+      action.execute();
+    } catch (Throwable e) {
+      throw e instanceof RuntimeException error ? error : new IllegalStateException(e);
+    }
+  }
+
+  private void openShards(String... shardUrls) throws InterruptedException {
+    urls = List.of(shardUrls);
+    node = closeLater(ZoneDatabase.open(urls));
+    node.migrateSchema();
+    operator = closeLater(ZoneDatabase.open(urls));
+  }
+
+  private static String createUrl() throws Exception {
+    TestPostgres server = TestPostgres.getShared();
+    return TestPostgres.formatUrl(server.createDatabase(), server);
+  }
+
+  private <T extends AutoCloseable> T closeLater(T resource) {
+    resources.add(resource);
+    return resource;
+  }
+}
