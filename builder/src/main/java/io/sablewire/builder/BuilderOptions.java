@@ -66,6 +66,14 @@ final class BuilderOptions {
           "The consumer pauses when queued events hold this much memory. Default: ${DEFAULT-VALUE}.")
   int maxQueueMib = (int) Math.min(192, Runtime.getRuntime().maxMemory() >> 22);
 
+  @Option(
+      names = "--group-interval-millis",
+      paramLabel = "MS",
+      description =
+          "Least time between groups of targeted builds of one shard; up to 8 times longer under"
+              + " load. 0 saves latency and costs CPU. Default: ${DEFAULT-VALUE}.")
+  int groupIntervalMillis = 3;
+
   // Standby reads take the builds' load off the primary, but a standby that has not replayed a
   // commit costs a second build. Use them when the primary's CPU is the limit. See
   // journal/targeted-reads.md.
@@ -81,6 +89,9 @@ final class BuilderOptions {
   boolean isAlwaysFull;
 
   void validate() {
+    if (groupIntervalMillis < 0 || groupIntervalMillis > 100) {
+      throw new UsageException("--group-interval-millis=%d must be 0 to 100", groupIntervalMillis);
+    }
     if (IntStream.of(
             workerCount,
             bulkWorkerCount,

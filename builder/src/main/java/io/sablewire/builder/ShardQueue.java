@@ -1,7 +1,7 @@
 package io.sablewire.builder;
 
 import io.sablewire.core.queue.BuildTask;
-import io.sablewire.core.queue.Lane;
+import io.sablewire.core.queue.GroupSelector;
 import io.sablewire.core.queue.WorkQueue;
 import java.time.Duration;
 import java.util.List;
@@ -9,21 +9,64 @@ import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** The work queue of one database shard, shared by the consumer and the workers. Thread-safe. */
 final class ShardQueue {
-  /** How often idle workers look for retries that have become due. */
-  private static final Duration RETRY_POLL_INTERVAL = Duration.ofMillis(25);
+  private static final long TIMER_SLACK_NANOS = 200_000;
 
   final AppendOrder appendOrder = new AppendOrder();
   private final WorkQueue queue;
+  private final GroupSelector selector;
   private final ReentrantLock lock = new ReentrantLock();
-  private final Condition targetedReady = lock.newCondition();
-  private final Condition bulkReady = lock.newCondition();
-  private Lane lastTargetedLane = Lane.SETTINGS;
+  private final IdleWorkers targetedWorkers = new IdleWorkers(false);
+  private final IdleWorkers bulkWorkers = new IdleWorkers(true);
 
-  ShardQueue(WorkQueue queue) {
+  /** The waiting workers of one pool. Only the leader waits with a timeout, as in a DelayQueue. */
+  private final class IdleWorkers {
+    private final boolean isBulk;
+    private final Condition condition = lock.newCondition();
+    private @Nullable Thread leader;
+    private long leaderDeadlineNanos;
+
+    IdleWorkers(boolean isBulk) {
+      this.isBulk = isBulk;
+    }
+
+    @SuppressWarnings("WaitNotInLoop") // The caller loops.
+    void awaitWork() throws InterruptedException {
+      long delayNanos = selector.computeDelayNanos(isBulk);
+      if (!needsLeader(delayNanos)) {
+        condition.await();
+        return;
+      }
+      Thread current = Thread.currentThread();
+      leader = current;
+      leaderDeadlineNanos = System.nanoTime() + delayNanos;
+      try {
+        var _ = condition.awaitNanos(delayNanos);
+      } finally {
+        leader = current.equals(leader) ? null : leader;
+      }
+    }
+
+    void signalIfNeeded() {
+      if (lock.hasWaiters(condition) && needsLeader(selector.computeDelayNanos(isBulk))) {
+        condition.signal();
+      }
+    }
+
+    private boolean needsLeader(long delayNanos) {
+      return delayNanos != Long.MAX_VALUE
+          && (leader == null
+              || leaderDeadlineNanos - System.nanoTime() > delayNanos + TIMER_SLACK_NANOS);
+    }
+  }
+
+  /** See {@link GroupSelector} for {@code groupInterval}. */
+  ShardQueue(WorkQueue queue, Duration groupInterval) {
     this.queue = queue;
+    selector = new GroupSelector(queue, groupInterval, System::nanoTime);
   }
 
   /** Runs {@code action} under the lock, then wakes a worker for any work that became ready. */
@@ -32,8 +75,7 @@ final class ShardQueue {
     try {
       return action.apply(queue);
     } finally {
-      signalWorkers();
-      lock.unlock();
+      signalAndUnlock();
     }
   }
 
@@ -50,33 +92,25 @@ final class ShardQueue {
     lock.lockInterruptibly();
     try {
       while (true) {
-        List<BuildTask> tasks = isBulk ? queue.startBuilds(Lane.BULK) : startTargetedBuilds();
+        List<BuildTask> tasks = selector.startGroup(isBulk);
         if (!tasks.isEmpty()) {
           return tasks;
         }
-        (isBulk ? bulkReady : targetedReady).awaitNanos(RETRY_POLL_INTERVAL.toNanos());
+        // A retry that became due just now may belong to the other pool.
+        (isBulk ? targetedWorkers : bulkWorkers).signalIfNeeded();
+        (isBulk ? bulkWorkers : targetedWorkers).awaitWork();
       }
     } finally {
-      signalWorkers();
+      signalAndUnlock();
+    }
+  }
+
+  private void signalAndUnlock() {
+    try {
+      targetedWorkers.signalIfNeeded();
+      bulkWorkers.signalIfNeeded();
+    } finally {
       lock.unlock();
-    }
-  }
-
-  /** Alternates between edits and settings while both have work, so that neither starves. */
-  private List<BuildTask> startTargetedBuilds() {
-    boolean takesSettings =
-        !queue.isReady(Lane.EDITS)
-            || (lastTargetedLane == Lane.EDITS && queue.isReady(Lane.SETTINGS));
-    lastTargetedLane = takesSettings ? Lane.SETTINGS : Lane.EDITS;
-    return queue.startBuilds(lastTargetedLane);
-  }
-
-  private void signalWorkers() {
-    if (queue.isReady(Lane.EDITS) || queue.isReady(Lane.SETTINGS)) {
-      targetedReady.signal();
-    }
-    if (queue.isReady(Lane.BULK)) {
-      bulkReady.signal();
     }
   }
 }

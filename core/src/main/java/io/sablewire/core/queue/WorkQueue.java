@@ -167,19 +167,31 @@ public final class WorkQueue {
     return !getReadyEntries(lane).isEmpty();
   }
 
-  /** Starts a bounded group of builds from the head of a lane. An isolated build is alone. */
-  public List<BuildTask> startBuilds(Lane lane) {
+  int countReadyDomains(Lane lane) {
+    return getReadyEntries(lane).size();
+  }
+
+  /** Returns the time until the next delayed entry is due, or {@link Long#MAX_VALUE}. */
+  long computeRetryDelayNanos() {
+    QueueEntry entry = delayedEntries.peek();
+    return entry == null ? Long.MAX_VALUE : Math.max(0, entry.retryAtNanos - nanoClock.getAsLong());
+  }
+
+  /** Starts a bounded group of builds from {@code lanes}, in order. An isolated build is alone. */
+  public List<BuildTask> startBuilds(Lane... lanes) {
     List<BuildTask> tasks = new ArrayList<>();
-    for (long weight = 0;
-        weight < MAX_GROUP_WEIGHT && tasks.size() < MAX_GROUP_DOMAINS && isReady(lane); ) {
-      QueueEntry entry = getReadyEntries(lane).getFirst();
-      if (entry.needsIsolation && !tasks.isEmpty()) {
-        break;
+    long weight = 0;
+    for (Lane lane : lanes) {
+      while (weight < MAX_GROUP_WEIGHT && tasks.size() < MAX_GROUP_DOMAINS && isReady(lane)) {
+        QueueEntry entry = getReadyEntries(lane).getFirst();
+        if (entry.needsIsolation && !tasks.isEmpty()) {
+          break;
+        }
+        Work work = entry.startWork(stepKeys);
+        tasks.add(new BuildTask(entry, work));
+        weight += entry.needsIsolation ? MAX_GROUP_WEIGHT : work.getWeight();
+        updateEntry(entry);
       }
-      Work work = entry.startWork(stepKeys);
-      tasks.add(new BuildTask(entry, work));
-      weight += entry.needsIsolation ? MAX_GROUP_WEIGHT : work.getWeight();
-      updateEntry(entry);
     }
     return tasks;
   }

@@ -125,7 +125,7 @@ final class SimulatedBuilder {
   }
 
   private void startBuilds(Lane lane) {
-    List<BuildTask> tasks = queue.startBuilds(lane);
+    List<BuildTask> tasks = lane == Lane.SETTINGS ? queue.startBuilds(lane, Lane.EDITS) : queue.startBuilds(lane);
     if (tasks.isEmpty()) {
       return;
     }

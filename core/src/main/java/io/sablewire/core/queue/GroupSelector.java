@@ -1,0 +1,71 @@
+package io.sablewire.core.queue;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.function.LongSupplier;
+
+/**
+ * Decides when the next group of builds starts, and from which lanes. Not thread-safe.
+ *
+ * <p>A group costs as much as dozens of its domains, on the builder, the database, the log and every
+ * edge node. Targeted groups therefore keep a minimum interval, which grows with their size. Work
+ * that arrives at an idle queue starts at once. See journal/builder-throughput.md.
+ */
+public final class GroupSelector {
+  /** Each further multiple of this many domains adds the base interval once. */
+  private static final int DOMAINS_PER_INTERVAL = 32;
+
+  private static final int MAX_INTERVAL_FACTOR = 8;
+
+  /** More ready settings than this get their own groups, so that they do not slow the edits. */
+  private static final int MAX_SETTINGS_BESIDE_EDITS = 64;
+
+  private final WorkQueue queue;
+  private final long baseIntervalNanos;
+  private final LongSupplier nanoClock;
+  private long nextStartNanos;
+  private boolean isSettingsTurn;
+
+  public GroupSelector(WorkQueue queue, Duration baseInterval, LongSupplier nanoClock) {
+    this.queue = queue;
+    this.baseIntervalNanos = baseInterval.toNanos();
+    this.nanoClock = nanoClock;
+    nextStartNanos = nanoClock.getAsLong();
+  }
+
+  /**
+   * Returns the time until {@link #startGroup} may return tasks without new work, or {@link
+   * Long#MAX_VALUE}.
+   */
+  public long computeDelayNanos(boolean isBulk) {
+    if (isBulk ? queue.isReady(Lane.BULK) : hasTargetedWork()) {
+      return isBulk ? 0 : Math.max(0, nextStartNanos - nanoClock.getAsLong());
+    }
+    return queue.computeRetryDelayNanos();
+  }
+
+  /** Starts a group from the bulk lane or from the other two. It is empty if none is due. */
+  public List<BuildTask> startGroup(boolean isBulk) {
+    if (isBulk) {
+      return queue.startBuilds(Lane.BULK);
+    }
+    long nowNanos = nanoClock.getAsLong();
+    if (!hasTargetedWork() || nowNanos - nextStartNanos < 0) {
+      return List.of();
+    }
+    List<BuildTask> tasks;
+    if (queue.countReadyDomains(Lane.SETTINGS) <= MAX_SETTINGS_BESIDE_EDITS) {
+      tasks = queue.startBuilds(Lane.SETTINGS, Lane.EDITS);
+    } else {
+      isSettingsTurn = !isSettingsTurn || !queue.isReady(Lane.EDITS);
+      tasks = queue.startBuilds(isSettingsTurn ? Lane.SETTINGS : Lane.EDITS);
+    }
+    double factor = Math.min(MAX_INTERVAL_FACTOR, 1 + (double) tasks.size() / DOMAINS_PER_INTERVAL);
+    nextStartNanos = hasTargetedWork() ? nowNanos : nowNanos + (long) (factor * baseIntervalNanos);
+    return tasks;
+  }
+
+  private boolean hasTargetedWork() {
+    return queue.isReady(Lane.EDITS) || queue.isReady(Lane.SETTINGS);
+  }
+}
