@@ -86,9 +86,14 @@ final class GroupBuild {
     List<ZoneSnapshot.DomainRow> rows = snapshot.readDomains(queries, expectedScopes);
     planDomains(snapshot, readsStoreFirst && snapshot.isPrimary(), queries, rows, states.get());
     buildWholeZones(snapshot);
+    List<Bytes> keys = new ArrayList<>();
+    for (ZoneTask task : listZones(_ -> true)) {
+      task.zone().advanceSweep();
+      keys.addAll(task.zone().listKeys());
+    }
+    Runnable awaitValues = stored.startReadingMissing(keys);
     readTargetedRows(snapshot);
-    stored.readMissing(
-        listZones(_ -> true).stream().flatMap(task -> task.zone().listKeys().stream()).toList());
+    awaitValues.run();
     for (var entry : List.copyOf(builds.entrySet())) {
       runIsolated(
           entry.getKey(),
@@ -277,7 +282,6 @@ final class GroupBuild {
   }
 
   private void readTargetedRows(ZoneSnapshot snapshot) {
-    listZones(_ -> true).forEach(task -> task.zone().advanceSweep());
     List<ZoneTask> named = listZones(zone -> !zone.getNamesToRead().isEmpty());
     if (!named.isEmpty()) {
       List<List<NameRecords>> records =

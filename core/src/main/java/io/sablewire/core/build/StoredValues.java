@@ -82,11 +82,16 @@ final class StoredValues {
     }
   }
 
-  void readMissing(List<Bytes> keys) {
+  /** Starts to read those of {@code keys} that were not read. The result waits for them. */
+  Runnable startReadingMissing(List<Bytes> keys) {
     List<Bytes> missing = keys.stream().filter(key -> !values.containsKey(key)).toList();
-    if (!missing.isEmpty()) {
-      read(List.of(), missing, List.of());
+    if (missing.isEmpty()) {
+      return () -> {};
     }
+    Supplier<StoreReader.Result> pending = startRead(List.of(), missing, List.of());
+    return () -> {
+      var _ = pending.get();
+    };
   }
 
   @Nullable Bytes getValue(Bytes key) {

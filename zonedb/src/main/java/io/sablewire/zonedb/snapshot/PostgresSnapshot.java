@@ -1,4 +1,6 @@
 package io.sablewire.zonedb.snapshot;
+import java.util.Iterator;
+import java.util.Objects;
 
 import static com.google.common.base.Preconditions.checkState;
 import static io.sablewire.zonedb.Pipeline.toByteArrays;
@@ -107,45 +109,46 @@ public final class PostgresSnapshot implements ZoneSnapshot {
 
   @Override
   public List<List<NameRecords>> readNames(List<NameQuery> queries, long maxBytes) {
-    int nameCount = queries.stream().mapToInt(query -> query.names().size()).sum();
-    if (nameCount == 0) {
-      return queries.stream().map(_ -> List.<NameRecords>of()).toList();
-    }
-    List<List<NameRecords>> knownRows = readAhead.findNames(queries, maxBytes);
-    if (knownRows != null) {
-      return runStep(() -> segments.completeNames(queries, knownRows, maxBytes));
-    }
-    long[] generations = new long[nameCount];
-    byte[][] keys = new byte[nameCount][];
-    int index = 0;
+    record UnreadName(long generation, NameKey name, List<RRset> rrsets) {}
+    List<UnreadName> unread = new ArrayList<>();
+    List<List<RRset>> rrsetsByName = new ArrayList<>();
     for (NameQuery query : queries) {
       for (NameKey name : query.names()) {
-        generations[index] = query.generation();
-        keys[index++] = name.bytes().array();
+        List<RRset> rrsets = readAhead.findRRsets(query.generation(), name);
+        if (rrsets == null) {
+          rrsets = new ArrayList<>(1);
+          unread.add(new UnreadName(query.generation(), name, rrsets));
+        }
+        rrsetsByName.add(rrsets);
       }
     }
-    return executeQuery(
-        SnapshotSql.READ_NAMES,
-        rows -> segments.completeNames(queries, decodeNames(queries, maxBytes, rows), maxBytes),
-        generations,
-        keys,
-        maxBytes);
+    return runStep(
+        () -> {
+          if (!unread.isEmpty()) {
+            new Pipeline()
+                .addQuery(
+                    SnapshotSql.READ_NAMES,
+                    row -> unread.get(row.getInt(1) - 1).rrsets().add(Rows.readRRset(row)),
+                    Pipeline.toLongs(unread, UnreadName::generation),
+                    toByteArrays(unread, name -> name.name().bytes().array()),
+                    maxBytes)
+                .execute(connection);
+          }
+          return segments.completeNames(
+              queries, groupNames(queries, rrsetsByName.iterator(), maxBytes), maxBytes);
+        });
   }
 
-  private static List<List<NameRecords>> decodeNames(
-      List<NameQuery> queries, long maxBytes, ResultSet rows) throws SQLException {
+  private static List<List<NameRecords>> groupNames(
+      List<NameQuery> queries, Iterator<List<RRset>> rrsetsByName, long maxBytes) {
     List<List<NameRecords>> results = new ArrayList<>(queries.size());
-    boolean hasRow = rows.next();
     long totalBytes = 0;
-    int ordinal = 0;
     for (NameQuery query : queries) {
       List<NameRecords> names = new ArrayList<>(query.names().size());
       for (NameKey name : query.names()) {
-        ordinal++;
-        List<RRset> rrsets = new ArrayList<>(1);
-        for (; hasRow && rows.getInt(1) == ordinal; hasRow = rows.next()) {
-          rrsets.add(Rows.readRRset(rows));
-          totalBytes += rrsets.getLast().encodedRdata().length();
+        List<RRset> rrsets = rrsetsByName.next();
+        for (RRset rrset : rrsets) {
+          totalBytes += rrset.encodedRdata().length();
         }
         if (!rrsets.isEmpty()) {
           names.add(new NameRecords(name, rrsets));
@@ -153,7 +156,6 @@ public final class PostgresSnapshot implements ZoneSnapshot {
       }
       results.add(names);
     }
-    checkState(!hasRow, "READ_NAMES returned rows out of order");
     if (totalBytes > maxBytes) {
       throw new ReadLimitException(maxBytes);
     }
@@ -193,10 +195,10 @@ public final class PostgresSnapshot implements ZoneSnapshot {
 
   private List<ZoneTraits> probeTraits(List<Long> generations, Set<NameKey> excludedNames) {
     List<ZoneTraits> knownTraits =
-        excludedNames.isEmpty() ? readAhead.findTraits(generations) : null;
+        generations.stream().map(readAhead::findTraits).filter(Objects::nonNull).toList();
     List<ZoneTraits> traits =
-        knownTraits != null
-            ? knownTraits
+        excludedNames.isEmpty() && knownTraits.size() == generations.size()
+            ? new ArrayList<>(knownTraits)
             : queryRows(
                 SnapshotSql.PROBE_TRAITS,
                 Rows::readTraits,

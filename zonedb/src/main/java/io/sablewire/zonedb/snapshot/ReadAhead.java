@@ -84,40 +84,15 @@ final class ReadAhead {
     zoneIdsByGeneration.put(zone.generation(), zone.id());
   }
 
-  /** Returns the queried names that have rows, or null unless all of them were read. */
-  @Nullable List<List<NameRecords>> findNames(List<NameQuery> queries, long maxBytes) {
-    if (rdataBytes > Math.min(MAX_RDATA_BYTES, maxBytes)) {
-      return null;
-    }
-    List<List<NameRecords>> results = new ArrayList<>(queries.size());
-    for (NameQuery query : queries) {
-      Map<NameKey, List<RRset>> known =
-          namesByZoneId.getOrDefault(zoneIdsByGeneration.get(query.generation()), Map.of());
-      List<NameRecords> found = new ArrayList<>(query.names().size());
-      for (NameKey name : query.names()) {
-        List<RRset> rrsets = known.get(name);
-        if (rrsets == null) {
-          return null;
-        }
-        if (!rrsets.isEmpty()) {
-          found.add(new NameRecords(name, rrsets));
-        }
-      }
-      results.add(found);
-    }
-    return results;
+  /** Returns the RRsets of a name, or null unless they were read. */
+  @Nullable List<RRset> findRRsets(long generation, NameKey name) {
+    return rdataBytes > MAX_RDATA_BYTES
+        ? null
+        : namesByZoneId.getOrDefault(zoneIdsByGeneration.get(generation), Map.of()).get(name);
   }
 
-  /** Returns the traits of each generation's rows, or null unless all of them were probed. */
-  @Nullable List<ZoneTraits> findTraits(List<Long> generations) {
-    List<ZoneTraits> results = new ArrayList<>(generations.size());
-    for (long generation : generations) {
-      ZoneTraits traits = traitsByZoneId.get(zoneIdsByGeneration.get(generation));
-      if (traits == null) {
-        return null;
-      }
-      results.add(traits);
-    }
-    return results;
+  /** Returns the traits of a generation's rows, or null unless they were probed. */
+  @Nullable ZoneTraits findTraits(long generation) {
+    return traitsByZoneId.get(zoneIdsByGeneration.get(generation));
   }
 }
