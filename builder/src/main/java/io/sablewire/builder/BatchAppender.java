@@ -1,29 +1,52 @@
 package io.sablewire.builder;
+import io.sablewire.store.StoreUnavailableException;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import io.sablewire.core.build.StoreReader;
 import io.sablewire.core.store.DomainState;
 import io.sablewire.core.store.EdgeBatch;
 import io.sablewire.runtime.Node;
 import io.sablewire.store.EdgeLogWriter;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Appends built batches to the edge log and reports their outcomes to the queue. Thread-safe. */
-final class BatchAppender {
+/**
+ * Appends built batches to the edge log. Its thread reads their outcomes, many in one call, and
+ * reports them to the queues. Thread-safe.
+ */
+final class BatchAppender implements Node.Task {
   private static final Logger LOG = LoggerFactory.getLogger(BatchAppender.class);
   private static final int MAX_UNCONFIRMED_BYTES = 32 << 20;
   private static final int MUTATION_OVERHEAD_BYTES = 100;
+  private static final int MAX_DOMAINS_PER_READ = 2048;
+
+  /** No change waits for a confirmation while its domain can pipeline further batches. */
+  private static final Duration CONFIRMATION_LINGER_TIME = Duration.ofMillis(20);
 
   private final EdgeLogWriter log;
-  private final StateReadCombiner store;
+  private final MonotonicStore store;
   private final StallDetector stalls;
   private final BuilderMetrics metrics;
   private final Consumer<DomainState> stateListener;
   private final Semaphore unconfirmedBytes = new Semaphore(MAX_UNCONFIRMED_BYTES);
+  private final CombiningQueue<Append> appends = new CombiningQueue<>(CONFIRMATION_LINGER_TIME);
+
+  /** The batches of one group, which the log has acknowledged unless {@code error} is set. */
+  private record Append(
+      ShardQueue shard,
+      List<EdgeBatch> batches,
+      int permits,
+      long position,
+      long endNanos,
+      @Nullable Throwable error) {}
 
   /** {@code stateListener} receives each confirmed state and must not block. */
   BatchAppender(
@@ -33,60 +56,108 @@ final class BatchAppender {
       BuilderMetrics metrics,
       Consumer<DomainState> stateListener) {
     this.log = log;
-    this.store = new StateReadCombiner(store::readStates);
+    this.store = store;
     this.stalls = stalls;
     this.metrics = metrics;
     this.stateListener = stateListener;
   }
 
-  /** Returns without waiting for the outcome, unless too many bytes are unconfirmed. */
-  @SuppressWarnings("FutureReturnValueIgnored") // The last stage handles both outcomes.
-  void appendBatches(ShardQueue shard, List<EdgeBatch> batches) throws InterruptedException {
-    long sizeBytes =
-        batches.stream()
-            .flatMap(batch -> batch.mutations().stream())
-            .mapToLong(mutation -> mutation.getSizeBytes() + MUTATION_OVERHEAD_BYTES)
-            .sum();
+  /**
+   * Returns without waiting for the outcome, unless too many bytes are unconfirmed.
+   *
+   * @param isUrgent whether further work is likely to wait for the confirmation
+   */
+  void appendBatches(ShardQueue shard, List<EdgeBatch> batches, boolean isUrgent)
+      throws InterruptedException {
+    long sizeBytes = 0;
+    for (EdgeBatch batch : batches) {
+      sizeBytes += batch.estimateSizeBytes() + MUTATION_OVERHEAD_BYTES * (long) batch.mutations().size();
+    }
     int permits = (int) Math.min(sizeBytes, MAX_UNCONFIRMED_BYTES);
     unconfirmedBytes.acquire(permits);
     stalls.recordAppendStart();
     long startNanos = System.nanoTime();
-    // BatchBuilder emits only batches that the log accepts, so a refusal is a bug and must
-    // propagate.
-    log.append(batches)
-        .thenCompose(
-            position -> {
-              long appendedNanos = metrics.edgeLogStage.recordSince(startNanos);
-              return store
-                  .readStates(position, Lists.transform(batches, EdgeBatch::domain))
-                  .whenComplete((_, _) -> metrics.confirmStage.recordSince(appendedNanos));
-            })
-        .handle(
-            (states, error) -> {
-              unconfirmedBytes.release(permits);
-              stalls.recordAppendEnd(error == null);
-              if (error == null) {
-                confirmBatches(shard, batches, states);
-              } else {
-                LOG.warn(
-                    "The outcome of {} batches is unknown; building them again: {}",
-                    batches.size(),
-                    error.toString());
-                metrics.batches.labelValues("unknown").inc(batches.size());
-                shard.run(queue -> batches.forEach(batch -> queue.confirmBatch(batch, null)));
-              }
-              return true;
-            })
-        .exceptionally(
-            error -> {
-              Node.halt("Cannot record the outcome of a batch", error);
-              return false;
-            });
+    // BatchBuilder emits only batches that the log accepts, so an exception here is a bug.
+    var _ =
+        log.append(batches)
+            .whenComplete(
+                (position, error) ->
+                    appends.addItem(
+                        new Append(
+                            shard,
+                            batches,
+                            permits,
+                            error == null ? position : 0,
+                            metrics.edgeLogStage.recordSince(startNanos),
+                            error),
+                        isUrgent));
   }
 
-  private void confirmBatches(ShardQueue shard, List<EdgeBatch> batches, List<DomainState> states) {
+  @Override
+  public void run() throws InterruptedException {
+    while (true) {
+      List<Append> combined = new ArrayList<>();
+      int domainCount = 0;
+      for (Append append : appends.takeItems()) {
+        if (append.error() != null) {
+          reportUnknownOutcome(append, append.error());
+          continue;
+        }
+        combined.add(append);
+        domainCount += append.batches().size();
+        if (domainCount >= MAX_DOMAINS_PER_READ) {
+          readOutcomes(combined);
+          combined.clear();
+          domainCount = 0;
+        }
+      }
+      if (!combined.isEmpty()) {
+        readOutcomes(combined);
+      }
+    }
+  }
+
+  private void readOutcomes(List<Append> combined) {
+    List<DomainState> states;
+    try {
+      states =
+          store.readStates(
+              combined.stream().mapToLong(Append::position).max().orElseThrow(),
+              combined.stream()
+                  .flatMap(append -> append.batches().stream())
+                  .map(EdgeBatch::domain)
+                  .toList());
+    } catch (StoreUnavailableException e) {
+      combined.forEach(append -> reportUnknownOutcome(append, e));
+      return;
+    }
+    int index = 0;
+    for (Append append : combined) {
+      int start = index;
+      index += append.batches().size();
+      confirmBatches(append, states.subList(start, index));
+    }
+  }
+
+  private void reportUnknownOutcome(Append append, Throwable error) {
+    List<EdgeBatch> batches = append.batches();
+    unconfirmedBytes.release(append.permits());
+    stalls.recordAppendEnd(false);
+    LOG.warn(
+        "The outcome of {} batches is unknown; building them again: {}",
+        batches.size(),
+        error.toString());
+    metrics.batches.labelValues("unknown").inc(batches.size());
+    append.shard().run(queue -> batches.forEach(batch -> queue.confirmBatch(batch, null)));
+  }
+
+  private void confirmBatches(Append append, List<DomainState> states) {
+    List<EdgeBatch> batches = append.batches();
+    unconfirmedBytes.release(append.permits());
+    stalls.recordAppendEnd(true);
+    metrics.confirmStage.recordSince(append.endNanos());
     List<EdgeBatch> rejected = new ArrayList<>();
-    shard.run(
+    append.shard().run(
         queue -> {
           for (int i = 0; i < batches.size(); i++) {
             if (!queue.confirmBatch(batches.get(i), states.get(i))) {

@@ -88,9 +88,9 @@ public final class BuilderCommand implements Callable<Integer> {
             database,
             shard -> {
               var _ = targetedSnapshots.readWalPosition(shard);
-              var _ = store.readStates(store.getPosition(), List.of()).join();
+              var _ = store.readStates(store.getPosition(), List.of());
             },
-            () -> store.readStates(log.appendBarrier().get(), List.of()).get(),
+            () -> store.readStates(log.appendBarrier().get(), List.of()),
             metrics);
     List<BuildWorker.Pool> pools = new ArrayList<>();
     for (boolean isBulk : List.of(false, true)) {
@@ -107,6 +107,7 @@ public final class BuilderCommand implements Callable<Integer> {
               stalls,
               metrics);
       pools.add(pool);
+      node.startThread(poolName + "-confirm", pool.appender());
       for (Shard shard : database.getShards()) {
         for (int i = 1; i <= workerCount; i++) {
           node.startThread(

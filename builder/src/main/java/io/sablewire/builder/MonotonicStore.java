@@ -1,4 +1,5 @@
 package io.sablewire.builder;
+import io.sablewire.core.store.DomainState;
 
 import io.sablewire.core.build.StoreReader;
 import io.sablewire.core.model.DnsName;
@@ -42,8 +43,9 @@ final class MonotonicStore implements StoreReader {
     };
   }
 
-  CompletableFuture<Result> readStates(long minPosition, List<DnsName> domains) {
-    return client.readAsync(Query.ofDomains(minPosition, domains)).thenApply(this::recordPosition);
+  /** Reads outside a build, so its time is not recorded. */
+  List<DomainState> readStates(long minPosition, List<DnsName> domains) {
+    return recordPosition(client.read(Query.ofDomains(minPosition, domains))).states();
   }
 
   private Result recordPosition(Result result) {

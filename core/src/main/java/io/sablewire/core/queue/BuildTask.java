@@ -16,6 +16,7 @@ public final class BuildTask {
   final int rejectionCount;
   private final BuildRequest request;
   private final boolean needsPrimary;
+  private final boolean limitsPipelining;
   private final @Nullable String failureToRecord;
 
   BuildTask(QueueEntry entry, Work work) {
@@ -24,6 +25,7 @@ public final class BuildTask {
     this.rejectionCount = entry.rejectionCount;
     // A repair has no event version by which a standby's lag would show.
     this.needsPrimary = entry.needsPrimary || !work.repairResults.isEmpty();
+    this.limitsPipelining = entry.limitsPipelining(work);
     this.failureToRecord = entry.unrecordedFailure;
     this.request =
         new BuildRequest(
@@ -55,6 +57,11 @@ public final class BuildTask {
   /** Returns whether the work is a repair, or a snapshot was already found lagging for it. */
   public boolean needsPrimary() {
     return needsPrimary;
+  }
+
+  /** Returns whether the domain's next build is likely to wait until this one is confirmed. */
+  public boolean limitsPipelining() {
+    return limitsPipelining;
   }
 
   /** Returns the reason to pass to {@link BatchBuilder#flagFailure} instead of building, if any. */

@@ -88,6 +88,12 @@ final class QueueEntry {
         .allMatch(batch -> batch.work().eventCount <= MAX_EVENTS_BEFORE_PIPELINING);
   }
 
+  boolean limitsPipelining(Work work) {
+    return work.eventCount > MAX_EVENTS_BEFORE_PIPELINING
+        || !work.ranges.isEmpty()
+        || unconfirmed.size() >= MAX_UNCONFIRMED_BATCHES / 2;
+  }
+
   private boolean canAddSweepBatch() {
     return unconfirmed.stream().filter(batch -> !batch.work().ranges.isEmpty()).count()
         < sweepWindow.getMaxBatches();
