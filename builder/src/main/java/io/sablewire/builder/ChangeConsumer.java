@@ -50,6 +50,7 @@ final class ChangeConsumer implements Node.Task, ConsumerRebalanceListener {
   private final long maxQueueBytes;
   private final RecordRelay relay = new RecordRelay();
   private final SlowStart slowStart = new SlowStart();
+  private final PollPacer pacer = new PollPacer(System.nanoTime());
   // The offset after the last consumed record, by partition.
   private final Map<Integer, Long> consumedOffsets = new HashMap<>();
   private final Map<Integer, Long> committedOffsets = new HashMap<>();
@@ -115,6 +116,8 @@ final class ChangeConsumer implements Node.Task, ConsumerRebalanceListener {
             commitOffsets();
             commitAtNanos = System.nanoTime() + COMMIT_INTERVAL.toNanos();
           }
+          Thread.sleep(
+              pacer.computePause(records.count(), metrics.hints.getLongValue(), System.nanoTime()));
         } catch (InterruptException e) {
           return;
         } catch (KafkaException e) {

@@ -1,4 +1,5 @@
 package io.sablewire.core.queue;
+import io.sablewire.core.model.DomainVersion;
 
 import static java.util.Objects.requireNonNull;
 
@@ -39,6 +40,7 @@ import org.jspecify.annotations.Nullable;
 public final class WorkQueue {
   private static final int MAX_GROUP_DOMAINS = 256;
   private static final int MAX_GROUP_WEIGHT = 2048;
+  private static final int MAX_FINISHED_HINTS = 4096;
   private static final int ENTRY_BYTES = 800;
   private static final int FAILURES_BEFORE_FLAG = 3;
   private static final Duration FIRST_RETRY_DELAY = Duration.ofMillis(50);
@@ -54,7 +56,11 @@ public final class WorkQueue {
   private final Map<Lane, SequencedSet<QueueEntry>> readyEntries = new EnumMap<>(Lane.class);
   private final PriorityQueue<QueueEntry> delayedEntries =
       new PriorityQueue<>((a, b) -> Long.signum(a.retryAtNanos - b.retryAtNanos));
+  // Hinted changes that the store covers and whose events have not arrived, oldest first.
+  private final SequencedSet<HintedChange> finishedHints = new LinkedHashSet<>();
   private long sizeBytes;
+
+  private record HintedChange(DnsName domain, DomainVersion version) {}
 
   public WorkQueue(BuildPlanner planner, BuildLimits limits, LongSupplier nanoClock) {
     this.planner = planner;
@@ -69,10 +75,14 @@ public final class WorkQueue {
   /** The first planning pass: classifies an event and merges it into its domain's entry. */
   public void addEvent(Change change, int partition, long offset) {
     sweepWindow.recordEvent();
+    if (finishedHints.remove(new HintedChange(change.domain(), change.version()))) {
+      return;
+    }
     QueueEntry entry = getEntry(change.domain(), partition);
     for (Work work : entry.listWork()) {
       if (work.hintedVersions.remove(change.version())) {
         work.firstOffset = Math.min(work.firstOffset, offset);
+        updateEntry(entry);
         return;
       }
     }
@@ -86,7 +96,7 @@ public final class WorkQueue {
   }
 
   /**
-   * Queues a committed change ahead of its event, which then joins this work if it is unfinished.
+   * Queues a committed change ahead of its event, which then starts no further build.
    */
   public void addHint(Change change, int partition) {
     QueueEntry entry = getEntry(change.domain(), partition);
@@ -290,6 +300,14 @@ public final class WorkQueue {
   /** Releases work that {@code state} covers, and queues what that state leaves open. */
   private void finishWork(QueueEntry entry, Work work, DomainState state) {
     work.listResults().forEach(result -> result.complete(state));
+    for (DomainVersion hinted : work.hintedVersions) {
+      if (state.failure() == null && state.version().number() >= hinted.number()) {
+        finishedHints.add(new HintedChange(entry.domain, hinted));
+      }
+    }
+    while (finishedHints.size() > MAX_FINISHED_HINTS) {
+      finishedHints.removeFirst();
+    }
     boolean isBlocked = state.failure() != null && !state.failure().equals(entry.sweepFailure);
     if (isBlocked || state.backlog() != null) {
       Work followUp = new Work(nanoClock.getAsLong());
@@ -358,6 +376,7 @@ public final class WorkQueue {
       }
     }
     delayedEntries.removeIf(entry -> entry.isRemoved);
+    finishedHints.clear();
   }
 
   /** Returns the offset of the oldest unfinished event of each partition that has one. */
