@@ -36,6 +36,7 @@ final class QueueEntry {
   // Increases when the unconfirmed batches are discarded, which makes a build on top of them void.
   int rejectionCount;
   long accountedBytes;
+  long accountedOffset = Long.MAX_VALUE;
   boolean needsIsolation;
   boolean needsPrimary;
   boolean hasSkippedRanges;

@@ -1,4 +1,6 @@
 package io.sablewire.core.queue;
+import com.google.common.collect.SortedMultiset;
+import com.google.common.collect.TreeMultiset;
 import io.sablewire.core.model.DomainVersion;
 
 import static java.util.Objects.requireNonNull;
@@ -56,6 +58,8 @@ public final class WorkQueue {
   private final Map<Lane, SequencedSet<QueueEntry>> readyEntries = new EnumMap<>(Lane.class);
   private final PriorityQueue<QueueEntry> delayedEntries =
       new PriorityQueue<>((a, b) -> Long.signum(a.retryAtNanos - b.retryAtNanos));
+  // The oldest unfinished offset of each entry that has one, by partition.
+  private final Map<Integer, SortedMultiset<Long>> oldestOffsets = new HashMap<>();
   // Hinted changes that the store covers and whose events have not arrived, oldest first.
   private final SequencedSet<HintedChange> finishedHints = new LinkedHashSet<>();
   private long sizeBytes;
@@ -350,8 +354,16 @@ public final class WorkQueue {
       entry.lane = lane;
     }
     long entryBytes = 0;
+    long oldestOffset = Long.MAX_VALUE;
     for (Work work : remaining) {
+      oldestOffset = Math.min(oldestOffset, work.firstOffset);
       entryBytes += ENTRY_BYTES + work.sizeBytes;
+    }
+    if (oldestOffset != entry.accountedOffset) {
+      SortedMultiset<Long> offsets = oldestOffsets.computeIfAbsent(entry.partition, _ -> TreeMultiset.create());
+      offsets.remove(entry.accountedOffset);
+      offsets.add(oldestOffset, oldestOffset == Long.MAX_VALUE ? 0 : 1);
+      entry.accountedOffset = oldestOffset;
     }
     sizeBytes += entryBytes - entry.accountedBytes;
     entry.accountedBytes = entryBytes;
@@ -382,13 +394,12 @@ public final class WorkQueue {
   /** Returns the offset of the oldest unfinished event of each partition that has one. */
   public Map<Integer, Long> findOldestOffsets() {
     Map<Integer, Long> offsets = new HashMap<>();
-    for (QueueEntry entry : entries.values()) {
-      for (Work work : entry.listWork()) {
-        if (work.firstOffset != Long.MAX_VALUE) {
-          offsets.merge(entry.partition, work.firstOffset, Math::min);
-        }
-      }
-    }
+    oldestOffsets.forEach(
+        (partition, sorted) -> {
+          if (!sorted.isEmpty()) {
+            offsets.put(partition, sorted.iterator().next());
+          }
+        });
     return offsets;
   }
 
