@@ -1,17 +1,13 @@
 package io.sablewire.builder;
-import io.sablewire.store.StoreUnavailableException;
 
-import com.google.common.collect.Iterables;
-import com.google.common.collect.Lists;
-import io.sablewire.core.build.StoreReader;
 import io.sablewire.core.store.DomainState;
 import io.sablewire.core.store.EdgeBatch;
 import io.sablewire.runtime.Node;
 import io.sablewire.store.EdgeLogWriter;
+import io.sablewire.store.StoreUnavailableException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -71,7 +67,8 @@ final class BatchAppender implements Node.Task {
       throws InterruptedException {
     long sizeBytes = 0;
     for (EdgeBatch batch : batches) {
-      sizeBytes += batch.estimateSizeBytes() + MUTATION_OVERHEAD_BYTES * (long) batch.mutations().size();
+      sizeBytes +=
+          batch.estimateSizeBytes() + MUTATION_OVERHEAD_BYTES * (long) batch.mutations().size();
     }
     int permits = (int) Math.min(sizeBytes, MAX_UNCONFIRMED_BYTES);
     unconfirmedBytes.acquire(permits);
@@ -157,14 +154,16 @@ final class BatchAppender implements Node.Task {
     stalls.recordAppendEnd(true);
     metrics.confirmStage.recordSince(append.endNanos());
     List<EdgeBatch> rejected = new ArrayList<>();
-    append.shard().run(
-        queue -> {
-          for (int i = 0; i < batches.size(); i++) {
-            if (!queue.confirmBatch(batches.get(i), states.get(i))) {
-              rejected.add(batches.get(i));
-            }
-          }
-        });
+    append
+        .shard()
+        .run(
+            queue -> {
+              for (int i = 0; i < batches.size(); i++) {
+                if (!queue.confirmBatch(batches.get(i), states.get(i))) {
+                  rejected.add(batches.get(i));
+                }
+              }
+            });
     metrics.batches.labelValues("accepted").inc(batches.size() - rejected.size());
     metrics.batches.labelValues("rejected").inc(rejected.size());
     for (EdgeBatch batch : rejected) {

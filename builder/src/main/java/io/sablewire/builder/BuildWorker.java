@@ -123,7 +123,11 @@ final class BuildWorker implements Node.Task {
     }
     if (!batches.isEmpty()) {
       queue.appendOrder.awaitParents(batches);
-      pool.appender().appendBatches(queue, batches, pool.isBulk() || tasks.stream().anyMatch(BuildTask::limitsPipelining));
+      pool.appender()
+          .appendBatches(
+              queue,
+              batches,
+              pool.isBulk() || tasks.stream().anyMatch(BuildTask::limitsPipelining));
       queue.appendOrder.removeBatches(batches);
     }
   }

@@ -60,7 +60,8 @@ public final class BuilderCommand implements Callable<Integer> {
             .map(
                 _ ->
                     new ShardQueue(
-                        new WorkQueue(options.getPlanner(), options.getLimits(), System::nanoTime), Duration.ofMillis(options.groupIntervalMillis)))
+                        new WorkQueue(options.getPlanner(), options.getLimits(), System::nanoTime),
+                        Duration.ofMillis(options.groupIntervalMillis)))
             .toList();
     BuildScheduler scheduler = new BuildScheduler(database, queues);
     metrics.registerGauge(

@@ -1,11 +1,10 @@
 package io.sablewire.builder;
-import io.sablewire.core.store.DomainState;
 
 import io.sablewire.core.build.StoreReader;
 import io.sablewire.core.model.DnsName;
+import io.sablewire.core.store.DomainState;
 import io.sablewire.store.StoreClient;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 

@@ -2,6 +2,7 @@ package io.sablewire.core.build;
 
 import io.sablewire.core.model.DnsName;
 import io.sablewire.core.plan.BuildScope;
+import io.sablewire.core.plan.ScopeKind;
 import io.sablewire.core.store.EdgeBatch;
 import io.sablewire.core.store.Failure;
 import java.util.List;
@@ -31,6 +32,13 @@ public record BuildRequest(
     List<SweepRange> ranges,
     List<EdgeBatch> unconfirmedBatches,
     @Nullable Failure sweepFailure) {
+  /** Returns whether this is more than edits of names, as far as the first planning pass knows. */
+  boolean mayNeedDomainKey() {
+    return expectedVersion.isEmpty()
+        || !ranges.isEmpty()
+        || expectedScopes.values().stream().anyMatch(scope -> scope.kind() != ScopeKind.NAMES);
+  }
+
   /** Returns a request to bring {@code domain} to at least {@code eventVersion}. */
   public static BuildRequest of(DnsName domain, long eventVersion) {
     return new BuildRequest(

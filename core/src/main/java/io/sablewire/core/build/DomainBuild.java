@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
@@ -64,13 +65,27 @@ final class DomainBuild {
     return !request.unconfirmedBatches().isEmpty();
   }
 
+  /**
+   * Returns the domain key, unless the build only edits names of a domain that withholds no owner.
+   * The stored key is then exact, and no edit changes it. A repair always has the key compared.
+   */
+  Optional<Bytes> findDomainKeyToDiff() {
+    boolean isUnchanged =
+        !request.mayNeedDomainKey()
+            && state.withheldZoneId() == 0
+            && state.failure() == null
+            && plan.editsOnlyNames();
+    return isUnchanged ? Optional.empty() : Optional.of(EdgeKeys.getDomainKey(state.domain()));
+  }
+
   BuildOutcome createOutcome(StoredValues stored, LongSupplier batchIds) {
     List<Mutation> mutations = new ArrayList<>();
     for (ZoneBuild zone : plan.getZoneBuilds()) {
       mutations.addAll(zone.computeMutations(stored));
     }
     int zoneKeyCount = mutations.size();
-    long withheldZoneId = addDomainKey(stored, mutations);
+    long withheldZoneId =
+        findDomainKeyToDiff().map(key -> addDomainKey(key, stored, mutations)).orElse(0L);
 
     List<BuildRecord> records = new ArrayList<>();
     long rowsRead = 0;
@@ -118,8 +133,7 @@ final class DomainBuild {
    * Diffs the domain key. It does not start serving a zone whose keys are incomplete; the id of
    * such a zone is returned, otherwise 0.
    */
-  private long addDomainKey(StoredValues stored, List<Mutation> mutations) {
-    Bytes key = EdgeKeys.getDomainKey(state.domain());
+  private long addDomainKey(Bytes key, StoredValues stored, List<Mutation> mutations) {
     Bytes current = stored.getValue(key);
     Bytes expected = Compiler.compileDomain(row.zones());
     long withheldZoneId = 0;

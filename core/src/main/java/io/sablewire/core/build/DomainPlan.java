@@ -34,6 +34,7 @@ final class DomainPlan {
   private final SortedMap<Long, ZoneBuild> zoneBuilds = new TreeMap<>();
   private @Nullable Backlog backlog;
   private boolean isOverflowing;
+  private boolean hasOnlyEdits = true;
   private int nameCount;
 
   DomainPlan(
@@ -79,6 +80,7 @@ final class DomainPlan {
   }
 
   private void addChange(Change change) {
+    hasOnlyEdits &= change.kind() == Change.Kind.EDIT_RECORDS;
     BuildScope scope = planner.classifyChange(change);
     ZoneBuild build = getZoneBuild(change.zoneId());
     if (!isOverflowing && nameCount + build.countNewNames(scope) > limits.maxNames()) {
@@ -187,6 +189,11 @@ final class DomainPlan {
   private ZoneBuild getZoneBuild(long zoneId) {
     return zoneBuilds.computeIfAbsent(
         zoneId, _ -> new ZoneBuild(zoneId, liveZones.get(zoneId), state, row.version().number()));
+  }
+
+  boolean editsOnlyNames() {
+    return hasOnlyEdits
+        && zoneBuilds.values().stream().allMatch(zone -> zone.getKind() == ScopeKind.NAMES);
   }
 
   Collection<ZoneBuild> getZoneBuilds() {

@@ -8,6 +8,7 @@ import io.sablewire.core.keys.EdgeKeys;
 import io.sablewire.core.keys.KeyRange;
 import io.sablewire.core.keys.KeyValue;
 import io.sablewire.core.model.Bytes;
+import io.sablewire.core.model.DnsName;
 import io.sablewire.core.model.NameKey;
 import io.sablewire.core.model.NameRecords;
 import io.sablewire.core.model.ZoneTraits;
@@ -21,6 +22,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -91,6 +93,9 @@ final class GroupBuild {
       task.zone().advanceSweep();
       keys.addAll(task.zone().listKeys());
     }
+    for (DomainBuild build : builds.values()) {
+      build.findDomainKeyToDiff().ifPresent(keys::add);
+    }
     Runnable awaitValues = stored.startReadingMissing(keys);
     readTargetedRows(snapshot);
     awaitValues.run();
@@ -103,23 +108,27 @@ final class GroupBuild {
   }
 
   private Supplier<List<DomainState>> startStateRead() {
+    List<DnsName> domains = new ArrayList<>();
     List<Bytes> keys = new ArrayList<>();
     for (BuildRequest request : requests) {
-      keys.add(EdgeKeys.getDomainKey(request.domain()));
+      if (request.mayNeedDomainKey()) {
+        keys.add(EdgeKeys.getDomainKey(request.domain()));
+      }
+      if (request.unconfirmedBatches().isEmpty()) {
+        domains.add(request.domain());
+      }
       request.expectedScopes().forEach((zoneId, scope) -> addReadAheadKeys(zoneId, scope, keys));
     }
-    Supplier<StoreReader.Result> pending =
-        stored.startRead(Lists.transform(requests, BuildRequest::domain), keys, List.of());
+    Supplier<StoreReader.Result> pending = stored.startRead(domains, keys, List.of());
     return () -> applyUnconfirmedStates(pending.get().states());
   }
 
   private List<DomainState> applyUnconfirmedStates(List<DomainState> storedStates) {
-    List<DomainState> states = new ArrayList<>(storedStates);
-    for (int i = 0; i < requests.size(); i++) {
-      List<EdgeBatch> unconfirmed = requests.get(i).unconfirmedBatches();
-      if (!unconfirmed.isEmpty()) {
-        states.set(i, unconfirmed.getLast().state());
-      }
+    Iterator<DomainState> remaining = storedStates.iterator();
+    List<DomainState> states = new ArrayList<>(requests.size());
+    for (BuildRequest request : requests) {
+      List<EdgeBatch> unconfirmed = request.unconfirmedBatches();
+      states.add(unconfirmed.isEmpty() ? remaining.next() : unconfirmed.getLast().state());
     }
     return states;
   }

@@ -5,7 +5,8 @@ import io.sablewire.core.model.NameKey;
 import java.util.Set;
 
 /**
- * The keys of one zone that a build recomputes. Every build also recomputes the domain key.
+ * The keys of one zone that a build recomputes. Every kind above {@code NAMES} also recomputes the
+ * domain key.
  *
  * @param names edited names. A full scope keeps them, because a sweep writes them when it opens.
  */

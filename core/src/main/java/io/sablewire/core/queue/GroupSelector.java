@@ -7,9 +7,9 @@ import java.util.function.LongSupplier;
 /**
  * Decides when the next group of builds starts, and from which lanes. Not thread-safe.
  *
- * <p>A group costs as much as dozens of its domains, on the builder, the database, the log and every
- * edge node. Targeted groups therefore keep a minimum interval, which grows with their size. Work
- * that arrives at an idle queue starts at once. See journal/builder-throughput.md.
+ * <p>A group costs as much as dozens of its domains, on the builder, the database, the log and
+ * every edge node. Targeted groups therefore keep a minimum interval, which grows with their size.
+ * Work that arrives at an idle queue starts at once. See journal/builder-throughput.md.
  */
 public final class GroupSelector {
   /** Each further multiple of this many domains adds the base interval once. */

@@ -1,15 +1,15 @@
 package io.sablewire.core.queue;
-import com.google.common.collect.SortedMultiset;
-import com.google.common.collect.TreeMultiset;
-import io.sablewire.core.model.DomainVersion;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.SortedMultiset;
+import com.google.common.collect.TreeMultiset;
 import io.sablewire.core.build.BuildLimits;
 import io.sablewire.core.build.BuildOutcome;
 import io.sablewire.core.build.SweepRange;
 import io.sablewire.core.model.Change;
 import io.sablewire.core.model.DnsName;
+import io.sablewire.core.model.DomainVersion;
 import io.sablewire.core.plan.BuildPlanner;
 import io.sablewire.core.plan.BuildScope;
 import io.sablewire.core.store.DomainState;
@@ -99,9 +99,7 @@ public final class WorkQueue {
         entry, Work.ofEvent(change, planner.classifyChange(change), offset, nanoClock.getAsLong()));
   }
 
-  /**
-   * Queues a committed change ahead of its event, which then starts no further build.
-   */
+  /** Queues a committed change ahead of its event, which then starts no further build. */
   public void addHint(Change change, int partition) {
     QueueEntry entry = getEntry(change.domain(), partition);
     if (entry.listWork().stream().allMatch(work -> work.eventVersion < change.version().number())) {
@@ -360,7 +358,8 @@ public final class WorkQueue {
       entryBytes += ENTRY_BYTES + work.sizeBytes;
     }
     if (oldestOffset != entry.accountedOffset) {
-      SortedMultiset<Long> offsets = oldestOffsets.computeIfAbsent(entry.partition, _ -> TreeMultiset.create());
+      SortedMultiset<Long> offsets =
+          oldestOffsets.computeIfAbsent(entry.partition, _ -> TreeMultiset.create());
       offsets.remove(entry.accountedOffset);
       offsets.add(oldestOffset, oldestOffset == Long.MAX_VALUE ? 0 : 1);
       entry.accountedOffset = oldestOffset;

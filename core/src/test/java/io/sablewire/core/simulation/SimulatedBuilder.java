@@ -125,7 +125,8 @@ final class SimulatedBuilder {
   }
 
   private void startBuilds(Lane lane) {
-    List<BuildTask> tasks = lane == Lane.SETTINGS ? queue.startBuilds(lane, Lane.EDITS) : queue.startBuilds(lane);
+    List<BuildTask> tasks =
+        lane == Lane.SETTINGS ? queue.startBuilds(lane, Lane.EDITS) : queue.startBuilds(lane);
     if (tasks.isEmpty()) {
       return;
     }

@@ -1,8 +1,5 @@
 package io.sablewire.zonedb.snapshot;
-import java.util.Iterator;
-import java.util.Objects;
 
-import static com.google.common.base.Preconditions.checkState;
 import static io.sablewire.zonedb.Pipeline.toByteArrays;
 
 import io.sablewire.core.build.ReadLimitException;
@@ -28,8 +25,10 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;

@@ -4,9 +4,7 @@ import static io.sablewire.zonedb.Pipeline.toByteArrays;
 import static io.sablewire.zonedb.Pipeline.toLongs;
 import static java.util.Objects.requireNonNull;
 
-import io.sablewire.core.build.ZoneSnapshot.NameQuery;
 import io.sablewire.core.model.NameKey;
-import io.sablewire.core.model.NameRecords;
 import io.sablewire.core.model.RRset;
 import io.sablewire.core.model.Zone;
 import io.sablewire.core.model.ZoneTraits;
