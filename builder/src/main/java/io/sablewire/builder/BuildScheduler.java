@@ -1,145 +1,238 @@
 package io.sablewire.builder;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import com.google.common.collect.Sets;
-import io.sablewire.changelog.ChangeLogProducer;
 import io.sablewire.core.build.SweepRange;
 import io.sablewire.core.model.Change;
 import io.sablewire.core.model.DnsName;
+import io.sablewire.core.model.PartitionMap;
 import io.sablewire.core.model.Partitions;
 import io.sablewire.core.plan.BuildScope;
 import io.sablewire.core.queue.WorkQueue;
 import io.sablewire.core.store.DomainState;
 import io.sablewire.runtime.KafkaTopics;
-import io.sablewire.zonedb.ZoneDatabase;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
-import java.util.function.Function;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
- * Routes work to the queue of its shard, and knows which partitions this builder owns. Thread-safe.
+ * Routes work to the queue of its shard, and knows which partitions this builder owns. Thread-safe,
+ * but only the consumer's thread may add events, read offsets or change the routes.
  */
 public final class BuildScheduler {
-  private final ZoneDatabase database;
-  private final List<ShardQueue> queues;
-  private volatile Set<Integer> ownedPartitions = Set.of();
+  private final List<ShardQueue> queues = new CopyOnWriteArrayList<>();
+  private volatile Routes routes;
+  private volatile Set<Integer> ownedShardIndexes = Set.of();
 
   /** An event on its own partition of the change log. */
   record Event(Change change, int partition, long offset) {}
 
-  BuildScheduler(ZoneDatabase database, List<ShardQueue> queues) {
-    this.database = database;
-    this.queues = queues;
+  /** {@code ownedPartitions} are partitions of the change log, which has {@code partitionCount}. */
+  private record Routes(PartitionMap map, int partitionCount, Set<Integer> ownedPartitions) {
+    boolean isOwned(int logicalPartition) {
+      return ownedPartitions.contains(logicalPartition % partitionCount);
+    }
+
+    int getShardIndex(DnsName domain) {
+      return map.getShardIndex(Partitions.getPartition(domain));
+    }
+  }
+
+  BuildScheduler(PartitionMap map) {
+    routes = new Routes(map, KafkaTopics.CHANGE_PARTITION_COUNT, Set.of());
+  }
+
+  /** Adds the queue of the next shard. */
+  void addQueue(ShardQueue queue) {
+    queues.add(queue);
   }
 
   /** Returns the change-log partitions that this builder owns. */
-  public Set<Integer> getOwnedPartitions() {
-    return ownedPartitions;
+  Set<Integer> getOwnedPartitions() {
+    return routes.ownedPartitions();
+  }
+
+  /** Returns the partition count of the change log, on which the group has agreed. */
+  int getPartitionCount() {
+    return routes.partitionCount();
   }
 
   /** Returns the logical partitions that map to {@link #getOwnedPartitions}. */
   public List<Integer> listOwnedLogicalPartitions() {
-    Set<Integer> owned = ownedPartitions;
-    return IntStream.range(0, Partitions.COUNT)
-        .filter(logical -> owned.contains(logical % KafkaTopics.CHANGE_PARTITION_COUNT))
-        .boxed()
-        .toList();
+    return IntStream.range(0, Partitions.COUNT).filter(routes::isOwned).boxed().toList();
+  }
+
+  /** Returns those of {@link #listOwnedLogicalPartitions} that are on one shard. */
+  public List<Integer> listOwnedLogicalPartitions(int shardIndex) {
+    Routes current = routes;
+    return current.map().listPartitions(shardIndex).stream().filter(current::isOwned).toList();
+  }
+
+  boolean ownsPartitionOf(int shardIndex) {
+    return ownedShardIndexes.contains(shardIndex);
+  }
+
+  /** Waits until {@link #ownsPartitionOf} the shard. */
+  synchronized void awaitOwnership(int shardIndex) throws InterruptedException {
+    while (!ownsPartitionOf(shardIndex)) {
+      wait();
+    }
   }
 
   public boolean isOwned(DnsName domain) {
-    return ownedPartitions.contains(ChangeLogProducer.getPartition(domain));
+    return routes.isOwned(Partitions.getPartition(domain));
   }
 
   /** See {@link WorkQueue#addRepair}. The result is cancelled if the domain is not owned. */
   public CompletableFuture<DomainState> addRepair(DnsName domain, Map<Long, BuildScope> scopes) {
-    return addIfOwned(
-        domain, queue -> queue.addRepair(domain, ChangeLogProducer.getPartition(domain), scopes));
+    return addWork(domain, true, (queue, partition) -> queue.addRepair(domain, partition, scopes));
+  }
+
+  /** Adds a repair of any domain. The batch guard resolves a race with the domain's owner. */
+  public CompletableFuture<DomainState> addRepairOfAnyDomain(
+      DnsName domain, Map<Long, BuildScope> scopes) {
+    return addWork(domain, false, (queue, partition) -> queue.addRepair(domain, partition, scopes));
   }
 
   /** See {@link WorkQueue#addRange}. The result is cancelled if the domain is not owned. */
   public CompletableFuture<DomainState> addRange(DnsName domain, SweepRange range) {
-    return addIfOwned(
-        domain, queue -> queue.addRange(domain, ChangeLogProducer.getPartition(domain), range));
+    return addWork(domain, true, (queue, partition) -> queue.addRange(domain, partition, range));
   }
 
   public void addSweepFailure(DnsName domain, String reason) {
-    runIfOwned(
-        domain,
-        queue -> queue.addSweepFailure(domain, ChangeLogProducer.getPartition(domain), reason));
+    runIfOwned(domain, (queue, partition) -> queue.addSweepFailure(domain, partition, reason));
   }
 
   void addOpenWork(DnsName domain) {
-    runIfOwned(domain, queue -> queue.addOpenWork(domain, ChangeLogProducer.getPartition(domain)));
+    runIfOwned(domain, (queue, partition) -> queue.addOpenWork(domain, partition));
   }
 
-  private CompletableFuture<DomainState> addIfOwned(
-      DnsName domain, Function<WorkQueue, CompletableFuture<DomainState>> action) {
-    return getQueue(domain)
+  private void runIfOwned(DnsName domain, BiConsumer<WorkQueue, Integer> action) {
+    var _ =
+        addWork(
+            domain,
+            true,
+            (queue, partition) -> {
+              action.accept(queue, partition);
+              return new CompletableFuture<>();
+            });
+  }
+
+  /** Reads the routes again under the queue's lock, so that no work stays in a former queue. */
+  private CompletableFuture<DomainState> addWork(
+      DnsName domain,
+      boolean needsOwnership,
+      BiFunction<WorkQueue, Integer, CompletableFuture<DomainState>> action) {
+    int logical = Partitions.getPartition(domain);
+    int shardIndex = routes.map().getShardIndex(logical);
+    return queues
+        .get(shardIndex)
         .call(
-            queue ->
-                isOwned(domain)
-                    ? action.apply(queue)
-                    : CompletableFuture.failedFuture(
-                        new CancellationException("Not the owner of domain=" + domain)));
-  }
-
-  private void runIfOwned(DnsName domain, Consumer<WorkQueue> action) {
-    getQueue(domain)
-        .run(
             queue -> {
-              if (isOwned(domain)) {
-                action.accept(queue);
-              }
+              Routes current = routes;
+              return current.map().getShardIndex(logical) == shardIndex
+                      && (!needsOwnership || current.isOwned(logical))
+                  ? action.apply(queue, logical % current.partitionCount())
+                  : CompletableFuture.failedFuture(
+                      new CancellationException("Not the owner of domain=" + domain));
             });
   }
 
   /** Adds events under one lock for each shard, so that a worker takes them as one group. */
   void addEvents(List<Event> events) {
     events.stream()
-        .collect(Collectors.groupingBy(event -> getQueue(event.change().domain())))
+        .collect(Collectors.groupingBy(event -> routes.getShardIndex(event.change().domain())))
         .forEach(
-            (shard, added) ->
-                shard.run(
-                    queue ->
-                        added.forEach(
-                            event ->
-                                queue.addEvent(
-                                    event.change(), event.partition(), event.offset()))));
+            (shardIndex, added) ->
+                queues
+                    .get(shardIndex)
+                    .run(
+                        queue ->
+                            added.forEach(
+                                event ->
+                                    queue.addEvent(
+                                        event.change(), event.partition(), event.offset()))));
   }
 
-  void addHints(List<Change> changes) {
-    changes.stream()
-        .collect(Collectors.groupingBy(change -> getQueue(change.domain())))
-        .forEach(
-            (shard, added) ->
-                shard.run(
-                    queue ->
-                        added.stream()
-                            .filter(change -> isOwned(change.domain()))
-                            .forEach(
-                                change ->
-                                    queue.addHint(
-                                        change, ChangeLogProducer.getPartition(change.domain())))));
+  /** Adds the hints of one shard that are for owned domains of that shard. */
+  void addHints(int shardIndex, List<Change> changes) {
+    queues
+        .get(shardIndex)
+        .run(
+            queue -> {
+              Routes current = routes;
+              for (Change change : changes) {
+                int logical = Partitions.getPartition(change.domain());
+                if (current.isOwned(logical)
+                    && current.map().getShardIndex(logical) == shardIndex) {
+                  queue.addHint(change, logical % current.partitionCount());
+                }
+              }
+            });
   }
 
-  private ShardQueue getQueue(DnsName domain) {
-    return queues.get(database.getShard(domain).getIndex());
+  /** {@code partitionCount} may change only while no partition is owned. */
+  void addPartitions(Set<Integer> partitions, int partitionCount) {
+    Routes previous = routes;
+    if (partitionCount != previous.partitionCount()) {
+      checkState(
+          previous.ownedPartitions().isEmpty(),
+          "Cannot change to partitionCount=%s while owning partitions=%s",
+          partitionCount,
+          previous.ownedPartitions());
+      setRoutes(new Routes(previous.map(), partitionCount, Set.of()));
+      removePartitions(Set.of());
+    }
+    setRoutes(
+        new Routes(
+            previous.map(),
+            partitionCount,
+            Set.copyOf(Sets.union(previous.ownedPartitions(), partitions))));
   }
 
-  /** Called by the consumer thread alone, as is {@link #removePartitions}. */
-  void addPartitions(Set<Integer> partitions) {
-    ownedPartitions = Set.copyOf(Sets.union(ownedPartitions, partitions));
-  }
-
+  /** Drops the work of every partition that is not owned afterward. */
   void removePartitions(Set<Integer> partitions) {
-    ownedPartitions = Set.copyOf(Sets.difference(ownedPartitions, partitions));
-    queues.forEach(shard -> shard.run(queue -> queue.removePartitions(partitions)));
+    Set<Integer> owned = Set.copyOf(Sets.difference(routes.ownedPartitions(), partitions));
+    setRoutes(new Routes(routes.map(), routes.partitionCount(), owned));
+    queues.forEach(shard -> shard.run(queue -> queue.retainPartitions(owned)));
+  }
+
+  /** Moves the work of moved partitions, with its offsets, to the queues of their new shards. */
+  void updateMap(PartitionMap map) {
+    Routes next = new Routes(map, routes.partitionCount(), routes.ownedPartitions());
+    setRoutes(next);
+    for (int index = 0; index < queues.size(); index++) {
+      int shardIndex = index;
+      for (WorkQueue.DetachedWork work :
+          queues
+              .get(shardIndex)
+              .call(
+                  queue -> queue.detachWork(domain -> next.getShardIndex(domain) != shardIndex))) {
+        queues.get(next.getShardIndex(work.getDomain())).run(queue -> queue.attachWork(work));
+      }
+    }
+  }
+
+  PartitionMap getMap() {
+    return routes.map();
+  }
+
+  private synchronized void setRoutes(Routes next) {
+    routes = next;
+    ownedShardIndexes =
+        listOwnedLogicalPartitions().stream()
+            .map(next.map()::getShardIndex)
+            .collect(Collectors.toUnmodifiableSet());
+    notifyAll();
   }
 
   Map<Integer, Long> findOldestOffsets() {
@@ -153,10 +246,10 @@ public final class BuildScheduler {
   }
 
   long getSizeBytes() {
-    return queues.stream().mapToLong(shard -> shard.call(WorkQueue::getSizeBytes)).sum();
+    return queues.stream().mapToLong(ShardQueue::getSizeBytes).sum();
   }
 
   public int getDomainCount() {
-    return queues.stream().mapToInt(shard -> shard.call(WorkQueue::getDomainCount)).sum();
+    return queues.stream().mapToInt(ShardQueue::getDomainCount).sum();
   }
 }

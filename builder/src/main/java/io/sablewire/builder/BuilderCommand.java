@@ -55,15 +55,7 @@ public final class BuilderCommand implements Callable<Integer> {
 
     BuilderMetrics metrics = new BuilderMetrics(node.getMetrics());
     MonotonicStore store = new MonotonicStore(client, metrics);
-    List<ShardQueue> queues =
-        database.getShards().stream()
-            .map(
-                _ ->
-                    new ShardQueue(
-                        new WorkQueue(options.getPlanner(), options.getLimits(), System::nanoTime),
-                        Duration.ofMillis(options.groupIntervalMillis)))
-            .toList();
-    BuildScheduler scheduler = new BuildScheduler(database, queues);
+    BuildScheduler scheduler = new BuildScheduler(database.getPartitionMap());
     metrics.registerGauge(
         "sablewire_builder_queued_domains",
         "Domains with unfinished work.",
@@ -87,10 +79,8 @@ public final class BuilderCommand implements Callable<Integer> {
     StallDetector stalls =
         new StallDetector(
             database,
-            shard -> {
-              var _ = targetedSnapshots.readWalPosition(shard);
-              var _ = store.readStates(store.getPosition(), List.of());
-            },
+            targetedSnapshots::readWalPosition,
+            () -> store.readStates(store.getPosition(), List.of()),
             () -> store.readStates(log.appendBarrier().get(), List.of()),
             metrics);
     List<BuildWorker.Pool> pools = new ArrayList<>();
@@ -109,34 +99,45 @@ public final class BuilderCommand implements Callable<Integer> {
               metrics);
       pools.add(pool);
       node.startThread(poolName + "-confirm", pool.appender());
-      for (Shard shard : database.getShards()) {
-        for (int i = 1; i <= workerCount; i++) {
-          node.startThread(
-              "%s-%d-%d".formatted(poolName, shard.getIndex(), i),
-              new BuildWorker(pool, shard, queues.get(shard.getIndex())));
-        }
-      }
     }
-    database
-        .getShards()
-        .forEach(
-            shard ->
-                node.startThread(
-                    "hint-" + shard.getIndex(), new HintListener(shard, scheduler, metrics)));
+    database.addShardListener(shard -> startShardThreads(node, shard, scheduler, pools, metrics));
     sweeps.startThreads(node);
     Auditor.startThreads(node, database, client, log, scheduler, metrics, auditOptions);
     node.startThread(
         "open-work", new OpenWorkPoller(client, log, scheduler, sweeps::scheduleSweeps, metrics));
     new WarmUp(kafkaOptions, name, database, pools.getFirst(), log).runRounds();
+    GroupMember member = new GroupMember(database, scheduler, stalls);
     ChangeConsumer consumer =
         new ChangeConsumer(
             kafkaOptions.createConsumerProperties(name),
             producer,
             scheduler,
-            stalls,
+            member,
             metrics,
             (long) options.maxQueueMib << 20);
-    node.addReadinessCheck("change-log-group", consumer::isReady);
+    node.addReadinessCheck("change-log-group", member::isReady);
     node.startThread("change-consumer", consumer);
+  }
+
+  /** The threads wait, and open no connection, until this builder has work for the shard. */
+  private void startShardThreads(
+      Node node,
+      Shard shard,
+      BuildScheduler scheduler,
+      List<BuildWorker.Pool> pools,
+      BuilderMetrics metrics) {
+    ShardQueue queue =
+        new ShardQueue(
+            new WorkQueue(options.getPlanner(), options.getLimits(), System::nanoTime),
+            Duration.ofMillis(options.groupIntervalMillis));
+    scheduler.addQueue(queue);
+    for (BuildWorker.Pool pool : pools) {
+      for (int i = 1; i <= (pool.isBulk() ? options.bulkWorkerCount : options.workerCount); i++) {
+        node.startThread(
+            "%s-%d-%d".formatted(pool.isBulk() ? "bulk-build" : "build", shard.getIndex(), i),
+            new BuildWorker(pool, shard, queue));
+      }
+    }
+    node.startThread("hint-" + shard.getIndex(), new HintListener(shard, scheduler, metrics));
   }
 }

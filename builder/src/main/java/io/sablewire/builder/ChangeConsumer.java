@@ -4,6 +4,7 @@ import io.sablewire.changelog.ChangeLogProducer;
 import io.sablewire.changelog.EventCodec;
 import io.sablewire.core.model.Change;
 import io.sablewire.core.model.InvalidInputException;
+import io.sablewire.core.model.Partitions;
 import io.sablewire.runtime.KafkaTopics;
 import io.sablewire.runtime.Node;
 import io.sablewire.runtime.Timeouts;
@@ -16,7 +17,6 @@ import java.util.Map;
 import java.util.Properties;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
@@ -39,43 +39,37 @@ final class ChangeConsumer implements Node.Task, ConsumerRebalanceListener {
   private static final Logger LOG = LoggerFactory.getLogger(ChangeConsumer.class);
   private static final Duration POLL_TIMEOUT = Timeouts.scaleMillis(100);
   private static final Duration COMMIT_INTERVAL = Timeouts.scaleMillis(250);
-  private static final Duration STATUS_CHECK_INTERVAL = Timeouts.scaleMillis(50);
   private static final Duration LEAVE_TIMEOUT = Duration.ofSeconds(1);
 
   private final KafkaConsumer<byte[], byte[]> consumer;
   private final ChangeLogProducer producer;
   private final BuildScheduler scheduler;
-  private final StallDetector stalls;
+  private final GroupMember member;
   private final BuilderMetrics metrics;
   private final long maxQueueBytes;
   private final RecordRelay relay = new RecordRelay();
-  private final SlowStart slowStart = new SlowStart();
   private final PollPacer pacer = new PollPacer(System.nanoTime());
   // The offset after the last consumed record, by partition.
   private final Map<Integer, Long> consumedOffsets = new HashMap<>();
   private final Map<Integer, Long> committedOffsets = new HashMap<>();
   private volatile Map<Integer, Long> lagByPartition = Map.of();
-  private volatile MemberStatus announcedStatus;
-  private boolean hasJoined;
-  private volatile boolean isReady;
 
   ChangeConsumer(
       Properties properties,
       ChangeLogProducer producer,
       BuildScheduler scheduler,
-      StallDetector stalls,
+      GroupMember member,
       BuilderMetrics metrics,
       long maxQueueBytes) {
     properties.put(ConsumerConfig.GROUP_ID_CONFIG, ChangeLogProducer.CONSUMER_GROUP);
     properties.put(
         ConsumerConfig.PARTITION_ASSIGNMENT_STRATEGY_CONFIG, PartitionAssignor.class.getName());
-    properties.put(PartitionAssignor.STATUS_CONFIG, (Supplier<MemberStatus>) this::announceStatus);
+    properties.put(PartitionAssignor.MEMBER_CONFIG, member);
     this.consumer = new KafkaConsumer<>(properties);
     this.producer = producer;
     this.scheduler = scheduler;
-    this.stalls = stalls;
+    this.member = member;
     this.metrics = metrics;
-    announcedStatus = getStatus();
     this.maxQueueBytes = maxQueueBytes;
     metrics.registerGauge(
         "sablewire_builder_partition_lag_events",
@@ -84,16 +78,10 @@ final class ChangeConsumer implements Node.Task, ConsumerRebalanceListener {
         "partition");
   }
 
-  /** Returns whether this builder has joined the group and accepts a full share of partitions. */
-  boolean isReady() {
-    return isReady;
-  }
-
   @Override
   public void run() throws InterruptedException {
     consumer.subscribe(List.of(KafkaTopics.CHANGES), this);
     long commitAtNanos = System.nanoTime();
-    long checkAtNanos = commitAtNanos;
     try {
       while (true) {
         try {
@@ -104,13 +92,8 @@ final class ChangeConsumer implements Node.Task, ConsumerRebalanceListener {
           }
           ConsumerRecords<byte[], byte[]> records = consumer.poll(POLL_TIMEOUT);
           queueRecords(records);
-          if (hasJoined) {
-            slowStart.recordPoll(
-                records.count(), scheduler.getOwnedPartitions().size(), System.nanoTime());
-          }
-          if (System.nanoTime() - checkAtNanos >= 0) {
-            checkStatus();
-            checkAtNanos = System.nanoTime() + STATUS_CHECK_INTERVAL.toNanos();
+          if (member.recordPoll(records.count())) {
+            consumer.enforceRebalance("The builder's status or the partition map changed");
           }
           if (System.nanoTime() - commitAtNanos >= 0) {
             commitOffsets();
@@ -132,35 +115,19 @@ final class ChangeConsumer implements Node.Task, ConsumerRebalanceListener {
     }
   }
 
-  /** Repeats its request until the next join, because Kafka ignores one during a rebalance. */
-  private void checkStatus() {
-    stalls.updateAvailability();
-    if (getStatus().needsRebalance(announcedStatus)) {
-      consumer.enforceRebalance("The partition limit or the availability changed");
-    }
-  }
-
-  private MemberStatus getStatus() {
-    return new MemberStatus(slowStart.getPartitionLimit(), stalls.listAvailability());
-  }
-
-  private MemberStatus announceStatus() {
-    announcedStatus = getStatus();
-    return announcedStatus;
-  }
-
   private void queueRecords(Iterable<ConsumerRecord<byte[], byte[]>> records) {
     List<BuildScheduler.Event> events = new ArrayList<>();
     for (ConsumerRecord<byte[], byte[]> record : records) {
       consumedOffsets.put(record.partition(), record.offset() + 1);
       try {
         Change change = EventCodec.decode(record.value());
-        if (ChangeLogProducer.getPartition(change.domain()) == record.partition()) {
+        int partition = Partitions.getIndex(change.domain(), scheduler.getPartitionCount());
+        if (partition == record.partition()) {
           events.add(new BuildScheduler.Event(change, record.partition(), record.offset()));
           metrics.changeLogStage.recordSinceEpochMillis(record.timestamp());
         } else {
           metrics.events.labelValues("forwarded").inc();
-          relay.startCopy(record, () -> producer.publishChange(change));
+          relay.startCopy(record, () -> producer.publishChange(change, partition));
         }
       } catch (InvalidInputException e) {
         LOG.warn(
@@ -215,9 +182,7 @@ final class ChangeConsumer implements Node.Task, ConsumerRebalanceListener {
 
   @Override
   public void onPartitionsAssigned(Collection<TopicPartition> partitions) {
-    scheduler.addPartitions(getIndexes(partitions));
-    hasJoined = true;
-    isReady |= slowStart.isFinished();
+    member.addPartitions(getIndexes(partitions));
     LOG.info("Owning partitions={}", new TreeSet<>(scheduler.getOwnedPartitions()));
   }
 

@@ -12,10 +12,11 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CancellationException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Starts builds from the hints of one shard, ahead of their events in the change log. */
+/** Starts builds from the hints of one shard, ahead of their events, while it has owned domains. */
 record HintListener(Shard shard, BuildScheduler scheduler, BuilderMetrics metrics)
     implements Node.Task {
   private static final Logger LOG = LoggerFactory.getLogger(HintListener.class);
@@ -27,8 +28,11 @@ record HintListener(Shard shard, BuildScheduler scheduler, BuilderMetrics metric
   @Override
   public void run() throws InterruptedException {
     while (true) {
+      scheduler.awaitOwnership(shard.getIndex());
       try {
         HintChannel.receiveHints(shard, this::queueHints);
+      } catch (CancellationException e) {
+        LOG.debug("Closed the hint connection: {}", e.getMessage());
       } catch (SQLException | InvalidInputException e) {
         LOG.debug("Cannot receive hints from shard={}; reconnecting", shard.getIndex(), e);
         Thread.sleep(RECONNECT_DELAY);
@@ -37,7 +41,10 @@ record HintListener(Shard shard, BuildScheduler scheduler, BuilderMetrics metric
   }
 
   private void queueHints(List<Hint> hints) {
-    if (scheduler.getDomainCount() > MAX_QUEUED_DOMAINS) {
+    if (!scheduler.ownsPartitionOf(shard.getIndex())) {
+      throw new CancellationException("No owned partition is on shard=" + shard.getIndex());
+    }
+    if (hints.isEmpty() || scheduler.getDomainCount() > MAX_QUEUED_DOMAINS) {
       return;
     }
     List<Change> changes = new ArrayList<>();
@@ -49,6 +56,6 @@ record HintListener(Shard shard, BuildScheduler scheduler, BuilderMetrics metric
       }
     }
     metrics.hints.inc(changes.size());
-    scheduler.addHints(changes);
+    scheduler.addHints(shard.getIndex(), changes);
   }
 }

@@ -2,6 +2,7 @@ package io.sablewire.builder;
 
 import com.google.common.collect.Comparators;
 import io.sablewire.core.model.Partitions;
+import io.sablewire.runtime.KafkaTopics;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -9,32 +10,34 @@ import java.util.stream.IntStream;
 /**
  * What a builder tells the group's leader when it joins.
  *
- * @param partitionLimit see {@link SlowStart}
+ * @param shareLimit see {@link SlowStart}
  * @param availability by logical partition
+ * @param partitionCount the change log's partition count by which it routes its present work
  */
 @SuppressWarnings("EnumOrdinal") // The order of the constants is the wire format.
-record MemberStatus(int partitionLimit, List<Availability> availability) {
+record MemberStatus(int shareLimit, List<Availability> availability, int partitionCount) {
   ByteBuffer encode() {
-    ByteBuffer buffer = ByteBuffer.allocate(Integer.BYTES + Partitions.COUNT);
-    buffer.putInt(partitionLimit);
+    ByteBuffer buffer = ByteBuffer.allocate(2 * Integer.BYTES + Partitions.COUNT);
+    buffer.putInt(shareLimit);
     availability.forEach(value -> buffer.put((byte) value.ordinal()));
-    return buffer.flip();
+    return buffer.putInt(partitionCount).flip();
   }
 
-  /** Missing bytes mean {@link Availability#AVAILABLE}. */
+  /** During a rolling upgrade, a builder of release 0.1.0 sends only its limit. */
   static MemberStatus decode(ByteBuffer encoded) {
     ByteBuffer buffer = encoded.duplicate();
     return new MemberStatus(
         buffer.getInt(),
         IntStream.range(0, Partitions.COUNT)
             .mapToObj(_ -> Availability.values()[buffer.hasRemaining() ? buffer.get() : 0])
-            .toList());
+            .toList(),
+        buffer.hasRemaining() ? buffer.getInt() : KafkaTopics.CHANGE_PARTITION_COUNT);
   }
 
-  /** Returns the worst availability among the logical partitions of a change-log partition. */
-  Availability getAvailability(int partition, int partitionCount) {
+  /** Returns the worst availability among the logical partitions of one of {@code count}. */
+  Availability getAvailability(int partition, int count) {
     Availability worst = Availability.AVAILABLE;
-    for (int logical = partition; logical < Partitions.COUNT; logical += partitionCount) {
+    for (int logical = partition; logical < Partitions.COUNT; logical += count) {
       worst = Comparators.max(worst, availability.get(logical));
     }
     return worst;
@@ -42,7 +45,7 @@ record MemberStatus(int partitionLimit, List<Availability> availability) {
 
   /** Returns whether the assignment may change if this status replaces {@code announced}. */
   boolean needsRebalance(MemberStatus announced) {
-    return partitionLimit != announced.partitionLimit
+    return shareLimit != announced.shareLimit
         || IntStream.range(0, Partitions.COUNT)
             .anyMatch(
                 index ->

@@ -92,12 +92,11 @@ final class OpenWorkPoller implements Node.Task {
   }
 
   private void pollStore() throws ExecutionException, InterruptedException {
-    Set<Integer> owned = scheduler.getOwnedPartitions();
-    if (!partitionsAtBarrier.containsAll(owned)) {
+    List<Integer> partitions = scheduler.listOwnedLogicalPartitions();
+    if (!partitionsAtBarrier.containsAll(partitions)) {
       position = log.appendBarrier().get();
     }
-    partitionsAtBarrier = owned;
-    List<Integer> partitions = scheduler.listOwnedLogicalPartitions();
+    partitionsAtBarrier = Set.copyOf(partitions);
     Totals counted = new Totals(0, 0, 1, 0);
     for (DnsName after = null; !partitions.isEmpty(); ) {
       List<DomainState> states =

@@ -21,6 +21,9 @@ final class ShardQueue {
   private final ReentrantLock lock = new ReentrantLock();
   private final IdleWorkers targetedWorkers = new IdleWorkers(false);
   private final IdleWorkers bulkWorkers = new IdleWorkers(true);
+  // Copies that are read without the lock.
+  private volatile int domainCount;
+  private volatile long sizeBytes;
 
   /** The waiting workers of one pool. Only the leader waits with a timeout, as in a DelayQueue. */
   private final class IdleWorkers {
@@ -105,8 +108,18 @@ final class ShardQueue {
     }
   }
 
+  int getDomainCount() {
+    return domainCount;
+  }
+
+  long getSizeBytes() {
+    return sizeBytes;
+  }
+
   private void signalAndUnlock() {
     try {
+      domainCount = queue.getDomainCount();
+      sizeBytes = queue.getSizeBytes();
       targetedWorkers.signalIfNeeded();
       bulkWorkers.signalIfNeeded();
     } finally {

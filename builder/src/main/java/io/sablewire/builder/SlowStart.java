@@ -1,14 +1,16 @@
 package io.sablewire.builder;
 
-import io.sablewire.runtime.KafkaTopics;
 import java.time.Duration;
 
 /**
  * Limits the partitions of a builder that has just started, and doubles the limit in steps. Until
- * its code is compiled, a builder falls seconds behind a full share of the load. Only the
- * consumer's thread records polls. See journal/recovery.md.
+ * its code is compiled, a builder falls seconds behind a full share of the load. Not thread-safe.
+ * See journal/recovery.md.
  */
 final class SlowStart {
+  /** Limits and shares are in units of the change log's partitions divided by this. */
+  static final int SHARE_COUNT = 16;
+
   private static final long STEP_NANOS = Duration.ofSeconds(2).toNanos();
 
   /** Fewer than {@link #BUSY_EVENT_COUNT} events in this time need no compiled code. */
@@ -16,32 +18,32 @@ final class SlowStart {
 
   private static final int BUSY_EVENT_COUNT = 10;
 
-  private volatile int partitionLimit = 1;
+  private int shareLimit = 1;
   private long stepStartNanos;
   private long eventCount;
-  private int stepOwnedCount = -1;
+  private int stepOwnedShare = -1;
 
-  int getPartitionLimit() {
-    return partitionLimit;
+  int getShareLimit() {
+    return shareLimit;
   }
 
   boolean isFinished() {
-    return partitionLimit >= KafkaTopics.CHANGE_PARTITION_COUNT;
+    return shareLimit >= SHARE_COUNT;
   }
 
   /** Records a poll of a group member. */
-  void recordPoll(int recordCount, int ownedCount, long nowNanos) {
+  void recordPoll(int recordCount, int ownedShare, long nowNanos) {
     if (isFinished()) {
       return;
     }
-    if (ownedCount > partitionLimit) {
+    if (ownedShare > shareLimit) {
       // No other builder could take these partitions.
-      partitionLimit = KafkaTopics.CHANGE_PARTITION_COUNT;
+      shareLimit = SHARE_COUNT;
       return;
     }
     // Partitions arrive some time after the limit has risen, and restart the step.
-    if (ownedCount > stepOwnedCount) {
-      stepOwnedCount = ownedCount;
+    if (ownedShare > stepOwnedShare) {
+      stepOwnedShare = ownedShare;
       stepStartNanos = nowNanos;
     }
     eventCount += recordCount;
@@ -50,6 +52,6 @@ final class SlowStart {
       return;
     }
     stepStartNanos = nowNanos;
-    partitionLimit = isIdle ? KafkaTopics.CHANGE_PARTITION_COUNT : 2 * partitionLimit;
+    shareLimit = isIdle ? SHARE_COUNT : 2 * shareLimit;
   }
 }

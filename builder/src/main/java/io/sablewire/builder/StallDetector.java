@@ -6,6 +6,7 @@ import io.sablewire.runtime.Node;
 import io.sablewire.zonedb.Shard;
 import io.sablewire.zonedb.ZoneDatabase;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -21,7 +22,8 @@ final class StallDetector {
   private static final Logger LOG = LoggerFactory.getLogger(StallDetector.class);
 
   private final ZoneDatabase database;
-  private final List<Stage> buildStages;
+  private final List<Stage> shardStages = new CopyOnWriteArrayList<>();
+  private final Stage storeStage;
   private final Stage appendStage;
   private final AtomicInteger pendingAppendCount = new AtomicInteger();
 
@@ -61,14 +63,16 @@ final class StallDetector {
   /** Each probe uses the connections of its stage, and blocks or throws while the stage would. */
   StallDetector(
       ZoneDatabase database,
-      Consumer<Shard> buildProbe,
+      Consumer<Shard> shardProbe,
+      Node.Task storeProbe,
       Node.Task appendProbe,
       BuilderMetrics metrics) {
     this.database = database;
-    buildStages =
-        database.getShards().stream()
-            .map(shard -> new Stage("shard-" + shard.getIndex(), () -> buildProbe.accept(shard)))
-            .toList();
+    database.addShardListener(
+        shard ->
+            shardStages.add(
+                new Stage("shard-" + shard.getIndex(), () -> shardProbe.accept(shard))));
+    storeStage = new Stage("store", storeProbe);
     appendStage = new Stage("edge-log", appendProbe);
     metrics.registerGauge(
         "sablewire_builder_stalled_partitions",
@@ -79,7 +83,8 @@ final class StallDetector {
   }
 
   void recordBuild(Shard shard) {
-    buildStages.get(shard.getIndex()).tracker.recordSuccess(System.nanoTime());
+    shardStages.get(shard.getIndex()).tracker.recordSuccess(System.nanoTime());
+    storeStage.tracker.recordSuccess(System.nanoTime());
   }
 
   void recordAppendStart() {
@@ -95,16 +100,18 @@ final class StallDetector {
 
   /** Starts the probes that are due, without blocking. One thread calls it periodically. */
   void updateAvailability() {
-    buildStages.forEach(stage -> stage.updateAvailability(true));
+    shardStages.forEach(stage -> stage.updateAvailability(true));
+    storeStage.updateAvailability(true);
     // This probe costs an fsync and reaches every edge node, so an idle builder omits it.
     appendStage.updateAvailability(pendingAppendCount.get() > 0);
   }
 
   /** Returns the availability for each logical partition. */
   List<Availability> listAvailability() {
+    Availability common = Comparators.max(storeStage.availability, appendStage.availability);
     return IntStream.range(0, Partitions.COUNT)
-        .mapToObj(partition -> buildStages.get(database.getShardOfPartition(partition).getIndex()))
-        .map(stage -> Comparators.max(stage.availability, appendStage.availability))
+        .mapToObj(partition -> shardStages.get(database.getShardOfPartition(partition).getIndex()))
+        .map(stage -> Comparators.max(stage.availability, common))
         .toList();
   }
 }

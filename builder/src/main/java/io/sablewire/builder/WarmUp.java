@@ -25,6 +25,7 @@ import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.InterruptException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -56,8 +57,9 @@ record WarmUp(
         return;
       }
       Stopwatch stopwatch = Stopwatch.createStarted();
-      consumer.assign(KafkaOffsetReader.PARTITIONS);
-      KafkaOffsetReader.PARTITIONS.forEach(partition -> consumer.position(partition, MAX_DURATION));
+      List<TopicPartition> partitions = offsets.listPartitions();
+      consumer.assign(partitions);
+      partitions.forEach(partition -> consumer.position(partition, MAX_DURATION));
       int roundCount = 0;
       for (; roundCount < MAX_ROUND_COUNT; roundCount++) {
         ConsumerRecords<byte[], byte[]> records = consumer.poll(IDLE_TIMEOUT);

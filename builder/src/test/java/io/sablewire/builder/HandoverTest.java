@@ -83,7 +83,8 @@ class HandoverTest {
     assertThat(createStatus(AVAILABLE, SUSPECT).needsRebalance(available)).isFalse();
     assertThat(createStatus(AVAILABLE, STALLED).needsRebalance(available)).isTrue();
     assertThat(available.needsRebalance(createStatus(SUSPECT, AVAILABLE))).isTrue();
-    assertThat(available.needsRebalance(new MemberStatus(1, available.availability()))).isTrue();
+    assertThat(available.needsRebalance(SimulatedGroup.createStatus(1, available.availability())))
+        .isTrue();
   }
 
   private void rebalanceGroup(Availability first, Availability second) {
@@ -92,8 +93,8 @@ class HandoverTest {
   }
 
   private static MemberStatus createStatus(Availability evenShard, Availability oddShard) {
-    return new MemberStatus(
-        Partitions.COUNT,
+    return SimulatedGroup.createStatus(
+        SlowStart.SHARE_COUNT,
         IntStream.range(0, Partitions.COUNT)
             .mapToObj(partition -> partition % 2 == 0 ? evenShard : oddShard)
             .toList());

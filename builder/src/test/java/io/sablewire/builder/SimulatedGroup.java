@@ -2,58 +2,122 @@ package io.sablewire.builder;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sablewire.core.model.PartitionMap;
+import io.sablewire.core.model.Partitions;
 import io.sablewire.runtime.KafkaTopics;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Supplier;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.consumer.ConsumerPartitionAssignor.Assignment;
 import org.apache.kafka.clients.consumer.ConsumerPartitionAssignor.GroupSubscription;
 import org.apache.kafka.clients.consumer.ConsumerPartitionAssignor.Subscription;
 import org.apache.kafka.common.Cluster;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.PartitionInfo;
 import org.apache.kafka.common.TopicPartition;
 
 /** A consumer group that uses {@link PartitionAssignor}. */
 final class SimulatedGroup {
-  private final Map<String, List<TopicPartition>> ownedPartitions = new HashMap<>();
+  int partitionCount = KafkaTopics.CHANGE_PARTITION_COUNT;
+  PartitionMap map = PartitionMap.createInitial(1);
+  private final Map<String, Member> members = new TreeMap<>();
 
-  List<Integer> getPartitions(String member) {
-    return ownedPartitions.getOrDefault(member, List.of()).stream()
-        .map(TopicPartition::partition)
-        .toList();
+  private final class Member implements PartitionAssignor.LocalMember {
+    final PartitionAssignor assignor = new PartitionAssignor();
+    MemberStatus status = createStatus(SlowStart.SHARE_COUNT);
+    List<TopicPartition> partitions = List.of();
+    int knownCount = KafkaTopics.CHANGE_PARTITION_COUNT;
+
+    Member() {
+      assignor.configure(Map.of(PartitionAssignor.MEMBER_CONFIG, this));
+    }
+
+    @Override
+    public MemberStatus announceStatus() {
+      return new MemberStatus(status.shareLimit(), status.availability(), knownCount);
+    }
+
+    @Override
+    public PartitionMap getPartitionMap() {
+      return map;
+    }
+
+    @Override
+    public void setPartitionCount(int count) {
+      assertThat(count == knownCount || partitions.isEmpty()).isTrue();
+      knownCount = count;
+    }
+
+    /** Returns whether a partition was revoked. */
+    boolean applyAssignment(Assignment assignment) {
+      int previousCount = partitions.size();
+      partitions = partitions.stream().filter(assignment.partitions()::contains).toList();
+      boolean hasRevoked = partitions.size() < previousCount;
+      assignor.onAssignment(assignment, null);
+      partitions = assignment.partitions();
+      return hasRevoked;
+    }
   }
 
-  /** Runs the two rounds of a cooperative rebalance, and checks the protocol's rules. */
+  static MemberStatus createStatus(int shareLimit) {
+    return createStatus(shareLimit, Collections.nCopies(Partitions.COUNT, Availability.AVAILABLE));
+  }
+
+  static MemberStatus createStatus(int shareLimit, List<Availability> availability) {
+    return new MemberStatus(shareLimit, availability, KafkaTopics.CHANGE_PARTITION_COUNT);
+  }
+
+  List<Integer> getPartitions(String name) {
+    return members.get(name).partitions.stream().map(TopicPartition::partition).sorted().toList();
+  }
+
+  /** Runs a cooperative rebalance, which must need at most two rounds, and checks its rules. */
   void rebalance(Map<String, MemberStatus> statuses) {
-    ownedPartitions.keySet().retainAll(statuses.keySet());
-    for (int round = 0; round < 2; round++) {
-      Map<String, Subscription> subscriptions = new HashMap<>();
-      PartitionAssignor assignor = new PartitionAssignor();
-      statuses.forEach(
-          (member, status) -> {
-            assignor.configure(
-                Map.of(PartitionAssignor.STATUS_CONFIG, (Supplier<MemberStatus>) () -> status));
-            subscriptions.put(
-                member,
-                new Subscription(
-                    List.of(),
-                    assignor.subscriptionUserData(Set.of()),
-                    ownedPartitions.getOrDefault(member, List.of())));
-          });
-      assignor
-          .assign(Cluster.empty(), new GroupSubscription(subscriptions))
-          .groupAssignment()
-          .forEach((member, assignment) -> ownedPartitions.put(member, assignment.partitions()));
-      subscriptions.forEach(
-          (previousOwner, subscription) ->
-              ownedPartitions.forEach(
-                  (member, partitions) ->
-                      assertThat(partitions)
-                          .filteredOn(subscription.ownedPartitions()::contains)
-                          .allMatch(_ -> member.equals(previousOwner))));
+    members.keySet().retainAll(statuses.keySet());
+    statuses.forEach(
+        (name, status) -> members.computeIfAbsent(name, _ -> new Member()).status = status);
+    if (runRound()) {
+      assertThat(runRound()).as("needs a third round").isFalse();
     }
-    assertThat(ownedPartitions.values().stream().flatMap(List::stream))
-        .hasSize(KafkaTopics.CHANGE_PARTITION_COUNT)
+    assertThat(members.values().stream().flatMap(member -> member.partitions.stream()))
+        .hasSize(partitionCount)
         .doesNotHaveDuplicates();
+  }
+
+  private boolean runRound() {
+    Map<String, Subscription> subscriptions = new TreeMap<>();
+    Map<TopicPartition, String> owners = new HashMap<>();
+    members.forEach(
+        (name, member) -> {
+          member.partitions.forEach(partition -> owners.put(partition, name));
+          subscriptions.put(
+              name,
+              new Subscription(
+                  List.of(), member.assignor.subscriptionUserData(Set.of()), member.partitions));
+        });
+    List<PartitionInfo> partitions =
+        IntStream.range(0, partitionCount)
+            .mapToObj(
+                index -> new PartitionInfo(KafkaTopics.CHANGES, index, null, new Node[0], null))
+            .toList();
+    Map<String, Assignment> assignments =
+        new Member()
+            .assignor
+            .assign(
+                new Cluster("", List.of(), partitions, Set.of(), Set.of()),
+                new GroupSubscription(subscriptions))
+            .groupAssignment();
+    boolean hasRevoked = false;
+    for (Map.Entry<String, Assignment> entry : assignments.entrySet()) {
+      String name = entry.getKey();
+      assertThat(entry.getValue().partitions())
+          .allMatch(partition -> owners.getOrDefault(partition, name).equals(name));
+      hasRevoked |= members.get(name).applyAssignment(entry.getValue());
+    }
+    return hasRevoked;
   }
 }

@@ -1,10 +1,8 @@
 package io.sablewire.builder;
 
-import static java.util.Collections.nCopies;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Maps;
-import io.sablewire.core.model.Partitions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,7 +18,7 @@ class SlowStartTest {
     SlowStart slowStart = new SlowStart();
     List<Integer> ownedCounts = new ArrayList<>();
     for (int second = 0; !slowStart.isFinished(); second++) {
-      rebalanceGroup(Map.of("warm", 16, "cold", slowStart.getPartitionLimit()));
+      rebalanceGroup(Map.of("warm", 16, "cold", slowStart.getShareLimit()));
       ownedCounts.add(countPartitions("cold"));
       slowStart.recordPoll(500, countPartitions("cold"), Duration.ofSeconds(second).toNanos());
     }
@@ -41,7 +39,7 @@ class SlowStartTest {
   void finishesAfterOneStepWithoutLoad() {
     SlowStart slowStart = new SlowStart();
     slowStart.recordPoll(0, 1, 0);
-    assertThat(slowStart.getPartitionLimit()).isEqualTo(1);
+    assertThat(slowStart.getShareLimit()).isEqualTo(1);
     slowStart.recordPoll(1, 1, Duration.ofSeconds(1).toNanos());
     assertThat(slowStart.isFinished()).isTrue();
   }
@@ -51,9 +49,6 @@ class SlowStartTest {
   }
 
   private void rebalanceGroup(Map<String, Integer> limits) {
-    group.rebalance(
-        Maps.transformValues(
-            limits,
-            limit -> new MemberStatus(limit, nCopies(Partitions.COUNT, Availability.AVAILABLE))));
+    group.rebalance(Maps.transformValues(limits, SimulatedGroup::createStatus));
   }
 }

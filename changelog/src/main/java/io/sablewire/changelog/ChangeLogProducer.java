@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Ascii;
 import io.sablewire.core.model.Change;
-import io.sablewire.core.model.DnsName;
 import io.sablewire.core.model.Partitions;
 import io.sablewire.runtime.Backoff;
 import io.sablewire.runtime.KafkaOptions;
@@ -31,6 +30,7 @@ public final class ChangeLogProducer implements ChangePublisher, AutoCloseable {
   private static final int MAX_DEAD_LETTER_BYTES = KafkaTopics.MAX_RECORD_BYTES / 4;
 
   private final Producer<byte[], byte[]> producer;
+  private volatile int partitionCount = KafkaTopics.CHANGE_PARTITION_COUNT;
 
   private ChangeLogProducer(Producer<byte[], byte[]> producer) {
     this.producer = producer;
@@ -65,17 +65,27 @@ public final class ChangeLogProducer implements ChangePublisher, AutoCloseable {
     }
   }
 
-  /** Returns the partition of the change log that carries the events of {@code domain}. */
-  public static int getPartition(DnsName domain) {
-    return Partitions.getIndex(domain, KafkaTopics.CHANGE_PARTITION_COUNT);
+  /** Reads the producer's cached metadata. A stale count is harmless: builders forward events. */
+  private int refreshPartitionCount() {
+    try {
+      partitionCount = producer.partitionsFor(KafkaTopics.CHANGES).size();
+    } catch (KafkaException e) {
+      // The sends that follow report the error.
+    }
+    return partitionCount;
   }
 
-  /** Appends one event to its domain's partition. */
+  /** Appends one event to its domain's partition, by the last known partition count. */
   public CompletableFuture<Void> publishChange(Change change) {
+    return publishChanges(List.of(change)).getFirst();
+  }
+
+  /** Appends one event to {@code partition}. */
+  public CompletableFuture<Void> publishChange(Change change, int partition) {
     return sendRecord(
         new ProducerRecord<>(
             KafkaTopics.CHANGES,
-            getPartition(change.domain()),
+            partition,
             change.domain().toString().getBytes(UTF_8),
             EventCodec.encode(change)));
   }
@@ -83,11 +93,15 @@ public final class ChangeLogProducer implements ChangePublisher, AutoCloseable {
   @Override
   public List<CompletableFuture<Void>> publishChanges(List<Change> changes) {
     List<CompletableFuture<Void>> acknowledgements = new ArrayList<>(changes.size());
+    int count = refreshPartitionCount();
     for (Change change : changes) {
       // After one send has blocked and failed, each later one would block as long.
       boolean hasFailed =
           !acknowledgements.isEmpty() && acknowledgements.getLast().isCompletedExceptionally();
-      acknowledgements.add(hasFailed ? acknowledgements.getLast() : publishChange(change));
+      acknowledgements.add(
+          hasFailed
+              ? acknowledgements.getLast()
+              : publishChange(change, Partitions.getIndex(change.domain(), count)));
     }
     return acknowledgements;
   }

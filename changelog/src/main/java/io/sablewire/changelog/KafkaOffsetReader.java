@@ -1,9 +1,7 @@
 package io.sablewire.changelog;
 
-import static com.google.common.collect.ImmutableList.toImmutableList;
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Maps;
 import io.sablewire.runtime.KafkaOptions;
 import io.sablewire.runtime.KafkaTopics;
@@ -13,7 +11,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Properties;
 import java.util.concurrent.ExecutionException;
-import java.util.stream.IntStream;
 import org.apache.kafka.clients.CommonClientConfigs;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ListOffsetsResult;
@@ -26,11 +23,6 @@ import org.apache.kafka.common.errors.GroupIdNotFoundException;
 
 /** Reads the change log's end offsets and the builders' offsets and partitions from Kafka. */
 public final class KafkaOffsetReader implements LogOffsets.Reader, AutoCloseable {
-  public static final ImmutableList<TopicPartition> PARTITIONS =
-      IntStream.range(0, KafkaTopics.CHANGE_PARTITION_COUNT)
-          .mapToObj(index -> new TopicPartition(KafkaTopics.CHANGES, index))
-          .collect(toImmutableList());
-
   private final Admin admin;
 
   public KafkaOffsetReader(KafkaOptions options) {
@@ -41,11 +33,29 @@ public final class KafkaOffsetReader implements LogOffsets.Reader, AutoCloseable
     admin = Admin.create(properties);
   }
 
+  /** Returns the partitions of the change log, whose count can grow. */
+  public List<TopicPartition> listPartitions() throws InterruptedException {
+    try {
+      return admin
+          .describeTopics(List.of(KafkaTopics.CHANGES))
+          .allTopicNames()
+          .get()
+          .values()
+          .stream()
+          .flatMap(topic -> topic.partitions().stream())
+          .map(info -> new TopicPartition(KafkaTopics.CHANGES, info.partition()))
+          .toList();
+    } catch (ExecutionException e) {
+      throw new KafkaException("Cannot describe the change log: " + e.getCause(), e);
+    }
+  }
+
   @Override
   public LogOffsets readOffsets() throws InterruptedException {
+    List<TopicPartition> partitions = listPartitions();
     try {
       ListOffsetsResult endQuery =
-          admin.listOffsets(Maps.toMap(PARTITIONS, _ -> OffsetSpec.latest()));
+          admin.listOffsets(Maps.toMap(partitions, _ -> OffsetSpec.latest()));
       Map<TopicPartition, OffsetAndMetadata> committed =
           admin
               .listConsumerGroupOffsets(ChangeLogProducer.CONSUMER_GROUP)
@@ -53,8 +63,8 @@ public final class KafkaOffsetReader implements LogOffsets.Reader, AutoCloseable
               .get();
       Map<TopicPartition, ListOffsetsResult.ListOffsetsResultInfo> ends = endQuery.all().get();
       return new LogOffsets(
-          PARTITIONS.stream().map(committed::get).map(at -> at == null ? 0 : at.offset()).toList(),
-          PARTITIONS.stream()
+          partitions.stream().map(committed::get).map(at -> at == null ? 0 : at.offset()).toList(),
+          partitions.stream()
               .map(partition -> requireNonNull(ends.get(partition)).offset())
               .toList());
     } catch (ExecutionException e) {

@@ -97,6 +97,14 @@ public final class KafkaOptions {
       description = "Kafka client properties (TLS, SASL, timeouts) that override the defaults.")
   @Nullable Path configFile;
 
+  @Option(
+      names = "--change-partitions",
+      paramLabel = "16|32|64|128|256",
+      description =
+          "Raises the change log's partition count, which bounds the number of working builders."
+              + " It is never lowered. Default: ${DEFAULT-VALUE}.")
+  int changePartitionCount = KafkaTopics.CHANGE_PARTITION_COUNT;
+
   /** Returns options for callers that have no command line. */
   public static KafkaOptions of(String bootstrapServers, @Nullable Path configFile) {
     KafkaOptions options = new KafkaOptions();

@@ -1,7 +1,9 @@
 package io.sablewire.runtime;
 
+import io.sablewire.core.model.Partitions;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.apache.kafka.common.config.TopicConfig;
 
 /** The Kafka topics. {@link TopicSetup} adds the durability settings that all of them share. */
@@ -10,12 +12,14 @@ public final class KafkaTopics {
   public static final String DEAD_LETTERS = "sablewire.changes.dead-letter";
   public static final String EDGE_LOG = "sablewire.edge-log";
   public static final String REVOCATIONS = "sablewire.revocations";
+
+  /** The default and least count. Nodes read the actual one from Kafka. */
   public static final int CHANGE_PARTITION_COUNT = 16;
+
   public static final int MAX_RECORD_BYTES = 8 << 20;
 
-  private static final List<TopicSpec> TOPICS =
+  private static final List<TopicSpec> FIXED_TOPICS =
       List.of(
-          new TopicSpec(CHANGES, CHANGE_PARTITION_COUNT, _ -> 0, Map.of()),
           new TopicSpec(DEAD_LETTERS, 1, _ -> 0, Map.of()),
           new TopicSpec(
               REVOCATIONS,
@@ -38,6 +42,15 @@ public final class KafkaTopics {
    * @throws UsageException if Kafka refuses a correction
    */
   public static void ensureTopics(KafkaOptions options) throws InterruptedException {
-    TopicSetup.ensureTopics(options, TOPICS);
+    int count = options.changePartitionCount;
+    if (count < CHANGE_PARTITION_COUNT || Partitions.COUNT % count != 0) {
+      throw new UsageException("--change-partitions=%d must be 16, 32, 64, 128 or 256", count);
+    }
+    // One leader batches best. A deployment that needs more partitions needs every broker.
+    TopicSpec changes =
+        new TopicSpec(
+            CHANGES, count, partition -> count == CHANGE_PARTITION_COUNT ? 0 : partition, Map.of());
+    TopicSetup.ensureTopics(
+        options, Stream.concat(Stream.of(changes), FIXED_TOPICS.stream()).toList());
   }
 }

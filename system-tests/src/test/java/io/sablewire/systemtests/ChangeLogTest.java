@@ -5,13 +5,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import io.sablewire.changelog.ChangeLogProducer;
 import io.sablewire.changelog.EventCodec;
 import io.sablewire.changelog.KafkaOffsetReader;
 import io.sablewire.cli.client.ApiClient;
 import io.sablewire.cli.client.RRsetEdit;
 import io.sablewire.core.model.Change;
 import io.sablewire.core.model.DnsName;
+import io.sablewire.core.model.Partitions;
 import io.sablewire.runtime.KafkaOptions;
 import io.sablewire.runtime.KafkaTopics;
 import io.sablewire.systemtests.harness.TestCluster;
@@ -37,7 +37,8 @@ class ChangeLogTest {
   private final ApiClient api = cluster.createApiClient();
   private final String domain = TestCluster.createDomainName();
   private final String zoneId = api.createActiveZone(domain, "product").join().get("id").asText();
-  private final int partition = ChangeLogProducer.getPartition(DnsName.parse(domain));
+  private final int partition =
+      Partitions.getIndex(DnsName.parse(domain), KafkaTopics.CHANGE_PARTITION_COUNT);
 
   @AfterEach
   void closeClient() {

@@ -2,12 +2,12 @@ package io.sablewire.api.outbox;
 
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Sets;
-import io.sablewire.changelog.ChangeLogProducer;
 import io.sablewire.changelog.ChangePublisher;
 import io.sablewire.changelog.EventCodec;
 import io.sablewire.changelog.LogOffsets;
 import io.sablewire.core.build.StoreReader;
 import io.sablewire.core.model.Change;
+import io.sablewire.core.model.Partitions;
 import io.sablewire.core.store.DomainState;
 import io.sablewire.zonedb.Shard;
 import io.sablewire.zonedb.outbox.OutboxSession;
@@ -191,7 +191,7 @@ public final class OutboxReconciler {
         throws InterruptedException {
       List<LoggedEntry> logged = new ArrayList<>(entries.size());
       for (Entry entry : entries) {
-        int partition = ChangeLogProducer.getPartition(entry.domain());
+        int partition = Partitions.getIndex(entry.domain(), getOffsets().end().size());
         logged.add(
             new LoggedEntry(entry, partition, getOffsets().end().get(partition) + increment));
       }

@@ -168,10 +168,11 @@ final class Backfill implements Node.Task {
 
   private void runPass() throws InterruptedException {
     isRunning = true;
-    Set<Integer> partitions = scheduler.getOwnedPartitions();
+    List<Integer> partitions = scheduler.listOwnedLogicalPartitions();
+    long mapVersion = scan.getDatabase().getPartitionMap().getVersion();
     completePartitions.clear();
-    completePartitions.addAll(scheduler.listOwnedLogicalPartitions());
-    LOG.info("Starting a backfill of partitions={}", partitions);
+    completePartitions.addAll(partitions);
+    LOG.info("Starting a backfill of partition_count={}", partitions.size());
     Semaphore permits = new Semaphore(MAX_QUEUED_BUILDS, true);
     // Listing a page takes three round trips, and each shard has its own workers.
     List<Callable<Boolean>> tasks =
@@ -185,8 +186,12 @@ final class Backfill implements Node.Task {
       throw new UncheckedExecutionException(e.getCause());
     }
     permits.acquire(MAX_QUEUED_BUILDS);
-    LOG.info("Finished the backfill of partitions={}", partitions);
-    if (!partitions.containsAll(scheduler.getOwnedPartitions())) {
+    LOG.info("Finished the backfill of partition_count={}", partitions.size());
+    if (mapVersion != scan.getDatabase().getPartitionMap().getVersion()) {
+      // The listings of both shards can miss a partition that moved between them.
+      completePartitions.clear();
+      requestPass();
+    } else if (!partitions.containsAll(scheduler.listOwnedLogicalPartitions())) {
       requestPass();
     }
   }

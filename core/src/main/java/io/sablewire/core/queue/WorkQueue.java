@@ -29,6 +29,7 @@ import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,6 +64,23 @@ public final class WorkQueue {
   // Hinted changes that the store covers and whose events have not arrived, oldest first.
   private final SequencedSet<HintedChange> finishedHints = new LinkedHashSet<>();
   private long sizeBytes;
+
+  /** The unfinished work of one domain, outside any queue. */
+  public static final class DetachedWork {
+    private final DnsName domain;
+    private final int partition;
+    private final Work work;
+
+    private DetachedWork(DnsName domain, int partition, Work work) {
+      this.domain = domain;
+      this.partition = partition;
+      this.work = work;
+    }
+
+    public DnsName getDomain() {
+      return domain;
+    }
+  }
 
   private record HintedChange(DnsName domain, DomainVersion version) {}
 
@@ -375,19 +393,35 @@ public final class WorkQueue {
     return requireNonNull(readyEntries.get(lane));
   }
 
-  /** Drops the work of partitions that another builder takes over from their committed offsets. */
-  public void removePartitions(Set<Integer> partitions) {
-    for (QueueEntry entry : List.copyOf(entries.values())) {
-      if (partitions.contains(entry.partition)) {
-        entry.isRemoved = true;
-        entry
-            .listWork()
-            .forEach(work -> work.listResults().forEach(result -> result.cancel(false)));
-        updateEntry(entry);
-      }
+  /** Drops the work of all other partitions, which their owners repeat from committed offsets. */
+  public void retainPartitions(Set<Integer> partitions) {
+    for (DetachedWork detached : removeEntries(entry -> !partitions.contains(entry.partition))) {
+      detached.work.listResults().forEach(result -> result.cancel(false));
+    }
+    finishedHints.clear();
+  }
+
+  /** Removes the unfinished work of some domains, for {@link #attachWork} of another queue. */
+  public List<DetachedWork> detachWork(Predicate<DnsName> isMoved) {
+    return removeEntries(entry -> isMoved.test(entry.domain));
+  }
+
+  /** Queues work again. The guard resolves a race with a batch that its former queue appended. */
+  public void attachWork(DetachedWork detached) {
+    addWork(getEntry(detached.domain, detached.partition), detached.work);
+  }
+
+  private List<DetachedWork> removeEntries(Predicate<QueueEntry> filter) {
+    List<DetachedWork> removed = new ArrayList<>();
+    for (QueueEntry entry : entries.values().stream().filter(filter).toList()) {
+      Work merged = new Work(nanoClock.getAsLong());
+      entry.listWork().forEach(merged::merge);
+      removed.add(new DetachedWork(entry.domain, entry.partition, merged));
+      entry.isRemoved = true;
+      updateEntry(entry);
     }
     delayedEntries.removeIf(entry -> entry.isRemoved);
-    finishedHints.clear();
+    return removed;
   }
 
   /** Returns the offset of the oldest unfinished event of each partition that has one. */

@@ -92,7 +92,7 @@ class WorkQueueTest {
   void reportsARejectionAfterThePartitionWasRemoved() {
     addEdit(1);
     EdgeBatch batch = completeBuild(startBuild(Lane.EDITS), 1);
-    queue.removePartitions(Set.of(PARTITION));
+    queue.retainPartitions(Set.of());
     assertThat(queue.confirmBatch(batch, createState(2, 999, null))).isFalse();
   }
 
@@ -143,7 +143,7 @@ class WorkQueueTest {
     CompletableFuture<DomainState> repair =
         queue.addRepair(DOMAIN, PARTITION, Map.of(ZONE_ID, BuildScope.of(ScopeKind.FULL)));
     BuildTask task = startBuild(Lane.BULK);
-    queue.removePartitions(Set.of(PARTITION));
+    queue.retainPartitions(Set.of());
     assertThat(repair).isCancelled();
     assertThat(queue.completeBuild(task, new BuildOutcome.Built(createBatch(1), 0))).isFalse();
     assertThat(queue.getDomainCount()).isZero();

@@ -72,7 +72,7 @@ final class SimulatedBuilder {
 
   /** Starts from the committed offset, with nothing known about the store but a barrier. */
   void takePartition() {
-    queue.removePartitions(Set.of(PARTITION));
+    queue.retainPartitions(Set.of());
     nextOffset = simulation.committedOffset;
     barrierPosition = simulation.store.getPosition();
   }
@@ -99,6 +99,9 @@ final class SimulatedBuilder {
       } else if (choice < 70) {
         consumeEvents();
         startBuilds(simulation.generator.chooseElement(List.of(Lane.values())));
+      } else if (choice == 70 && simulation.isInjected(Fault.FAILOVERS, 50)) {
+        // A partition moves to another shard.
+        queue.detachWork(_ -> true).forEach(queue::attachWork);
       } else if (choice < 90) {
         pollOpenWork();
       } else if (choice < 95) {

@@ -156,7 +156,7 @@ final class Simulation {
     }
   }
 
-  private boolean isInjected(Fault fault, int percent) {
+  boolean isInjected(Fault fault, int percent) {
     return isInjecting && options.faults().contains(fault) && random.nextInt(100) < percent;
   }
 

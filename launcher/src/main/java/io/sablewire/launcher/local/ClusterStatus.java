@@ -20,6 +20,7 @@ import java.util.regex.Pattern;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.TopicPartitionInfo;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,33 +62,40 @@ public record ClusterStatus(
     if (nodes.stream().noneMatch(status -> status.node().role() == Role.LOG && status.running())) {
       return new ClusterStatus(orderedPrimaries, null, null, nodes);
     }
-    TopicPartition partition =
-        new TopicPartition(
-            KafkaTopics.CHANGES,
-            Partitions.getPartition(zoneId) % KafkaTopics.CHANGE_PARTITION_COUNT);
     Properties properties = file.createKafkaOptions().createAdminProperties("status");
     properties.put("default.api.timeout.ms", "5000");
     Admin admin = Admin.create(properties);
     try {
+      List<TopicPartitionInfo> partitions = describePartitions(admin);
+      if (partitions.isEmpty()) {
+        return new ClusterStatus(orderedPrimaries, null, null, nodes);
+      }
+      TopicPartitionInfo info = partitions.get(Partitions.getPartition(zoneId) % partitions.size());
+      Node leader = info.leader();
       return new ClusterStatus(
-          orderedPrimaries, findLogLeader(admin, partition), findBuilder(admin, partition), nodes);
+          orderedPrimaries,
+          leader == null || leader.isEmpty() ? null : Role.LOG + "-" + leader.id(),
+          findBuilder(admin, new TopicPartition(KafkaTopics.CHANGES, info.partition())),
+          nodes);
     } finally {
       admin.close(Duration.ZERO);
     }
   }
 
-  private static @Nullable String findLogLeader(Admin admin, TopicPartition partition)
+  /** Returns no partitions if Kafka does not answer. */
+  private static List<TopicPartitionInfo> describePartitions(Admin admin)
       throws InterruptedException {
     try {
-      Node leader =
-          admin.describeTopics(List.of(partition.topic())).allTopicNames().get().values().stream()
-              .map(topic -> topic.partitions().get(partition.partition()))
-              .toList()
-              .getFirst()
-              .leader();
-      return leader == null || leader.isEmpty() ? null : Role.LOG + "-" + leader.id();
+      return admin
+          .describeTopics(List.of(KafkaTopics.CHANGES))
+          .allTopicNames()
+          .get()
+          .values()
+          .stream()
+          .flatMap(topic -> topic.partitions().stream())
+          .toList();
     } catch (ExecutionException e) {
-      return null;
+      return List.of();
     }
   }
 

@@ -6,15 +6,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Lists;
-import io.sablewire.changelog.ChangeLogProducer;
 import io.sablewire.cli.client.ApiRequest;
 import io.sablewire.cli.client.RRsetEdit;
 import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.DnsName;
+import io.sablewire.core.model.Partitions;
 import io.sablewire.core.model.Setting;
 import io.sablewire.core.store.DomainState;
 import io.sablewire.core.store.Sweep;
 import io.sablewire.launcher.node.Commands;
+import io.sablewire.runtime.KafkaTopics;
 import io.sablewire.systemtests.builder.BuilderFixture.TestZone;
 import io.sablewire.systemtests.harness.TestCluster;
 import io.sablewire.zonedb.SessionProfile;
@@ -361,7 +362,9 @@ class BuilderTest {
 
   private static List<TestZone> createZonesOnOnePartition(int zoneCount) {
     return Stream.generate(TestCluster::createDomainName)
-        .filter(domain -> ChangeLogProducer.getPartition(DnsName.parse(domain)) == 0)
+        .filter(
+            domain ->
+                Partitions.getIndex(DnsName.parse(domain), KafkaTopics.CHANGE_PARTITION_COUNT) == 0)
         .limit(zoneCount)
         .map(domain -> fixture.createZone(domain, "first", "active"))
         .toList();
