@@ -77,7 +77,7 @@ public final class BuildScheduler {
     return current.map().listPartitions(shardIndex).stream().filter(current::isOwned).toList();
   }
 
-  boolean ownsPartitionOf(int shardIndex) {
+  public boolean ownsPartitionOf(int shardIndex) {
     return ownedShardIndexes.contains(shardIndex);
   }
 

@@ -1,7 +1,5 @@
 package io.sablewire.builder.audit;
 
-import static java.util.Objects.requireNonNullElse;
-
 import com.google.common.util.concurrent.RateLimiter;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.sablewire.builder.BuildScheduler;
@@ -90,7 +88,7 @@ public final class Auditor implements Node.Task, AuditListener {
       BuildScheduler scheduler,
       BuilderMetrics metrics,
       AuditOptions options) {
-    SnapshotSource snapshots = new SnapshotSource("audit", 2, READ_TIMEOUT);
+    SnapshotSource snapshots = new SnapshotSource("audit", 3, READ_TIMEOUT);
     DatabaseScan scan = new DatabaseScan(database, snapshots, snapshots::openPreferringStandby);
     Backfill backfill = new Backfill(scan, store, new StoreFill(store, log), scheduler, metrics);
     node.getAdminRouter()
@@ -102,7 +100,9 @@ public final class Auditor implements Node.Task, AuditListener {
               context.response().setStatusCode(202).end();
             });
     node.startThread("backfill", backfill);
-    node.startThread("auditor", new Auditor(scan, store, scheduler, metrics, options));
+    Auditor auditor = new Auditor(scan, store, scheduler, metrics, options);
+    node.startThread("auditor", auditor);
+    node.startThread("orphan-scanner", auditor::scanOrphans);
   }
 
   @Override
@@ -110,12 +110,33 @@ public final class Auditor implements Node.Task, AuditListener {
     while (true) {
       Thread.sleep(interval);
       for (Shard shard : scan.getDatabase().getShards()) {
-        runOrSkip(() -> auditShard(shard));
+        if (scheduler.ownsPartitionOf(shard.getIndex())) {
+          runOrSkip(() -> auditShard(shard));
+        }
       }
-      OrphanScanner orphans = new OrphanScanner(scan, this::readPaced, this, (_, _) -> {});
-      runOrSkip(() -> orphans.scanDomainKeys(Runnable::run));
-      runOrSkip(() -> orphans.scanZoneKeys(Runnable::run));
       passes.inc();
+    }
+  }
+
+  /**
+   * The order of keys is unrelated to partitions, so one builder finds the orphans of all of them:
+   * the owner of the root's partition.
+   */
+  private void scanOrphans() throws InterruptedException {
+    StoreReader reader =
+        query -> {
+          if (!scheduler.isOwned(DnsName.ROOT)) {
+            throw new CancellationException("No longer the builder that scans for orphan keys");
+          }
+          return readPaced(query);
+        };
+    OrphanScanner orphans = new OrphanScanner(scan, reader, this, (_, _) -> {});
+    while (true) {
+      Thread.sleep(interval);
+      if (scheduler.isOwned(DnsName.ROOT)) {
+        runOrSkip(() -> orphans.scanDomainKeys(Runnable::run));
+        runOrSkip(() -> orphans.scanZoneKeys(Runnable::run));
+      }
     }
   }
 
@@ -135,8 +156,15 @@ public final class Auditor implements Node.Task, AuditListener {
     String cursor = afterName;
     while (true) {
       String after = cursor;
+      List<Integer> partitions = scheduler.listOwnedLogicalPartitions(shard.getIndex());
+      if (partitions.isEmpty()) {
+        return;
+      }
       List<DnsName> page =
-          scan.readSnapshot(shard, snapshot -> snapshot.listDomains(after, GROUP_DOMAINS)).stream()
+          scan
+              .readSnapshot(
+                  shard, snapshot -> snapshot.listDomains(after, GROUP_DOMAINS, partitions))
+              .stream()
               .map(PostgresSnapshot.ListedDomain::name)
               .takeWhile(isInRange)
               .toList();
@@ -144,7 +172,7 @@ public final class Auditor implements Node.Task, AuditListener {
         return;
       }
       keyRate.acquire(page.size());
-      runOrSkip(() -> auditDomains(shard, page.stream().filter(scheduler::isOwned).toList()));
+      runOrSkip(() -> auditDomains(shard, page));
       cursor = page.getLast().toString();
     }
   }
@@ -164,9 +192,6 @@ public final class Auditor implements Node.Task, AuditListener {
   }
 
   private void auditDomains(Shard shard, List<DnsName> owned) {
-    if (owned.isEmpty()) {
-      return;
-    }
     List<DnsName> settled =
         store.read(StoreReader.Query.ofDomains(0, owned)).states().stream()
             .filter(state -> !state.hasOpenWork())
@@ -215,10 +240,6 @@ public final class Auditor implements Node.Task, AuditListener {
   @Override
   public void onDifferences(List<Difference> differences) {
     DnsName domain = differences.getFirst().domain();
-    // One builder reports the keys that belong to no domain.
-    if (!scheduler.isOwned(requireNonNullElse(domain, DnsName.ROOT))) {
-      return;
-    }
     driftedKeys.inc(differences.size());
     if (logRate.tryAcquire()) {
       LOG.atError()
@@ -245,6 +266,9 @@ public final class Auditor implements Node.Task, AuditListener {
       Thread.currentThread().interrupt();
       throw new CancellationException("The builder is stopping");
     }
-    var _ = scheduler.addRepair(domain, scopes).whenComplete((_, _) -> repairPermits.release());
+    var _ =
+        scheduler
+            .addRepairOfAnyDomain(domain, scopes)
+            .whenComplete((_, _) -> repairPermits.release());
   }
 }

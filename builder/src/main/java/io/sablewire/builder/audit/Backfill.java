@@ -131,6 +131,7 @@ final class Backfill implements Node.Task {
 
   private List<ListedDomain> sampleDomains() {
     return scan.getDatabase().getShards().stream()
+        .filter(shard -> scheduler.ownsPartitionOf(shard.getIndex()))
         .flatMap(
             shard ->
                 scan
@@ -176,7 +177,8 @@ final class Backfill implements Node.Task {
     Semaphore permits = new Semaphore(MAX_QUEUED_BUILDS, true);
     // Listing a page takes three round trips, and each shard has its own workers.
     List<Callable<Boolean>> tasks =
-        Lists.transform(scan.getDatabase().getShards(), shard -> () -> buildShard(shard, permits));
+        Lists.transform(
+            scan.getDatabase().getShards(), shard -> () -> buildShard(shard, partitions, permits));
     try (ExecutorService executor =
         Executors.newThreadPerTaskExecutor(Thread.ofPlatform().name("backfill-", 0).factory())) {
       for (Future<Boolean> result : executor.invokeAll(tasks)) {
@@ -196,8 +198,13 @@ final class Backfill implements Node.Task {
     }
   }
 
-  private boolean buildShard(Shard shard, Semaphore permits) throws InterruptedException {
-    for (List<ListedDomain> page : scan.listDomains(shard, "", PAGE_DOMAINS)) {
+  private boolean buildShard(Shard shard, List<Integer> partitions, Semaphore permits)
+      throws InterruptedException {
+    List<Integer> listed =
+        scan.getDatabase().getPartitionMap().listPartitions(shard.getIndex()).stream()
+            .filter(partitions::contains)
+            .toList();
+    for (List<ListedDomain> page : scan.listDomains(shard, listed, PAGE_DOMAINS)) {
       buildPage(page, permits);
     }
     return true;

@@ -108,15 +108,16 @@ public final class DatabaseScan {
     }
   }
 
-  /**
-   * Returns the non-empty pages of a shard's domains whose text form is above {@code afterName}.
-   */
+  /** Returns the non-empty pages of a shard's domains in the logical {@code partitions}. */
   public Iterable<List<PostgresSnapshot.ListedDomain>> listDomains(
-      Shard shard, String afterName, int pageSize) {
-    return listPages(
-        shard,
-        (snapshot, last) ->
-            snapshot.listDomains(last == null ? afterName : last.name().toString(), pageSize));
+      Shard shard, List<Integer> partitions, int pageSize) {
+    return partitions.isEmpty()
+        ? List.of()
+        : listPages(
+            shard,
+            (snapshot, last) ->
+                snapshot.listDomains(
+                    last == null ? "" : last.name().toString(), pageSize, partitions));
   }
 
   /** Returns the ids of all zones that are not deleted, in order. */

@@ -1,10 +1,13 @@
 package io.sablewire.core.model;
 
+import com.google.common.collect.ContiguousSet;
+import com.google.common.collect.ImmutableList;
 import com.google.common.hash.Hashing;
 
 /** Maps domains and zone ids to logical partitions. The mapping is part of the stored format. */
 public final class Partitions {
   public static final int COUNT = 256;
+  public static final ImmutableList<Integer> ALL = ContiguousSet.closedOpen(0, COUNT).asList();
 
   private Partitions() {}
 

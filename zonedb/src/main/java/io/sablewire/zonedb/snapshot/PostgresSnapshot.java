@@ -2,6 +2,7 @@ package io.sablewire.zonedb.snapshot;
 
 import static io.sablewire.zonedb.Pipeline.toByteArrays;
 
+import com.google.common.primitives.Ints;
 import io.sablewire.core.build.ReadLimitException;
 import io.sablewire.core.build.ZoneSnapshot;
 import io.sablewire.core.keys.KeyRange;
@@ -233,8 +234,17 @@ public final class PostgresSnapshot implements ZoneSnapshot {
 
   /** Lists domains whose text form is above {@code afterName}, in the order of that form. */
   public List<ListedDomain> listDomains(String afterName, int maxCount) {
+    return listDomains(afterName, maxCount, Partitions.ALL);
+  }
+
+  /** Lists only the domains of the logical {@code partitions}. */
+  public List<ListedDomain> listDomains(String afterName, int maxCount, List<Integer> partitions) {
     return queryRows(
-        SnapshotSql.LIST_DOMAINS, PostgresSnapshot::decodeListedDomain, afterName, (long) maxCount);
+        SnapshotSql.LIST_DOMAINS,
+        PostgresSnapshot::decodeListedDomain,
+        afterName,
+        Ints.toArray(partitions),
+        (long) maxCount);
   }
 
   /** Returns domains from a random part of the table, in time that does not depend on its size. */

@@ -104,6 +104,7 @@ final class SnapshotSql {
       """
       SELECT name, version FROM domains
       WHERE name > ? AND partition = ANY ((SELECT get_owned_partitions())::int[])
+        AND partition = ANY (?::int[])
       ORDER BY name LIMIT ?""";
 
   /** Reads from a random heap page on. */

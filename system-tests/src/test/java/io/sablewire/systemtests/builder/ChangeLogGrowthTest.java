@@ -1,0 +1,50 @@
+package io.sablewire.systemtests.builder;
+
+import static io.sablewire.systemtests.builder.BuilderFixture.awaitCondition;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sablewire.changelog.KafkaOffsetReader;
+import io.sablewire.runtime.KafkaOptions;
+import io.sablewire.runtime.KafkaTopics;
+import io.sablewire.systemtests.harness.EditLoad;
+import io.sablewire.systemtests.harness.TestCluster;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+import picocli.CommandLine;
+
+/** Without hints, so that only the change log starts builds. */
+class ChangeLogGrowthTest {
+  private static final int PARTITION_COUNT = 256;
+
+  @Test
+  void growsUnderLoadAndKeepsEachBuilderOnOneShard() throws Exception {
+    try (TestCluster cluster =
+            TestCluster.start("--small", "--builders=2", "--shards=2", "--set=api:hint-rate=0");
+        EditLoad load = new EditLoad(cluster.readFile())) {
+      KafkaOptions kafka = cluster.readFile().createKafkaOptions();
+      KafkaTopics.ensureTopics(
+          CommandLine.populateCommand(
+              new KafkaOptions(),
+              "--kafka-bootstrap=" + cluster.readFile().kafkaBootstrap(),
+              "--change-partitions=" + PARTITION_COUNT));
+      try (KafkaOffsetReader reader = new KafkaOffsetReader(kafka)) {
+        Map<Integer, String> owners =
+            awaitCondition().until(reader::readOwners, map -> map.size() == PARTITION_COUNT);
+        assertThat(
+                owners.entrySet().stream()
+                    .collect(
+                        Collectors.groupingBy(
+                            owner -> owner.getKey() % 2 + " " + owner.getValue(),
+                            Collectors.counting())))
+            .hasSize(2);
+        awaitCondition()
+            .until(() -> reader.readOffsets().end().stream().skip(16).anyMatch(end -> end > 20));
+        load.assertSavedEditsVisible();
+        awaitCondition()
+            .until(reader::readOffsets, offsets -> offsets.committed().equals(offsets.end()));
+      }
+      cluster.assertVerified();
+    }
+  }
+}
