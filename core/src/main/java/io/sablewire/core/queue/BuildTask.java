@@ -13,20 +13,21 @@ import org.jspecify.annotations.Nullable;
 public final class BuildTask {
   final QueueEntry entry;
   final Work work;
-  final int rejectionCount;
   private final BuildRequest request;
-  private final boolean needsPrimary;
+  private final Attempt.ReadMode readMode;
   private final boolean limitsPipelining;
   private final @Nullable String failureToRecord;
 
   BuildTask(QueueEntry entry, Work work) {
     this.entry = entry;
     this.work = work;
-    this.rejectionCount = entry.rejectionCount;
     // A repair has no event version by which a standby's lag would show.
-    this.needsPrimary = entry.needsPrimary || !work.repairResults.isEmpty();
+    this.readMode =
+        work.repairResults.isEmpty()
+            ? entry.attempt.readMode()
+            : Attempt.ReadMode.STORE_THEN_PRIMARY;
     this.limitsPipelining = entry.limitsPipelining(work);
-    this.failureToRecord = entry.unrecordedFailure;
+    this.failureToRecord = entry.attempt.failureToRecord();
     this.request =
         new BuildRequest(
             entry.domain,
@@ -41,7 +42,8 @@ public final class BuildTask {
 
   private OptionalLong guessStoredVersion() {
     boolean continuesSweep = !work.ranges.isEmpty() && !entry.unconfirmed.isEmpty();
-    if (needsPrimary || (work.eventCount == 0 && !continuesSweep)) {
+    if (readMode == Attempt.ReadMode.STORE_THEN_PRIMARY
+        || (work.eventCount == 0 && !continuesSweep)) {
       return OptionalLong.empty();
     }
     return OptionalLong.of(
@@ -56,7 +58,7 @@ public final class BuildTask {
 
   /** Returns whether the work is a repair, or a snapshot was already found lagging for it. */
   public boolean needsPrimary() {
-    return needsPrimary;
+    return readMode != Attempt.ReadMode.ANY_SERVER;
   }
 
   /** Returns whether the domain's next build is likely to wait until this one is confirmed. */

@@ -1,5 +1,6 @@
 package io.sablewire.core.queue;
 
+import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
@@ -11,7 +12,17 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The queued, running and unconfirmed work of one domain. */
+/**
+ * The queued, running and unconfirmed work of one domain. Its {@link State} changes as follows.
+ *
+ * <pre>
+ * WAITING, READY      -> WAITING, READY   updateReadiness
+ * READY               -> RUNNING          startWork
+ * RUNNING             -> SUPERSEDED       discardUnconfirmed
+ * RUNNING, SUPERSEDED -> WAITING          endBuild
+ * any                 -> REMOVED          markRemoved
+ * </pre>
+ */
 final class QueueEntry {
   private static final int MAX_UNCONFIRMED_BATCHES = 16;
 
@@ -23,24 +34,34 @@ final class QueueEntry {
   final int partition;
   // Invariant: each batch's parent is the one before it.
   final List<Unconfirmed> unconfirmed = new ArrayList<>(2);
-  @Nullable Work queued;
-  @Nullable Work running;
-  // The ready set that contains this entry, if any.
-  @Nullable Lane lane;
+  private State state = State.WAITING;
+  private @Nullable Work queued;
+  // Set exactly in RUNNING and SUPERSEDED.
+  private @Nullable Work running;
+  // Set exactly in READY.
+  private @Nullable Lane lane;
+  private boolean hasSkippedRanges;
+  Attempt attempt = Attempt.FIRST;
+  // Set while a backoff keeps the entry from READY. A confirmation can start one in any state.
+  @Nullable Long retryAtNanos;
+  // The ready set that contains this entry, which follows lane.
+  @Nullable Lane listedLane;
   @Nullable Failure sweepFailure;
-  // Why the last builds failed, until that is recorded in the store.
-  @Nullable String unrecordedFailure;
-  long retryAtNanos;
-  boolean isDelayed;
-  int failureCount;
-  // Increases when the unconfirmed batches are discarded, which makes a build on top of them void.
-  int rejectionCount;
+  // What the queue's totals hold for this entry.
   long accountedBytes;
   long accountedOffset = Long.MAX_VALUE;
-  boolean needsIsolation;
-  boolean needsPrimary;
-  boolean hasSkippedRanges;
-  boolean isRemoved;
+
+  enum State {
+    /** No work is queued, or it waits for a confirmation or a backoff. */
+    WAITING,
+    /** In the ready set of its lane. */
+    READY,
+    RUNNING,
+    /** The running build continues from batches that were discarded, so its outcome is void. */
+    SUPERSEDED,
+    /** No longer in the queue. A running build's outcome is ignored. */
+    REMOVED
+  }
 
   record Unconfirmed(EdgeBatch batch, Work work) {}
 
@@ -65,19 +86,54 @@ final class QueueEntry {
     queued = work;
   }
 
-  /** Returns the lane in which the entry can start now, or null. */
-  @Nullable Lane chooseLane() {
-    if (queued == null
-        || running != null
-        || isDelayed
-        || (!unconfirmed.isEmpty() && !canPipeline(queued))) {
-      return null;
+  State getState() {
+    return state;
+  }
+
+  @Nullable Lane getLane() {
+    return lane;
+  }
+
+  /** Chooses between WAITING and READY, and the lane. It has no effect in other states. */
+  void updateReadiness() {
+    if (state != State.WAITING && state != State.READY) {
+      return;
     }
-    return needsIsolation ? Lane.BULK : queued.getLane();
+    if (queued != null && retryAtNanos == null && (unconfirmed.isEmpty() || canPipeline(queued))) {
+      state = State.READY;
+      lane = attempt.isIsolated() ? Lane.BULK : queued.getLane();
+    } else {
+      state = State.WAITING;
+      lane = null;
+    }
+  }
+
+  void endBuild() {
+    checkState(running != null, "Cannot end a build of domain=%s in state=%s", domain, state);
+    state = State.WAITING;
+    running = null;
+  }
+
+  /** Queues the work of all unconfirmed batches again. */
+  void discardUnconfirmed() {
+    while (!unconfirmed.isEmpty()) {
+      prepend(unconfirmed.removeLast().work());
+    }
+    if (state == State.RUNNING) {
+      state = State.SUPERSEDED;
+    }
+  }
+
+  void markRemoved() {
+    state = State.REMOVED;
+    lane = null;
+    queued = null;
+    running = null;
+    unconfirmed.clear();
   }
 
   private boolean canPipeline(Work work) {
-    if (needsIsolation
+    if (attempt.isIsolated()
         || work.widestKind.includes(ScopeKind.FULL)
         || unconfirmed.size() >= MAX_UNCONFIRMED_BATCHES) {
       return false;
@@ -102,10 +158,13 @@ final class QueueEntry {
 
   /** Moves queued work to running. Edits go ahead of a sweep's ranges, but not twice in a row. */
   Work startWork(int stepKeys) {
+    checkState(state == State.READY, "Cannot build domain=%s in state=%s", domain, state);
     Work work = requireNonNull(queued);
     boolean takesRanges = canAddSweepBatch() && (work.eventCount == 0 || hasSkippedRanges);
     queued = work.splitRanges(takesRanges ? stepKeys : 0);
     hasSkippedRanges = !takesRanges && queued != null && canAddSweepBatch();
+    state = State.RUNNING;
+    lane = null;
     running = work;
     return work;
   }

@@ -45,7 +45,6 @@ public final class WorkQueue {
   private static final int MAX_GROUP_WEIGHT = 2048;
   private static final int MAX_FINISHED_HINTS = 4096;
   private static final int ENTRY_BYTES = 800;
-  private static final int FAILURES_BEFORE_FLAG = 3;
   private static final Duration FIRST_RETRY_DELAY = Duration.ofMillis(50);
   private static final Duration MAX_RETRY_DELAY = Duration.ofSeconds(15);
 
@@ -58,7 +57,8 @@ public final class WorkQueue {
   private final Set<Long> acceptedBatchIds = new HashSet<>();
   private final Map<Lane, SequencedSet<QueueEntry>> readyEntries = new EnumMap<>(Lane.class);
   private final PriorityQueue<QueueEntry> delayedEntries =
-      new PriorityQueue<>((a, b) -> Long.signum(a.retryAtNanos - b.retryAtNanos));
+      new PriorityQueue<>(
+          (a, b) -> Long.signum(requireNonNull(a.retryAtNanos) - requireNonNull(b.retryAtNanos)));
   // The oldest unfinished offset of each entry that has one, by partition.
   private final Map<Integer, SortedMultiset<Long>> oldestOffsets = new HashMap<>();
   // Hinted changes that the store covers and whose events have not arrived, oldest first.
@@ -109,7 +109,7 @@ public final class WorkQueue {
       }
     }
     // The event may be the fix for a failing domain, so it shortens a long backoff.
-    if (entry.isDelayed
+    if (entry.retryAtNanos != null
         && entry.retryAtNanos - nanoClock.getAsLong() > Duration.ofSeconds(1).toNanos()) {
       delayEntry(entry, Duration.ofMillis(500));
     }
@@ -188,10 +188,9 @@ public final class WorkQueue {
 
   /** Returns whether {@link #startBuilds} would return a task. */
   public boolean isReady(Lane lane) {
-    while (!delayedEntries.isEmpty()
-        && delayedEntries.peek().retryAtNanos - nanoClock.getAsLong() <= 0) {
+    while (computeRetryDelayNanos() == 0) {
       QueueEntry entry = delayedEntries.remove();
-      entry.isDelayed = false;
+      entry.retryAtNanos = null;
       updateEntry(entry);
     }
     return !getReadyEntries(lane).isEmpty();
@@ -204,7 +203,9 @@ public final class WorkQueue {
   /** Returns the time until the next delayed entry is due, or {@link Long#MAX_VALUE}. */
   long computeRetryDelayNanos() {
     QueueEntry entry = delayedEntries.peek();
-    return entry == null ? Long.MAX_VALUE : Math.max(0, entry.retryAtNanos - nanoClock.getAsLong());
+    return entry == null
+        ? Long.MAX_VALUE
+        : Math.max(0, requireNonNull(entry.retryAtNanos) - nanoClock.getAsLong());
   }
 
   /** Starts a bounded group of builds from {@code lanes}, in order. An isolated build is alone. */
@@ -214,12 +215,12 @@ public final class WorkQueue {
     for (Lane lane : lanes) {
       while (weight < MAX_GROUP_WEIGHT && tasks.size() < MAX_GROUP_DOMAINS && isReady(lane)) {
         QueueEntry entry = getReadyEntries(lane).getFirst();
-        if (entry.needsIsolation && !tasks.isEmpty()) {
+        if (entry.attempt.isIsolated() && !tasks.isEmpty()) {
           break;
         }
         Work work = entry.startWork(stepKeys);
         tasks.add(new BuildTask(entry, work));
-        weight += entry.needsIsolation ? MAX_GROUP_WEIGHT : work.getWeight();
+        weight += entry.attempt.isIsolated() ? MAX_GROUP_WEIGHT : work.getWeight();
         updateEntry(entry);
       }
     }
@@ -231,14 +232,11 @@ public final class WorkQueue {
    */
   public boolean completeBuild(BuildTask task, BuildOutcome outcome) {
     QueueEntry entry = task.entry;
-    if (entry.isRemoved) {
-      return false;
-    }
-    if (task.rejectionCount != entry.rejectionCount) {
+    if (entry.getState() != QueueEntry.State.RUNNING) {
       retryBuild(task, Duration.ZERO);
       return false;
     }
-    entry.running = null;
+    entry.endBuild();
     switch (outcome) {
       case BuildOutcome.Built built ->
           entry.unconfirmed.add(new QueueEntry.Unconfirmed(built.batch(), task.work));
@@ -252,18 +250,9 @@ public final class WorkQueue {
       case BuildOutcome.Lagging _, BuildOutcome.NeedsIsolation _, BuildOutcome.Failed _ ->
           entry.prepend(task.work);
     }
-    entry.needsPrimary =
-        outcome instanceof BuildOutcome.Lagging
-            || (entry.needsPrimary && outcome instanceof BuildOutcome.NeedsIsolation);
-    if (outcome instanceof BuildOutcome.Failed failed) {
-      entry.needsIsolation = true;
-      if (++entry.failureCount >= FAILURES_BEFORE_FLAG) {
-        entry.unrecordedFailure = String.valueOf(failed.cause().getMessage());
-      }
+    entry.attempt = entry.attempt.applyOutcome(outcome);
+    if (outcome instanceof BuildOutcome.Failed) {
       delayEntry(entry, FIRST_RETRY_DELAY);
-    } else if (!(outcome instanceof BuildOutcome.Lagging)) {
-      entry.needsIsolation = outcome instanceof BuildOutcome.NeedsIsolation;
-      entry.unrecordedFailure = null;
     }
     updateEntry(entry);
     return outcome instanceof BuildOutcome.Built;
@@ -274,10 +263,10 @@ public final class WorkQueue {
    */
   public void retryBuild(BuildTask task, Duration retryDelay) {
     QueueEntry entry = task.entry;
-    if (entry.isRemoved) {
+    if (entry.getState() == QueueEntry.State.REMOVED) {
       return;
     }
-    entry.running = null;
+    entry.endBuild();
     entry.prepend(task.work);
     if (retryDelay.isPositive()) {
       delayEntry(entry, retryDelay);
@@ -308,10 +297,7 @@ public final class WorkQueue {
       }
     }
     if (acceptedCount <= index) {
-      entry.rejectionCount++;
-      while (!entry.unconfirmed.isEmpty()) {
-        entry.prepend(entry.unconfirmed.removeLast().work());
-      }
+      entry.discardUnconfirmed();
     }
     updateEntry(entry);
     return acceptedCount > index;
@@ -337,10 +323,12 @@ public final class WorkQueue {
       entry.append(followUp);
     }
     if (isBlocked) {
-      Duration backoff = FIRST_RETRY_DELAY.multipliedBy(1L << Math.min(++entry.failureCount, 10));
+      int failureCount = entry.attempt.failureCount() + 1;
+      entry.attempt = entry.attempt.withFailureCount(failureCount);
+      Duration backoff = FIRST_RETRY_DELAY.multipliedBy(1L << Math.min(failureCount, 10));
       delayEntry(entry, Collections.min(List.of(backoff, MAX_RETRY_DELAY)));
     } else {
-      entry.failureCount = 0;
+      entry.attempt = entry.attempt.withFailureCount(0);
     }
     if (state.sweeps().isEmpty()) {
       entry.sweepFailure = null;
@@ -348,26 +336,26 @@ public final class WorkQueue {
   }
 
   private void delayEntry(QueueEntry entry, Duration retryDelay) {
-    if (entry.isDelayed) {
+    if (entry.retryAtNanos != null) {
       delayedEntries.remove(entry);
     }
     entry.retryAtNanos = nanoClock.getAsLong() + retryDelay.toNanos();
-    entry.isDelayed = true;
     delayedEntries.add(entry);
   }
 
   /** Restores the invariants of the ready sets, the entry map and the size after a change. */
   private void updateEntry(QueueEntry entry) {
-    List<Work> remaining = entry.isRemoved ? List.of() : entry.listWork();
-    Lane lane = entry.isRemoved ? null : entry.chooseLane();
-    if (lane != entry.lane) {
-      if (entry.lane != null) {
-        getReadyEntries(entry.lane).remove(entry);
+    List<Work> remaining = entry.listWork();
+    entry.updateReadiness();
+    Lane lane = entry.getLane();
+    if (lane != entry.listedLane) {
+      if (entry.listedLane != null) {
+        getReadyEntries(entry.listedLane).remove(entry);
       }
       if (lane != null) {
         getReadyEntries(lane).add(entry);
       }
-      entry.lane = lane;
+      entry.listedLane = lane;
     }
     long entryBytes = 0;
     long oldestOffset = Long.MAX_VALUE;
@@ -384,7 +372,8 @@ public final class WorkQueue {
     }
     sizeBytes += entryBytes - entry.accountedBytes;
     entry.accountedBytes = entryBytes;
-    if (remaining.isEmpty() && (entry.isRemoved || entry.sweepFailure == null)) {
+    if (remaining.isEmpty()
+        && (entry.getState() == QueueEntry.State.REMOVED || entry.sweepFailure == null)) {
       entries.remove(entry.domain, entry);
     }
   }
@@ -417,10 +406,10 @@ public final class WorkQueue {
       Work merged = new Work(nanoClock.getAsLong());
       entry.listWork().forEach(merged::merge);
       removed.add(new DetachedWork(entry.domain, entry.partition, merged));
-      entry.isRemoved = true;
+      entry.markRemoved();
       updateEntry(entry);
     }
-    delayedEntries.removeIf(entry -> entry.isRemoved);
+    delayedEntries.removeIf(entry -> entry.getState() == QueueEntry.State.REMOVED);
     return removed;
   }
 
