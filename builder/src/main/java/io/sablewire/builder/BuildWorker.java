@@ -4,6 +4,7 @@ import io.sablewire.core.build.BatchBuilder;
 import io.sablewire.core.build.BuildOutcome;
 import io.sablewire.core.build.BuildRequest;
 import io.sablewire.core.queue.BuildTask;
+import io.sablewire.core.queue.GroupSelector;
 import io.sablewire.core.store.DomainState;
 import io.sablewire.core.store.EdgeBatch;
 import io.sablewire.runtime.Backoff;
@@ -24,7 +25,6 @@ final class BuildWorker implements Node.Task {
   /** What the workers of one pool share. */
   record Pool(
       boolean isBulk,
-      boolean readsStandby,
       BatchBuilder builder,
       MonotonicStore store,
       SnapshotSource snapshots,
@@ -35,9 +35,11 @@ final class BuildWorker implements Node.Task {
   private final Pool pool;
   private final Shard shard;
   private final ShardQueue queue;
+  private final StandbyPolicy standbys;
   private final Backoff backoff = new Backoff(Duration.ofMillis(10), Duration.ofMillis(200));
 
-  BuildWorker(Pool pool, Shard shard, ShardQueue queue) {
+  BuildWorker(Pool pool, Shard shard, ShardQueue queue, StandbyPolicy standbys) {
+    this.standbys = standbys;
     this.pool = pool;
     this.shard = shard;
     this.queue = queue;
@@ -46,14 +48,14 @@ final class BuildWorker implements Node.Task {
   @Override
   public void run() throws InterruptedException {
     while (true) {
-      List<BuildTask> tasks = queue.takeBuilds(pool.isBulk());
+      GroupSelector.Group group = queue.takeGroup(pool.isBulk());
       try (WorkerSnapshot snapshot = new WorkerSnapshot()) {
-        runBuilds(tasks, snapshot);
+        runBuilds(group.tasks(), standbys.readsStandby(group), snapshot);
       }
     }
   }
 
-  private void runBuilds(List<BuildTask> tasks, WorkerSnapshot snapshot)
+  private void runBuilds(List<BuildTask> tasks, boolean readsStandby, WorkerSnapshot snapshot)
       throws InterruptedException {
     long startNanos = System.nanoTime();
     for (BuildTask task : tasks) {
@@ -63,11 +65,18 @@ final class BuildWorker implements Node.Task {
     }
     List<BuildOutcome> outcomes;
     try {
-      outcomes = buildDomains(tasks, snapshot);
+      outcomes = buildDomains(tasks, readsStandby, snapshot);
+      if (readsStandby) {
+        standbys.recordOutcomes(outcomes, startNanos);
+        pool.metrics().standbyBuilds.inc(tasks.size());
+      }
       pool.metrics().buildStage.recordSince(startNanos);
       pool.stalls().recordBuild(shard);
       backoff.reset();
     } catch (RuntimeException e) {
+      if (readsStandby) {
+        standbys.suspendReads();
+      }
       if (TransientErrors.isTransient(e)) {
         LOG.warn("Cannot build {} domains; retrying: {}", tasks.size(), e.toString());
         queue.run(locked -> tasks.forEach(task -> locked.retryBuild(task, Duration.ZERO)));
@@ -83,7 +92,8 @@ final class BuildWorker implements Node.Task {
     completeBuilds(tasks, outcomes);
   }
 
-  private List<BuildOutcome> buildDomains(List<BuildTask> tasks, WorkerSnapshot snapshot) {
+  private List<BuildOutcome> buildDomains(
+      List<BuildTask> tasks, boolean readsStandby, WorkerSnapshot snapshot) {
     // A failing domain is always alone in its group.
     String failure = tasks.getFirst().getFailureToRecord();
     if (failure != null) {
@@ -92,7 +102,6 @@ final class BuildWorker implements Node.Task {
               .flagFailure(
                   tasks.getFirst().getRequest().domain(), failure, pool.store().getPosition()));
     }
-    boolean readsStandby = pool.readsStandby() && tasks.stream().noneMatch(BuildTask::needsPrimary);
     return pool.builder()
         .buildDomains(
             tasks.stream().map(BuildTask::getRequest).toList(),

@@ -90,7 +90,6 @@ public final class BuilderCommand implements Callable<Integer> {
       BuildWorker.Pool pool =
           new BuildWorker.Pool(
               isBulk,
-              options.targetedReads == BuilderOptions.ReadSource.STANDBY,
               builder,
               store,
               isBulk ? new SnapshotSource(poolName, workerCount, READ_TIMEOUT) : targetedSnapshots,
@@ -131,11 +130,12 @@ public final class BuilderCommand implements Callable<Integer> {
             new WorkQueue(options.getPlanner(), options.getLimits(), System::nanoTime),
             Duration.ofMillis(options.groupIntervalMillis));
     scheduler.addQueue(queue);
+    StandbyPolicy standbys = new StandbyPolicy(options.targetedReads, System::nanoTime);
     for (BuildWorker.Pool pool : pools) {
       for (int i = 1; i <= (pool.isBulk() ? options.bulkWorkerCount : options.workerCount); i++) {
         node.startThread(
             "%s-%d-%d".formatted(pool.isBulk() ? "bulk-build" : "build", shard.getIndex(), i),
-            new BuildWorker(pool, shard, queue));
+            new BuildWorker(pool, shard, queue, standbys));
       }
     }
     node.startThread("hint-" + shard.getIndex(), new HintListener(shard, scheduler, metrics));

@@ -16,6 +16,7 @@ public final class BuilderMetrics {
   final Counter events;
   final Counter hints;
   final Counter batches;
+  final Counter standbyBuilds;
   final Counter laggingReads;
   final Counter unmatchedEvents;
   final Counter failures;
@@ -42,6 +43,8 @@ public final class BuilderMetrics {
     hints = createCounter("sablewire_builder_hints_total", "Hints received for owned domains.");
     batches = createCounter("sablewire_builder_batches_total", "Appended batches.", "outcome");
     List.of("accepted", "rejected", "unknown").forEach(batches::initLabelValues);
+    standbyBuilds =
+        createCounter("sablewire_builder_standby_builds_total", "Builds that preferred a standby.");
     laggingReads =
         createCounter(
             "sablewire_builder_lagging_reads_total",

@@ -11,6 +11,7 @@ final class BuilderOptions {
   private static final int CORE_COUNT = Runtime.getRuntime().availableProcessors();
 
   enum ReadSource {
+    AUTO,
     PRIMARY,
     STANDBY
   }
@@ -19,7 +20,7 @@ final class BuilderOptions {
       names = "--workers",
       paramLabel = "N",
       description = "Threads for targeted builds, for each shard. Default: ${DEFAULT-VALUE}.")
-  int workerCount = Math.clamp(CORE_COUNT / 4, 2, 4);
+  int workerCount = Math.clamp(2L * CORE_COUNT, 2, 6);
 
   @Option(
       names = "--bulk-workers",
@@ -74,14 +75,15 @@ final class BuilderOptions {
               + " load. 0 saves latency and costs CPU. Default: ${DEFAULT-VALUE}.")
   int groupIntervalMillis = 3;
 
-  // Standby reads take the builds' load off the primary, but a standby that has not replayed a
-  // commit costs a second build. Use them when the primary's CPU is the limit. See
-  // journal/targeted-reads.md.
+  // Standby reads take the builds' load off the primary, but a standby at another version than the
+  // event's costs a second build. See journal/targeted-reads.md and journal/builder-throughput.md.
   @Option(
       names = "--targeted-reads",
-      paramLabel = "primary|standby",
-      description = "Where builds read first. Default: primary.")
-  ReadSource targetedReads = ReadSource.PRIMARY;
+      paramLabel = "auto|primary|standby",
+      description =
+          "Where builds read first. auto, the default: the primary, but a standby for quiet domains"
+              + " above about 5,000 changes a second from one shard.")
+  ReadSource targetedReads = ReadSource.AUTO;
 
   // Gains nothing in service: it is the reference that benchmarks compare targeted builds with, and
   // a fallback if a planner rule is ever in doubt. See journal/targeting-and-merging.md.

@@ -1,10 +1,8 @@
 package io.sablewire.builder;
 
-import io.sablewire.core.queue.BuildTask;
 import io.sablewire.core.queue.GroupSelector;
 import io.sablewire.core.queue.WorkQueue;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
@@ -91,13 +89,13 @@ final class ShardQueue {
   }
 
   /** Waits for a group of builds from the bulk lane, or from the other two lanes. */
-  List<BuildTask> takeBuilds(boolean isBulk) throws InterruptedException {
+  GroupSelector.Group takeGroup(boolean isBulk) throws InterruptedException {
     lock.lockInterruptibly();
     try {
       while (true) {
-        List<BuildTask> tasks = selector.startGroup(isBulk);
-        if (!tasks.isEmpty()) {
-          return tasks;
+        GroupSelector.Group group = selector.startGroup(isBulk);
+        if (!group.tasks().isEmpty()) {
+          return group;
         }
         // A retry that became due just now may belong to the other pool.
         (isBulk ? targetedWorkers : bulkWorkers).signalIfNeeded();

@@ -61,6 +61,14 @@ public final class BuildTask {
     return readMode != Attempt.ReadMode.ANY_SERVER;
   }
 
+  /** Returns whether one event is all that is known to be happening to the domain. */
+  boolean isQuiet() {
+    return work.eventCount == 1
+        && work.ranges.isEmpty()
+        && request.unconfirmedBatches().isEmpty()
+        && !needsPrimary();
+  }
+
   /** Returns whether the domain's next build is likely to wait until this one is confirmed. */
   public boolean limitsPipelining() {
     return limitsPipelining;

@@ -13,18 +13,31 @@ import java.util.function.LongSupplier;
  */
 public final class GroupSelector {
   /** Each further multiple of this many domains adds the base interval once. */
-  private static final int DOMAINS_PER_INTERVAL = 32;
+  private static final int DOMAINS_PER_INTERVAL = 16;
 
   private static final int MAX_INTERVAL_FACTOR = 8;
 
   /** More ready settings than this get their own groups, so that they do not slow the edits. */
   private static final int MAX_SETTINGS_BESIDE_EDITS = 64;
 
+  /** A group with this many quiet domains leaves its busy ones to another worker. */
+  private static final int MIN_STANDBY_GROUP_DOMAINS = 48;
+
   private final WorkQueue queue;
   private final long baseIntervalNanos;
   private final LongSupplier nanoClock;
   private long nextStartNanos;
   private boolean isSettingsTurn;
+  // Started, and waiting for a worker.
+  private List<BuildTask> busyTasks = List.of();
+
+  /**
+   * The builds of one snapshot.
+   *
+   * @param suitsStandby whether the load is high, and a standby is likely to hold each domain at
+   *     the version of its last event
+   */
+  public record Group(List<BuildTask> tasks, boolean suitsStandby) {}
 
   public GroupSelector(WorkQueue queue, Duration baseInterval, LongSupplier nanoClock) {
     this.queue = queue;
@@ -38,6 +51,9 @@ public final class GroupSelector {
    * Long#MAX_VALUE}.
    */
   public long computeDelayNanos(boolean isBulk) {
+    if (!isBulk && !busyTasks.isEmpty()) {
+      return 0;
+    }
     if (isBulk ? queue.isReady(Lane.BULK) : hasTargetedWork()) {
       return isBulk ? 0 : Math.max(0, nextStartNanos - nanoClock.getAsLong());
     }
@@ -45,10 +61,26 @@ public final class GroupSelector {
   }
 
   /** Starts a group from the bulk lane or from the other two. It is empty if none is due. */
-  public List<BuildTask> startGroup(boolean isBulk) {
+  public Group startGroup(boolean isBulk) {
     if (isBulk) {
-      return queue.startBuilds(Lane.BULK);
+      return new Group(queue.startBuilds(Lane.BULK), false);
     }
+    if (!busyTasks.isEmpty()) {
+      Group group = new Group(busyTasks, false);
+      busyTasks = List.of();
+      return group;
+    }
+    List<BuildTask> tasks = startTargetedBuilds();
+    List<BuildTask> quietTasks = tasks.stream().filter(BuildTask::isQuiet).toList();
+    if (quietTasks.size() < MIN_STANDBY_GROUP_DOMAINS) {
+      return new Group(tasks, false);
+    }
+    // A busy domain changes again before it is read, which costs its group a second round trip.
+    busyTasks = tasks.stream().filter(task -> !task.isQuiet()).toList();
+    return new Group(quietTasks, true);
+  }
+
+  private List<BuildTask> startTargetedBuilds() {
     long nowNanos = nanoClock.getAsLong();
     if (!hasTargetedWork() || nowNanos - nextStartNanos < 0) {
       return List.of();

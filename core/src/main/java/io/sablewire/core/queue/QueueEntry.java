@@ -29,6 +29,9 @@ final class QueueEntry {
   /** A batch that merged more events than this marks a burst, in which waiting merges more. */
   private static final int MAX_EVENTS_BEFORE_PIPELINING = 8;
 
+  /** So many events build while the previous batch of a burst is in the log, to keep up. */
+  private static final int MIN_EVENTS_TO_OVERLAP_BURST = 256;
+
   private final SweepWindow sweepWindow;
   final DnsName domain;
   final int partition;
@@ -141,8 +144,9 @@ final class QueueEntry {
     if (work.eventCount == 0) {
       return canAddSweepBatch();
     }
-    return unconfirmed.stream()
-        .allMatch(batch -> batch.work().eventCount <= MAX_EVENTS_BEFORE_PIPELINING);
+    return (unconfirmed.size() == 1 && work.eventCount >= MIN_EVENTS_TO_OVERLAP_BURST)
+        || unconfirmed.stream()
+            .allMatch(batch -> batch.work().eventCount <= MAX_EVENTS_BEFORE_PIPELINING);
   }
 
   boolean limitsPipelining(Work work) {
