@@ -27,7 +27,7 @@ class BuilderHandoverTest {
 
   @BeforeAll
   static void startCluster() throws Exception {
-    cluster = TestCluster.start("--small", "--builders=2");
+    cluster = TestCluster.start("--small", "--tls", "--builders=2");
     cluster.stopNode("builder-2");
     ClusterFile file = cluster.readFile();
     String databaseUrl = file.databaseUrls().getFirst();
