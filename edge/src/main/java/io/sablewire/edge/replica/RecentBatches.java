@@ -37,7 +37,7 @@ final class RecentBatches {
   }
 
   int getSlot(long domainHash) {
-    return (int) ((domainHash >>> 32) * slotCount >>> 32);
+    return (int) (((domainHash >>> 32) * slotCount) >>> 32);
   }
 
   /** Forgets all batches. No domain may have been written after {@code position}. */
