@@ -59,8 +59,4 @@ final class AdmissionControl {
   private static <K> void subtractUsage(Map<K, Cost> usages, K key, Cost cost) {
     usages.computeIfPresent(key, (_, usage) -> usage.equals(cost) ? null : usage.subtract(cost));
   }
-
-  synchronized Cost getUsage() {
-    return totalUsage;
-  }
 }

@@ -1,5 +1,6 @@
 package io.sablewire.api.write;
 
+import com.google.common.util.concurrent.RateLimiter;
 import io.sablewire.api.write.WriteException.Reason;
 import io.sablewire.api.write.WriteQueue.Release;
 import io.sablewire.api.write.WriteQueue.Slice;
@@ -17,6 +18,7 @@ import io.sablewire.zonedb.SqlErrors;
 import io.sablewire.zonedb.write.LockRequest;
 import io.sablewire.zonedb.write.NameAddress;
 import io.sablewire.zonedb.write.RequestId;
+import io.sablewire.zonedb.write.StalledSessions;
 import io.sablewire.zonedb.write.WorkingSet;
 import io.sablewire.zonedb.write.WriteTransaction;
 import io.sablewire.zonedb.write.ZoneRow;
@@ -28,6 +30,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -41,23 +44,30 @@ final class BatchCommitter {
   /** Asking takes the connection's lock, which a write without delay has no reason to pay for. */
   private static final long MIN_ABANDONED_AGE_NANOS = Duration.ofMillis(100).toNanos();
 
+  private static final long MIN_STALL_NANOS = Duration.ofMillis(200).toNanos();
+
   /** A write this close to its deadline is refused, so that it cannot abort its whole batch. */
   private static final long DEADLINE_MARGIN_MILLIS = 250;
 
   private final Shard shard;
   private final WriteQueue queue;
+  private final Function<WriteRequest, WriteQueue> router;
   private final ChangePublisher publisher;
   private final WriteMetrics metrics;
   private final Duration requestTimeout;
+  private final RateLimiter stallChecks = RateLimiter.create(4);
 
+  /** {@code router} returns the queue of the shard that has a request's partition now. */
   BatchCommitter(
       Shard shard,
       WriteQueue queue,
+      Function<WriteRequest, WriteQueue> router,
       ChangePublisher publisher,
       WriteMetrics metrics,
       Duration requestTimeout) {
     this.shard = shard;
     this.queue = queue;
+    this.router = router;
     this.publisher = publisher;
     this.metrics = metrics;
     this.requestTimeout = requestTimeout;
@@ -68,9 +78,13 @@ final class BatchCommitter {
     List<Slice> held = new ArrayList<>(batch);
     try {
       expireWrites(held);
+      rerouteWrites(held);
+      freeStalledLocks(held);
       commitSlices(held, lockTimeout);
     } catch (SQLException e) {
-      if (!SqlErrors.isLockTimeout(e)) {
+      if (SqlErrors.isLockTimeout(e)) {
+        listWrites(held).forEach(write -> write.isBlocked = true);
+      } else {
         metrics.recordRetry();
         LOG.warn("Retrying a write transaction on shard={}: {}", shard.getIndex(), e.toString());
       }
@@ -93,6 +107,33 @@ final class BatchCommitter {
       }
     }
     removeFinishedWrites(slices);
+  }
+
+  /** Hands over the writes whose partition has moved. Their uncertain changes moved with it. */
+  private void rerouteWrites(List<Slice> slices) {
+    for (Slice slice : slices) {
+      WriteQueue target =
+          slice.writes().isEmpty() ? queue : router.apply(slice.writes().getFirst().request);
+      if (!target.equals(queue)) {
+        slice.writes().forEach(target::addWrite);
+        slice.writes().clear();
+      }
+    }
+  }
+
+  private void freeStalledLocks(List<Slice> slices) throws SQLException {
+    long nowNanos = System.nanoTime();
+    if (listWrites(slices).stream()
+            .anyMatch(write -> write.isBlocked && nowNanos - write.submitNanos > MIN_STALL_NANOS)
+        && stallChecks.tryAcquire()) {
+      int sessionCount = StalledSessions.terminateSessions(shard);
+      if (sessionCount > 0) {
+        LOG.warn(
+            "Ended session_count={} of a stalled API node on shard={}",
+            sessionCount,
+            shard.getIndex());
+      }
+    }
   }
 
   /** A write that may be committed is kept, so that its event is published promptly. */
@@ -160,6 +201,7 @@ final class BatchCommitter {
       List<Slice> skipped = held.stream().filter(slice -> isSkipped(slice, rows)).toList();
       if (!skipped.isEmpty()) {
         held.removeIf(slice -> isSkipped(slice, rows));
+        listWrites(skipped).forEach(write -> write.isBlocked = true);
         metrics.recordSkips(skipped.size());
         queue.releaseSlices(skipped, Release.SKIPPED);
       }

@@ -13,12 +13,16 @@ import io.sablewire.core.model.Labels;
 import io.sablewire.zonedb.Shard;
 import io.sablewire.zonedb.ZoneDatabase;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** Admits writes and runs the threads that commit them in groups, separately for each shard. */
 public final class GroupCommitWriter implements ZoneWriter, AutoCloseable {
+  static final Duration DEFAULT_COMMIT_INTERVAL = Duration.ofMillis(4);
+
+  private static final long MAX_TOTAL_BYTES = Runtime.getRuntime().maxMemory() / 3;
   private static final int LOCK_WAIT_THREAD_COUNT = 4;
   private static final int LARGE_THREAD_COUNT = 2;
   private static final Duration LOCK_WAIT_TIMEOUT = Duration.ofMillis(100);
@@ -31,11 +35,27 @@ public final class GroupCommitWriter implements ZoneWriter, AutoCloseable {
    * @param maxEvents the capacity for names in admitted writes
    * @param maxBytes the capacity for the memory of admitted writes
    * @param requestTimeout the time from the arrival of a write until it can no longer commit
+   * @param commitInterval the least time between the starts of shared transactions at 1,000 writes
+   *     a second
    */
-  public record Limits(int threadCount, long maxEvents, long maxBytes, Duration requestTimeout) {
+  public record Limits(
+      int threadCount,
+      long maxEvents,
+      long maxBytes,
+      Duration requestTimeout,
+      Duration commitInterval) {
+    public Limits(int threadCount, long maxEvents, long maxBytes, Duration requestTimeout) {
+      this(threadCount, maxEvents, maxBytes, requestTimeout, DEFAULT_COMMIT_INTERVAL);
+    }
+
+    /** With several shards, each may use half of the memory, because a node owns few of them. */
     public static Limits createDefault(int shardCount) {
-      long maxBytes = Math.min(512L << 20, Runtime.getRuntime().maxMemory() / 3 / shardCount);
+      long maxBytes = Math.min(512L << 20, MAX_TOTAL_BYTES / Math.min(2, shardCount));
       return new Limits(4, 150_000, maxBytes, Duration.ofSeconds(15));
+    }
+
+    Limits withCommitInterval(Duration interval) {
+      return new Limits(threadCount, maxEvents, maxBytes, requestTimeout, interval);
     }
   }
 
@@ -45,8 +65,10 @@ public final class GroupCommitWriter implements ZoneWriter, AutoCloseable {
   private final ZoneDatabase database;
   private final WriteMetrics metrics;
   private final Cost capacity;
-  private final List<ShardQueue> shardQueues = new ArrayList<>();
-  private final List<Thread> threads = new ArrayList<>();
+  private final Duration requestTimeout;
+  private final AtomicLong pendingBytes = new AtomicLong();
+  private final List<ShardQueue> shardQueues = new CopyOnWriteArrayList<>();
+  private final List<Thread> threads = new CopyOnWriteArrayList<>();
   private final ArrivalClock arrivalClock = new ArrivalClock(Ticker.systemTicker());
   private volatile boolean isClosed;
 
@@ -58,21 +80,42 @@ public final class GroupCommitWriter implements ZoneWriter, AutoCloseable {
     this.database = database;
     metrics = new WriteMetrics(registry);
     capacity = new Cost(limits.maxEvents(), limits.maxBytes());
-    for (Shard shard : database.getShards()) {
-      WriteQueue queue = new WriteQueue();
-      shardQueues.add(new ShardQueue(new AdmissionControl(capacity, Ticker.systemTicker()), queue));
-      BatchCommitter committer =
-          new BatchCommitter(shard, queue, publisher, metrics, limits.requestTimeout());
-      startThreads(queue, committer, Lane.SHARED, limits.threadCount());
-      startThreads(queue, committer, Lane.LOCK_WAIT, LOCK_WAIT_THREAD_COUNT);
-      startThreads(queue, committer, Lane.LARGE, LARGE_THREAD_COUNT);
-    }
+    requestTimeout = limits.requestTimeout();
+    database.addShardListener(shard -> addShard(shard, publisher, limits));
     threads.add(Thread.ofPlatform().daemon().name("write-clock").start(this::runClock));
     GaugeWithCallback.builder()
         .name("sablewire_write_pending_bytes")
         .help("Memory of admitted writes")
-        .callback(callback -> callback.call((double) countPendingBytes()))
+        .callback(callback -> callback.call((double) pendingBytes.get()))
         .register(registry);
+  }
+
+  private void addShard(Shard shard, ChangePublisher publisher, Limits limits) {
+    if (isClosed) {
+      return;
+    }
+    WriteQueue queue = new WriteQueue(limits.commitInterval());
+    shardQueues.add(new ShardQueue(new AdmissionControl(capacity, Ticker.systemTicker()), queue));
+    BatchCommitter committer =
+        new BatchCommitter(
+            shard,
+            queue,
+            request -> findShardQueue(request).queue(),
+            publisher,
+            metrics,
+            requestTimeout);
+    startThreads(queue, committer, Lane.SHARED, limits.threadCount());
+    startThreads(queue, committer, Lane.LOCK_WAIT, LOCK_WAIT_THREAD_COUNT);
+    startThreads(queue, committer, Lane.LARGE, LARGE_THREAD_COUNT);
+  }
+
+  private ShardQueue findShardQueue(WriteRequest request) {
+    Shard shard =
+        switch (request) {
+          case ZoneWrite write -> database.getShard(write.target().zoneId());
+          case DomainWrite write -> database.getShard(write.domain());
+        };
+    return shardQueues.get(shard.getIndex());
   }
 
   private void runClock() {
@@ -107,12 +150,7 @@ public final class GroupCommitWriter implements ZoneWriter, AutoCloseable {
   @Override
   @SuppressWarnings("FutureReturnValueIgnored") // The callback completes the reply.
   public CompletableFuture<WriteResult> submit(WriteRequest request) {
-    Shard shard =
-        switch (request) {
-          case ZoneWrite write -> database.getShard(write.target().zoneId());
-          case DomainWrite write -> database.getShard(write.domain());
-        };
-    ShardQueue target = shardQueues.get(shard.getIndex());
+    ShardQueue target = findShardQueue(request);
     PendingWrite write = new PendingWrite(request, arrivalClock.getArrivalNanos());
     if (isClosed) {
       return refuseWrite(Reason.UNAVAILABLE, "This API node is shutting down; use another one");
@@ -122,15 +160,18 @@ public final class GroupCommitWriter implements ZoneWriter, AutoCloseable {
           Reason.TOO_LARGE,
           "The write needs %s and the limit is %s".formatted(write.cost, capacity));
     }
-    if (!target.admission().tryAcquire(write.flow, write.cost)) {
+    if (pendingBytes.get() > MAX_TOTAL_BYTES
+        || !target.admission().tryAcquire(write.flow, write.cost)) {
       return refuseWrite(
           Reason.OVERLOADED, "This account has too many writes in progress; retry after a second");
     }
+    pendingBytes.addAndGet(write.cost.byteCount());
     // A separate future, so that a caller's cancellation cannot release capacity that is in use.
     CompletableFuture<WriteResult> reply = new CompletableFuture<>();
     write.future.whenComplete(
         (result, error) -> {
           target.admission().release(write.flow, write.cost, write.submitNanos, error == null);
+          pendingBytes.addAndGet(-write.cost.byteCount());
           metrics.total.recordSince(write.submitNanos);
           metrics.recordOutcome(error);
           if (error == null) {
@@ -149,17 +190,13 @@ public final class GroupCommitWriter implements ZoneWriter, AutoCloseable {
     return CompletableFuture.failedFuture(error);
   }
 
-  private long countPendingBytes() {
-    return shardQueues.stream().mapToLong(shard -> shard.admission().getUsage().byteCount()).sum();
-  }
-
   /** Refuses new writes, waits briefly for the admitted ones, and stops the threads. */
   @Override
   public void close() {
     isClosed = true;
     long deadline = System.nanoTime() + DRAIN_TIMEOUT.toNanos();
     try {
-      while (countPendingBytes() > 0 && System.nanoTime() - deadline < 0) {
+      while (pendingBytes.get() > 0 && System.nanoTime() - deadline < 0) {
         Thread.sleep(10);
       }
     } catch (InterruptedException e) {

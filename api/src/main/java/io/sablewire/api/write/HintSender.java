@@ -3,7 +3,6 @@ package io.sablewire.api.write;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
-import com.google.common.util.concurrent.RateLimiter;
 import io.sablewire.changelog.ChangePublisher;
 import io.sablewire.changelog.EventCodec;
 import io.sablewire.core.model.Change;
@@ -30,24 +29,25 @@ import org.slf4j.LoggerFactory;
  */
 final class HintSender {
   private static final Logger LOG = LoggerFactory.getLogger(HintSender.class);
-  private static final int MAX_QUEUED_HINTS = 128;
+  private static final int MAX_QUEUED_COMMITS = 32;
   private static final int MAX_HINTED_NAMES = 16;
 
   /** Of one transaction. A few writes of a busy domain share one whenever a commit is slow. */
   private static final int MAX_HINTS_PER_DOMAIN = 8;
 
-  private record Commit(Instant time, Change change) {}
+  private record Commit(Instant time, List<Change> changes) {}
 
   private final List<BlockingQueue<Commit>> queues = new CopyOnWriteArrayList<>();
   private final ZoneDatabase database;
-  private final RateLimiter rateLimiter;
+  private final RateMeter rate = new RateMeter(System.nanoTime());
+  private final int hintsPerSecond;
 
   HintSender(Node node, ZoneDatabase database, int hintsPerSecond) {
-    rateLimiter = RateLimiter.create(hintsPerSecond);
+    this.hintsPerSecond = hintsPerSecond;
     this.database = database;
     database.addShardListener(
         shard -> {
-          BlockingQueue<Commit> queue = new ArrayBlockingQueue<>(MAX_QUEUED_HINTS);
+          BlockingQueue<Commit> queue = new ArrayBlockingQueue<>(MAX_QUEUED_COMMITS);
           queues.add(queue);
           node.startThread("hint-" + shard.getIndex(), () -> sendHints(shard, queue));
         });
@@ -57,16 +57,21 @@ final class HintSender {
   ChangePublisher addHints(ChangePublisher log) {
     return changes -> {
       Multiset<DnsName> domains = HashMultiset.create(Lists.transform(changes, Change::domain));
-      for (Change change : changes) {
-        // A burst gains more from merging, and would use up the rate of other domains.
-        if (domains.count(change.domain()) <= MAX_HINTS_PER_DOMAIN
-            && change.names().size() <= MAX_HINTED_NAMES
-            && rateLimiter.tryAcquire()) {
-          boolean _ =
-              queues
-                  .get(database.getShard(change.domain()).getIndex())
-                  .offer(new Commit(Instant.now(), change));
-        }
+      // A burst gains more from merging, and would use up the rate of other domains.
+      List<Change> hinted =
+          changes.stream()
+              .filter(
+                  change ->
+                      domains.count(change.domain()) <= MAX_HINTS_PER_DOMAIN
+                          && change.names().size() <= MAX_HINTED_NAMES)
+              .toList();
+      // Under load, a hint for some of the changes only costs CPU time.
+      if (!hinted.isEmpty()
+          && rate.recordEvents(hinted.size(), System.nanoTime()) <= hintsPerSecond) {
+        boolean _ =
+            queues
+                .get(database.getShard(hinted.getFirst().domain()).getIndex())
+                .offer(new Commit(Instant.now(), hinted));
       }
       return log.publishChanges(changes);
     };
@@ -79,9 +84,11 @@ final class HintSender {
       queue.drainTo(commits);
       List<Hint> hints = new ArrayList<>();
       for (Commit commit : commits) {
-        byte[] event = EventCodec.encode(commit.change());
-        if (event.length <= HintChannel.MAX_EVENT_BYTES) {
-          hints.add(new Hint(commit.time(), new String(event, StandardCharsets.UTF_8)));
+        for (Change change : commit.changes()) {
+          byte[] event = EventCodec.encode(change);
+          if (event.length <= HintChannel.MAX_EVENT_BYTES) {
+            hints.add(new Hint(commit.time(), new String(event, StandardCharsets.UTF_8)));
+          }
         }
       }
       try {

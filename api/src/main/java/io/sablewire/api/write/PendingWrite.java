@@ -66,6 +66,9 @@ final class PendingWrite {
   /** Whether the request needs a transaction of its own. */
   boolean isIsolated;
 
+  /** Whether an attempt found the domain locked. */
+  boolean isBlocked;
+
   PendingWrite(WriteRequest request) {
     this(request, System.nanoTime());
   }

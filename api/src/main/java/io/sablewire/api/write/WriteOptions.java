@@ -15,6 +15,13 @@ public final class WriteOptions {
       names = "--hint-rate",
       paramLabel = "N",
       description =
-          "Most changes a second that are also sent to builders directly; 0 for none (default: ${DEFAULT-VALUE}).")
+          "Up to this many changes a second, each is also sent to builders directly; 0 for none (default: ${DEFAULT-VALUE}).")
   int hintsPerSecond = 2000;
+
+  @Option(
+      names = "--commit-interval",
+      paramLabel = "DURATION",
+      description =
+          "Least time between a shard's transactions at 1,000 writes a second, in ISO 8601; it grows with the square root of the rate. PT0S trades CPU time for latency (default: ${DEFAULT-VALUE}).")
+  Duration commitInterval = GroupCommitWriter.DEFAULT_COMMIT_INTERVAL;
 }

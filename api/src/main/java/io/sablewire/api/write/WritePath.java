@@ -33,6 +33,7 @@ public final class WritePath {
                 ? new HintSender(node, database, options.hintsPerSecond).addHints(log)
                 : log,
             node.getMetrics(),
-            GroupCommitWriter.Limits.createDefault(database.getShards().size())));
+            GroupCommitWriter.Limits.createDefault(database.getShards().size())
+                .withCommitInterval(options.commitInterval)));
   }
 }

@@ -2,10 +2,13 @@ package io.sablewire.api.write;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.common.collect.Maps;
 import io.sablewire.api.write.PendingWrite.Cost;
 import io.sablewire.api.write.PendingWrite.Flow;
+import io.sablewire.zonedb.write.WriteTransaction;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -21,13 +24,23 @@ import java.util.concurrent.locks.ReentrantLock;
 
 /**
  * Forms the batches of one shard, round robin over accounts and then over each account's flows. A
- * flow is in at most one batch, so its writes merge while that batch commits. {@link
- * AdmissionControl} bounds the content. Thread-safe.
+ * flow is in at most one batch, so its writes merge while that batch commits. A transaction costs
+ * as much as ten changes, so batches start at intervals that grow with the load; see
+ * journal/group-commit.md. {@link AdmissionControl} bounds the content. Thread-safe.
  */
 final class WriteQueue {
-  static final Cost MAX_BATCH_COST = new Cost(512, 4 << 20);
+  static final Cost MAX_BATCH_COST = new Cost(WriteTransaction.MAX_PREFETCH_NAMES, 4 << 20);
+  private static final Cost MAX_SHARED_WRITE_COST = new Cost(512, 4 << 20);
   private static final int MIN_WRITES_PER_TURN = 32;
-  static final int HOT_FLOW_WRITES = 16;
+  private static final int HOT_FLOW_WRITES = 32;
+
+  /** The rate of events at which the interval between transactions is {@code commitInterval}. */
+  private static final double REFERENCE_RATE = 1000;
+
+  /** The longest interval and that of a hot flow, as multiples of {@code commitInterval}. */
+  private static final int MAX_INTERVAL_FACTOR = 5;
+
+  private static final int HOT_INTERVAL_FACTOR = 3;
   private static final int MAX_RETRY_DELAY_MS = 32;
 
   /** Each lane has its own threads, so that slow work in one cannot delay the others. */
@@ -36,7 +49,7 @@ final class WriteQueue {
     SHARED,
     /** One hot or contended flow in a transaction that waits for the domain lock. */
     LOCK_WAIT,
-    /** One request that is isolated or exceeds {@link #MAX_BATCH_COST}. */
+    /** One request that is isolated or exceeds {@link #MAX_SHARED_WRITE_COST}. */
     LARGE
   }
 
@@ -55,6 +68,7 @@ final class WriteQueue {
   private static final class FlowQueue {
     final Flow flow;
     final Deque<PendingWrite> writes = new ArrayDeque<>(2);
+    long takenNanos;
     int retryDelayMs;
     boolean hasFailed;
 
@@ -96,8 +110,18 @@ final class WriteQueue {
   private final Map<Lane, LaneQueue> lanes =
       Maps.toMap(EnumSet.allOf(Lane.class), _ -> new LaneQueue());
 
-  // Each flow here is in exactly one lane, one batch or one retry timer.
+  // Each flow here is in exactly one lane, one batch or one timer.
   private final Map<Flow, FlowQueue> flows = new HashMap<>();
+
+  private final long commitIntervalNanos;
+  private final Condition intervalTimer = lock.newCondition();
+  private final RateMeter sharedRate = new RateMeter(System.nanoTime());
+  private long nextSharedNanos = System.nanoTime();
+  private boolean isIntervalAwaited;
+
+  WriteQueue(Duration commitInterval) {
+    commitIntervalNanos = commitInterval.toNanos();
+  }
 
   void addWrite(PendingWrite write) {
     lock.lock();
@@ -113,15 +137,19 @@ final class WriteQueue {
     }
   }
 
-  /** Waits for work in {@code lane}, and takes what is there without waiting for more. */
+  /** Waits for work in {@code lane}, and for the end of the lane's interval. */
   List<Slice> takeBatch(Lane lane) throws InterruptedException {
     LaneQueue source = getLane(lane);
     lock.lockInterruptibly();
     try {
       source.idleThreadCount++;
-      while (source.flowCount == 0) {
+      while (source.flowCount == 0 || (lane == Lane.SHARED && isIntervalAwaited)) {
         source.hasWork.await();
       }
+      if (lane == Lane.SHARED) {
+        awaitInterval();
+      }
+      long nowNanos = System.nanoTime();
       source.idleThreadCount--;
       int sharingCount = lane == Lane.SHARED ? source.flowCount : 1;
       long turnSize = Math.max(MIN_WRITES_PER_TURN, MAX_BATCH_COST.eventCount() / sharingCount);
@@ -129,17 +157,22 @@ final class WriteQueue {
       Cost cost = Cost.ZERO;
       do {
         FlowQueue queue = source.removeFlow();
+        queue.takenNanos = nowNanos;
         List<PendingWrite> writes = new ArrayList<>(1);
         do {
           writes.add(queue.writes.removeFirst());
           cost = cost.add(writes.getLast().cost);
-        } while (!writes.getFirst().isIsolated
-            && writes.size() < turnSize
-            && canAddWrite(queue, cost));
+        } while (lane != Lane.LARGE && writes.size() < turnSize && canAddWrite(queue, cost));
         batch.add(new Slice(queue.flow, writes));
       } while (lane == Lane.SHARED && source.flowCount > 0 && canAddWrite(source.peekFlow(), cost));
       if (source.flowCount > 0) {
         source.hasWork.signal();
+      }
+      if (lane == Lane.SHARED) {
+        double rate = sharedRate.recordEvents(cost.eventCount(), nowNanos);
+        double factor = Math.min(MAX_INTERVAL_FACTOR, Math.sqrt(rate / REFERENCE_RATE));
+        boolean isFull = source.flowCount > 0;
+        nextSharedNanos = nowNanos + (isFull ? 0 : (long) (commitIntervalNanos * factor));
       }
       return batch;
     } finally {
@@ -147,14 +180,28 @@ final class WriteQueue {
     }
   }
 
+  /** No other thread takes shared flows meanwhile. */
+  private void awaitInterval() throws InterruptedException {
+    isIntervalAwaited = true;
+    try {
+      for (long nanos = nextSharedNanos - System.nanoTime(); nanos > 0; ) {
+        nanos = intervalTimer.awaitNanos(nanos);
+      }
+    } finally {
+      isIntervalAwaited = false;
+    }
+  }
+
   private static boolean canAddWrite(FlowQueue queue, Cost batchCost) {
     return !queue.writes.isEmpty()
         && !queue.writes.getFirst().isIsolated
+        && queue.writes.getFirst().cost.fitsWithin(MAX_SHARED_WRITE_COST)
         && batchCost.add(queue.writes.getFirst().cost).fitsWithin(MAX_BATCH_COST);
   }
 
   /** Returns flows to the queue, with their unfinished writes at the head. */
   void releaseSlices(List<Slice> slices, Release release) {
+    long nowNanos = System.nanoTime();
     lock.lock();
     try {
       for (Slice slice : slices) {
@@ -162,12 +209,14 @@ final class WriteQueue {
         if (release != Release.EXECUTED) {
           slice.writes().reversed().forEach(queue.writes::addFirst);
         }
-        if (queue.writes.isEmpty()) {
-          flows.remove(slice.flow());
-        } else if (release == Release.EXECUTED) {
+        if (release == Release.EXECUTED || queue.writes.isEmpty()) {
           queue.retryDelayMs = 0;
           queue.hasFailed = false;
-          scheduleFlow(queue);
+          long intervalNanos =
+              slice.writes().size() >= HOT_FLOW_WRITES
+                  ? HOT_INTERVAL_FACTOR * commitIntervalNanos
+                  : 0;
+          scheduleFlowAfter(queue, queue.takenNanos + intervalNanos - nowNanos);
         } else {
           queue.hasFailed |= release == Release.FAILED;
           scheduleRetry(queue);
@@ -186,7 +235,15 @@ final class WriteQueue {
       return;
     }
     queue.retryDelayMs = Math.clamp(2L * queue.retryDelayMs, 1, MAX_RETRY_DELAY_MS);
-    CompletableFuture.delayedExecutor(queue.retryDelayMs, MILLISECONDS, Runnable::run)
+    scheduleFlowAfter(queue, MILLISECONDS.toNanos(queue.retryDelayMs));
+  }
+
+  private void scheduleFlowAfter(FlowQueue queue, long delayNanos) {
+    if (delayNanos <= 0) {
+      scheduleFlow(queue);
+      return;
+    }
+    CompletableFuture.delayedExecutor(delayNanos, NANOSECONDS, Runnable::run)
         .execute(
             () -> {
               lock.lock();
@@ -199,6 +256,10 @@ final class WriteQueue {
   }
 
   private void scheduleFlow(FlowQueue queue) {
+    if (queue.writes.isEmpty()) {
+      flows.remove(queue.flow);
+      return;
+    }
     // In a shared batch, a hot flow would slow the others and hold its lock for all of their work.
     boolean isHot = queue.writes.size() >= HOT_FLOW_WRITES && !queue.hasFailed;
     Lane lane = isHot ? Lane.LOCK_WAIT : Lane.SHARED;

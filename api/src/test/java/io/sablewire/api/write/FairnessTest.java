@@ -8,11 +8,12 @@ import io.sablewire.api.write.PendingWrite.Flow;
 import io.sablewire.api.write.WriteQueue.Lane;
 import io.sablewire.api.write.WriteQueue.Slice;
 import io.sablewire.api.write.WriteRequest.Rebuild;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class FairnessTest {
-  private final WriteQueue queue = new WriteQueue();
+  private final WriteQueue queue = new WriteQueue(Duration.ZERO);
 
   @Test
   void putsACustomerInTheNextBatchDespiteAProductsBacklog() throws Exception {

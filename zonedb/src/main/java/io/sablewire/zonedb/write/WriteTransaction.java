@@ -41,9 +41,10 @@ import java.util.stream.Stream;
  */
 public final class WriteTransaction implements AutoCloseable {
   public static final int MAX_CONNECTIONS = 16;
+  public static final int MAX_PREFETCH_NAMES = 2048;
   public static final long MAX_READ_BYTES = 32 << 20;
 
-  private static final SessionProfile PROFILE =
+  static final SessionProfile PROFILE =
       SessionProfile.createIndexed(
           "write",
           MAX_CONNECTIONS,
@@ -125,7 +126,6 @@ public final class WriteTransaction implements AutoCloseable {
               WHERE generation = address.generation AND name_key = address.name_key OFFSET 0) AS found
           """;
 
-  private static final int MAX_PREFETCH_NAMES = 512;
   private static final long MAX_PREFETCH_BYTES = 4 << 20;
 
   private final Shard shard;
