@@ -9,6 +9,7 @@ import io.sablewire.api.cloudflare.CloudflareRoutes;
 import io.sablewire.api.dnsupdate.DatagramShedder;
 import io.sablewire.api.dnsupdate.DnsOperations;
 import io.sablewire.api.dnsupdate.DnsUpdateHandler;
+import io.sablewire.api.forward.ForwardOptions;
 import io.sablewire.api.http.ApiServer;
 import io.sablewire.api.http.RouteGroup;
 import io.sablewire.api.operations.OperationsRoutes;
@@ -56,6 +57,7 @@ public final class ApiCommand implements Callable<Integer> {
   @Mixin DatabaseOptions databaseOptions;
   @Mixin StoreOptions storeOptions;
   @Mixin WriteOptions writeOptions;
+  @Mixin ForwardOptions forwardOptions;
   @Mixin ImportOptions importOptions;
 
   @Option(
@@ -101,7 +103,11 @@ public final class ApiCommand implements Callable<Integer> {
     database.migrateSchema();
     PropagationSampler writer =
         new PropagationSampler(
-            WritePath.start(node, database, kafkaOptions, store, writeOptions),
+            forwardOptions.startForwarding(
+                node,
+                nodeOptions,
+                database,
+                WritePath.start(node, database, kafkaOptions, store, writeOptions)),
             store,
             node.getMetrics());
     PartitionLagReader lagReader = node.closeOnShutdown(new PartitionLagReader(kafkaOptions));

@@ -184,6 +184,11 @@ public final class GroupCommitWriter implements ZoneWriter, AutoCloseable {
     return reply;
   }
 
+  /** Returns the time in which a request that this node reads now must commit. */
+  public Duration getRemainingTime() {
+    return requestTimeout.minusNanos(System.nanoTime() - arrivalClock.getArrivalNanos());
+  }
+
   private CompletableFuture<WriteResult> refuseWrite(Reason reason, String message) {
     WriteException error = new WriteException(reason, message);
     metrics.recordOutcome(error);

@@ -5,8 +5,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.hash.Hashing;
 import io.sablewire.zonedb.write.RequestId;
 import java.nio.ByteBuffer;
+import java.security.SecureRandom;
 import java.util.HexFormat;
 import java.util.UUID;
+import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +23,7 @@ public record RetryGuard(@Nullable RequestId requestId, long deadlineEpochMillis
   public static final RetryGuard NONE = new RetryGuard(null, NO_DEADLINE);
 
   private static final int UUID_LENGTH = 36;
+  private static final long ID_SALT = new SecureRandom().nextLong();
 
   /**
    * Hashes an idempotency key. The id of a version 7 UUID keeps its time prefix, so that the index
@@ -38,6 +41,13 @@ public record RetryGuard(@Nullable RequestId requestId, long deadlineEpochMillis
       highBits = millis << 16 | (highBits & 0xffff);
     }
     return new RequestId(new UUID(highBits, hash.getLong()), fingerprint);
+  }
+
+  /** Returns a new id that starts with the time, for a write that has no idempotency key. */
+  public static RequestId generateRequestId() {
+    ThreadLocalRandom random = ThreadLocalRandom.current();
+    long highBits = System.currentTimeMillis() << 16 | random.nextInt(1 << 16);
+    return new RequestId(new UUID(highBits, random.nextLong() ^ ID_SALT), 0);
   }
 
   private static boolean isTimeOrderedUuid(String key) {

@@ -14,7 +14,7 @@ public final class WritePath {
   private WritePath() {}
 
   /** Waits for Kafka, then starts the writer and the outbox tasks, which stop with the node. */
-  public static ZoneWriter start(
+  public static GroupCommitWriter start(
       Node node, ZoneDatabase database, KafkaOptions kafka, StoreReader store, WriteOptions options)
       throws InterruptedException {
     ChangeLogProducer log = node.closeOnShutdown(ChangeLogProducer.open(kafka, "api"));

@@ -12,8 +12,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * A write that is committed and acknowledged by the change log, or the outcome of a dry run.
  *
- * @param row the zone after the write; null only for {@code AcceptHistory} of a domain without one
- * @param records the RRsets at {@code change.names()} after the write; empty for a repeated request
+ * @param row the zone after the write; null only for {@code AcceptHistory} of a domain without one,
+ *     and for a {@code PatchRRsets} that another node executed
+ * @param records the RRsets at {@code change.names()} after the write; empty for a repeated or
+ *     forwarded request
  */
 public record WriteResult(Change change, @Nullable ZoneRow row, List<NameRecords> records) {
   /** Returns the domain's version after the write. */

@@ -7,6 +7,7 @@ import java.net.http.HttpClient;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Collectors;
 
 /** Runs an API, builder or edge node. */
 record ApplicationDriver(NodeContext context) implements RoleDriver {
@@ -77,6 +78,11 @@ record ApplicationDriver(NodeContext context) implements RoleDriver {
     }
     if (node.role() == Role.API) {
       flags.put("listen", node.formatAddress("client"));
+      flags.put(
+          "api-peers",
+          layout.findNodes(Role.API).stream()
+              .map(peer -> peer.formatAddress("admin"))
+              .collect(Collectors.joining(",")));
       flags.put("dns-update-listen", node.formatAddress("dns-update"));
       flags.put("data-directory", context.getDataDirectory());
     }

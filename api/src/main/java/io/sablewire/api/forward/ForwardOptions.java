@@ -1,0 +1,45 @@
+package io.sablewire.api.forward;
+
+import com.google.common.net.HostAndPort;
+import io.sablewire.api.write.GroupCommitWriter;
+import io.sablewire.api.write.ZoneWriter;
+import io.sablewire.runtime.AddressConverter;
+import io.sablewire.runtime.Node;
+import io.sablewire.runtime.NodeOptions;
+import io.sablewire.runtime.Token;
+import io.sablewire.zonedb.ZoneDatabase;
+import java.util.List;
+import picocli.CommandLine.Option;
+
+/** The flags with which API nodes divide the logical partitions among themselves. */
+public final class ForwardOptions {
+  @Option(
+      names = "--api-peers",
+      split = ",",
+      paramLabel = "HOST:PORT",
+      converter = AddressConverter.class,
+      description =
+          "Admin addresses of all API nodes, this one included. Under load, each writes its share of the partitions. Default: none, so this node forwards no write.")
+  List<HostAndPort> addresses = List.of();
+
+  @Option(
+      names = "--forward-rate",
+      paramLabel = "N",
+      description =
+          "Writes a second from which this node forwards them to --api-peers; 0 for always. Default: ${DEFAULT-VALUE}.")
+  int minRate = 1000;
+
+  /** Accepts the writes of other nodes, and returns the writer for this node's own requests. */
+  public ZoneWriter startForwarding(
+      Node node, NodeOptions options, ZoneDatabase database, GroupCommitWriter localWriter) {
+    Token token = options.readClusterToken();
+    new ForwardServer(localWriter, token).registerRoute(node.getAdminRouter());
+    if (addresses.size() < 2) {
+      return localWriter;
+    }
+    Peers peers =
+        Peers.create(
+            addresses, options.getAdminAddress(), node.getVertx(), options.getTlsFiles(), token);
+    return new ForwardingWriter(localWriter, database, peers, minRate, node.getMetrics());
+  }
+}

@@ -1,0 +1,74 @@
+package io.sablewire.api.forward;
+
+import io.netty.buffer.ByteBuf;
+import io.sablewire.api.write.WriteException;
+import io.sablewire.api.write.WriteException.Reason;
+import io.sablewire.api.write.WriteResult;
+import io.sablewire.api.write.ZoneWriter;
+import io.sablewire.runtime.Problems;
+import io.sablewire.runtime.Token;
+import io.vertx.core.http.HttpHeaders;
+import io.vertx.core.http.ServerWebSocket;
+import io.vertx.ext.web.Router;
+import io.vertx.ext.web.RoutingContext;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Executes the writes that other API nodes forward. It never forwards them again. */
+record ForwardServer(ZoneWriter writer, Token clusterToken) {
+  private static final Logger LOG = LoggerFactory.getLogger(ForwardServer.class);
+
+  /** The outcomes of one transaction are known within this time. */
+  private static final long LINGER_MILLIS = 1;
+
+  void registerRoute(Router adminRouter) {
+    adminRouter.get(ForwardCodec.PATH).handler(this::upgradeRequest);
+  }
+
+  private void upgradeRequest(RoutingContext context) {
+    String header = context.request().getHeader(HttpHeaders.AUTHORIZATION);
+    if (clusterToken.matches(Token.parseBearerHeader(header))) {
+      context.request().toWebSocket().onSuccess(this::serveSocket);
+    } else {
+      Problems.sendProblem(context.response(), 401, "The cluster token is required");
+    }
+  }
+
+  private void serveSocket(ServerWebSocket socket) {
+    MessageBatcher replies = new MessageBatcher(socket, LINGER_MILLIS);
+    AtomicBoolean isClosed = new AtomicBoolean();
+    socket.closeHandler(_ -> isClosed.set(true));
+    socket.exceptionHandler(error -> LOG.debug("A forwarding connection failed", error));
+    socket.binaryMessageHandler(
+        message ->
+            MessageBatcher.readEntries(
+                message,
+                input -> {
+                  long sequence = input.readLong();
+                  var _ =
+                      writer
+                          .submit(ForwardCodec.readRequest(input, isClosed::get))
+                          .whenComplete(
+                              (result, error) ->
+                                  replies.addEntry(
+                                      output ->
+                                          writeReply(output.writeLong(sequence), result, error)));
+                }));
+  }
+
+  private static void writeReply(
+      ByteBuf output, @Nullable WriteResult result, @Nullable Throwable error) {
+    output.writeBoolean(result != null);
+    if (result != null) {
+      ForwardCodec.writeResult(output, result);
+    } else if (error instanceof WriteException refusal) {
+      ForwardCodec.writeError(output, refusal);
+    } else {
+      LOG.error("Unexpected failure of a forwarded write", error);
+      ForwardCodec.writeError(
+          output, new WriteException(Reason.OUTCOME_UNKNOWN, "Internal error of another API node"));
+    }
+  }
+}

@@ -1,0 +1,164 @@
+package io.sablewire.api.forward;
+
+import static java.util.Objects.requireNonNullElseGet;
+
+import com.google.common.net.HostAndPort;
+import io.prometheus.metrics.core.metrics.Counter;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.sablewire.api.write.GroupCommitWriter;
+import io.sablewire.api.write.RateMeter;
+import io.sablewire.api.write.RetryGuard;
+import io.sablewire.api.write.WriteException;
+import io.sablewire.api.write.WriteException.Reason;
+import io.sablewire.api.write.WriteRequest;
+import io.sablewire.api.write.WriteRequest.ZoneWrite;
+import io.sablewire.api.write.WriteResult;
+import io.sablewire.api.write.ZoneWriter;
+import io.sablewire.core.model.PartitionMap;
+import io.sablewire.core.model.Partitions;
+import io.sablewire.zonedb.ZoneDatabase;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Under sustained load, sends each write to the API node that owns its partition, so that
+ * transactions are large and no two nodes compete for a hot domain. Row locks remain the safety
+ * mechanism. A forwarded write has a request id and a deadline, so this node can repeat it when no
+ * reply arrives. Thread-safe. See journal/write-forwarding.md.
+ */
+final class ForwardingWriter implements ZoneWriter {
+  /** A burst ends before new connections and cold code would repay their delay. */
+  private static final long SUSTAINED_LOAD_NANOS = Duration.ofSeconds(2).toNanos();
+
+  /** The load counts as sustained across a gap of this length. */
+  private static final long MAX_GAP_NANOS = Duration.ofSeconds(1).toNanos();
+
+  private record Route(int nodeIndex, int shardIndex) {}
+
+  private record Routing(PartitionMap map, PartitionOwners owners) {}
+
+  private final GroupCommitWriter localWriter;
+  private final Peers peers;
+  private final int minRate;
+  private final Map<Route, PeerChannel> channels = new ConcurrentHashMap<>();
+  private final RateMeter rate = new RateMeter(System.nanoTime());
+  private final Counter forwardedWrites;
+  private final Counter repeatedWrites;
+  private volatile Routing routing;
+  private volatile long loadStartNanos = System.nanoTime();
+  private volatile long loadEndNanos = loadStartNanos;
+
+  /** Forwards while this node gets at least {@code minRate} writes a second; always if it is 0. */
+  ForwardingWriter(
+      GroupCommitWriter localWriter,
+      ZoneDatabase database,
+      Peers peers,
+      int minRate,
+      PrometheusRegistry metrics) {
+    this.localWriter = localWriter;
+    this.peers = peers;
+    this.minRate = minRate;
+    routing = createRouting(database.getPartitionMap(), peers);
+    database.addMapListener(map -> routing = createRouting(map, peers));
+    forwardedWrites =
+        registerCounter(metrics, "forwarded", "Writes sent to their partition's owner");
+    repeatedWrites =
+        registerCounter(
+            metrics, "forward_failures", "Forwarded writes that this node then executed itself");
+  }
+
+  private static Routing createRouting(PartitionMap map, Peers peers) {
+    return new Routing(map, new PartitionOwners(map, peers.addresses().size()));
+  }
+
+  private static Counter registerCounter(PrometheusRegistry metrics, String name, String help) {
+    return Counter.builder()
+        .name("sablewire_write_" + name + "_total")
+        .help(help)
+        .withoutExemplars()
+        .register(metrics);
+  }
+
+  @Override
+  public CompletableFuture<WriteResult> submit(WriteRequest request) {
+    if (!ForwardCodec.isForwardable(request) || !isLoadSustained()) {
+      return localWriter.submit(request);
+    }
+    ZoneWrite write = (ZoneWrite) request;
+    int partition = Partitions.getPartition(write.target().zoneId());
+    Routing current = routing;
+    int shardIndex = current.map().getShardIndex(partition);
+    int owner = current.owners().getOwner(partition);
+    CompletableFuture<WriteResult> reply = null;
+    if (!peers.isSelf(owner)) {
+      reply = tryForward(write, new Route(owner, shardIndex));
+      int substitute = current.owners().getSubstitute(partition);
+      if (reply == null && !peers.isSelf(substitute)) {
+        reply = tryForward(write, new Route(substitute, shardIndex));
+      }
+    }
+    return reply == null ? localWriter.submit(request) : reply;
+  }
+
+  private boolean isLoadSustained() {
+    long nowNanos = System.nanoTime();
+    if (rate.recordEvents(1, nowNanos) >= minRate) {
+      if (nowNanos - loadEndNanos > MAX_GAP_NANOS) {
+        loadStartNanos = nowNanos;
+      }
+      loadEndNanos = nowNanos;
+    }
+    return minRate == 0
+        || (loadEndNanos - loadStartNanos >= SUSTAINED_LOAD_NANOS
+            && nowNanos - loadEndNanos <= MAX_GAP_NANOS);
+  }
+
+  private @Nullable CompletableFuture<WriteResult> tryForward(ZoneWrite original, Route route) {
+    RetryGuard guard =
+        new RetryGuard(
+            requireNonNullElseGet(original.guard().requestId(), RetryGuard::generateRequestId),
+            Math.min(
+                original.guard().deadlineEpochMillis(),
+                System.currentTimeMillis() + localWriter.getRemainingTime().toMillis()));
+    ZoneWrite write = ForwardCodec.replaceGuard(original, guard);
+    CompletableFuture<WriteResult> sent =
+        channels.computeIfAbsent(route, this::createChannel).trySend(write);
+    if (sent == null) {
+      return null;
+    }
+    forwardedWrites.inc();
+    return sent.exceptionallyCompose(error -> repeatLocally(write, error));
+  }
+
+  private PeerChannel createChannel(Route route) {
+    HostAndPort address = peers.addresses().get(route.nodeIndex());
+    return new PeerChannel(
+        "peer=%s for shard=%d".formatted(address, route.shardIndex()),
+        peers.context(),
+        () -> peers.connect(address));
+  }
+
+  /** Returns a refusal of the owner as it is. */
+  private CompletableFuture<WriteResult> repeatLocally(ZoneWrite write, Throwable error) {
+    Reason reason =
+        error instanceof WriteException failure ? failure.getReason() : Reason.OUTCOME_UNKNOWN;
+    if (reason != Reason.UNAVAILABLE && reason != Reason.OUTCOME_UNKNOWN) {
+      return CompletableFuture.failedFuture(error);
+    }
+    repeatedWrites.inc();
+    CompletableFuture<WriteResult> reply = localWriter.submit(write);
+    return reason == Reason.UNAVAILABLE
+        ? reply
+        // The forwarded copy may yet succeed where this one is refused.
+        : reply.exceptionallyCompose(
+            refusal ->
+                CompletableFuture.failedFuture(
+                    new WriteException(
+                        Reason.OUTCOME_UNKNOWN,
+                        "The API node that owns the zone did not confirm the write; it may have taken effect",
+                        refusal)));
+  }
+}
