@@ -4,11 +4,13 @@ import com.google.common.base.Ticker;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.sablewire.api.auth.Authenticator;
+import io.sablewire.runtime.CoalescingTlsEngine;
 import io.sablewire.runtime.LatencyHistogram;
 import io.sablewire.runtime.Problems;
 import io.vertx.core.Deployable;
 import io.vertx.core.Future;
 import io.vertx.core.Vertx;
+import io.vertx.core.http.Http2Settings;
 import io.vertx.core.http.HttpServer;
 import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.http.HttpServerRequest;
@@ -18,12 +20,15 @@ import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 
-/** Serves route groups over HTTP/1.1 on several event loops. */
+/** Serves route groups over HTTP/1.1, and with TLS also HTTP/2, on several event loops. */
 public final class ApiServer implements AutoCloseable {
   private static final int MAX_EVENT_LOOPS = 8;
   private static final int MAX_BLOCKING_REQUESTS = 4096;
   private static final int ACCEPT_BACKLOG = 4096;
   private static final int MAX_CHUNK_BYTES = 64 << 10;
+  private static final int MAX_STREAMS_PER_CONNECTION = 4096;
+  private static final int STREAM_WINDOW_BYTES = 1 << 20;
+  private static final int CONNECTION_WINDOW_BYTES = 4 << 20;
   // Longer than the longest wait_ms, during which a connection carries no bytes.
   private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(15);
   private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(3);
@@ -62,7 +67,16 @@ public final class ApiServer implements AutoCloseable {
     router.route().failureHandler(ProblemResponses::handleFailure);
     Problems.installErrorHandlers(router);
     options
-        .setSslEngineOptions(new HandshakeShedder(Ticker.systemTicker()))
+        .setSslEngineOptions(
+            new CoalescingTlsEngine(new HandshakeShedder(Ticker.systemTicker())::shouldRefuse))
+        .setUseAlpn(true)
+        .setInitialSettings(
+            new Http2Settings()
+                .setMaxConcurrentStreams(MAX_STREAMS_PER_CONNECTION)
+                .setInitialWindowSize(STREAM_WINDOW_BYTES))
+        // Clients reset the streams that time out, which during a failover may be all of them.
+        .setHttp2RstFloodMaxRstFramePerWindow(4 * MAX_STREAMS_PER_CONNECTION)
+        .setHttp2ConnectionWindowSize(CONNECTION_WINDOW_BYTES)
         .setHttp2ClearTextEnabled(false)
         .setAcceptBacklog(ACCEPT_BACKLOG)
         .setMaxChunkSize(MAX_CHUNK_BYTES)

@@ -9,6 +9,7 @@ import io.sablewire.zonedb.SqlErrors;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.HttpServerResponse;
+import io.vertx.core.http.HttpVersion;
 import io.vertx.ext.web.RoutingContext;
 import io.vertx.ext.web.handler.HttpException;
 import java.sql.SQLException;
@@ -59,7 +60,7 @@ public final class ProblemResponses {
       if (problem.getStatus() == 429 || problem.getStatus() == 503) {
         response.putHeader(HttpHeaders.RETRY_AFTER, "1");
       }
-      if (BodyReader.expectsContinue(request)) {
+      if (BodyReader.expectsContinue(request) && request.version() != HttpVersion.HTTP_2) {
         // The announced body will not arrive, so the connection cannot carry another request.
         response.putHeader(HttpHeaders.CONNECTION, HttpHeaders.CLOSE);
         context.addEndHandler(_ -> request.connection().close());

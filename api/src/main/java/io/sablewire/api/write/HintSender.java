@@ -8,6 +8,7 @@ import io.sablewire.changelog.EventCodec;
 import io.sablewire.core.model.Change;
 import io.sablewire.core.model.DnsName;
 import io.sablewire.runtime.Node;
+import io.sablewire.runtime.RateMeter;
 import io.sablewire.zonedb.HintChannel;
 import io.sablewire.zonedb.HintChannel.Hint;
 import io.sablewire.zonedb.Shard;

@@ -7,6 +7,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import com.google.common.collect.Maps;
 import io.sablewire.api.write.PendingWrite.Cost;
 import io.sablewire.api.write.PendingWrite.Flow;
+import io.sablewire.runtime.RateMeter;
 import io.sablewire.zonedb.write.WriteTransaction;
 import java.time.Duration;
 import java.util.ArrayDeque;

@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  *     Reads, writes to zones, which carry an {@code Idempotency-Key}, and writes that were never
  *     sent are always repeated on another node.
  * @param retriesOverload whether a 429 reply is retried after its {@code Retry-After}
- * @param connectionsPerNode the limit on concurrent requests to one node; more requests queue
+ * @param connectionsPerNode the limit on concurrent HTTP/1.1 requests to one node; more requests
+ *     queue. With HTTP/2 the node limits them, to 4,096 for each event loop.
  * @param caFile PEM certificates to trust for https URLs, or null for the JDK's trust store
  */
 public record ClientOptions(

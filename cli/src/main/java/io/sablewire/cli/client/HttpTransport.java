@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.primitives.Longs;
+import io.sablewire.runtime.CoalescingTlsEngine;
 import io.vertx.core.Context;
 import io.vertx.core.Future;
 import io.vertx.core.Vertx;
@@ -15,7 +16,9 @@ import io.vertx.core.http.HttpClient;
 import io.vertx.core.http.HttpClientOptions;
 import io.vertx.core.http.HttpClientRequest;
 import io.vertx.core.http.HttpClientResponse;
+import io.vertx.core.http.HttpConnection;
 import io.vertx.core.http.HttpMethod;
+import io.vertx.core.http.HttpVersion;
 import io.vertx.core.http.PoolOptions;
 import io.vertx.core.http.RequestOptions;
 import io.vertx.core.net.PemTrustOptions;
@@ -47,7 +50,9 @@ final class HttpTransport implements AutoCloseable {
 
   private static final long KEY_SALT = new SecureRandom().nextLong();
 
-  private record EventLoop(Context context, HttpClient client) {}
+  /** {@code replyNanos} has the time of each node's last reply on this loop. */
+  private record EventLoop(
+      Context context, HttpClient client, HttpClient secureClient, AtomicLongArray replyNanos) {}
 
   private final List<URI> nodeUrls;
   private final String authorization;
@@ -78,20 +83,29 @@ final class HttpTransport implements AutoCloseable {
             .setPreferNativeTransport(true)
             .setUseDaemonThread(true)
             .setFileSystemOptions(new FileSystemOptions().setClassPathResolvingEnabled(false));
-    HttpClientOptions httpOptions = new HttpClientOptions().setMaxChunkSize(UPLOAD_CHUNK_BYTES);
+    HttpClientOptions httpOptions =
+        new HttpClientOptions()
+            .setMaxChunkSize(UPLOAD_CHUNK_BYTES)
+            .setSslEngineOptions(new CoalescingTlsEngine());
     if (options.caFile() != null) {
       httpOptions.setTrustOptions(new PemTrustOptions().addCertPath(options.caFile().toString()));
     }
+    HttpClientOptions secureOptions =
+        new HttpClientOptions(httpOptions).setProtocolVersion(HttpVersion.HTTP_2).setUseAlpn(true);
     PoolOptions poolOptions =
         new PoolOptions()
             .setHttp1MaxSize(Math.ceilDiv(options.connectionsPerNode(), options.eventLoopCount()))
+            .setHttp2MaxSize(1)
             .setMaxWaitQueueSize(MAX_QUEUED_REQUESTS);
     for (int i = 0; i < options.eventLoopCount(); i++) {
       // One instance for each loop: a shared instance assigns several contexts to the same thread.
       Vertx vertx = Vertx.vertx(vertxOptions);
       eventLoops.add(
           new EventLoop(
-              vertx.getOrCreateContext(), vertx.createHttpClient(httpOptions, poolOptions)));
+              vertx.getOrCreateContext(),
+              vertx.createHttpClient(httpOptions, poolOptions),
+              vertx.createHttpClient(secureOptions, poolOptions),
+              new AtomicLongArray(nodeUrls.size())));
     }
   }
 
@@ -251,10 +265,7 @@ final class HttpTransport implements AutoCloseable {
       nodeIndex = selectNode(nodeIndex);
       Future.succeededFuture()
           .compose(
-              _ ->
-                  eventLoop
-                      .client()
-                      .request(createRequestOptions(request, idempotencyKey, nodeIndex)))
+              _ -> selectClient().request(createRequestOptions(request, idempotencyKey, nodeIndex)))
           .onFailure(cause -> handleNodeFailure(false, null, cause))
           .onSuccess(
               httpRequest ->
@@ -263,10 +274,30 @@ final class HttpTransport implements AutoCloseable {
                       .send(Buffer.buffer(body))
                       .compose(response -> readResponse(response, mayHaveDuplicate))
                       .onSuccess(this::handleResponse)
-                      .onFailure(cause -> handleNodeFailure(true, null, cause)));
+                      .onFailure(
+                          cause -> {
+                            closeIfSilent(httpRequest.connection());
+                            handleNodeFailure(true, null, cause);
+                          }));
+    }
+
+    /** With TLS, requests share an HTTP/2 connection if the node offers it. */
+    private HttpClient selectClient() {
+      return nodeUrls.get(nodeIndex).getScheme().equals("https")
+          ? eventLoop.secureClient()
+          : eventLoop.client();
+    }
+
+    /** A timeout ends only its stream, but a connection without any reply may be cut off. */
+    private void closeIfSilent(HttpConnection connection) {
+      long silenceNanos = System.nanoTime() - eventLoop.replyNanos().get(nodeIndex);
+      if (silenceNanos >= options.attemptTimeout().toNanos()) {
+        connection.close();
+      }
     }
 
     private void handleResponse(ApiResponse response) {
+      eventLoop.replyNanos().lazySet(nodeIndex, System.nanoTime());
       if (response.status() >= 500) {
         handleNodeFailure(true, response, null);
       } else if (response.status() != 429

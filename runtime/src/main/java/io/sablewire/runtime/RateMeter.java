@@ -1,4 +1,4 @@
-package io.sablewire.api.write;
+package io.sablewire.runtime;
 
 import java.time.Duration;
 
