@@ -8,6 +8,7 @@ import static org.awaitility.Awaitility.await;
 import com.google.common.base.Ticker;
 import com.google.common.net.HostAndPort;
 import io.sablewire.api.auth.Authenticator;
+import io.sablewire.runtime.CoalescingTlsEngine;
 import io.sablewire.runtime.Node;
 import io.sablewire.runtime.NodeOptions;
 import io.sablewire.runtime.Token;
@@ -84,7 +85,8 @@ class ApiServerTlsTest {
       HttpServerOptions options =
           new HttpServerOptions()
               .setSsl(true)
-              .setSslEngineOptions(new HandshakeShedder(ticker))
+              .setSslEngineOptions(
+                  new CoalescingTlsEngine(new HandshakeShedder(ticker)::shouldRefuse))
               .setKeyCertOptions(new PemKeyCertOptions().setCertPath(certificate).setKeyPath(key));
       int port =
           vertx

@@ -27,9 +27,9 @@ class FairnessTest {
   }
 
   @Test
-  void reachesASmallZoneInTwoBatchesBehindTwentyBurstsOfItsAccount() throws Exception {
-    for (int i = 0; i < 20_000; i++) {
-      addWrite("alice", i % 20);
+  void reachesASmallZoneInTwoBatchesBehindEightyBurstsOfItsAccount() throws Exception {
+    for (int i = 0; i < 80_000; i++) {
+      addWrite("alice", i % 80);
     }
     addWrite("alice", -1);
     queue.releaseSlices(queue.takeBatch(Lane.SHARED), WriteQueue.Release.EXECUTED);

@@ -1,0 +1,173 @@
+package io.sablewire.api.forward;
+
+import static io.sablewire.api.write.WriteFixture.createEdit;
+import static io.sablewire.api.write.WriteFixture.parseJson;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import com.google.common.net.HostAndPort;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.sablewire.api.write.WriteException;
+import io.sablewire.api.write.WriteException.Reason;
+import io.sablewire.api.write.WriteFixture;
+import io.sablewire.api.write.WriteRequest;
+import io.sablewire.api.write.WriteRequest.PatchRRsets;
+import io.sablewire.api.write.WriteRequest.UpdateZone;
+import io.sablewire.api.write.WriteResult;
+import io.sablewire.api.write.ZoneTarget;
+import io.sablewire.core.model.PartitionMap;
+import io.sablewire.core.model.Zone;
+import io.sablewire.runtime.Token;
+import io.sablewire.zonedb.TestPostgres;
+import io.vertx.core.Vertx;
+import io.vertx.core.http.HttpServer;
+import io.vertx.ext.web.Router;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** An entry node that owns no partition, and an owner, on one database. */
+class ForwardingTest {
+  private static final Token TOKEN = Token.generate();
+
+  private final Vertx vertx = Vertx.vertx();
+  private final BlockingQueue<WriteRequest> heldRequests = new LinkedBlockingQueue<>();
+  private volatile boolean isOwnerStalled;
+  private WriteFixture entry;
+  private WriteFixture owner;
+  private HttpServer server;
+  private ForwardingWriter writer;
+  private Zone zone;
+
+  @BeforeEach
+  void connectNodes() throws Exception {
+    entry = new WriteFixture(TestPostgres.openDatabase(1));
+    owner = new WriteFixture(entry.database);
+    Router router = Router.router(vertx);
+    new ForwardServer(this::submitToOwner, TOKEN).registerRoute(router);
+    server = vertx.createHttpServer().requestHandler(router).listen(0, "127.0.0.1").await();
+    Peers peers = createPeers(TOKEN);
+    writer = new ForwardingWriter(entry.writer, entry.database, peers, 0, new PrometheusRegistry());
+    Zone probe = entry.createZone("probe.test");
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(() -> execute(createEdit(probe, "www", 1)) != null && !owner.events.isEmpty());
+    zone = entry.createZone("forwarded.test");
+    owner.events.clear();
+  }
+
+  @AfterEach
+  void closeNodes() {
+    vertx.close().await();
+    owner.writer.close();
+    entry.close();
+  }
+
+  @Test
+  void returnsTheResultsAndRefusalsOfTheOwner() throws Exception {
+    List<CompletableFuture<WriteResult>> edits =
+        IntStream.range(0, 700).mapToObj(i -> writer.submit(createEdit(zone, "n" + i, i))).toList();
+    assertThat(edits.stream().map(edit -> edit.join().change()).toList())
+        .containsExactlyInAnyOrderElementsOf(owner.events);
+
+    WriteResult update =
+        execute(
+            new UpdateZone(
+                new ZoneTarget(zone.id(), "alice", 701L), null, parseJson("{'min_ttl': 7}")));
+    assertThat(owner.events).contains(update.change());
+    assertThat(update.zone().settings().toString()).isEqualTo("{\"min_ttl\":7}");
+    assertThat(update.account()).isEqualTo("alice");
+
+    PatchRRsets edit = createEdit(zone, "www", 1);
+    assertFailure(
+        new PatchRRsets(new ZoneTarget(zone.id(), "bob"), edit.patches()), Reason.NOT_FOUND);
+    assertFailure(
+        new PatchRRsets(new ZoneTarget(zone.id(), null, 701L), edit.patches()),
+        Reason.PRECONDITION_FAILED);
+  }
+
+  @Test
+  void savesOnceAWriteThatAStalledOwnerExecutesAfterLaterOnes() throws Exception {
+    isOwnerStalled = true;
+    assertThat(execute(createEdit(zone, "www", 1)).getVersion()).isEqualTo(2);
+    assertThat(execute(createEdit(zone, "www", 2)).getVersion()).isEqualTo(3);
+
+    PatchRRsets late = (PatchRRsets) heldRequests.take();
+    ZoneTarget target = new ZoneTarget(zone.id(), null, null, () -> false, late.guard());
+    assertThat(owner.execute(new PatchRRsets(target, late.patches())).getVersion()).isEqualTo(2);
+    assertThat(execute(createEdit(zone, "www", 3)).getVersion()).isEqualTo(4);
+  }
+
+  @Test
+  void reportsAnUnknownOutcomeIfOnlyTheLocalCopyIsRefused() {
+    isOwnerStalled = true;
+    assertFailure(
+        new PatchRRsets(new ZoneTarget(zone.id(), null, 0L), createEdit(zone, "www", 1).patches()),
+        Reason.OUTCOME_UNKNOWN);
+  }
+
+  @Test
+  void savesAWriteWhoseOwnerStops() throws Exception {
+    isOwnerStalled = true;
+    CompletableFuture<WriteResult> reply = writer.submit(createEdit(zone, "www", 1));
+    assertThat(heldRequests.poll(60, SECONDS)).isNotNull();
+    server.close().await();
+    assertThat(reply.get(60, SECONDS).getVersion()).isEqualTo(2);
+  }
+
+  @Test
+  void refusesAPeerWithAnotherToken() {
+    Peers stranger = createPeers(Token.generate());
+    assertThatThrownBy(() -> stranger.connect(stranger.addresses().getFirst()).await())
+        .hasMessageContaining("401");
+  }
+
+  @Test
+  void givesEachShardOneOwnerAndEachPartitionAnotherSubstitute() {
+    PartitionMap map = PartitionMap.createInitial(8);
+    PartitionOwners owners = new PartitionOwners(map, 8);
+    for (int shard = 0; shard < 8; shard++) {
+      assertThat(map.listPartitions(shard)).map(owners::getOwner).containsOnly(shard);
+      assertThat(map.listPartitions(shard).stream().map(owners::getSubstitute).distinct())
+          .hasSize(7)
+          .doesNotContain(shard);
+    }
+  }
+
+  private CompletableFuture<WriteResult> submitToOwner(WriteRequest request) {
+    if (!isOwnerStalled) {
+      return owner.writer.submit(request);
+    }
+    heldRequests.add(request);
+    return new CompletableFuture<>();
+  }
+
+  private Peers createPeers(Token token) {
+    return Peers.create(
+        List.of(HostAndPort.fromParts("127.0.0.1", server.actualPort())),
+        HostAndPort.fromParts("entry.invalid", 1),
+        vertx,
+        Optional.empty(),
+        token);
+  }
+
+  private WriteResult execute(WriteRequest request) throws Exception {
+    return writer.submit(request).get(60, SECONDS);
+  }
+
+  private void assertFailure(WriteRequest request, Reason reason) {
+    assertThatThrownBy(() -> execute(request))
+        .cause()
+        .isInstanceOfSatisfying(
+            WriteException.class, error -> assertThat(error.getReason()).isEqualTo(reason));
+  }
+}
