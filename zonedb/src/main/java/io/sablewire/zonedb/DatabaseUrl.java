@@ -8,6 +8,8 @@ import com.google.common.base.Splitter;
 import com.google.common.net.HostAndPort;
 import java.net.URLDecoder;
 import java.net.URLEncoder;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -60,6 +62,11 @@ public record DatabaseUrl(
           properties.put(parts.getFirst(), decode(parts.getLast()));
         }
       }
+    }
+    // With a root certificate libpq verifies the server in this mode too, but pgjdbc does not.
+    Path defaultRoot = Path.of(System.getProperty("user.home"), ".postgresql", "root.crt");
+    if (properties.containsKey("sslrootcert") || Files.exists(defaultRoot)) {
+      properties.replace("sslmode", "require", "verify-ca");
     }
     List<HostAndPort> servers =
         Splitter.on(',')

@@ -7,6 +7,8 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.common.collect.Lists;
 import io.sablewire.zonedb.HintChannel.Hint;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -21,6 +23,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Server settings that lose commits, and servers that stop answering over TLS. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -32,6 +35,7 @@ class ShardTest {
       new SessionProfile("test", 4, Duration.ofHours(1), Map.of());
 
   @AutoClose private TestPostgres primary;
+  @TempDir private Path directory;
 
   @BeforeEach
   void startPrimary() throws Exception {
@@ -116,6 +120,18 @@ class ShardTest {
       // The driver does the same after a read timeout.
       connection.abort(Runnable::run);
       assertThat(connection.isClosed()).isTrue();
+    }
+  }
+
+  @Test
+  void verifiesTheServerInModeRequireIfARootCertificateIsGiven() throws Exception {
+    String parameters = "?sslmode=require&sslrootcert=";
+    Path oldCertificate = Files.copy(primary.enableTls(), directory.resolve("old.crt"));
+    Path certificate = primary.enableTls();
+    try (Shard trusting = openShard(parameters + certificate, primary);
+        Shard distrusting = openShard(parameters + oldCertificate, primary)) {
+      waitUntilConnected(trusting);
+      assertRefused(distrusting, "PKIX");
     }
   }
 
