@@ -116,3 +116,9 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "More than 1% of DNS responses are SERVFAIL"
+      - alert: SablewireCertificateExpiring
+        expr: >-
+          sablewire_tls_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The {{ $labels.certificate }} certificate of {{ $labels.instance }} expires within 30 days"

@@ -311,3 +311,19 @@ tests:
       - expr: count(ALERTS{alertname="SablewireDnsFailures", alertstate="firing"})
         eval_time: 25m
         exp_samples: []
+  - name: CertificateExpiring fires
+    interval: 1m
+    input_series:
+      - {series: 'sablewire_tls_expiry_timestamp_seconds{certificate="node"}', values: 2505600x30}
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="SablewireCertificateExpiring", alertstate="firing"})
+        eval_time: 25m
+        exp_samples: [{value: 1}]
+  - name: CertificateExpiring is inactive
+    interval: 1m
+    input_series:
+      - {series: 'sablewire_tls_expiry_timestamp_seconds{certificate="node"}', values: 2678400x30}
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="SablewireCertificateExpiring", alertstate="firing"})
+        eval_time: 25m
+        exp_samples: []

@@ -618,8 +618,12 @@ components:
     Build:
       type: object
       additionalProperties: false
-      required: [scope, reason, from_version, to_version, event_count, rows_read, keys_written]
+      required: [scope, reason, from_version, to_version, event_count, rows_read, keys_written, changed_at]
       properties:
+        changed_at:
+          type: [string, "null"]
+          format: date-time
+          description: When `to_version` was written; null after the change retention
         scope: {$ref: "#/components/schemas/Scope"}
         reason: {type: string}
         from_version: {type: integer, format: int64}
@@ -670,13 +674,25 @@ components:
     Cluster:
       type: object
       additionalProperties: false
-      required: [api_node, propagation, builds_by_scope, partitions, edges]
+      required: [api_node, stages, propagation, builds_by_scope, partitions, edges]
       properties:
         api_node: {type: string}
+        stages:
+          type: array
+          description: For how long changes have waited at each stage, in their order
+          items:
+            type: object
+            additionalProperties: false
+            required: [stage, state, waiting_ms, detail]
+            properties:
+              stage: {type: string, enum: [database, change_log, builders, edge_nodes]}
+              state: {type: string, enum: [ok, stalled, unknown]}
+              waiting_ms: {type: integer, format: int64}
+              detail: {type: string}
         propagation:
           type: object
           additionalProperties: false
-          required: [window_seconds, sample_count, p50_ms, p90_ms, p99_ms, max_ms]
+          required: [window_seconds, sample_count, p50_ms, p90_ms, p99_ms, max_ms, last_sample_age_ms]
           properties:
             window_seconds: {type: integer}
             sample_count: {type: integer}
@@ -684,6 +700,7 @@ components:
             p90_ms: {type: [number, "null"]}
             p99_ms: {type: [number, "null"]}
             max_ms: {type: [number, "null"]}
+            last_sample_age_ms: {type: [integer, "null"], format: int64}
         builds_by_scope: {type: object, additionalProperties: {type: integer, format: int64}}
         partitions:
           type: [array, "null"]
@@ -691,10 +708,11 @@ components:
           items:
             type: object
             additionalProperties: false
-            required: [partition, lag, builder]
+            required: [partition, lag, waiting_ms, builder]
             properties:
               partition: {type: integer}
               lag: {type: integer, format: int64}
+              waiting_ms: {type: [integer, "null"], format: int64}
               builder: {type: [string, "null"]}
         edges:
           type: array

@@ -8,23 +8,28 @@
  * @property {number | null} p90_ms
  * @property {number | null} p99_ms
  * @property {number | null} max_ms
+ * @property {number | null} last_sample_age_ms
  *
  * @typedef {{name: string, parent: string | null, position: number, lag_ms: number,
  *   reachable: boolean, serving: boolean}} Edge
- * @typedef {{partition: number, lag: number, builder: string | null}} Partition
- * @typedef {{api_node: string, propagation: Propagation, builds_by_scope: Record<string, number>,
- *   partitions: Partition[] | null, edges: Edge[]}} Cluster
+ * @typedef {{partition: number, lag: number, waiting_ms: number | null,
+ *   builder: string | null}} Partition
+ * @typedef {{stage: string, state: string, waiting_ms: number, detail: string}} Stage
+ * @typedef {{api_node: string, stages: Stage[], propagation: Propagation,
+ *   builds_by_scope: Record<string, number>, partitions: Partition[] | null, edges: Edge[]}} Cluster
  * @typedef {{id: string, name: string, account: string, status: string,
  *   build: {state: string, reason: string | null, progress: number}}} Zone
  * @typedef {{zones: Zone[], next_cursor: string | null}} ZonePage
  * @typedef {{scope: string, reason: string, from_version: number, to_version: number,
- *   event_count: number, rows_read: number, keys_written: number}} Build
+ *   event_count: number, rows_read: number, keys_written: number,
+ *   changed_at: string | null}} Build
  * @typedef {Node | string} Content
  */
 
 const TOKEN_KEY = "sablewire-operator-token";
 const REFRESH_INTERVAL_MS = 2000;
-const REQUEST_TIMEOUT_MS = 15000;
+const REQUEST_TIMEOUT_MS = 7000;
+const MAX_SAMPLE_AGE_MS = 10000;
 const MAX_ROWS = 50;
 
 /** The API did not accept the token as the operator's. */
@@ -38,6 +43,9 @@ const getInput = (id) => /** @type {HTMLInputElement} */ (getElement(id));
 
 /** @type {(value: number) => string} */
 const formatNumber = (value) => value.toLocaleString("en-US", { maximumFractionDigits: 1 });
+
+/** @type {(milliseconds: number) => string} */
+const formatSeconds = (milliseconds) => `${formatNumber(milliseconds / 1000)} s`;
 
 /** @type {(tag: string, className: string, ...children: Content[]) => HTMLElement} */
 function createElement(tag, className, ...children) {
@@ -84,8 +92,36 @@ async function fetchJson(path) {
   return body;
 }
 
+/** @type {(stages: Stage[]) => void} */
+function renderStages(stages) {
+  /** @type {(stage: Stage) => string} */
+  const formatName = ({ stage }) => stage.replace("_", " ");
+  const rows = stages.map((stage) => [
+    formatName(stage),
+    createState(stage.state),
+    stage.state === "unknown" ? "–" : formatSeconds(stage.waiting_ms),
+    stage.detail,
+  ]);
+  getElement("stages").replaceChildren(
+    createTable(["Stage", "State", "Longest wait", "Detail"], rows, ""),
+  );
+  const stalls = stages
+    .filter(({ state }) => state === "stalled")
+    .map((stage) => {
+      const duration = stage.waiting_ms > 0 ? ` for ${formatSeconds(stage.waiting_ms)}` : "";
+      return `Changes have waited at the ${formatName(stage)}${duration}.`;
+    });
+  getElement("stall").hidden = stalls.length === 0;
+  getElement("stall").textContent = stalls.join(" ");
+}
+
 /** @type {(cluster: Cluster) => void} */
-function renderPropagation({ propagation, api_node }) {
+function renderPropagation({ propagation, api_node, stages }) {
+  // During a stall the window still holds the samples from before it.
+  const isStalled = stages.some(({ state }) => state === "stalled");
+  const sampleAge = propagation.last_sample_age_ms ?? 0;
+  const isOutdated = sampleAge > MAX_SAMPLE_AGE_MS;
+  getElement("propagation").className = isStalled ? "stalled" : isOutdated ? "outdated" : "";
   const percentiles = {
     p50: propagation.p50_ms,
     p90: propagation.p90_ms,
@@ -94,7 +130,7 @@ function renderPropagation({ propagation, api_node }) {
   };
   getElement("propagation").replaceChildren(
     ...Object.entries(percentiles).map(([label, value]) => {
-      const text = value === null ? "–" : `${formatNumber(value)} ms`;
+      const text = isStalled ? "stalled" : value === null ? "–" : `${formatNumber(value)} ms`;
       return createElement(
         "div",
         "",
@@ -105,7 +141,8 @@ function renderPropagation({ propagation, api_node }) {
   );
   getElement("propagation-note").textContent =
     `From submission until every reachable edge node serves the change. Sampled writes through ` +
-    `${api_node} in the last ${propagation.window_seconds} s: ${propagation.sample_count}.`;
+    `${api_node} in the last ${propagation.window_seconds} s: ${propagation.sample_count}.` +
+    (isOutdated ? ` The latest is ${formatSeconds(sampleAge)} old.` : "");
 }
 
 /** @type {(counts: Record<string, number>) => void} */
@@ -124,14 +161,14 @@ function renderBuildMix(counts) {
 
 /** @type {(partitions: Partition[] | null) => void} */
 function renderPartitions(partitions) {
-  const rows = (partitions ?? []).map(({ partition, lag, builder }) => [
+  const rows = (partitions ?? []).map(({ partition, lag, waiting_ms, builder }) => [
     String(partition),
     formatNumber(lag),
     builder ?? createState("unassigned"),
+    waiting_ms === null ? "" : formatSeconds(waiting_ms),
   ]);
-  getElement("partitions").replaceChildren(
-    createTable(["Partition", "Uncommitted events", "Builder"], rows, "Kafka does not answer."),
-  );
+  const headers = ["Partition", "Uncommitted events", "Builder", "Longest wait"];
+  getElement("partitions").replaceChildren(createTable(headers, rows, "Kafka does not answer."));
 }
 
 /** @type {(edges: Edge[]) => void} */
@@ -196,12 +233,13 @@ async function loadFlaggedZones() {
 async function loadBuildTable(zoneId, title) {
   /** @type {{builds: Build[]}} */
   const { builds } = await fetchJson(`/v1/zones/${zoneId}/builds?limit=${MAX_ROWS}`);
-  const headers = ["Scope", "Reason", "Versions", "Events", "Rows read", "Keys written"];
+  const headers = ["Scope", "Reason", "Versions", "Events", "Rows read", "Keys written", "Changed"];
   const rows = builds.map((build) => [
     build.scope,
     build.reason,
     `${build.from_version} → ${build.to_version}`,
     ...[build.event_count, build.rows_read, build.keys_written].map(formatNumber),
+    build.changed_at === null ? "–" : new Date(build.changed_at).toLocaleString(),
   ]);
   const table = createTable(headers, rows, "No retained build.");
   return createElement("div", "", createElement("h3", "", title), table);
@@ -241,6 +279,7 @@ function showView(isSignedIn, errorText) {
   getElement("update-time").hidden = !isSignedIn;
   getElement("error").hidden = errorText === "";
   getElement("error").textContent = errorText;
+  getElement("dashboard").className = errorText === "" ? "" : "outdated";
 }
 
 /** @type {(errorText: string) => void} */
@@ -250,13 +289,11 @@ function signOut(errorText) {
 }
 
 /** @type {() => Promise<void>} */
-async function refreshPage() {
-  if (sessionStorage.getItem(TOKEN_KEY) === null) {
-    return;
-  }
+async function refreshCluster() {
   try {
     /** @type {Cluster} */
     const cluster = await fetchJson("/v1/cluster");
+    renderStages(cluster.stages);
     renderPropagation(cluster);
     renderBuildMix(cluster.builds_by_scope);
     renderPartitions(cluster.partitions);
@@ -269,19 +306,33 @@ async function refreshPage() {
     } else {
       showView(true, `The figures are out of date. ${error}`);
     }
-    return;
   }
-  await Promise.all([
-    refreshSection("flagged-zones", loadFlaggedZones),
-    refreshSection("builds", loadBuilds),
-  ]);
+}
+
+/** Each runs in its own loop, so that a source that hangs delays no other. */
+const REFRESHERS = [
+  refreshCluster,
+  () => refreshSection("flagged-zones", loadFlaggedZones),
+  () => refreshSection("builds", loadBuilds),
+];
+
+/** @type {(refresh: () => Promise<void>) => Promise<void>} */
+async function refreshPeriodically(refresh) {
+  while (true) {
+    if (!document.hidden && sessionStorage.getItem(TOKEN_KEY) !== null) {
+      await refresh();
+    }
+    await new Promise((resolve) => setTimeout(resolve, REFRESH_INTERVAL_MS));
+  }
 }
 
 getElement("sign-in").addEventListener("submit", (event) => {
   event.preventDefault();
   sessionStorage.setItem(TOKEN_KEY, getInput("token").value.trim());
   getInput("token").value = "";
-  refreshPage();
+  for (const refresh of REFRESHERS) {
+    refresh();
+  }
 });
 getElement("sign-out").addEventListener("click", () => signOut(""));
 getElement("zone-search").addEventListener("submit", (event) => {
@@ -291,9 +342,4 @@ getElement("zone-search").addEventListener("submit", (event) => {
 addEventListener("hashchange", () => refreshSection("builds", loadBuilds));
 
 showView(sessionStorage.getItem(TOKEN_KEY) !== null, "");
-while (true) {
-  if (!document.hidden) {
-    await refreshPage();
-  }
-  await new Promise((resolve) => setTimeout(resolve, REFRESH_INTERVAL_MS));
-}
+await Promise.all(REFRESHERS.map(refreshPeriodically));

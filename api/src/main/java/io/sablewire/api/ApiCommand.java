@@ -110,7 +110,8 @@ public final class ApiCommand implements Callable<Integer> {
                 WritePath.start(node, database, kafkaOptions, store, writeOptions)),
             store,
             node.getMetrics());
-    PartitionLagReader lagReader = node.closeOnShutdown(new PartitionLagReader(kafkaOptions));
+    PartitionLagReader lagReader = new PartitionLagReader(kafkaOptions);
+    node.startThread("partition-lag", lagReader::pollLog);
     OperationsRoutes.registerSiteMetrics(store, node.getMetrics());
 
     AccountStore accounts = new AccountStore(database);
@@ -133,7 +134,7 @@ public final class ApiCommand implements Callable<Integer> {
             new CloudflareRoutes(writer, database, registry, zoneFiles),
             new ExplainRoutes(writer, zones),
             new AccountRoutes(accounts, authenticator, revocations),
-            new OperationsRoutes(nodeOptions.getName(), writer, lagReader, store));
+            new OperationsRoutes(nodeOptions.getName(), writer, lagReader, database, store));
     new WarmUp(node.getVertx(), database, warmUpTimeout).runRounds();
     node.closeOnShutdown(
         new ApiServer(node.getVertx(), serverOptions, node.getMetrics(), authenticator, groups));

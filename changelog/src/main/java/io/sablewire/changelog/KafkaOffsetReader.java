@@ -19,6 +19,7 @@ import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.TopicPartitionInfo;
 import org.apache.kafka.common.errors.GroupIdNotFoundException;
 
 /** Reads the change log's end offsets and the builders' offsets and partitions from Kafka. */
@@ -69,6 +70,19 @@ public final class KafkaOffsetReader implements LogOffsets.Reader, AutoCloseable
               .toList());
     } catch (ExecutionException e) {
       throw new KafkaException("Cannot read the offsets of the change log: " + e.getCause(), e);
+    }
+  }
+
+  /** Returns the partitions of {@code topic} that have too few in-sync replicas for a write. */
+  public List<Integer> listUnwritablePartitions(String topic) throws InterruptedException {
+    try {
+      return admin.describeTopics(List.of(topic)).allTopicNames().get().values().stream()
+          .flatMap(description -> description.partitions().stream())
+          .filter(info -> info.isr().size() < Math.min(2, info.replicas().size()))
+          .map(TopicPartitionInfo::partition)
+          .toList();
+    } catch (ExecutionException e) {
+      throw new KafkaException("Cannot describe topic=%s: %s".formatted(topic, e.getCause()), e);
     }
   }
 

@@ -185,6 +185,7 @@ public final class Node implements AutoCloseable {
 
   private void startRole(Role role) throws Exception {
     RuntimeMetrics.registerMetrics(metrics);
+    CertificateMetrics.registerMetrics(options.getTlsFiles(), metrics);
     addReadinessCheck("started", () -> isStarted && !isStopping);
     Problems.installErrorHandlers(adminRouter);
     adminRouter.get("/health").handler(context -> context.end("ok\n"));

@@ -65,7 +65,7 @@ final class Server implements AutoCloseable {
   private final SocketGroup probeSockets = new SocketGroup();
   private volatile @Nullable Role role;
   private volatile @Nullable SQLException lastError;
-  private volatile long lastProbeNanos;
+  private volatile long lastPrimaryNanos = System.nanoTime();
   private volatile boolean isClosed;
 
   /**
@@ -100,8 +100,12 @@ final class Server implements AutoCloseable {
     Role current = role;
     return current != null
         && current.isPrimary()
-        && System.nanoTime() - lastProbeNanos
-            < STABLE_PROBE_INTERVAL.plus(PROBE_INTERVAL).toNanos();
+        && getPrimarySilence().compareTo(STABLE_PROBE_INTERVAL.plus(PROBE_INTERVAL)) < 0;
+  }
+
+  /** Returns the time since this server last answered as a primary, or since its creation. */
+  Duration getPrimarySilence() {
+    return Duration.ofNanos(System.nanoTime() - lastPrimaryNanos);
   }
 
   /**
@@ -185,7 +189,9 @@ final class Server implements AutoCloseable {
 
   private void updateRole(@Nullable Role next, @Nullable SQLException error, Runnable listener) {
     String previous = toString();
-    lastProbeNanos = System.nanoTime();
+    if (next != null && next.isPrimary()) {
+      lastPrimaryNanos = System.nanoTime();
+    }
     role = next;
     lastError = error;
     if (!isClosed && !previous.equals(toString())) {

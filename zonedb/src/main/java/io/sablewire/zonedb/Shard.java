@@ -57,6 +57,16 @@ public final class Shard implements AutoCloseable {
     return standbys.size();
   }
 
+  /** Returns the time since a primary last answered a probe, or since this shard was opened. */
+  public Duration getPrimarySilence() {
+    return servers.stream().map(Server::getPrimarySilence).min(Duration::compareTo).orElseThrow();
+  }
+
+  /** Returns the result of each server's last probe. */
+  public String describeServers() {
+    return servers.toString();
+  }
+
   public Connection getPrimaryConnection() throws SQLException {
     return getPrimaryConnection(SessionProfile.DEFAULT);
   }

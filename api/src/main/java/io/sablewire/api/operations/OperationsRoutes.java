@@ -10,6 +10,7 @@ import io.sablewire.core.plan.ScopeKind;
 import io.sablewire.store.ClusterMonitor;
 import io.sablewire.store.StoreClient;
 import io.sablewire.store.proto.StoreRpc.Site;
+import io.sablewire.zonedb.ZoneDatabase;
 import io.vertx.core.http.HttpMethod;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -39,6 +40,7 @@ public final class OperationsRoutes implements RouteGroup {
 
   private record ClusterBody(
       String apiNode,
+      List<StageStatus> stages,
       PropagationSampler.Summary propagation,
       Map<String, Long> buildsByScope,
       @Nullable List<PartitionLagReader.PartitionLag> partitions,
@@ -47,13 +49,16 @@ public final class OperationsRoutes implements RouteGroup {
   private final String nodeName;
   private final PropagationSampler sampler;
   private final PartitionLagReader lagReader;
+  private final ZoneDatabase database;
   private final StoreClient store;
 
   public OperationsRoutes(
       String nodeName,
       PropagationSampler sampler,
       PartitionLagReader lagReader,
+      ZoneDatabase database,
       StoreClient store) {
+    this.database = database;
     this.nodeName = nodeName;
     this.sampler = sampler;
     this.lagReader = lagReader;
@@ -95,16 +100,18 @@ public final class OperationsRoutes implements RouteGroup {
     routes.addResource("/operations.js", "web/operations.js", "text/javascript");
   }
 
-  private ApiResponse getCluster(ApiRequest request) {
+  private ApiResponse getCluster(ApiRequest request) throws InterruptedException {
     request.requireOperator("read the cluster status");
-    List<PartitionLagReader.PartitionLag> partitions = lagReader.readPartitions().orElse(null);
+    PartitionLagReader.LogState log = lagReader.getState();
     List<Site> sites = store.listSites();
     return ApiResponse.ok(
         new ClusterBody(
             nodeName,
+            StageStatus.assessStages(
+                database.getShards(), log, sites, sampler.getWaitingWrites().getUnsavedAge()),
             sampler.getSummary(),
             countBuilds(sites),
-            partitions,
+            log.partitions(),
             sites.stream().map(EdgeBody::from).toList()));
   }
 

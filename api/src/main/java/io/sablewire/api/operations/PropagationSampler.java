@@ -1,5 +1,6 @@
 package io.sablewire.api.operations;
 
+import com.google.common.base.Throwables;
 import com.google.common.base.Ticker;
 import com.google.common.collect.EvictingQueue;
 import com.google.common.math.Quantiles;
@@ -20,6 +21,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,14 +37,19 @@ public final class PropagationSampler implements ZoneWriter {
   /** A change that is not visible by then is recorded with at least this latency. */
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
-  /** Percentiles of the last {@code windowSeconds}; null without samples. */
+  /**
+   * Percentiles of the last {@code windowSeconds}; null without samples.
+   *
+   * @param lastSampleAgeMs the time since a sampled change last became visible
+   */
   record Summary(
       long windowSeconds,
       int sampleCount,
       @Nullable Double p50Ms,
       @Nullable Double p90Ms,
       @Nullable Double p99Ms,
-      @Nullable Double maxMs) {}
+      @Nullable Double maxMs,
+      @Nullable Long lastSampleAgeMs) {}
 
   private record Sample(long endNanos, double latencyMillis) {}
 
@@ -50,6 +57,7 @@ public final class PropagationSampler implements ZoneWriter {
   private final StoreClient store;
   private final LatencyHistogram.Stage histogram;
   private final BacklogLimiter backlog = new BacklogLimiter(Ticker.systemTicker());
+  private final WaitingWrites waitingWrites = new WaitingWrites(Ticker.systemTicker());
   private final AtomicLong nextSampleNanos = new AtomicLong(System.nanoTime());
   // Guarded by this.
   private final Queue<Sample> samples = EvictingQueue.create(MAX_SAMPLES);
@@ -82,29 +90,48 @@ public final class PropagationSampler implements ZoneWriter {
               "This account saves changes faster than they reach the edge; retry after a second"));
     }
     long startNanos = System.nanoTime();
-    boolean isSample = claimSample(startNanos);
+    WaitingWrites.Entry entry = claimSample(startNanos) ? waitingWrites.addWrite() : null;
     CompletableFuture<WriteResult> result = delegate.submit(request);
     var _ =
-        result.thenAccept(
-            saved -> {
-              backlog.recordSaved(request);
-              if (isSample) {
-                measureChange(saved.change(), startNanos);
+        result.whenComplete(
+            (saved, error) -> {
+              if (error == null) {
+                backlog.recordSaved(request);
+              }
+              if (entry == null) {
+                return;
+              }
+              if (error == null) {
+                waitingWrites.markSaved(entry);
+                measureChange(saved.change(), startNanos, entry);
+              } else if (isOutage(error)) {
+                waitingWrites.removeFailedWrite(entry);
+              } else {
+                waitingWrites.removeWrite(entry);
               }
             });
     return result;
   }
 
+  WaitingWrites getWaitingWrites() {
+    return waitingWrites;
+  }
+
   Summary getSummary() {
-    long oldestNanos = System.nanoTime() - WINDOW.toNanos();
-    List<Double> latencies;
+    long nowNanos = System.nanoTime();
+    List<Sample> recent;
     synchronized (this) {
-      latencies =
+      recent =
           samples.stream()
-              .filter(sample -> sample.endNanos() - oldestNanos >= 0)
-              .map(Sample::latencyMillis)
+              .filter(sample -> nowNanos - sample.endNanos() <= WINDOW.toNanos())
               .toList();
     }
+    // A change that still waits counts with its age, or a stall would leave only good samples.
+    List<Double> latencies =
+        Stream.concat(
+                recent.stream().map(Sample::latencyMillis),
+                waitingWrites.listSavedAges().stream().map(age -> age.toNanos() / 1e6))
+            .toList();
     Map<Integer, Double> values =
         latencies.isEmpty()
             ? Map.of()
@@ -115,7 +142,17 @@ public final class PropagationSampler implements ZoneWriter {
         values.get(50),
         values.get(90),
         values.get(99),
-        values.get(100));
+        values.get(100),
+        recent.isEmpty() ? null : Math.max(0, nowNanos - recent.getLast().endNanos()) / 1_000_000);
+  }
+
+  private static boolean isOutage(Throwable error) {
+    return Throwables.getCausalChain(error).stream()
+        .anyMatch(
+            cause ->
+                cause instanceof WriteException failure
+                    && (failure.getReason() == WriteException.Reason.UNAVAILABLE
+                        || failure.getReason() == WriteException.Reason.OUTCOME_UNKNOWN));
   }
 
   private static boolean isTargeted(WriteRequest request) {
@@ -130,7 +167,7 @@ public final class PropagationSampler implements ZoneWriter {
         && nextSampleNanos.compareAndSet(nextNanos, nowNanos + SAMPLE_INTERVAL.toNanos());
   }
 
-  private void measureChange(Change change, long startNanos) {
+  private void measureChange(Change change, long startNanos, WaitingWrites.Entry entry) {
     BacklogLimiter.Group group = backlog.closeGroup();
     long version = change.version().number();
     var _ =
@@ -153,6 +190,7 @@ public final class PropagationSampler implements ZoneWriter {
             .exceptionally(_ -> true)
             .thenAccept(
                 isMeasured -> {
+                  waitingWrites.removeWrite(entry);
                   if (isMeasured) {
                     recordSample(startNanos);
                   }

@@ -1,6 +1,8 @@
 package io.sablewire.api.routes;
 
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import com.google.common.collect.Lists;
 import com.google.common.primitives.Longs;
 import io.sablewire.api.http.ApiException;
 import io.sablewire.api.http.ApiRequest;
@@ -13,6 +15,7 @@ import io.sablewire.api.write.WriteRequest;
 import io.sablewire.api.write.ZoneWriter;
 import io.sablewire.core.build.StoreReader;
 import io.sablewire.core.model.DnsName;
+import io.sablewire.core.model.Zone;
 import io.sablewire.core.store.BuildRecord;
 import io.sablewire.core.store.DomainState;
 import io.sablewire.core.store.Failure;
@@ -22,15 +25,22 @@ import io.sablewire.zonedb.query.ZoneRow;
 import io.vertx.core.http.HttpMethod;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Change status, build history and recovery from a forked history. */
 public final class BuildRoutes implements RouteGroup {
   private static final int MAX_WAIT_MILLIS = 600_000;
   private static final int MAX_WAITING_REQUESTS = 20_000;
 
-  private record BuildsBody(
-      @JsonIgnoreProperties({"zone_id", "sequence"}) List<BuildRecord> builds) {}
+  private record BuildBody(
+      @JsonUnwrapped @JsonIgnoreProperties({"zone_id", "sequence"}) BuildRecord build,
+      @Nullable String changedAt) {}
+
+  private record BuildsBody(List<BuildBody> builds) {}
 
   private final ZoneWriter writer;
   private final ZoneQueries zones;
@@ -81,9 +91,17 @@ public final class BuildRoutes implements RouteGroup {
   }
 
   private ApiResponse listBuilds(ApiRequest request) throws SQLException {
-    long zoneId = ZoneAccess.readZoneOrTombstone(zones, request).zone().id();
-    List<BuildRecord> builds = store.listBuilds(0, zoneId, request.getLimit()).join();
-    return ApiResponse.ok(new BuildsBody(builds));
+    Zone zone = ZoneAccess.readZoneOrTombstone(zones, request).zone();
+    List<BuildRecord> builds = store.listBuilds(0, zone.id(), request.getLimit()).join();
+    Map<Long, Instant> times =
+        zones.readChangeTimes(zone.domain(), Lists.transform(builds, BuildRecord::toVersion));
+    return ApiResponse.ok(
+        new BuildsBody(
+            builds.stream()
+                .map(
+                    build ->
+                        new BuildBody(build, Objects.toString(times.get(build.toVersion()), null)))
+                .toList()));
   }
 
   private ApiResponse acceptHistory(ApiRequest request) {

@@ -8,18 +8,25 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.sun.security.auth.module.UnixSystem;
 import io.sablewire.benchmarks.system.Programs;
 import io.sablewire.cli.client.ApiClient;
+import io.sablewire.launcher.node.Commands;
 import io.sablewire.systemtests.api.RawClient.TestZone;
 import io.sablewire.systemtests.harness.TestCluster;
+import io.sablewire.systemtests.harness.TestShard;
 import io.sablewire.zonedb.ZoneDatabase;
 import java.io.File;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.openqa.selenium.By;
 import org.openqa.selenium.Keys;
 import org.openqa.selenium.OutputType;
@@ -29,6 +36,7 @@ import org.openqa.selenium.chrome.ChromeOptions;
 import org.openqa.selenium.logging.LogType;
 
 /** Drives the operations page in headless Chromium, against a cluster with a relay. */
+@TestMethodOrder(MethodOrderer.MethodName.class) // The first test counts all builds.
 class OperationsPageTest {
   private static TestCluster cluster;
   private static RawClient operator;
@@ -110,7 +118,8 @@ class OperationsPageTest {
     waitForText("partitions", "\n15 0 builder-1");
     waitForText("flagged-zones", "None");
     submitText("zone-query", zone.name());
-    waitForText("builds", "<img/src=x>.test. .*\n.*\nnames edit_records 1 → 2 1 1 1");
+    waitForText(
+        "builds", "<img/src=x>.test. .*\n.*\nnames edit_records 1 → 2 1 1 1 \\d+/\\d+/\\d+");
     assertThat(browser.findElements(By.tagName("img"))).isEmpty();
     assertThat(browser.manage().logs().get(LogType.BROWSER).getAll()).isEmpty();
 
@@ -140,6 +149,39 @@ class OperationsPageTest {
     waitForText("flagged-zones", "None");
     waitForText("builds", "full an operator accepted");
     operator.get("/v1/cluster").expectStatus(200);
+  }
+
+  @Test
+  void showsTheStageAtWhichChangesWait() throws Exception {
+    TestZone zone = operator.createZone();
+    submitText("token", operator.token());
+    waitForText("stages", "database ok .*\nchange log ok .*\nbuilders ok .*\nedge nodes ok");
+
+    cluster.stopNode("builder-1");
+    try {
+      operator.patchRRsets(zone, formatRRset("www.~", "A", "192.0.2.1")).expectStatus(200);
+      waitForText("stall", "^Changes have waited at the builders for [\\d.]+ s.$");
+      waitForText("stages", "builders stalled .* [1-9]\\d* saved changes wait");
+      waitForText("propagation", "p99\nstalled");
+      Files.write(Path.of("target", "stall.png"), browser.getScreenshotAs(OutputType.BYTES));
+    } finally {
+      cluster.startNode("builder-1");
+    }
+    waitForText("stall", "^$");
+
+    for (var entry : Map.of("log-1", "change log", "database-1", "database").entrySet()) {
+      List<Long> pids = new TestShard(cluster).listPids(List.of(entry.getKey()));
+      Commands.sendSignal("STOP", pids);
+      try {
+        waitForText("stall", "Changes have waited at the " + entry.getValue() + " for [\\d.]+ s");
+        // The frozen source does not stop the page's other sections.
+        String updateTime = browser.findElement(By.id("update-time")).getText();
+        waitForText("update-time", "^(?!" + Pattern.quote(updateTime) + ")");
+      } finally {
+        Commands.sendSignal("CONT", pids);
+      }
+      waitForText("stall", "^$");
+    }
   }
 
   /** Imports a zone whose sweep, at one key a second, stays open for the rest of the test. */

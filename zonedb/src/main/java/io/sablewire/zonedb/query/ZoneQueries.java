@@ -1,9 +1,11 @@
 package io.sablewire.zonedb.query;
 
 import com.google.common.collect.ContiguousSet;
+import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Multimap;
 import com.google.common.collect.Multimaps;
 import com.google.common.primitives.Ints;
+import com.google.common.primitives.Longs;
 import io.sablewire.core.model.Change;
 import io.sablewire.core.model.DnsName;
 import io.sablewire.core.model.Partitions;
@@ -17,6 +19,7 @@ import io.sablewire.zonedb.snapshot.SnapshotSource;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -118,6 +121,18 @@ public final class ZoneQueries {
         row -> Rows.readChange(row, domain),
         domain.toString(),
         version);
+  }
+
+  /** Returns when each of {@code versions} was written, unless retention has removed it. */
+  public Map<Long, Instant> readChangeTimes(DnsName domain, Collection<Long> versions)
+      throws SQLException {
+    return ImmutableMap.copyOf(
+        STATEMENTS.readRows(
+            database.getShard(domain),
+            "SELECT version, created_at FROM changes WHERE domain = ? AND version = ANY (?)",
+            row -> Map.entry(row.getLong(1), row.getTimestamp(2).toInstant()),
+            domain.toString(),
+            Longs.toArray(versions)));
   }
 
   private <T> Optional<T> findRow(
