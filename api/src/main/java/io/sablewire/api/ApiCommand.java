@@ -110,6 +110,7 @@ public final class ApiCommand implements Callable<Integer> {
                 WritePath.start(node, database, kafkaOptions, store, writeOptions)),
             store,
             node.getMetrics());
+    kafkaOptions.startLinkMonitor(node);
     PartitionLagReader lagReader = new PartitionLagReader(kafkaOptions);
     node.startThread("partition-lag", lagReader::pollLog);
     OperationsRoutes.registerSiteMetrics(store, node.getMetrics());

@@ -104,6 +104,7 @@ public final class BuilderCommand implements Callable<Integer> {
     Auditor.startThreads(node, database, client, log, scheduler, metrics, auditOptions);
     node.startThread(
         "open-work", new OpenWorkPoller(client, log, scheduler, sweeps::scheduleSweeps, metrics));
+    kafkaOptions.startLinkMonitor(node);
     new WarmUp(kafkaOptions, name, database, pools.getFirst(), log).runRounds();
     GroupMember member = new GroupMember(database, scheduler, stalls);
     ChangeConsumer consumer =

@@ -153,6 +153,7 @@ public final class EdgeCommand implements Callable<Integer> {
             .toList();
     ClusterMonitor peers = node.closeOnShutdown(new ClusterMonitor(otherRoots, transport));
     KafkaTopics.ensureTopics(kafka);
+    kafka.startLinkMonitor(node);
     EdgeLogWriter writer = node.closeOnShutdown(new EdgeLogWriter(kafka, nodeOptions.getName()));
     DigestCoordinator coordinator = new DigestCoordinator(status, subtree, peers, writer, metrics);
     node.startThread(

@@ -40,8 +40,9 @@ public final class KafkaOptions {
           scaleMillis(20),
           CommonClientConfigs.RETRY_BACKOFF_MAX_MS_CONFIG,
           scaleMillis(100),
+          // A client that is reconnecting to a silent leader learns of its successor only this way.
           CommonClientConfigs.METADATA_MAX_AGE_CONFIG,
-          scaleMillis(5000),
+          scaleMillis(500),
           CommonClientConfigs.METRIC_REPORTER_CLASSES_CONFIG,
           "",
           CommonClientConfigs.ENABLE_METRICS_PUSH_CONFIG,
@@ -105,6 +106,14 @@ public final class KafkaOptions {
               + " It is never lowered. Default: ${DEFAULT-VALUE}.")
   int changePartitionCount = KafkaTopics.CHANGE_PARTITION_COUNT;
 
+  // Ends a stall that otherwise lasts as long as a partition between nodes and a leader. Off by
+  // default, because it reorders the replicas of every topic that the broker leads: turn it on for
+  // a Kafka 4 cluster that serves only Sablewire, as the launcher does (journal/slow-brokers.md).
+  @Option(
+      names = "--kafka-move-leaders",
+      description = "Move all leaderships away from a broker that this node cannot reach.")
+  boolean movesLeaders;
+
   /** Returns options for callers that have no command line. */
   public static KafkaOptions of(String bootstrapServers, @Nullable Path configFile) {
     KafkaOptions options = new KafkaOptions();
@@ -119,6 +128,17 @@ public final class KafkaOptions {
 
   public boolean isConfigured() {
     return bootstrapServers != null;
+  }
+
+  KafkaOptions withBootstrapServers(String servers) {
+    return of(servers, configFile);
+  }
+
+  /** Starts to watch the links to the brokers, if {@code --kafka-move-leaders} is set. */
+  public void startLinkMonitor(Node node) {
+    if (movesLeaders) {
+      node.startThread("broker-links", new BrokerLinkMonitor(this)::watchLinks);
+    }
   }
 
   public Properties createAdminProperties(String clientId) {

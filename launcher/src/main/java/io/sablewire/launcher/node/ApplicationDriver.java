@@ -60,6 +60,9 @@ record ApplicationDriver(NodeContext context) implements RoleDriver {
     if (!node.relay()) {
       flags.put("kafka-bootstrap", layout.formatKafkaBootstrap());
       flags.put("kafka-config", KafkaDriver.writeClientProperties(context));
+      if (layout.hasSeveralHosts()) {
+        flags.put("kafka-move-leaders", true);
+      }
     }
     if (node.role() == Role.EDGE) {
       flags.put("data-directory", context.getDataDirectory());

@@ -99,6 +99,11 @@ public record ClusterLayout(
     return findNodes(Role.DATABASE).stream().filter(node -> node.shard() == shard).toList();
   }
 
+  /** On one host a stall is common to all nodes, so failing over sooner gains little. */
+  public boolean hasSeveralHosts() {
+    return nodes.stream().map(NodeSpec::host).distinct().count() > 1;
+  }
+
   public int countShards() {
     return findNodes(Role.DATABASE).stream().mapToInt(node -> node.shard() + 1).max().orElse(0);
   }

@@ -36,13 +36,23 @@ public final class KafkaBroker {
 
   private KafkaBroker() {}
 
-  /** Takes the properties file and the directory of the topics. */
+  /**
+   * Takes the properties file and the directory of the topics. If the broker has peers on other
+   * hosts, the cluster's directory and the node's name follow.
+   */
   public static void main(String[] arguments) throws IOException, IllegalAccessException {
     deferIndexFlushes();
     Thread.ofPlatform()
         .name("segment-truncator")
         .daemon()
         .start(new SegmentTruncator(Path.of(arguments[1]), Duration.ofSeconds(5)));
+    if (arguments.length > 2) {
+      ClusterLayout layout = ClusterLayout.read(Path.of(arguments[2]));
+      NodeContext context =
+          new NodeContext(layout, layout.findNode(arguments[3]), Path.of(arguments[2]));
+      new SlowDiskMonitor(context).startThreads();
+      new QuorumMonitor(context.node().findPort("client")).startThread();
+    }
     kafka.Kafka.main(new String[] {arguments[0]});
   }
 

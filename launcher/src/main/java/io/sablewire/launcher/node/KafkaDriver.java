@@ -46,6 +46,9 @@ public record KafkaDriver(NodeContext context) implements RoleDriver {
               context.resolveFile(NodeContext.AUTHORITY_FILE),
               context.readSecret(Secret.KAFKA_PASSWORD)));
     }
+    if (context.layout().hasSeveralHosts()) {
+      properties.put("session.timeout.ms", 1200 * context.computeTimeoutFactor());
+    }
     return context.writeProperties("kafka-client.properties", properties.entrySet());
   }
 
@@ -62,9 +65,14 @@ public record KafkaDriver(NodeContext context) implements RoleDriver {
         || !Files.exists(getTopicDirectory().resolve("meta.properties"))) {
       formatStorage(configFile, isBootstrap);
     }
-    return Commands.concatenate(
-        context.createJavaCommand(KafkaBroker.class.getName(), 1024),
-        List.of(configFile.toString(), getTopicDirectory().toString()));
+    List<String> command =
+        Commands.concatenate(
+            context.createJavaCommand(KafkaBroker.class.getName(), 1024),
+            List.of(configFile.toString(), getTopicDirectory().toString()));
+    return context.layout().hasSeveralHosts() && findControllers().size() > 1
+        ? Commands.concatenate(
+            command, List.of(context.clusterDirectory().toString(), context.node().name()))
+        : command;
   }
 
   @Override
@@ -114,12 +122,14 @@ public record KafkaDriver(NodeContext context) implements RoleDriver {
     }
   }
 
+  static KafkaOptions createClientOptions(NodeContext context, List<NodeSpec> brokers) {
+    return KafkaOptions.of(
+        ClusterLayout.joinAddresses(brokers, "client"),
+        context.resolveFile("kafka-client.properties"));
+  }
+
   private Admin createAdmin(List<NodeSpec> brokers) {
-    Properties properties =
-        KafkaOptions.of(
-                ClusterLayout.joinAddresses(brokers, "client"),
-                context.resolveFile("kafka-client.properties"))
-            .createAdminProperties("launcher");
+    Properties properties = createClientOptions(context, brokers).createAdminProperties("launcher");
     String timeoutMillis = Long.toString(context.computeProbeTimeout().toMillis());
     properties.put("request.timeout.ms", timeoutMillis);
     properties.put("default.api.timeout.ms", timeoutMillis);
@@ -215,13 +225,18 @@ public record KafkaDriver(NodeContext context) implements RoleDriver {
   private void addFailoverTimeouts(Map<String, Object> properties) {
     // A single broker has no replacement, so fencing it quickly gains nothing.
     int factor = findControllers().size() == 1 ? 4 : context.computeTimeoutFactor();
-    properties.put("broker.session.timeout.ms", 1500 * factor);
+    boolean isDistributed = context.layout().hasSeveralHosts();
+    properties.put("broker.session.timeout.ms", (isDistributed ? 1000 : 1500) * factor);
     properties.put("broker.heartbeat.interval.ms", 200 * factor);
-    properties.put("replica.lag.time.max.ms", 2000 * factor);
+    // Bounds how long a follower with a slow disk or link delays a write.
+    properties.put("replica.lag.time.max.ms", (isDistributed ? 700 : 2000) * factor);
     properties.put("replica.fetch.wait.max.ms", 250 * factor);
     properties.put("replica.fetch.backoff.ms", 50 * factor);
     properties.put("replica.socket.timeout.ms", 1500 * factor);
-    properties.put("controller.quorum.fetch.timeout.ms", 1000 * factor);
+    // An idle controller holds a fetch for 500 ms.
+    properties.put("controller.quorum.fetch.timeout.ms", (isDistributed ? 800 : 1000) * factor);
+    // Requests to a silent or deposed controller otherwise wait for 30 s.
+    properties.put("controller.socket.timeout.ms", (isDistributed ? 800 : 5000) * factor);
     properties.put("controller.quorum.request.timeout.ms", 1000 * factor);
     properties.put("controller.quorum.election.timeout.ms", 500 * factor);
     properties.put("controller.quorum.election.backoff.max.ms", 500);

@@ -1,0 +1,102 @@
+package io.sablewire.systemtests;
+
+import static io.sablewire.systemtests.harness.TestCluster.TIMEOUT;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.sablewire.launcher.node.SlowDiskMonitor;
+import io.sablewire.runtime.KafkaTopics;
+import io.sablewire.systemtests.harness.CommandResult;
+import io.sablewire.systemtests.harness.EditLoad;
+import io.sablewire.systemtests.harness.InTestNetwork;
+import io.sablewire.systemtests.harness.TestCluster;
+import io.sablewire.systemtests.harness.TestPartitions;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.TopicPartitionInfo;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.api.function.Executable;
+
+/**
+ * Faults of a leader that Kafka alone would not route around. Each lasts until edits flow again.
+ */
+@ExtendWith(InTestNetwork.class)
+class DegradedBrokerTest {
+  @Test
+  void routesAroundASlowUnreachableOrIsolatedLeader() throws Throwable {
+    try (TestCluster cluster = TestCluster.start("--small", "--tls", "--brokers=3");
+        Admin admin =
+            Admin.create(cluster.readFile().createKafkaOptions().createAdminProperties("test"))) {
+      TestPartitions partitions = new TestPartitions(cluster);
+      assertLeaderLeavesHungDisk(cluster, admin);
+
+      assertEditsFlow(
+          cluster,
+          () -> partitions.cutLinks(findLeader(admin), List.of("api-1", "builder-1", "edge-1")));
+      partitions.healLinks();
+
+      await().atMost(TIMEOUT).until(() -> describeEdgeLog(admin).isr().size() == 3);
+      String leader = findLeader(admin);
+      List<String> peers =
+          Stream.of("log-1", "log-2", "log-3").filter(name -> !name.equals(leader)).toList();
+      assertEditsFlow(cluster, () -> partitions.cutLinks(leader, peers));
+      await()
+          .atMost(TIMEOUT)
+          .until(() -> cluster.readLog(leader).contains("Disconnecting clients"));
+    }
+  }
+
+  private static void assertLeaderLeavesHungDisk(TestCluster cluster, Admin admin)
+      throws Exception {
+    TopicPartitionInfo before = describeEdgeLog(admin);
+    String broker = "log-" + before.leader().id();
+    // Opening a FIFO blocks until it has a reader.
+    Path fifo = cluster.getDataDirectory(broker).resolve("fifo");
+    Path probe = fifo.resolveSibling(SlowDiskMonitor.PROBE_FILE_NAME);
+    CommandResult.runProgram(List.of("mkfifo", fifo.toString()), "").requireOutput();
+    Files.move(fifo, probe, StandardCopyOption.ATOMIC_MOVE);
+    await()
+        .atMost(TIMEOUT)
+        .untilAsserted(
+            () -> {
+              assertThat(cluster.readLog(broker)).contains("its disk is slow");
+              TopicPartitionInfo after = describeEdgeLog(admin);
+              assertThat(after.leader()).isNotNull().isNotEqualTo(before.leader());
+              assertThat(after.replicas()).isEqualTo(before.replicas());
+              assertThat(after.isr()).extracting(Node::id).contains(before.leader().id());
+            });
+    Files.move(probe, fifo);
+    // Unlike a read, this cannot block.
+    new RandomAccessFile(fifo.toFile(), "rw").close();
+  }
+
+  private static void assertEditsFlow(TestCluster cluster, Executable fault) throws Throwable {
+    try (EditLoad load = new EditLoad(cluster.readFile())) {
+      fault.execute();
+      load.waitForMoreSavedEdits();
+      load.assertSavedEditsVisible();
+    }
+  }
+
+  private static String findLeader(Admin admin) throws Exception {
+    return "log-" + describeEdgeLog(admin).leader().id();
+  }
+
+  private static TopicPartitionInfo describeEdgeLog(Admin admin) throws Exception {
+    List<String> topics = List.of(KafkaTopics.EDGE_LOG);
+    return admin
+        .describeTopics(topics)
+        .allTopicNames()
+        .get()
+        .get(KafkaTopics.EDGE_LOG)
+        .partitions()
+        .getFirst();
+  }
+}
