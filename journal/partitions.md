@@ -1,0 +1,37 @@
+# Partitions and TLS on one machine
+
+## Problem
+
+On 16 machines a partition of the database primary for 15 s stopped writes for 27 s, although its successor was ready after 3 s.
+No local test had shown it: they used no TLS, and a killed or paused process is not a silent network.
+
+## Closing a TLS connection
+
+`Connection.abort` closes the JDK's TLS socket. That waits for the lock of a blocked writer, and then reads until the socket timeout:
+5,006 ms for one connection, against 0 without TLS. The driver does the same after each read timeout, which doubled every timeout.
+
+| Option | Verdict |
+| --- | --- |
+| Abort each connection on its own thread | Publishes the new primary in time, but a blocked writer never fails, and timeouts stay doubled |
+| Set a short socket timeout before the abort | The same for the writer |
+| Close the TCP socket below TLS, through the driver's `socketFactory` | Chosen. It also ends logins in progress |
+
+A cut-off primary also left its connections in TCP's retransmission backoff after the network had healed. Dropping them after any
+failed probe would fail long statements on a merely slow server. A connect timeout tells the two apart, because a slow server's kernel still accepts.
+
+With both changes, an isolated primary stopped writes for 3.1 s, in one run with the [method](slow-brokers.md#method) of the broker faults.
+
+The other close paths were read. gRPC, Vert.x and Kafka use TLS engines on non-blocking sockets, whose close does not wait for the peer.
+Topic setup closed its Kafka client with an unlimited wait, and now does not wait. A Kafka producer's close can still wait for one request
+timeout while it asks for a producer id, which happens only at shutdown.
+
+## Dropping packets
+
+| Option | Verdict |
+| --- | --- |
+| A proxy for each pair of nodes | Kafka, etcd and Patroni advertise their addresses, and a proxy's kernel still accepts and acknowledges |
+| A firewall on loopback | All clients have the same source address. Matching by user or cgroup needs root |
+| A network namespace for each node, behind a router | Chosen. A user namespace suffices, and routing rules need only `iproute2` |
+
+The hosts have addresses in 127.1.0.0/16, so no packet could leave the machine. The first version dropped all traffic between hosts, because Linux
+gives such addresses host scope. It has no ARP, whose retries would outlast a cut.
