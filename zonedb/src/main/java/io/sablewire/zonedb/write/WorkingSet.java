@@ -4,6 +4,8 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.BiMap;
+import com.google.common.collect.HashBiMap;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.SetMultimap;
@@ -12,7 +14,10 @@ import io.sablewire.core.model.DnsName;
 import io.sablewire.core.model.DomainVersion;
 import io.sablewire.core.model.Partitions;
 import io.sablewire.core.model.RRset;
+import io.sablewire.zonedb.Rows;
 import io.sablewire.zonedb.recordid.RecordIdUpdates;
+import java.sql.ResultSet;
+import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -35,9 +40,12 @@ public final class WorkingSet {
 
   // Holds exactly the locked domains.
   final Map<DnsName, DomainVersion> versions = new HashMap<>();
+  // The ctid of each row, which an update uses in place of a second index lookup.
+  final Map<DnsName, String> domainRowIds = new HashMap<>();
+  final Map<Long, String> zoneRowIds = new HashMap<>();
   final Map<Long, ZoneRow> storedZones = new HashMap<>();
   final SetMultimap<DnsName, Long> zoneIdsByDomain = LinkedHashMultimap.create();
-  final Map<NameAddress, SortedMap<Integer, RRset>> storedNames = new HashMap<>();
+  final Map<NameAddress, StoredName> storedNames = new HashMap<>();
   final ListMultimap<Integer, Long> unusedZoneIdsByPartition = ArrayListMultimap.create();
   final Map<Long, Long> zoneIdsByImportingGeneration = new HashMap<>();
   final Set<DomainVersion> committedVersions = new HashSet<>();
@@ -53,7 +61,39 @@ public final class WorkingSet {
   final List<Long> attachedGenerations = new ArrayList<>();
   final Map<Long, Long> zoneIdsByRetiredGeneration = new LinkedHashMap<>();
 
+  private final BiMap<String, DnsName> domainsByText = HashBiMap.create();
+
   WorkingSet() {}
+
+  DnsName parseDomain(String text) {
+    return domainsByText.computeIfAbsent(text, DnsName::parse);
+  }
+
+  /** Returns the stored text of a domain that was read. */
+  String getText(DnsName domain) {
+    return requireNonNull(domainsByText.inverse().get(domain));
+  }
+
+  void storeLock(DnsName domain, DomainVersion version, String rowId) {
+    versions.put(domain, version);
+    domainRowIds.put(domain, rowId);
+  }
+
+  /** Reads {@code row_id} and the columns of {@code zones}. */
+  ZoneRow storeZone(ResultSet row) throws SQLException {
+    DnsName domain = parseDomain(row.getString("domain"));
+    ZoneRow stored =
+        new ZoneRow(
+            Rows.readZone(row, domain),
+            row.getString("account"),
+            row.getLong("version"),
+            row.getLong("imported_rrset_count"),
+            row.getBoolean("deleted"));
+    storedZones.put(stored.zone().id(), stored);
+    zoneRowIds.put(stored.zone().id(), row.getString("row_id"));
+    zoneIdsByDomain.put(domain, stored.zone().id());
+    return stored;
+  }
 
   public boolean isLocked(DnsName domain) {
     return versions.containsKey(domain);
@@ -82,10 +122,8 @@ public final class WorkingSet {
 
   /** Returns a mutable copy of the RRsets of a name that was read, by type. */
   public SortedMap<Integer, RRset> copyRRsets(NameAddress address) {
-    return new TreeMap<>(
-        requireNonNull(
-            modifiedNames.getOrDefault(address, storedNames.get(address)),
-            "The name was not read"));
+    StoredName stored = requireNonNull(storedNames.get(address), "The name was not read");
+    return new TreeMap<>(modifiedNames.getOrDefault(address, stored.rrsets()));
   }
 
   public long allocateZoneId(DnsName domain) {
@@ -128,7 +166,7 @@ public final class WorkingSet {
     changes.add(change);
   }
 
-  /** Returns the database's time when the locks were taken. */
+  /** Returns the database's time in the round trip that took the locks. */
   public long getLockEpochMillis() {
     return lockEpochMillis;
   }

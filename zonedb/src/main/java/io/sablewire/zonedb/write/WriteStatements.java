@@ -6,47 +6,74 @@ import static io.sablewire.zonedb.Pipeline.toLongs;
 import static io.sablewire.zonedb.Pipeline.toTexts;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
 import io.sablewire.core.model.Change;
 import io.sablewire.core.model.DnsName;
 import io.sablewire.core.model.RRset;
+import io.sablewire.core.model.ZoneSettings;
 import io.sablewire.zonedb.Pipeline;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.StringJoiner;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
-/** Turns the modifications of a working set into at most one statement for each kind of write. */
+/**
+ * Turns the modifications of a working set into statements. The frequent writes share the last one,
+ * and find each row by the {@code ctid} at which it was read. The domain locks keep it there; if a
+ * row has moved nevertheless, the transaction rolls back. An {@code unnest} in a select list does
+ * not materialize its rows.
+ */
 final class WriteStatements {
   private static final String UPDATE_DOMAINS =
       """
-      UPDATE domains SET version = new.version, history_token = new.token
-      FROM unnest(?::text[], ?::bigint[], ?::bigint[]) AS new(name, version, token)
-      WHERE domains.name = new.name
+      UPDATE domains SET version = new.version, history_token = new.token,
+        accepted_token = coalesce(new.accepted_token::bigint, domains.accepted_token)
+      FROM (SELECT unnest(?::text[])::tid AS row_id, unnest(?::bigint[]) AS version,
+        unnest(?::bigint[]) AS token, unnest(?::text[]) AS accepted_token) AS new
+      WHERE domains.ctid = new.row_id
       """;
-  private static final String UPDATE_ACCEPTED_TOKENS =
-      """
-      UPDATE domains SET accepted_token = new.token
-      FROM unnest(?::text[], ?::bigint[]) AS new(name, token) WHERE domains.name = new.name
-      """;
+
+  /** An array of one element, the usual case, is sent as that element and a null literal. */
   private static final String INSERT_CHANGES =
       """
       INSERT INTO changes
         (domain, version, history_token, previous_token, zone_id, kind, name_keys, types, setting_names,
           request_id, request_fingerprint)
-      SELECT domain, version, token, previous, zone_id, kind, names::bytea[], types::int[], settings::text[],
-        nullif(request_id, '')::uuid, CASE WHEN request_id <> '' THEN fingerprint END
-      FROM unnest(?::text[], ?::bigint[], ?::bigint[], ?::bigint[], ?::bigint[], ?::text[],
-        ?::text[], ?::text[], ?::text[], ?::text[], ?::int[])
-        AS new(domain, version, token, previous, zone_id, kind, names, types, settings, request_id,
-          fingerprint)
+      SELECT domain, version, token, previous, zone_id, kind, coalesce(names::bytea[], ARRAY[name]),
+        coalesce(types::int[], ARRAY[type]), coalesce(settings::text[], '{}'),
+        request_id::uuid, CASE WHEN request_id IS NOT NULL THEN fingerprint END
+      FROM (SELECT unnest(?::text[]) AS domain, unnest(?::bigint[]) AS version,
+        unnest(?::bigint[]) AS token, unnest(?::bigint[]) AS previous, unnest(?::bigint[]) AS zone_id,
+        unnest(?::text[]) AS kind, unnest(?::text[]) AS names, unnest(?::bytea[]) AS name,
+        unnest(?::text[]) AS types, unnest(?::int[]) AS type, unnest(?::text[]) AS settings,
+        unnest(?::text[]) AS request_id, unnest(?::int[]) AS fingerprint) AS new
       """;
-  private static final String UPDATE_ZONE_VERSIONS =
+
+  // IS NOT DISTINCT FROM keeps the planner from using the primary key.
+  private static final String UPDATE_ZONES =
       """
-      UPDATE zones SET version = new.version
-      FROM unnest(?::bigint[], ?::bigint[]) AS new(id, version) WHERE zones.id = new.id
+      UPDATE zones SET version = new.version, settings = coalesce(new.settings::jsonb, zones.settings)
+      FROM (SELECT unnest(?::text[])::tid AS row_id, unnest(?::bigint[]) AS id,
+        unnest(?::bigint[]) AS version, unnest(?::text[]) AS settings) AS new
+      WHERE zones.ctid = new.row_id AND zones.id IS NOT DISTINCT FROM new.id
+      """;
+  private static final String UPDATE_RRSETS =
+      """
+      UPDATE rrsets SET ttl = new.ttl, rdata = new.rdata
+      FROM (SELECT unnest(?::bigint[]) AS generation, unnest(?::bytea[]) AS name_key,
+        unnest(?::int[]) AS type, unnest(?::int[]) AS ttl, unnest(?::bytea[]) AS rdata,
+        unnest(?::text[])::tid AS row_id) AS new
+      WHERE rrsets.ctid = new.row_id AND (rrsets.generation, rrsets.name_key, rrsets.type)
+        IS NOT DISTINCT FROM (new.generation, new.name_key, new.type)
       """;
   private static final String UPSERT_ZONES =
       """
@@ -60,11 +87,10 @@ final class WriteStatements {
         generation = excluded.generation, imported_rrset_count = excluded.imported_rrset_count,
         version = excluded.version, deleted = excluded.deleted
       """;
-  private static final String UPSERT_RRSETS =
+  private static final String INSERT_RRSETS =
       """
       INSERT INTO rrsets (generation, name_key, type, ttl, rdata)
-      SELECT * FROM unnest(?::bigint[], ?::bytea[], ?::int[], ?::int[], ?::bytea[])
-      ON CONFLICT (generation, name_key, type) DO UPDATE SET ttl = excluded.ttl, rdata = excluded.rdata
+      SELECT unnest(?::bigint[]), unnest(?::bytea[]), unnest(?::int[]), unnest(?::int[]), unnest(?::bytea[])
       """;
   private static final String DELETE_RRSETS =
       """
@@ -77,60 +103,113 @@ final class WriteStatements {
       SELECT *, 'retired' FROM unnest(?::bigint[], ?::bigint[])
       """;
 
-  private record RRsetRow(NameAddress address, RRset rrset) {}
+  private static final byte[] NO_BYTES = {};
+
+  /** The text of the last statement for each combination of its parts. */
+  private static final Map<List<String>, String> COMBINED_STATEMENTS = new ConcurrentHashMap<>();
+
+  private record RRsetRow(NameAddress address, RRset rrset, @Nullable String rowId) {}
 
   private final WorkingSet rows;
   private final Pipeline pipeline = new Pipeline();
+  private final List<String> parts = new ArrayList<>();
+  private final List<Object> partValues = new ArrayList<>();
+  private int expectedRowCount;
 
   private WriteStatements(WorkingSet rows) {
     this.rows = rows;
   }
 
-  static Pipeline createPipeline(WorkingSet rows) {
+  /** The last statement fails if the database's clock has passed {@code deadlineEpochMillis}. */
+  static Pipeline createPipeline(WorkingSet rows, long deadlineEpochMillis) {
     WriteStatements statements = new WriteStatements(rows);
+    statements.addGenerations();
     if (!rows.changes.isEmpty()) {
       statements.addHistory();
       statements.addZones();
       statements.addRRsets();
       rows.recordIds.addStatements(statements.pipeline);
+      Collections.addAll(statements.partValues, statements.expectedRowCount, deadlineEpochMillis);
+      statements.pipeline.addCommand(
+          COMBINED_STATEMENTS.computeIfAbsent(statements.parts, WriteStatements::combineParts),
+          statements.partValues.toArray());
     }
-    statements.addGenerations();
     return statements.pipeline;
+  }
+
+  /** A wrong row count takes the path of a missed deadline: a rollback and a retry. */
+  private static String combineParts(List<String> parts) {
+    StringJoiner definitions = new StringJoiner(", ", "WITH ", "");
+    StringJoiner rowCount = new StringJoiner(" + ");
+    for (int i = 0; i < parts.size(); i++) {
+      definitions.add("part%d AS (%s RETURNING 1)".formatted(i, parts.get(i)));
+      rowCount.add("(SELECT count(*) FROM part%d)".formatted(i));
+    }
+    return "%s SELECT check_commit_deadline(CASE WHEN %s = ? THEN ? ELSE 0 END)"
+        .formatted(definitions, rowCount);
+  }
+
+  private void addPart(String statement, int rowCount, Object... values) {
+    if (rowCount > 0) {
+      parts.add(statement);
+      Collections.addAll(partValues, values);
+      expectedRowCount += rowCount;
+    }
   }
 
   private void addHistory() {
     List<Change> changes = rows.changes;
-    Map<DnsName, String> domainTexts = new LinkedHashMap<>();
-    changes.forEach(change -> domainTexts.computeIfAbsent(change.domain(), DnsName::toString));
-    pipeline.addCommand(
+    Set<DnsName> domains = new LinkedHashSet<>(Lists.transform(changes, Change::domain));
+    addPart(
         UPDATE_DOMAINS,
-        toTexts(domainTexts.values(), text -> text),
-        toLongs(domainTexts.keySet(), domain -> rows.getVersion(domain).number()),
-        toLongs(domainTexts.keySet(), domain -> rows.getVersion(domain).historyToken()));
-    if (!rows.acceptedTokens.isEmpty()) {
-      pipeline.addCommand(
-          UPDATE_ACCEPTED_TOKENS,
-          toTexts(rows.acceptedTokens.keySet(), domain -> domain),
-          toLongs(rows.acceptedTokens.values(), token -> token));
-    }
-    pipeline.addCommand(
+        domains.size(),
+        toOptionalTexts(domains, rows.domainRowIds::get),
+        toLongs(domains, domain -> rows.getVersion(domain).number()),
+        toLongs(domains, domain -> rows.getVersion(domain).historyToken()),
+        toOptionalTexts(
+            domains, domain -> Objects.toString(rows.acceptedTokens.get(domain), null)));
+    List<Optional<RequestId>> requestIds =
+        changes.stream()
+            .map(change -> Optional.ofNullable(rows.requestIdsByVersion.get(change.version())))
+            .toList();
+    addPart(
         INSERT_CHANGES,
-        toTexts(changes, change -> requireNonNull(domainTexts.get(change.domain()))),
+        changes.size(),
+        toTexts(changes, change -> rows.getText(change.domain())),
         toLongs(changes, change -> change.version().number()),
         toLongs(changes, change -> change.version().historyToken()),
         toLongs(changes, Change::previousToken),
         toLongs(changes, Change::zoneId),
         toTexts(changes, Change::kind),
-        toTexts(
-            changes, change -> formatArray(change.names(), name -> "\\x" + name.bytes().toHex())),
-        toTexts(changes, change -> formatArray(change.types(), String::valueOf)),
-        toTexts(changes, change -> formatArray(change.settingNames(), name -> name)),
-        toTexts(changes, change -> findRequestId(change).map(id -> id.id().toString()).orElse("")),
-        toInts(changes, change -> findRequestId(change).map(RequestId::fingerprint).orElse(0)));
+        toOptionalTexts(
+            changes,
+            change ->
+                change.names().size() == 1
+                    ? null
+                    : formatArray(change.names(), name -> "\\x" + name.bytes().toHex())),
+        toByteArrays(
+            changes,
+            change ->
+                change.names().isEmpty() ? NO_BYTES : change.names().getFirst().bytes().array()),
+        toOptionalTexts(
+            changes,
+            change ->
+                change.types().size() == 1 ? null : formatArray(change.types(), String::valueOf)),
+        toInts(changes, change -> change.types().isEmpty() ? 0 : change.types().getFirst()),
+        toOptionalTexts(
+            changes,
+            change ->
+                change.settingNames().isEmpty()
+                    ? null
+                    : formatArray(change.settingNames(), name -> name)),
+        toOptionalTexts(requestIds, found -> found.map(id -> id.id().toString()).orElse(null)),
+        toInts(requestIds, found -> found.map(RequestId::fingerprint).orElse(0)));
   }
 
-  private Optional<RequestId> findRequestId(Change change) {
-    return Optional.ofNullable(rows.requestIdsByVersion.get(change.version()));
+  /** Returns a {@code text[]} parameter whose elements may be null. */
+  private static <T> Object toOptionalTexts(
+      Collection<T> rows, Function<T, @Nullable String> column) {
+    return rows.stream().map(column).toArray(String[]::new);
   }
 
   /** Returns an array literal, because {@code unnest} cannot return rows of nested arrays. */
@@ -143,19 +222,30 @@ final class WriteStatements {
   }
 
   private void addZones() {
-    List<ZoneRow> versionUpdates = new ArrayList<>();
+    List<ZoneRow> updates = new ArrayList<>();
+    List<@Nullable String> newSettings = new ArrayList<>();
     List<ZoneRow> upserts = new ArrayList<>();
     for (ZoneRow row : rows.modifiedZones.values()) {
       ZoneRow stored = rows.storedZones.get(row.zone().id());
-      boolean isVersionUpdate = stored != null && stored.withVersion(row.version()).equals(row);
-      (isVersionUpdate ? versionUpdates : upserts).add(row);
+      ZoneSettings settings = row.zone().settings();
+      if (stored != null
+          && stored
+              .withState(stored.zone().status(), settings)
+              .withVersion(row.version())
+              .equals(row)) {
+        updates.add(row);
+        newSettings.add(settings.equals(stored.zone().settings()) ? null : settings.toString());
+      } else {
+        upserts.add(row);
+      }
     }
-    if (!versionUpdates.isEmpty()) {
-      pipeline.addCommand(
-          UPDATE_ZONE_VERSIONS,
-          toLongs(versionUpdates, row -> row.zone().id()),
-          toLongs(versionUpdates, ZoneRow::version));
-    }
+    addPart(
+        UPDATE_ZONES,
+        updates.size(),
+        toOptionalTexts(updates, row -> rows.zoneRowIds.get(row.zone().id())),
+        toLongs(updates, row -> row.zone().id()),
+        toLongs(updates, ZoneRow::version),
+        newSettings.toArray(String[]::new));
     if (!upserts.isEmpty()) {
       pipeline.addCommand(
           UPSERT_ZONES,
@@ -172,38 +262,41 @@ final class WriteStatements {
   }
 
   private void addRRsets() {
-    List<RRsetRow> upserts = new ArrayList<>();
+    List<RRsetRow> inserts = new ArrayList<>();
+    List<RRsetRow> updates = new ArrayList<>();
     List<RRsetRow> deletes = new ArrayList<>();
     rows.modifiedNames.forEach(
         (address, modified) -> {
-          Map<Integer, RRset> stored = requireNonNull(rows.storedNames.get(address));
+          StoredName stored = requireNonNull(rows.storedNames.get(address));
           for (RRset rrset : modified.values()) {
-            if (!rrset.equals(stored.get(rrset.type()))) {
-              upserts.add(new RRsetRow(address, rrset));
+            if (!rrset.equals(stored.rrsets().get(rrset.type()))) {
+              String rowId = stored.rowIds().get(rrset.type());
+              (rowId == null ? inserts : updates).add(new RRsetRow(address, rrset, rowId));
             }
           }
-          for (RRset rrset : stored.values()) {
+          for (RRset rrset : stored.rrsets().values()) {
             if (!modified.containsKey(rrset.type())) {
-              deletes.add(new RRsetRow(address, rrset));
+              deletes.add(new RRsetRow(address, rrset, null));
             }
           }
         });
-    if (!upserts.isEmpty()) {
-      pipeline.addCommand(
-          UPSERT_RRSETS,
-          toLongs(upserts, row -> row.address().generation()),
-          toByteArrays(upserts, row -> row.address().name().bytes().array()),
-          toInts(upserts, row -> row.rrset().type()),
-          toInts(upserts, row -> row.rrset().ttl()),
-          toByteArrays(upserts, row -> row.rrset().encodedRdata().array()));
-    }
+    addPart(INSERT_RRSETS, inserts.size(), listColumns(inserts).toArray());
+    List<Object> updateColumns = listColumns(updates);
+    updateColumns.add(toOptionalTexts(updates, RRsetRow::rowId));
+    addPart(UPDATE_RRSETS, updates.size(), updateColumns.toArray());
     if (!deletes.isEmpty()) {
-      pipeline.addCommand(
-          DELETE_RRSETS,
-          toLongs(deletes, row -> row.address().generation()),
-          toByteArrays(deletes, row -> row.address().name().bytes().array()),
-          toInts(deletes, row -> row.rrset().type()));
+      pipeline.addCommand(DELETE_RRSETS, listColumns(deletes).subList(0, 3).toArray());
     }
+  }
+
+  /** Returns the parameters {@code generation, name_key, type, ttl, rdata}. */
+  private static List<Object> listColumns(List<RRsetRow> rrsets) {
+    return Lists.newArrayList(
+        toLongs(rrsets, row -> row.address().generation()),
+        toByteArrays(rrsets, row -> row.address().name().bytes().array()),
+        toInts(rrsets, row -> row.rrset().type()),
+        toInts(rrsets, row -> row.rrset().ttl()),
+        toByteArrays(rrsets, row -> row.rrset().encodedRdata().array()));
   }
 
   private void addGenerations() {
