@@ -107,7 +107,15 @@ public final class ApiCommand implements Callable<Integer> {
                 node,
                 nodeOptions,
                 database,
-                WritePath.start(node, database, kafkaOptions, store, writeOptions)),
+                WritePath.start(
+                    node,
+                    database,
+                    kafkaOptions,
+                    store,
+                    writeOptions,
+                    shard ->
+                        forwardOptions.ownsShard(
+                            nodeOptions, database.getPartitionMap(), shard.getIndex()))),
             store,
             node.getMetrics());
     kafkaOptions.startLinkMonitor(node);

@@ -3,6 +3,7 @@ package io.sablewire.api.forward;
 import com.google.common.net.HostAndPort;
 import io.sablewire.api.write.GroupCommitWriter;
 import io.sablewire.api.write.ZoneWriter;
+import io.sablewire.core.model.PartitionMap;
 import io.sablewire.runtime.AddressConverter;
 import io.sablewire.runtime.Node;
 import io.sablewire.runtime.NodeOptions;
@@ -28,6 +29,17 @@ public final class ForwardOptions {
       description =
           "Writes a second from which this node forwards them to --api-peers; 0 for always. Default: ${DEFAULT-VALUE}.")
   int minRate = 1000;
+
+  /** Returns whether this node owns the first partition of a shard. */
+  public boolean ownsShard(NodeOptions options, PartitionMap map, int shardIndex) {
+    List<HostAndPort> nodes = Peers.sortAddresses(addresses);
+    List<Integer> partitions = map.listPartitions(shardIndex);
+    return !nodes.isEmpty()
+        && !partitions.isEmpty()
+        && nodes
+            .get(new PartitionOwners(map, nodes.size()).getOwner(partitions.getFirst()))
+            .equals(options.getAdminAddress());
+  }
 
   /** Accepts the writes of other nodes, and returns the writer for this node's own requests. */
   public ZoneWriter startForwarding(

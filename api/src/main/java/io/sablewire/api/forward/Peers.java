@@ -52,11 +52,18 @@ record Peers(
       }
     }
     return new Peers(
-        addresses.stream().distinct().sorted(Comparator.comparing(HostAndPort::toString)).toList(),
+        sortAddresses(addresses),
         self,
         vertx.getOrCreateContext(),
         vertx.createWebSocketClient(options),
         clusterToken);
+  }
+
+  static List<HostAndPort> sortAddresses(List<HostAndPort> addresses) {
+    return addresses.stream()
+        .distinct()
+        .sorted(Comparator.comparing(HostAndPort::toString))
+        .toList();
   }
 
   boolean isSelf(int nodeIndex) {

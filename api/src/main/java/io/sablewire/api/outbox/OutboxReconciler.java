@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,6 +42,7 @@ public final class OutboxReconciler {
   private static final Duration SCAN_BUDGET = Duration.ofMillis(700);
   private static final Duration BACKLOG_BUDGET = Duration.ofMillis(200);
   private static final Duration EXPIRY_BUDGET = Duration.ofMillis(100);
+  private static final int MAX_FAILURES_WITH_LEASE = 3;
   private static final int MAX_COUNTED_DOMAINS = 10_000;
 
   /**
@@ -78,18 +80,28 @@ public final class OutboxReconciler {
     this.delays = delays;
   }
 
-  /** Runs passes until the thread is interrupted. */
-  public void run() throws InterruptedException {
+  /**
+   * Runs passes until the thread is interrupted.
+   *
+   * @param isPreferred whether this node takes the lease from any other, which spreads the shards
+   */
+  public void run(BooleanSupplier isPreferred) throws InterruptedException {
+    int failureCount = 0;
     while (true) {
       try (Session session = openSession()) {
         while (true) {
           Stopwatch pass = Stopwatch.createStarted();
-          session.runPass();
+          session.runPass(isPreferred.getAsBoolean() && failureCount == 0);
+          failureCount = 0;
           Thread.sleep(PASS_INTERVAL.minus(pass.elapsed()));
         }
       } catch (SQLException | RuntimeException e) {
         LOG.warn("The outbox pass of shard={} failed: {}", shard.getIndex(), e.toString());
-        Thread.sleep(PASS_INTERVAL);
+        // A node that keeps failing may be cut off, so it lets its lease pass to another.
+        Thread.sleep(
+            ++failureCount < MAX_FAILURES_WITH_LEASE
+                ? PASS_INTERVAL
+                : LEASE_DURATION.multipliedBy(2));
       }
     }
   }
@@ -113,8 +125,13 @@ public final class OutboxReconciler {
     }
 
     void runPass() throws SQLException, InterruptedException {
+      runPass(false);
+    }
+
+    void runPass(boolean preempts) throws SQLException, InterruptedException {
       offsets = null;
-      TransactionSet scanned = outbox.acquireLease(leaseOwner, LEASE_DURATION).orElse(null);
+      TransactionSet scanned =
+          outbox.acquireLease(leaseOwner, LEASE_DURATION, preempts).orElse(null);
       TransactionSet target = previouslyEnded;
       previouslyEnded = outbox.readSnapshot();
       if (scanned == null) {

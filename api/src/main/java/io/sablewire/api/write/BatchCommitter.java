@@ -156,9 +156,10 @@ final class BatchCommitter {
 
   /** Removes from {@code held} each slice that it releases. Throws only transient errors. */
   private void commitSlices(List<Slice> held, Duration lockTimeout) throws SQLException {
+    Runnable replies = () -> {};
     try {
       if (!listWrites(held).isEmpty()) {
-        runTransaction(held, lockTimeout);
+        replies = runTransaction(held, lockTimeout);
       }
     } catch (SQLException | RuntimeException e) {
       if (e instanceof SQLException error && SqlErrors.isTransient(error)) {
@@ -166,7 +167,9 @@ final class BatchCommitter {
       }
       isolateFailure(held, e);
     }
+    // First, so that a hot domain's next transaction overlaps with the publishing.
     queue.releaseSlices(held, Release.EXECUTED);
+    replies.run();
   }
 
   /** Fails a single write, or retries each write of a larger batch in its own transaction. */
@@ -190,7 +193,8 @@ final class BatchCommitter {
     }
   }
 
-  private void runTransaction(List<Slice> held, Duration lockTimeout) throws SQLException {
+  /** Returns the task that publishes the changes and answers the writes. */
+  private Runnable runTransaction(List<Slice> held, Duration lockTimeout) throws SQLException {
     long startNanos = System.nanoTime();
     Map<PendingWrite, WriteResult> saved = new LinkedHashMap<>();
     List<Runnable> unsavedReplies = new ArrayList<>();
@@ -221,11 +225,13 @@ final class BatchCommitter {
       nanos = metrics.validate.recordSince(nanos);
       transaction.commit(deadlineEpochMillis);
     }
-    nanos = metrics.commit.recordSince(nanos);
+    long commitNanos = metrics.commit.recordSince(nanos);
     metrics.recordCommit(saved.size());
-    publishResults(saved, nanos);
-    // Only now: a refusal may depend on an earlier write of this transaction.
-    unsavedReplies.forEach(Runnable::run);
+    return () -> {
+      publishResults(saved, commitNanos);
+      // Only now: a refusal may depend on an earlier write of this transaction.
+      unsavedReplies.forEach(Runnable::run);
+    };
   }
 
   /**

@@ -7,7 +7,9 @@ import io.sablewire.changelog.KafkaOffsetReader;
 import io.sablewire.core.build.StoreReader;
 import io.sablewire.runtime.KafkaOptions;
 import io.sablewire.runtime.Node;
+import io.sablewire.zonedb.Shard;
 import io.sablewire.zonedb.ZoneDatabase;
+import java.util.function.Predicate;
 
 /** Starts the write path of an API node. */
 public final class WritePath {
@@ -15,7 +17,12 @@ public final class WritePath {
 
   /** Waits for Kafka, then starts the writer and the outbox tasks, which stop with the node. */
   public static GroupCommitWriter start(
-      Node node, ZoneDatabase database, KafkaOptions kafka, StoreReader store, WriteOptions options)
+      Node node,
+      ZoneDatabase database,
+      KafkaOptions kafka,
+      StoreReader store,
+      WriteOptions options,
+      Predicate<Shard> ownsShard)
       throws InterruptedException {
     ChangeLogProducer log = node.closeOnShutdown(ChangeLogProducer.open(kafka, "api"));
     KafkaOffsetReader offsets = node.closeOnShutdown(new KafkaOffsetReader(kafka));
@@ -25,7 +32,9 @@ public final class WritePath {
         shard ->
             node.startThread(
                 "outbox-" + shard.getIndex(),
-                new OutboxReconciler(shard, store, log, offsets, metrics, delays)::run));
+                () ->
+                    new OutboxReconciler(shard, store, log, offsets, metrics, delays)
+                        .run(() -> ownsShard.test(shard))));
     return node.closeOnShutdown(
         new GroupCommitWriter(
             database,

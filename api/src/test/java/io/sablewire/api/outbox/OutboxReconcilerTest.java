@@ -161,6 +161,17 @@ class OutboxReconcilerTest {
     assertThat(republished).containsExactly(lost);
   }
 
+  @Test
+  void takesALiveLeaseOnlyAsThePreferredNode() throws Exception {
+    try (OutboxSession session = new OutboxSession(fixture.database.getShard(0))) {
+      Duration duration = Duration.ofSeconds(50);
+      assertThat(session.acquireLease("first", duration, false)).isPresent();
+      assertThat(session.acquireLease("preferred", duration, false)).isEmpty();
+      assertThat(session.acquireLease("preferred", duration, true)).isPresent();
+      assertThat(session.acquireLease("first", duration, false)).isEmpty();
+    }
+  }
+
   private static void runPasses(Session session) throws Exception {
     for (int i = 0; i < 3; i++) {
       session.runPass();

@@ -37,6 +37,8 @@ final class PostgresParameters {
     // Otherwise a checkpoint flushes an import's pages at once. See journal/disk-stalls.md.
     parameters.put("backend_flush_after", "256kB");
     parameters.put("autovacuum_naptime", "10s");
+    // Busy tables are analyzed every few seconds, and the hot plans use no statistics.
+    parameters.put("default_statistics_target", 10);
     // After a checkpoint, vacuum logs every page that it marks, and commits wait behind that WAL.
     // A page that is already dirty costs only its hits. These two allow 20 to 35 MB/s, which the
     // standbys can follow. See journal/disk-stalls.md.

@@ -63,6 +63,7 @@ public final class OutboxSession implements AutoCloseable {
         LATERAL (SELECT domain, version FROM outbox_backlog
           WHERE log_partition = log.number - 1 AND log_offset <= log.committed AND retry_at <= now()
           ORDER BY log_offset LIMIT ?) AS passed
+      LIMIT ?
       """;
   private static final String POSTPONE_BACKLOG =
       """
@@ -97,20 +98,25 @@ public final class OutboxSession implements AutoCloseable {
     connection = shard.getPrimaryConnection(PROFILE);
   }
 
-  /** Takes or renews the lease and returns the scanned transactions, unless another node has it. */
-  public Optional<TransactionSet> acquireLease(String owner, Duration duration)
+  /**
+   * Takes or renews the lease and returns the scanned transactions, unless another node has it and
+   * {@code preempts} is false.
+   */
+  public Optional<TransactionSet> acquireLease(String owner, Duration duration, boolean preempts)
       throws SQLException {
     return queryRows(
             """
             UPDATE outbox_cursor
             SET lease_owner = ?, lease_expires_at = now() + ? * interval '1 millisecond'
-            WHERE lease_owner = ? OR lease_expires_at NOT BETWEEN now() AND now() + interval '1 minute'
+            WHERE lease_owner = ? OR ?
+              OR lease_expires_at NOT BETWEEN now() AND now() + interval '1 minute'
             RETURNING next_transaction_id, open_transaction_ids
             """,
             OutboxSession::readTransactionSet,
             owner,
             duration.toMillis(),
-            owner)
+            owner,
+            preempts)
         .stream()
         .findAny();
   }
@@ -199,7 +205,8 @@ public final class OutboxSession implements AutoCloseable {
         READ_PASSED_BACKLOG,
         OutboxSession::readEntry,
         toLongs(committedOffsets, offset -> offset),
-        PAGE_SIZE / committedOffsets.size());
+        PAGE_SIZE,
+        PAGE_SIZE);
   }
 
   /** Reads the oldest entries that have been due for {@code delay}. */
