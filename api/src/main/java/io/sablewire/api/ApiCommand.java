@@ -36,6 +36,7 @@ import io.sablewire.store.StoreClient;
 import io.sablewire.store.StoreOptions;
 import io.sablewire.zonedb.DatabaseOptions;
 import io.sablewire.zonedb.ZoneDatabase;
+import io.sablewire.zonedb.move.AbandonedMoveCleaner;
 import io.sablewire.zonedb.query.AccountStore;
 import io.sablewire.zonedb.query.ZoneQueries;
 import io.vertx.core.http.HttpServerOptions;
@@ -101,6 +102,7 @@ public final class ApiCommand implements Callable<Integer> {
     StoreClient store = node.closeOnShutdown(storeOptions.createClient(nodeOptions));
     ZoneDatabase database = node.closeOnShutdown(databaseOptions.open());
     database.migrateSchema();
+    node.startThread("move-cleaner", new AbandonedMoveCleaner(database)::runCleanup);
     PropagationSampler writer =
         new PropagationSampler(
             forwardOptions.startForwarding(

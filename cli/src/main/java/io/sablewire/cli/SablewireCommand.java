@@ -12,6 +12,7 @@ import io.sablewire.cli.commands.RecordsCommand;
 import io.sablewire.cli.commands.SettingsCommand;
 import io.sablewire.cli.commands.ZonesCommand;
 import io.sablewire.cli.demo.DemoCommand;
+import io.sablewire.cli.shards.ShardsCommand;
 import io.sablewire.cli.verify.VerifyCommand;
 import io.sablewire.edge.EdgeCommand;
 import io.sablewire.launcher.deploy.DeployCommand;
@@ -26,6 +27,7 @@ import picocli.CommandLine.Command;
       LocalCommand.class,
       DeployCommand.class,
       VerifyCommand.class,
+      ShardsCommand.class,
       ApiCommand.class,
       BuilderCommand.class,
       EdgeCommand.class,

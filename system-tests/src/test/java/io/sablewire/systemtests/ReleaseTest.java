@@ -81,6 +81,12 @@ class ReleaseTest {
         .endsWith("192.0.2.2");
     assertThat(dns.sendQuery("deleted.test", Type.MX).join().getRcode()).isEqualTo(Rcode.REFUSED);
     cluster.assertVerified();
+
+    runRelease("local", "up", "--shards=2");
+    runRelease("shards", "add");
+    runRelease("shards", "move", "0-255", "--to=1");
+    runRelease("records", "set", "release.test", "moved", "A", "192.0.2.4", "--wait");
+    cluster.assertVerified();
   }
 
   private void replaceClusterData(Path data) throws Exception {

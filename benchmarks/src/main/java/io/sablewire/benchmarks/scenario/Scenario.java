@@ -20,6 +20,7 @@ public enum Scenario {
   FAULT,
   BACKFILL,
   EDGE_RESTORE,
+  RESHARD,
   DNS,
   WIDTH;
 
@@ -42,6 +43,7 @@ public enum Scenario {
       case FAULT -> LoadScenarios.runFault(run);
       case BACKFILL -> RecoveryScenarios.runBackfill(run);
       case EDGE_RESTORE -> RecoveryScenarios.runEdgeRestore(run);
+      case RESHARD -> ReshardScenario.runReshard(run);
       case DNS -> DnsScenario.runDns(run);
       case WIDTH -> new WidthScenario(run).runWidth();
     }

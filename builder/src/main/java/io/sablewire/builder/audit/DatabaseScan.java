@@ -108,16 +108,21 @@ public final class DatabaseScan {
     }
   }
 
-  /** Returns the non-empty pages of a shard's domains in the logical {@code partitions}. */
+  /**
+   * Returns the non-empty pages of a shard's domains in the logical {@code partitions}. A read
+   * fails if one has moved.
+   */
   public Iterable<List<PostgresSnapshot.ListedDomain>> listDomains(
       Shard shard, List<Integer> partitions, int pageSize) {
     return partitions.isEmpty()
         ? List.of()
         : listPages(
             shard,
-            (snapshot, last) ->
-                snapshot.listDomains(
-                    last == null ? "" : last.name().toString(), pageSize, partitions));
+            (snapshot, last) -> {
+              snapshot.checkPartitions(partitions.stream().mapToInt(Integer::intValue));
+              return snapshot.listDomains(
+                  last == null ? "" : last.name().toString(), pageSize, partitions);
+            });
   }
 
   /** Returns the ids of all zones that are not deleted, in order. */

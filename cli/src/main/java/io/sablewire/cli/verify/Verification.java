@@ -17,7 +17,6 @@ import io.sablewire.core.keys.KeyRange;
 import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.DnsName;
 import io.sablewire.core.model.InvalidInputException;
-import io.sablewire.core.model.Partitions;
 import io.sablewire.core.model.Zone;
 import io.sablewire.core.store.DomainState;
 import io.sablewire.runtime.UsageException;
@@ -103,7 +102,10 @@ final class Verification {
 
   private void startShard(Shard shard) {
     for (List<PostgresSnapshot.ListedDomain> page :
-        scan.listDomains(shard, Partitions.ALL, GROUP_DOMAINS)) {
+        scan.listDomains(
+            shard,
+            scan.getDatabase().getPartitionMap().listPartitions(shard.getIndex()),
+            GROUP_DOMAINS)) {
       domainCount.add(page.size());
       List<DnsName> domains = Lists.transform(page, PostgresSnapshot.ListedDomain::name);
       tasks.startTask(() -> compareDomains(shard, domains));

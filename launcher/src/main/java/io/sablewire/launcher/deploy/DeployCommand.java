@@ -18,7 +18,7 @@ public final class DeployCommand {
       @Option(
               names = "--bootstrap",
               description =
-                  "Create empty storage. Only for the first start of the whole cluster: without"
+                  "Create empty storage. Only for the first start of the cluster or of an added shard: without"
                       + " it, a node that has no data copies it from its peers.")
           boolean isBootstrap,
       @Option(names = "--wait", description = "Return when the nodes are ready.") boolean waits)

@@ -78,7 +78,7 @@ final class GenerateCommand implements Callable<Integer> {
         directory.resolve(ClusterFile.FILE_NAME), ClusterFiles.describeCluster(layout, directory));
     System.out.printf(
         "Wrote %d nodes. Copy %s to each host and run there:%n"
-            + "  sablewire deploy start --dir DIR --bootstrap   (--bootstrap only for a new cluster)%n",
+            + "  sablewire deploy start --dir DIR --bootstrap   (--bootstrap only for a new cluster or shard)%n",
         layout.nodes().size(), resolveHostDirectory("HOST"));
     return 0;
   }
@@ -97,10 +97,15 @@ final class GenerateCommand implements Callable<Integer> {
     }
     ClusterLayout existing = ClusterLayout.read(directory);
     for (Role role : List.of(Role.DATABASE, Role.LOG, Role.COORDINATOR)) {
-      if (!layout.findNodes(role).equals(existing.findNodes(role))) {
+      // Nodes of other roles have shard=0, so this leaves out only the nodes of added shards.
+      List<NodeSpec> nodes =
+          layout.findNodes(role).stream()
+              .filter(node -> node.shard() < existing.countShards())
+              .toList();
+      if (!nodes.equals(existing.findNodes(role))) {
         throw new UsageException(
             "The %s nodes or their ports differ from those in %s. Only api, builder, edge and relay"
-                + " lines can be added, at the end of the host list",
+                + " lines and new shards can be added, at the end of the host list",
             role, directory);
       }
     }

@@ -56,21 +56,8 @@ public final class ClusterSize {
     layout = growRole(layout, Role.API, "--apis", selectCount(apiCount, 2, 1));
     layout = growRole(layout, Role.BUILDER, "--builders", selectCount(builderCount, 2, 1));
     layout = growRole(layout, Role.LOG, "--brokers", selectCount(brokerCount, 3, 1));
-    int shards = selectCount(shardCount, 1, 1);
     int standbys = selectCount(standbyCount, 2, 0);
-    if (shards < 1 || shards > 64 || (standbys != 0 && standbys != 2)) {
-      throw new UsageException(
-          "--shards=%d must be 1 to 64 and --standbys=%d must be 0 or 2", shards, standbys);
-    }
-    for (int index = 0; index < shards * (standbys + 1); index++) {
-      layout =
-          layout.addNode(
-              Role.DATABASE,
-              TestNetwork.selectHost(layout),
-              index / (standbys + 1),
-              false,
-              Map.of());
-    }
+    layout = growShards(layout, selectCount(shardCount, 1, 1), standbys);
     if (standbys > 0) {
       layout = growRole(layout, Role.COORDINATOR, "--standbys", 3);
     }
@@ -83,12 +70,14 @@ public final class ClusterSize {
     if (usesTls && !existing.tls()) {
       throw new UsageException("--tls: the existing cluster has no TLS; use another --dir");
     }
-    checkUnchanged("--shards", shardCount, existing.countShards());
     checkUnchanged("--standbys", standbyCount, existing.findShardNodes(0).size() - 1);
     checkUnchanged("--brokers", brokerCount, existing.findNodes(Role.LOG).size());
     ClusterLayout layout = growRole(existing, Role.API, "--apis", apiCount);
     layout = growRole(layout, Role.BUILDER, "--builders", builderCount);
     layout = growRole(layout, Role.EDGE, "--edges", edgeCount);
+    if (shardCount != null) {
+      layout = growShards(layout, shardCount, existing.findShardNodes(0).size() - 1);
+    }
     return layout.addOverrides(overrides.toSettings());
   }
 
@@ -110,6 +99,22 @@ public final class ClusterSize {
     for (int index = existingCount; index < count; index++) {
       boolean isRelay = role == Role.EDGE && index >= rootEdgeCount;
       layout = layout.addNode(role, TestNetwork.selectHost(layout), 0, isRelay, Map.of());
+    }
+    return layout;
+  }
+
+  private static ClusterLayout growShards(ClusterLayout layout, int shards, int standbys) {
+    int minShards = Math.max(1, layout.countShards());
+    if (shards < minShards || shards > 64 || (standbys != 0 && standbys != 2)) {
+      throw new UsageException(
+          "--shards=%d must be %d to 64 and --standbys=%d must be 0 or 2",
+          shards, minShards, standbys);
+    }
+    for (int shard = layout.countShards(); shard < shards; shard++) {
+      for (int member = 0; member <= standbys; member++) {
+        layout =
+            layout.addNode(Role.DATABASE, TestNetwork.selectHost(layout), shard, false, Map.of());
+      }
     }
     return layout;
   }

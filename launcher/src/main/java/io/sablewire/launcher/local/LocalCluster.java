@@ -85,6 +85,11 @@ public final class LocalCluster {
         isNew ? size.createLayout() : size.updateLayout(ClusterLayout.read(directory));
     if (isNew) {
       PrivateFiles.write(getBootstrapMarker(), "");
+    } else {
+      int firstAddedShard = ClusterLayout.read(directory).countShards();
+      for (int shard = firstAddedShard; shard < layout.countShards(); shard++) {
+        PrivateFiles.write(getBootstrapMarker(shard), "");
+      }
     }
     Path secrets = directory.resolve(ClusterFiles.SECRETS_DIRECTORY);
     Secret.generateMissing(secrets);
@@ -106,9 +111,15 @@ public final class LocalCluster {
   private void startNodes(NodeGroup nodes) throws Exception {
     boolean isBootstrap = Files.exists(getBootstrapMarker());
     NodeGroup servers = nodes.selectRoles(role -> !role.isApplication());
-    servers.startAll(isBootstrap);
+    servers.applyInParallel(
+        process ->
+            process.start(
+                isBootstrap || Files.exists(getBootstrapMarker(process.context().node().shard()))));
     servers.waitUntilAllReady();
     Files.deleteIfExists(getBootstrapMarker());
+    for (NodeProcess process : servers.processes()) {
+      Files.deleteIfExists(getBootstrapMarker(process.context().node().shard()));
+    }
     nodes.startAll(false);
     writeClusterFile();
     nodes.waitUntilAllReady();
@@ -127,5 +138,10 @@ public final class LocalCluster {
   /** Exists until Kafka, etcd and PostgreSQL have formed their first quorums. */
   private Path getBootstrapMarker() {
     return directory.resolve("bootstrap");
+  }
+
+  /** Exists until an added shard has its first primary. */
+  private Path getBootstrapMarker(int shard) {
+    return directory.resolve("bootstrap-shard-" + shard);
   }
 }

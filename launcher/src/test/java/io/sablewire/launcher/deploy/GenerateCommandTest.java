@@ -84,6 +84,20 @@ class GenerateCommandTest {
     assertThat(ClusterLayout.read(output).findNode("log-1").host()).isEqualTo("a");
   }
 
+  @Test
+  void addsAShardButRemovesNone() throws IOException {
+    runGenerate(HOSTS, "--small");
+
+    assertThat(runGenerate(HOSTS + "database c shard=1\n", "--small")).isZero();
+
+    assertThat(ClusterFile.read(output).databaseUrls())
+        .hasSize(2)
+        .last()
+        .asString()
+        .contains("@c:");
+    assertThat(runGenerate(HOSTS, "--small")).isEqualTo(2);
+  }
+
   private int runGenerate(String hosts, String flag) throws IOException {
     Path hostsFile = Files.writeString(output.resolve("hosts.txt"), hosts);
     return new CommandLine(new GenerateCommand())

@@ -74,15 +74,25 @@ final class MoveRunner {
 
   /** Takes the move over. A move that has switched is finished even if {@code aborts}. */
   void resumeMove(boolean aborts) throws SQLException, InterruptedException {
-    if (source.takeOver(move)) {
-      continueMove(aborts);
-    } else if (aborts) {
+    if (resumeOnSource(aborts)) {
+      return;
+    }
+    if (aborts) {
       // Only the target has the move, as after a restore of the source from a backup.
       cleanTarget();
       listener.onEvent(move, Event.ABORTED, "");
     } else if (target.takeOver(move)) {
       throw new UsageException("The source does not have the move of %s; abort it", move);
     }
+  }
+
+  /** Returns false, and changes nothing, if the source does not have the move. */
+  boolean resumeOnSource(boolean aborts) throws SQLException, InterruptedException {
+    boolean isFound = source.takeOver(move);
+    if (isFound) {
+      continueMove(aborts);
+    }
+    return isFound;
   }
 
   private void continueMove(boolean aborts) throws SQLException, InterruptedException {

@@ -361,6 +361,19 @@ class PartitionMoverTest {
         .containsExactly("zone");
   }
 
+  @Test
+  void abortsAMoveOnlyAfterItsExpiry() throws Exception {
+    openShards(createUrl(), createUrl());
+    crashAt(Event.COPIED_ROWS, List.of(0), 1);
+    new AbandonedMoveCleaner(node).abortAbandonedMoves();
+    assertThat(PartitionMover.listMoves(node)).hasSize(1);
+    executeSql(
+        node.getShard(0), "UPDATE partition_move SET updated_at = now() - interval '2 hours'");
+    new AbandonedMoveCleaner(node).abortAbandonedMoves();
+    assertThat(PartitionMover.listMoves(node)).isEmpty();
+    assertThat(node.getPartitionMap().getVersion()).isZero();
+  }
+
   private static void insertZone(Shard shard, long zoneId) throws SQLException {
     executeSql(
         shard,
