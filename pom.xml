@@ -23,6 +23,7 @@
     <module>builder</module>
     <module>edge</module>
     <module>checker</module>
+    <module>failover</module>
     <module>launcher</module>
     <module>cli</module>
     <module>benchmarks</module>
@@ -76,6 +77,16 @@
         <groupId>io.vertx</groupId>
         <artifactId>vertx-core</artifactId>
         <version>5.2.3</version>
+      </dependency>
+      <dependency>
+        <groupId>org.postgresql</groupId>
+        <artifactId>postgresql</artifactId>
+        <version>42.7.15</version>
+      </dependency>
+      <dependency>
+        <groupId>org.checkerframework</groupId>
+        <artifactId>checker-qual</artifactId>
+        <version>4.3.1</version>
       </dependency>
       <dependency>
         <groupId>dnsjava</groupId>

@@ -9,7 +9,7 @@
   <artifactId>sablewire-benchmarks</artifactId>
 
   <properties>
-    <allowed.modules>*:sablewire-core,*:sablewire-runtime,*:sablewire-zonedb,*:sablewire-changelog,*:sablewire-store-client,*:sablewire-api,*:sablewire-builder,*:sablewire-edge,*:sablewire-checker,*:sablewire-launcher,*:sablewire-cli</allowed.modules>
+    <allowed.modules>*:sablewire-core,*:sablewire-runtime,*:sablewire-failover,*:sablewire-zonedb,*:sablewire-changelog,*:sablewire-store-client,*:sablewire-api,*:sablewire-builder,*:sablewire-edge,*:sablewire-checker,*:sablewire-launcher,*:sablewire-cli</allowed.modules>
   </properties>
 
   <dependencies>

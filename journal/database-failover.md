@@ -1,5 +1,7 @@
 # Database failover
 
+The guard that this entry describes was replaced by [an agent](failover-agent.md).
+
 ## Problem
 
 A saved change is on the primary and one of two standbys. When the primary fails, a node that has

@@ -9,10 +9,15 @@
   <artifactId>sablewire-launcher</artifactId>
 
   <properties>
-    <allowed.modules>*:sablewire-core,*:sablewire-runtime,*:sablewire-changelog</allowed.modules>
+    <allowed.modules>*:sablewire-core,*:sablewire-runtime,*:sablewire-failover,*:sablewire-changelog</allowed.modules>
   </properties>
 
   <dependencies>
+    <dependency>
+      <groupId>io.sablewire</groupId>
+      <artifactId>sablewire-failover</artifactId>
+      <version>${project.version}</version>
+    </dependency>
     <dependency>
       <groupId>io.sablewire</groupId>
       <artifactId>sablewire-changelog</artifactId>

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Unpacks Debian's Patroni and etcd into the tools directory, and prints that directory.
+# Unpacks Debian's etcd into the tools directory, and prints that directory.
 # Unpacking needs no root, starts no system service, and lets a release archive carry the result.
 set -euo pipefail
 
@@ -10,33 +10,28 @@ if [[ ! -d $tools_directory && ! -w $home_directory ]]; then
   tools_directory=${XDG_CACHE_HOME:-$HOME/.cache}/sablewire/tools
 fi
 tools_directory=${SABLEWIRE_TOOLS:-$tools_directory}
-packages=(etcd-server patroni python3-click python3-colorama python3-dateutil python3-dnspython python3-etcd
-  python3-idna python3-pkg-resources python3-psutil python3-psycopg2 python3-six python3-urllib3 python3-yaml)
 
 if [[ ! -d $tools_directory ]]; then
-  if ! command -v apt-get >/dev/null || [[ ! -x /usr/bin/python3 ]]; then
-    echo "Database failover needs apt-get and /usr/bin/python3, or SABLEWIRE_TOOLS set to a" \
-      "directory with usr/bin/patroni and usr/bin/etcd. 'local up --small' needs neither." >&2
+  if ! command -v apt-get >/dev/null; then
+    echo "Database failover needs apt-get, or SABLEWIRE_TOOLS set to a" \
+      "directory with usr/bin/etcd. 'local up --small' needs neither." >&2
     exit 1
   fi
-  echo "Downloading Patroni and etcd..." >&2
+  echo "Downloading etcd..." >&2
   mkdir -p "$(dirname "$tools_directory")"
   work_directory=$(mktemp -d -p "$(dirname "$tools_directory")")
   trap 'rm -rf "$work_directory"' EXIT
   (
     cd "$work_directory"
     apt_options=(-qq -o "APT::Sandbox::User=$(id -un)")
-    if ! apt-get "${apt_options[@]}" download "${packages[@]}" 2>/dev/null; then
+    if ! apt-get "${apt_options[@]}" download etcd-server 2>/dev/null; then
       # The system's package lists are missing or stale, and only root may update them.
       mkdir -p lists/partial cache
       apt_options+=(-o "Dir::State::Lists=$PWD/lists" -o "Dir::Cache=$PWD/cache")
       apt-get "${apt_options[@]}" update
-      apt-get "${apt_options[@]}" download "${packages[@]}"
+      apt-get "${apt_options[@]}" download etcd-server
     fi
-    for package in ./*.deb; do
-      dpkg-deb -x "$package" root
-    done
-    /usr/bin/python3 -m compileall -qq root/usr/lib/python3 || true
+    dpkg-deb -x ./*.deb root
     mv -T root "$tools_directory" || [[ -d $tools_directory ]]
   ) >&2
 fi

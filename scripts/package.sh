@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Usage: package.sh [--with-failover-tools] [OUTPUT_DIRECTORY]
 # Writes the release as a directory and as an archive, by default into dist/, and prints the archive.
-# --with-failover-tools adds Debian's Patroni and etcd, for hosts that reach no package registry.
+# --with-failover-tools adds Debian's etcd, for hosts that reach no package registry.
 set -euo pipefail
 
 project_directory=$(dirname "$(dirname "$(readlink -f "$0")")")

@@ -21,13 +21,11 @@
     <dependency>
       <groupId>org.postgresql</groupId>
       <artifactId>postgresql</artifactId>
-      <version>42.7.15</version>
     </dependency>
     <!-- javac reads the annotations of pgjdbc's classes. -->
     <dependency>
       <groupId>org.checkerframework</groupId>
       <artifactId>checker-qual</artifactId>
-      <version>4.3.1</version>
     </dependency>
     <dependency>
       <groupId>com.zaxxer</groupId>

@@ -29,7 +29,8 @@ abstract class AbstractFailoverTest {
   }
 
   @BeforeEach
-  void startLoad() {
+  void startLoad() throws Exception {
+    shard.waitForReplicatedPrimary();
     load = new EditLoad(cluster.readFile());
   }
 

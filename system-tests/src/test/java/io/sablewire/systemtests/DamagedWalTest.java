@@ -1,11 +1,13 @@
 package io.sablewire.systemtests;
 
 import static io.sablewire.systemtests.harness.TestCluster.TIMEOUT;
+import static io.sablewire.systemtests.harness.TestShard.DATABASES;
 import static io.sablewire.systemtests.harness.TestShard.QUORUM_SIZE_QUERY;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.sablewire.launcher.node.Commands;
+import io.sablewire.systemtests.harness.TestDatabases;
 import io.sablewire.systemtests.harness.TestShard;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -35,23 +37,23 @@ class DamagedWalTest extends AbstractFailoverTest {
     cluster.startNodeWithoutWaiting(stuck);
     shard.waitUntilTrue(stuck, "SELECT pg_last_wal_receive_lsn() > pg_last_wal_replay_lsn()");
 
-    cluster.killNode(primary);
+    shard.killNodes(List.of(primary));
     cluster.replaceDataDirectory(primary, oldDisk);
     cluster.startAll();
 
     assertThat(shard.waitForPrimary()).isNotEqualTo(stuck);
-    assertThat(cluster.readLog(stuck).substring(logLength))
-        .contains("promotion refused", "replay is stuck");
     shard.waitUntilReplayed(stuck);
+    assertThat(cluster.readLog(stuck).substring(logLength)).contains("Replay is stuck");
   }
 
   @Test
-  void promotesNoStandbyAtDamagedRecordThatItsWitnessHasReplayed() throws Exception {
+  void keepsCommitsAfterDamagedRecordThatTheWitnessHasReplayed() throws Exception {
     String primary = shard.waitForReplicatedPrimary();
     String damaged = shard.listOtherDatabases(primary).getFirst();
     String witness = shard.listOtherDatabases(primary).getLast();
     List<Long> startupPids =
         List.of(shard.findPid(damaged, "startup"), shard.findPid(witness, "startup"));
+    String replayedLsn;
 
     try {
       Commands.sendSignal("STOP", List.of(startupPids.getFirst()));
@@ -62,7 +64,8 @@ class DamagedWalTest extends AbstractFailoverTest {
       // Without its startup process the witness cannot reconnect, and so falls behind.
       Commands.sendSignal("STOP", List.of(startupPids.getLast()));
       Commands.sendSignal("TERM", List.of(shard.findPid(witness, "walreceiver")));
-      load.waitForMoreSavedEdits();
+      replayedLsn = shard.runSql(witness, "SELECT pg_last_wal_replay_lsn() - '0/0'");
+      load.assertNoEditIsSaved();
       shard.damageWal(damaged, recordEnd);
       cluster.killNode(primary);
       await().atMost(TIMEOUT).until(() -> shard.listPrimaries().isEmpty());
@@ -70,14 +73,9 @@ class DamagedWalTest extends AbstractFailoverTest {
       Commands.sendSignal("CONT", startupPids);
     }
 
-    assertThat(shard.waitForPrimary()).isEqualTo(witness);
-    // Streaming starts at a segment's beginning, so all nodes may now hold the damaged record.
-    // These checkpoints keep the crash recovery of later tests from reading it.
-    cluster.startAll();
-    shard.runSql(witness, "CHECKPOINT");
-    for (String standby : shard.listOtherDatabases(shard.waitForReplicatedPrimary())) {
-      shard.runSql(standby, "CHECKPOINT");
-    }
+    shard.waitForPrimary();
+    assertThat(shard.readState().history().findNewest().startLsn())
+        .isGreaterThanOrEqualTo(Long.parseLong(replayedLsn));
   }
 
   /**
@@ -119,8 +117,7 @@ class DamagedWalTest extends AbstractFailoverTest {
         primary,
         "SET synchronous_commit = local; CREATE TABLE unreplicated AS SELECT repeat('x', 1000) FROM generate_series(1, 20000)");
     TestShard.WalByte damagedByte = shard.damageWal(primary, recordEnd);
-    Commands.sendSignal("KILL", shard.listPids(List.of(primary)));
-    cluster.killNode(primary);
+    shard.killNodes(List.of(primary));
     if (isErased) {
       shard.eraseWal(primary, damagedByte);
     }
@@ -129,10 +126,8 @@ class DamagedWalTest extends AbstractFailoverTest {
     cluster.startAll();
 
     shard.waitForReplicatedPrimary();
-    assertThat(cluster.readLog(primary).substring(logLength))
-        .contains("data pages are ahead of the WAL")
-        .doesNotContainPattern("(?s)ahead of the WAL.*started streaming.*Removing data directory");
-    assertThat(cluster.getDataDirectory(primary).resolve("untrusted-pages")).doesNotExist();
+    assertCopiedBeforeStreaming(primary, logLength);
+    assertThat(shard.runSql(primary, "SELECT to_regclass('unreplicated') IS NULL")).isEqualTo("t");
   }
 
   /** A page scan cannot prove that pg_xact holds no commit whose record was erased. */
@@ -140,8 +135,7 @@ class DamagedWalTest extends AbstractFailoverTest {
   void copiesCrashedPrimaryThatShowsNoDamage() throws Exception {
     String primary = shard.waitForReplicatedPrimary();
     Path staleFile = Files.createFile(cluster.getDataDirectory(primary).resolve("crashed"));
-    Commands.sendSignal("KILL", shard.listPids(List.of(primary)));
-    cluster.killNode(primary);
+    shard.killNodes(List.of(primary));
     assertThat(shard.waitForPrimary()).isNotEqualTo(primary);
     int logLength = cluster.readLog(primary).length();
 
@@ -149,111 +143,127 @@ class DamagedWalTest extends AbstractFailoverTest {
 
     shard.waitForReplicatedPrimary();
     assertThat(staleFile).doesNotExist();
-    assertThat(cluster.readLog(primary).substring(logLength))
-        .contains("this primary crashed")
-        .doesNotContainPattern("(?s)primary crashed.*started streaming.*Removing data directory");
+    assertCopiedBeforeStreaming(primary, logLength);
   }
 
   @Test
-  void promotesAnotherNodeWithTheWalOfAnUntrustedFormerPrimary() throws Exception {
+  void promotesAnotherNodeWithTheWalOfACrashedPrimary() throws Exception {
     String primary = shard.waitForReplicatedPrimary();
     String lagging = shard.listOtherDatabases(primary).getFirst();
     String emptied = shard.listOtherDatabases(primary).getLast();
+    // Without its agent, the primary does not remove the lagging node from the members.
+    cluster.pauseNode(primary);
     cluster.killNode(lagging);
     load.waitForMoreSavedEdits();
-    cluster.killNode(emptied);
-    cluster.killNode(primary);
+    shard.killNodes(List.of(primary, emptied));
     cluster.emptyDataDirectory(emptied);
-    Path marker = Files.createFile(cluster.getDataDirectory(primary).resolve("untrusted-pages"));
+    int logLength = cluster.readLog(primary).length();
 
+    shard.assertNoPromotion(List.of(primary, emptied));
+    String url = TestDatabases.formatUrl(cluster.readFile(), primary);
+    assertThat(TestDatabases.runProgram("psql", url, "--command=SELECT").toString())
+        .contains("pg_hba.conf rejects connection");
     cluster.startAll();
 
-    assertThat(shard.waitForReplicatedPrimary()).isEqualTo(lagging);
-    assertThat(marker).doesNotExist();
-    assertThat(cluster.readLog("builder-1")).contains("sablewire.untrusted_pages=on");
+    shard.waitForReplicatedPrimary();
+    assertCopiedBeforeStreaming(primary, logLength);
   }
 
-  /** A partial record also ends at a page boundary, and a restart forgets the received LSN. */
+  /** The one storage fault is on the other member, so the primary's pages are intact. */
+  @Test
+  void trustsCrashedPrimaryWhoseOnlyOtherMemberWasEmptied() throws Exception {
+    String primary = shard.waitForReplicatedPrimary();
+    String removed = shard.listOtherDatabases(primary).getFirst();
+    String emptied = shard.listOtherDatabases(primary).getLast();
+    cluster.killNode(removed);
+    shard.waitForState(state -> !state.standbys().containsKey(removed));
+    shard.killNodes(List.of(primary, emptied));
+    cluster.emptyDataDirectory(emptied);
+
+    cluster.startNodeWithoutWaiting(primary);
+    cluster.startNodeWithoutWaiting(emptied);
+
+    load.waitForMoreSavedEdits();
+  }
+
+  /** Nothing after the record was acknowledged, so the promotion needs no intact copy of it. */
   @ParameterizedTest
-  @ValueSource(strings = {"CONT", "KILL"})
-  void promotesNoStandbyAtDamagedRecordThatNoPeerHasReplayed(String startupSignal)
-      throws Throwable {
+  @ValueSource(booleans = {false, true})
+  void savesNoEditAfterDamagedRecordThatNoStandbyHasReplayed(boolean isRestarted) throws Exception {
+    String primary = shard.waitForReplicatedPrimary();
+    List<String> standbys = shard.listOtherDatabases(primary);
+    List<Long> startupPids =
+        List.of(
+            shard.findPid(standbys.getFirst(), "startup"),
+            shard.findPid(standbys.getLast(), "startup"));
+    try {
+      Commands.sendSignal("STOP", startupPids);
+      String recordEnd =
+          shard.runSql(primary, "SELECT pg_logical_emit_message(false, '', repeat('x', 100))");
+      shard.runSql(primary, "SELECT pg_switch_wal()");
+      load.assertNoEditIsSaved();
+      for (String standby : standbys) {
+        shard.waitUntilTrue(standby, "SELECT pg_last_wal_receive_lsn() > '" + recordEnd + "'");
+        shard.damageWal(standby, recordEnd);
+      }
+      shard.killNodes(isRestarted ? DATABASES : List.of(primary));
+    } finally {
+      Commands.sendSignal("CONT", startupPids);
+    }
+
+    if (isRestarted) {
+      cluster.emptyDataDirectory(primary);
+      cluster.startAll();
+    }
+    load.waitForMoreSavedEdits();
+  }
+
+  /** The restarted standby takes the damage for the end of its WAL, and its agent keeps running. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void promotesNoCrashedStandbyWhoseReplayedCommitsAreDamaged(boolean isErased) throws Exception {
     String primary = shard.waitForReplicatedPrimary();
     String damaged = shard.listOtherDatabases(primary).getFirst();
     String witness = shard.listOtherDatabases(primary).getLast();
-    long damagedStartup = shard.findPid(damaged, "startup");
-    long witnessStartup = shard.findPid(witness, "startup");
-    long refusalCount = shard.countLogLines("promotion refused");
-    TestShard.WalByte damagedByte;
+    List<Long> witnessPids = List.of(shard.findPid(witness, "startup"));
+    int logLength = cluster.readLog(primary).length();
+    cluster.pauseNode(primary);
     try {
-      Commands.sendSignal("STOP", List.of(damagedStartup, witnessStartup));
+      Commands.sendSignal("STOP", witnessPids);
       Commands.sendSignal("TERM", List.of(shard.findPid(witness, "walreceiver")));
       shard.waitUntilTrue(primary, "SELECT (" + QUORUM_SIZE_QUERY + ") = 1");
       String recordEnd =
           shard.runSql(primary, "SELECT pg_logical_emit_message(true, '', repeat('x', 100))");
       load.waitForMoreSavedEdits();
-      damagedByte = shard.damageWal(damaged, recordEnd);
-      shard.killPrimaryAtPageBoundary(primary, damaged);
+      cluster.pauseNode(damaged);
+      List<Long> pids = shard.listPids(List.of(damaged));
+      Commands.sendSignal("KILL", pids.subList(1, pids.size()));
+      TestShard.WalByte damagedByte = shard.damageWal(damaged, recordEnd);
+      if (isErased) {
+        shard.eraseWal(damaged, damagedByte);
+      }
+      shard.killNodes(List.of(primary));
     } finally {
-      Commands.sendSignal(startupSignal, List.of(damagedStartup));
-      Commands.sendSignal("CONT", List.of(witnessStartup));
-    }
-
-    String promoted = assertPromotionNeedsFormerPrimary(refusalCount);
-    assertThat(shard.isIntact(promoted, damagedByte)).isTrue();
-  }
-
-  /** The watcher's session is suspended, so no process but PostgreSQL sees the erased commits. */
-  @Test
-  void promotesNoCrashedStandbyWhoseLastCommitsWereErased() throws Exception {
-    String primary = shard.waitForReplicatedPrimary();
-    String erased = shard.listOtherDatabases(primary).getFirst();
-    String witness = shard.listOtherDatabases(primary).getLast();
-    String markerRow = " FROM pg_stat_activity WHERE application_name = 'guard-caught-up'";
-    shard.waitUntilTrue(erased, "SELECT count(*) = 1" + markerRow);
-    shard.waitUntilTrue(witness, "SELECT count(*) = 1" + markerRow);
-    long markerPid = Long.parseLong(shard.runSql(erased, "SELECT pid" + markerRow));
-    List<Long> erasedPids = List.of(markerPid, shard.findPid(erased, "startup"));
-    List<Long> witnessPids = List.of(shard.findPid(witness, "startup"));
-    int logLength = cluster.readLog(erased).length();
-    try {
-      Commands.sendSignal("STOP", erasedPids);
-      Commands.sendSignal("STOP", witnessPids);
-      Commands.sendSignal("TERM", List.of(shard.findPid(witness, "walreceiver")));
-      shard.waitUntilTrue(primary, "SELECT (" + QUORUM_SIZE_QUERY + ") = 1");
-      String recordEnd = shard.runSql(primary, "SELECT pg_logical_emit_message(true, '', '')");
-      load.waitForMoreSavedEdits();
-      TestShard.WalByte start = shard.readWalByte(erased, "'" + recordEnd + "'");
-      cluster.killNode(primary);
-      shard.waitUntilTrue(
-          erased, "SELECT count(*) = 0 FROM pg_stat_wal_receiver WHERE status = 'streaming'");
-      shard.eraseWal(erased, start);
-    } finally {
-      Commands.sendSignal("KILL", List.of(erasedPids.getLast(), markerPid));
+      cluster.resumeNode(damaged);
       Commands.sendSignal("CONT", witnessPids);
     }
-    await()
-        .atMost(TIMEOUT)
-        .until(
-            () ->
-                cluster
-                    .readLog(erased)
-                    .substring(logLength)
-                    .matches("(?s).*ready to accept.*promotion (refused|allowed).*"));
 
-    assertPromotionNeedsFormerPrimary(shard.countLogLines("promotion refused"));
+    shard.assertNoPromotion(List.of(damaged, witness));
+    cluster.startAll();
+
+    shard.waitForReplicatedPrimary();
+    assertCopiedBeforeStreaming(primary, logLength);
   }
 
-  /** Returns the next primary, which may be a peer that has streamed the former one's WAL. */
-  private String assertPromotionNeedsFormerPrimary(long refusalCount) throws Exception {
-    await()
-        .atMost(TIMEOUT)
-        .until(
-            () ->
-                shard.countLogLines("promotion refused") > refusalCount
-                    || !shard.listPrimaries().isEmpty());
-    assertThat(shard.listPrimaries()).isEmpty();
-    cluster.startAll();
-    return shard.waitForReplicatedPrimary();
+  /** A stream would overwrite the node's WAL, and let clients read its pages. */
+  private void assertCopiedBeforeStreaming(String node, int logLength) throws Exception {
+    assertThat(cluster.readLog(node).substring(logLength).split("Installed the copy", 2))
+        .hasSize(2)
+        .satisfies(
+            parts ->
+                assertThat(parts[0])
+                    .contains("crashed as a primary")
+                    .doesNotContain("started streaming", "ACCEPT_CLIENTS", "TRUST_PAGES"));
+    assertThat(cluster.getDataDirectory(node).resolve("untrusted-pages")).doesNotExist();
   }
 }

@@ -6,9 +6,7 @@ import static java.util.Comparator.comparingLong;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import io.sablewire.launcher.node.Commands;
-import io.sablewire.launcher.node.JsonFiles;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -16,17 +14,19 @@ import java.util.List;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.common.Uuid;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Kills and freezes replicated servers. */
 class ServerFailoverTest extends AbstractFailoverTest {
   private static final List<String> COORDINATORS =
       List.of("coordinator-1", "coordinator-2", "coordinator-3");
   private static final String DISRUPTION_PATTERN =
-      "selected new timeline|shutdown request|\"primary_conninfo\" removed";
+      "selected new timeline|shutdown request|\"primary_conninfo\" removed|REFUSE_CLIENTS";
 
   @Test
   void promotesStandbyAndCopiesEmptiedPrimaryBack() throws Exception {
-    String oldPrimary = shard.waitForPrimary();
+    String oldPrimary = shard.waitForReplicatedPrimary();
 
     cluster.killNode(oldPrimary);
     load.waitForMoreSavedEdits();
@@ -37,16 +37,11 @@ class ServerFailoverTest extends AbstractFailoverTest {
   }
 
   @Test
-  void restartsNodeWhosePostgresOutlivedPatroniAndGuard() throws Exception {
-    String oldPrimary = shard.waitForPrimary();
-    String guardScript = cluster.getContext(oldPrimary).resolveFile("postgres_guard.py").toString();
-    long patroniPid = cluster.readFile().findNode(oldPrimary).pid();
-    ProcessHandle.allProcesses()
-        .filter(process -> process.pid() != patroniPid)
-        .filter(process -> process.info().commandLine().orElse("").contains(guardScript))
-        .forEach(ProcessHandle::destroyForcibly);
+  void restartsNodeWhosePostgresOutlivedItsAgent() throws Exception {
+    String oldPrimary = shard.waitForReplicatedPrimary();
+    Commands.sendSignal("STOP", shard.listPids(List.of(oldPrimary)));
     cluster.killNode(oldPrimary);
-    await().atMost(TIMEOUT).until(() -> shard.listPrimaries().size() == 2);
+    load.waitForMoreSavedEdits();
 
     cluster.startNode(oldPrimary);
 
@@ -66,95 +61,127 @@ class ServerFailoverTest extends AbstractFailoverTest {
 
     await()
         .atMost(TIMEOUT)
-        .until(() -> cluster.readLog(standby).contains("killing pid=" + backend.pid()));
+        .until(() -> cluster.readLog(standby).contains("Killing pid=" + backend.pid()));
     await().atMost(TIMEOUT).until(() -> cluster.isNodeReady(standby));
   }
 
   @Test
   void replacesFrozenPrimaryWhichThenRejoins() throws Exception {
-    String oldPrimary = shard.waitForPrimary();
-
-    cluster.pauseNode(oldPrimary);
-    await().atMost(TIMEOUT).until(() -> !shard.waitForPrimary().equals(oldPrimary));
-    load.waitForMoreSavedEdits();
-    cluster.resumeNode(oldPrimary);
-    cluster.startNode(oldPrimary);
-
-    assertThat(shard.waitForPrimary()).isNotEqualTo(oldPrimary);
-  }
-
-  /** The other nodes would rewind to the resumed primary if it took the free lock. */
-  @Test
-  void demotesFrozenPrimaryThatResumesWhileItsSuccessorIsDown() throws Exception {
     String oldPrimary = shard.waitForReplicatedPrimary();
-    List<String> standbys = shard.listOtherDatabases(oldPrimary);
     List<Long> pids = shard.listPids(List.of(oldPrimary));
-    long refusalCount;
 
     Commands.sendSignal("STOP", pids);
     try {
       await().atMost(TIMEOUT).until(() -> !shard.waitForPrimary().equals(oldPrimary));
       load.waitForMoreSavedEdits();
-      for (String standby : standbys) {
-        cluster.killNode(standby);
-      }
-      refusalCount = shard.countLogLines("promotion refused");
-      // Longer than the leader lock's time to live.
-      Thread.sleep(Duration.ofSeconds(3 * readTimeoutFactor()));
+    } finally {
+      Commands.sendSignal("CONT", pids);
+    }
+    cluster.startNode(oldPrimary);
+
+    assertThat(shard.waitForPrimary()).isNotEqualTo(oldPrimary);
+  }
+
+  /** The other nodes would copy the resumed primary if it kept its role. */
+  @Test
+  void demotesFrozenPrimaryThatResumesWhileItsSuccessorIsDown() throws Exception {
+    String oldPrimary = shard.waitForReplicatedPrimary();
+    List<String> standbys = shard.listOtherDatabases(oldPrimary);
+    List<Long> pids = shard.listPids(List.of(oldPrimary));
+
+    Commands.sendSignal("STOP", pids);
+    try {
+      await().atMost(TIMEOUT).until(() -> !shard.waitForPrimary().equals(oldPrimary));
+      load.waitForMoreSavedEdits();
+      shard.killNodes(standbys);
     } finally {
       Commands.sendSignal("CONT", pids);
     }
 
-    await().atMost(TIMEOUT).until(() -> shard.countLogLines("promotion refused") > refusalCount);
-    assertThat(shard.listPrimaries()).isEmpty();
+    shard.assertNoPromotion(List.of(oldPrimary));
   }
 
   @Test
   void keepsPrimaryAndSavesEditsWhileCoordinatorsArePaused() throws Throwable {
     String primary = shard.waitForReplicatedPrimary();
-    long skipCount = shard.countLogLines("not demoting");
+    long errorCount = shard.countLogLines("did not answer");
     long disruptionCount = shard.countLogLines(DISRUPTION_PATTERN);
 
     shard.runWhilePaused(
         COORDINATORS,
         () -> {
-          await().atMost(TIMEOUT).until(() -> shard.countLogLines("not demoting") > skipCount);
+          await().atMost(TIMEOUT).until(() -> shard.countLogLines("did not answer") > errorCount);
           load.waitForMoreSavedEdits();
         });
-    shard.waitUntilLeaderIsFollowed(primary);
+    assertPrimaryIsKept(primary);
 
     assertThat(shard.countLogLines(DISRUPTION_PATTERN)).isEqualTo(disruptionCount);
   }
 
   @Test
-  void keepsPrimaryAfterAllServersWereFrozenForLongerThanTheLockLasts() throws Exception {
+  void keepsPrimaryAfterAllServersWereFrozenForLongerThanEveryTimeout() throws Exception {
     String primary = shard.waitForReplicatedPrimary();
     long disruptionCount = shard.countLogLines(DISRUPTION_PATTERN);
     List<Long> pids = shard.listPids(Commands.concatenate(DATABASES, COORDINATORS));
 
     Commands.sendSignal("STOP", pids);
     try {
-      Thread.sleep(Duration.ofSeconds(3 * readTimeoutFactor()));
+      Thread.sleep(Duration.ofSeconds(6 * readTimeoutFactor()));
     } finally {
       Commands.sendSignal("CONT", pids);
     }
-    shard.waitUntilLeaderIsFollowed(primary);
+    assertPrimaryIsKept(primary);
 
     assertThat(shard.countLogLines(DISRUPTION_PATTERN)).isEqualTo(disruptionCount);
   }
 
-  /** The guard stops PostgreSQL under a paused Patroni, which leaves the primary no standby. */
   @Test
-  void promotesAgainAfterDemotionWhileOneStandbyIsDown() throws Throwable {
-    List<String> standbys = shard.listOtherDatabases(shard.waitForPrimary());
+  void refusesClientsWhileCutOffFromEtcdAndBothStandbys() throws Exception {
+    String primary = shard.waitForReplicatedPrimary();
+    List<String> standbys = shard.listOtherDatabases(primary);
     cluster.killNode(standbys.getFirst());
+    List<Long> pids = shard.listPids(List.of("coordinator-1", "coordinator-2", standbys.getLast()));
 
-    shard.runWhilePaused(
-        List.of("coordinator-1", "coordinator-2", standbys.getLast()),
-        () -> await().atMost(TIMEOUT).until(() -> shard.listPrimaries().isEmpty()));
+    Commands.sendSignal("STOP", pids);
+    try {
+      await().atMost(TIMEOUT).until(() -> shard.listPrimaries().isEmpty());
+    } finally {
+      Commands.sendSignal("CONT", pids);
+    }
 
-    shard.waitForPrimary();
+    assertThat(shard.waitForPrimary()).isEqualTo(primary);
     load.waitForMoreSavedEdits();
+  }
+
+  @Test
+  void keepsDataOfPrimaryThatWasShutDown() throws Exception {
+    String oldPrimary = shard.waitForReplicatedPrimary();
+    Path ownFile = Files.createFile(cluster.getDataDirectory(oldPrimary).resolve("own"));
+
+    cluster.stopNode(oldPrimary);
+    load.waitForMoreSavedEdits();
+    cluster.startNode(oldPrimary);
+
+    assertThat(shard.waitForReplicatedPrimary()).isNotEqualTo(oldPrimary);
+    assertThat(Files.deleteIfExists(ownFile)).isTrue();
+  }
+
+  /** Every write to /dev/full fails for lack of space, and opening a pipe blocks. */
+  @ParameterizedTest
+  @ValueSource(strings = {"ln -s /dev/full", "mkfifo -m 666"})
+  void replacesPrimaryWhoseDiskIsFullOrStalled(String command) throws Exception {
+    String oldPrimary = shard.waitForReplicatedPrimary();
+    Path probeFile = cluster.getContext(oldPrimary).resolveFile("disk-probe");
+
+    Commands.run(
+        List.of("sh", "-c", command + " \"$0.new\" && mv \"$0.new\" \"$0\"", "" + probeFile), "");
+    try {
+      shard.waitForState(state -> !state.primary().node().equals(oldPrimary));
+      load.waitForMoreSavedEdits();
+    } finally {
+      Files.delete(probeFile);
+      cluster.killNode(oldPrimary);
+    }
   }
 
   @Test
@@ -174,9 +201,14 @@ class ServerFailoverTest extends AbstractFailoverTest {
     await().atMost(TIMEOUT).until(() -> cluster.isNodeReady("coordinator-1"));
   }
 
-  private long readTimeoutFactor() throws Exception {
-    Path configFile = cluster.getContext(DATABASES.getFirst()).resolveFile("patroni.yml");
-    return JsonFiles.read(configFile, JsonNode.class).at("/guard/timeout_factor").asLong();
+  private void assertPrimaryIsKept(String primary) throws Exception {
+    Thread.sleep(Duration.ofSeconds(2 * readTimeoutFactor()));
+    load.waitForMoreSavedEdits();
+    assertThat(shard.waitForReplicatedPrimary()).isEqualTo(primary);
+  }
+
+  private long readTimeoutFactor() {
+    return cluster.getContext(DATABASES.getFirst()).computeTimeoutFactor();
   }
 
   private Uuid findVoterDirectoryId(int nodeId) throws Exception {

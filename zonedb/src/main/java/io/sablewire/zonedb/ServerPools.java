@@ -23,11 +23,15 @@ final class ServerPools implements AutoCloseable {
   private static final String REPLICATION_BARRIER =
       "SELECT pg_logical_emit_message(true, 'sablewire', '')";
 
-  /** A session's own value outlasts a reload. Only remote_apply is stronger than "on". */
+  /**
+   * A session's own value outlasts a reload. Only remote_apply is stronger than "on", and the
+   * failover agent, which sets the run id, keeps only replayed commits.
+   */
   private static final String FORCE_SYNCHRONOUS_COMMIT =
       """
-      SELECT set_config('synchronous_commit', CASE current_setting('synchronous_commit')
-        WHEN 'remote_apply' THEN 'remote_apply' ELSE 'on' END, false)
+      SELECT set_config('synchronous_commit', CASE
+        WHEN current_setting('synchronous_commit') = 'remote_apply'
+          OR current_setting('sablewire.run_id', true) <> '' THEN 'remote_apply' ELSE 'on' END, false)
       """;
 
   private final Server server;

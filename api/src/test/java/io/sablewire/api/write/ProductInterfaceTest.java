@@ -90,6 +90,12 @@ class ProductInterfaceTest {
           .execute(connection);
       assertThat(Pipeline.queryRows(connection, "SHOW synchronous_commit", row -> row.getString(1)))
           .containsExactly("on");
+      new Pipeline()
+          .addCommand("SET LOCAL sablewire.run_id = 'test'")
+          .addCommand(UPDATE, zone.id(), "{}")
+          .execute(connection);
+      assertThat(Pipeline.queryRows(connection, "SHOW synchronous_commit", row -> row.getString(1)))
+          .containsExactly("remote_apply");
       assertThatThrownBy(() -> new Pipeline().addCommand("DELETE FROM zones").execute(connection))
           .hasMessageContaining("permission denied");
     }

@@ -3,13 +3,11 @@ package io.sablewire.benchmarks.system;
 import com.google.common.base.Splitter;
 import io.sablewire.cli.demo.ClusterController;
 import io.sablewire.launcher.local.ClusterFile.NodeEntry;
-import io.sablewire.launcher.node.Role;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -26,14 +24,8 @@ public final class NodeProcesses {
 
   /** Returns all processes of {@code node}, or none if it does not run on this machine. */
   public static List<ProcessHandle> listProcesses(NodeEntry node) {
-    List<ProcessHandle> roots = ClusterController.findProcess(node).stream().toList();
-    if (node.role() != Role.DATABASE || roots.isEmpty()) {
-      return roots;
-    }
-    // Patroni detaches PostgreSQL, so the server is not among its descendants.
-    return Stream.concat(roots.stream(), findPostmaster(node).stream())
+    return ClusterController.findProcess(node).stream()
         .flatMap(root -> Stream.concat(Stream.of(root), root.descendants()))
-        .distinct()
         .toList();
   }
 
@@ -83,18 +75,6 @@ public final class NodeProcesses {
           / CLOCK_TICKS_PER_SECOND;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
-    }
-  }
-
-  private static Optional<ProcessHandle> findPostmaster(NodeEntry node) {
-    try (Stream<String> lines = Files.lines(Path.of(node.dataDirectory(), "postmaster.pid"))) {
-      return lines
-          .findFirst()
-          .flatMap(pid -> ProcessHandle.of(Long.parseLong(pid)))
-          .filter(
-              process -> process.info().commandLine().orElse("").contains(node.dataDirectory()));
-    } catch (IOException _) {
-      return Optional.empty(); // PostgreSQL is not running.
     }
   }
 }

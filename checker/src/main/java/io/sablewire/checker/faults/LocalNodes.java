@@ -93,17 +93,6 @@ public record LocalNodes(Path directory) {
     findNodes(node.role()).stream()
         .filter(current -> current.name().equals(node.name()))
         .forEach(current -> processIds.add(current.pid()));
-    // Patroni detaches PostgreSQL, which is therefore not a descendant of the node's process.
-    Path postmasterFile = Path.of(node.dataDirectory(), "postmaster.pid");
-    if (Files.exists(postmasterFile)) {
-      processIds.add(Long.parseLong(Files.readAllLines(postmasterFile).getFirst()));
-    }
-    // So is the guard's watcher, which would stop the PostgreSQL of a paused node.
-    String guardScript =
-        Path.of(node.dataDirectory()).resolveSibling("postgres_guard.py") + " run ";
-    ProcessHandle.allProcesses()
-        .filter(process -> process.info().commandLine().orElse("").contains(guardScript))
-        .forEach(process -> processIds.add(process.pid()));
     return processIds.stream()
         .flatMap(processId -> ProcessHandle.of(processId).stream())
         .flatMap(process -> Stream.concat(Stream.of(process), process.descendants()))

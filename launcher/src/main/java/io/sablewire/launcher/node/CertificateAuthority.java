@@ -73,7 +73,7 @@ record CertificateAuthority(String filePrefix, PrivateKey key, X509CertificateHo
     GeneralNamesBuilder names =
         new GeneralNamesBuilder().addName(new GeneralName(nameType, node.host()));
     if (node.host().equals(ClusterLayout.LOOPBACK_HOST)) {
-      // Patroni connects to a server on this address by this name.
+      // Clients often connect to this address by this name.
       names.addName(new GeneralName(GeneralName.dNSName, "localhost"));
     }
     X500Name subject = new X500Name("CN=" + node.name());

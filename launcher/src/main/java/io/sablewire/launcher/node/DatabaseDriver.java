@@ -1,12 +1,10 @@
 package io.sablewire.launcher.node;
 
-import static java.util.stream.Collectors.joining;
-
+import io.sablewire.failover.agent.FailoverAgent;
 import io.sablewire.runtime.UsageException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -18,7 +16,7 @@ import java.util.List;
 import java.util.Properties;
 import java.util.stream.Stream;
 
-/** Runs a PostgreSQL server: directly if it is alone in its shard, otherwise under Patroni. */
+/** Runs a PostgreSQL server: directly if it is alone in its shard, otherwise under an agent. */
 public record DatabaseDriver(NodeContext context) implements RoleDriver {
   static final String USER = "sablewire";
 
@@ -43,9 +41,8 @@ public record DatabaseDriver(NodeContext context) implements RoleDriver {
     }
     // The previous process has ended, and after a restart its pid may belong to another one.
     Files.deleteIfExists(dataDirectory.resolve("postmaster.pid"));
-    List<String> command =
-        isManaged ? new PatroniConfig(context).prepareCommand(hasData()) : preparePlainCommand();
-    List<Path> readPaths = isManaged ? List.of(Installation.findFailoverTools()) : List.of();
+    List<String> command = isManaged ? prepareAgentCommand() : preparePlainCommand();
+    List<Path> readPaths = isManaged ? Installation.listJavaPaths() : List.of();
     return Commands.concatenate(
         DatabaseUser.prepareCommandPrefix(context.getDirectory(), readPaths), command);
   }
@@ -55,11 +52,12 @@ public record DatabaseDriver(NodeContext context) implements RoleDriver {
     return isAlone()
         ? isPrimary()
         : queryBoolean(
-            "SELECT EXISTS (SELECT FROM pg_stat_activity WHERE application_name = 'guard-caught-up')");
+            "SELECT EXISTS (SELECT FROM pg_stat_activity WHERE application_name = '%s')"
+                .formatted(FailoverAgent.READY_SESSION_NAME));
   }
 
   /**
-   * To PostgreSQL, TERM means "wait for all clients to disconnect". Patroni ignores INT if it
+   * To PostgreSQL, TERM means "wait for all clients to disconnect". A JVM ignores INT if it
    * inherited that disposition, as from a background job of a script.
    */
   @Override
@@ -71,18 +69,27 @@ public record DatabaseDriver(NodeContext context) implements RoleDriver {
     return context.layout().findShardNodes(context.node().shard()).size() == 1;
   }
 
-  /** PostgreSQL survives if Patroni and the guard are both killed. */
+  /** A server that is suspended when its agent dies does not receive the signal that ends it. */
   @Override
   public void killOrphans() {
-    if (isAlone() || NodeContext.isListening(context.node(), "manager")) {
+    if (isAlone()) {
       return;
     }
     String commandLine = "/postgres -D " + context.getDataDirectory() + " ";
     ProcessHandle.allProcesses()
-        .filter(process -> process.info().commandLine().orElse("").contains(commandLine))
+        .filter(process -> readCommandLine(process).contains(commandLine))
+        .filter(process -> process.parent().filter(DatabaseDriver::isJava).isEmpty())
         .flatMap(postmaster -> Stream.concat(Stream.of(postmaster), postmaster.children()))
         .toList()
         .forEach(ProcessHandle::destroyForcibly);
+  }
+
+  private static String readCommandLine(ProcessHandle process) {
+    return process.info().commandLine().orElse("");
+  }
+
+  private static boolean isJava(ProcessHandle process) {
+    return process.info().command().orElse("").endsWith("/java");
   }
 
   public boolean isPrimary() {
@@ -127,18 +134,22 @@ public record DatabaseDriver(NodeContext context) implements RoleDriver {
                 "postgres")),
         "CREATE DATABASE sablewire STRATEGY file_copy\n");
     if (members.size() > 1) {
-      // This file overrides Patroni's, and every standby inherits it: no primary ever lacks it.
-      Files.writeString(
-          newDirectory.resolve("postgresql.auto.conf"),
-          members.stream()
-              .map(member -> '"' + member.name() + '"')
-              .collect(joining(",", "synchronous_standby_names = 'ANY 1 (", ")'\n")),
-          StandardOpenOption.APPEND,
-          StandardOpenOption.SYNC);
-      PrivateFiles.write(context.resolveFile(PatroniConfig.FORCE_PROMOTION_FILE), "");
+      PrivateFiles.write(context.resolveFile(FailoverAgent.FORCE_PROMOTION_FILE), "");
     }
     PrivateFiles.deleteRecursively(context.getDataDirectory());
     Files.move(newDirectory, context.getDataDirectory());
+  }
+
+  private List<String> prepareAgentCommand() throws IOException {
+    // Release 0.1.0 marked a data directory that an interrupted rewind had left half-written.
+    Path incompleteMarker = context.resolveFile("incomplete-data");
+    if (Files.exists(incompleteMarker)) {
+      if (!Files.exists(context.resolveFile(FailoverAgent.FORCE_PROMOTION_FILE))) {
+        Files.deleteIfExists(context.getDataDirectory().resolve("PG_VERSION"));
+      }
+      Files.delete(incompleteMarker);
+    }
+    return AgentProgram.prepareCommand(context);
   }
 
   private List<String> preparePlainCommand() throws IOException {
@@ -157,6 +168,7 @@ public record DatabaseDriver(NodeContext context) implements RoleDriver {
     return command;
   }
 
+  /** Returns false unless the server admits clients. */
   private boolean queryBoolean(String query) {
     Properties properties = new Properties();
     properties.put("user", USER);

@@ -1,5 +1,6 @@
 package io.sablewire.launcher.node;
 
+import com.google.common.collect.Lists;
 import com.sun.security.auth.module.UnixSystem;
 import io.sablewire.runtime.UsageException;
 import java.io.IOException;
@@ -24,10 +25,12 @@ public final class DatabaseUser {
     Commands.run(List.of("chown", "-R", user + ":" + group, ownedDirectory.toString()), "");
     List<String> prefix =
         List.of("setpriv", "--reuid=" + user, "--regid=" + group, "--clear-groups");
-    boolean hasAccess = isReadable(prefix, ownedDirectory);
-    for (Path path : readPaths) {
-      hasAccess &= isReadable(prefix, path);
-    }
+    List<String> check =
+        List.of(
+            "sh", "-c", "for path; do test -r \"$path\" || exit; done", "sh", "" + ownedDirectory);
+    boolean hasAccess =
+        isSuccessful(
+            Commands.concatenate(prefix, check, Lists.transform(readPaths, Path::toString)));
     // Below a private directory such as /root, the user needs a capability to reach its files.
     return hasAccess
         ? prefix
@@ -37,11 +40,6 @@ public final class DatabaseUser {
                 "--securebits=+no_setuid_fixup",
                 "--inh-caps=+dac_override",
                 "--ambient-caps=+dac_override"));
-  }
-
-  private static boolean isReadable(List<String> prefix, Path path)
-      throws IOException, InterruptedException {
-    return isSuccessful(Commands.concatenate(prefix, List.of("test", "-r", path.toString())));
   }
 
   private static boolean isSuccessful(List<String> command)

@@ -19,7 +19,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Runs an etcd member, which holds Patroni's leader locks. */
+/** Runs an etcd member, which holds the shards' failover records. */
 record EtcdDriver(NodeContext context) implements RoleDriver {
   private static final Duration REJOIN_TIMEOUT = Duration.ofSeconds(30);
 
@@ -48,7 +48,7 @@ record EtcdDriver(NodeContext context) implements RoleDriver {
     command.add("--initial-cluster-state=" + (isBootstrap ? "new" : "existing"));
     command.add("--heartbeat-interval=" + 50 * factor);
     command.add("--election-timeout=" + 500 * factor);
-    command.addAll(List.of("--pre-vote", "--enable-v2", "--auto-compaction-retention=10m"));
+    command.addAll(List.of("--pre-vote", "--auto-compaction-retention=10m"));
     command.addAll(List.of("--logger=zap", "--log-level=error"));
     if (layout.tls()) {
       for (String prefix : List.of("--", "--peer-")) {

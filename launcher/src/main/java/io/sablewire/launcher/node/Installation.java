@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** The locations of the programs that nodes run. Missing ones are installed on first use. */
 public final class Installation {
@@ -46,10 +47,8 @@ public final class Installation {
 
   public static List<String> createJavaCommand(List<String> options, String mainClass) {
     String classPath =
-        Splitter.on(File.pathSeparator)
-            .omitEmptyStrings()
-            .splitToStream(System.getProperty("java.class.path"))
-            .map(entry -> Path.of(entry).toAbsolutePath().toString())
+        listClassPath().stream()
+            .map(Path::toString)
             .collect(Collectors.joining(File.pathSeparator));
     return Commands.concatenate(
         List.of(
@@ -59,6 +58,21 @@ public final class Installation {
             "-XX:+ExitOnOutOfMemoryError"),
         options,
         List.of("-cp", classPath, mainClass));
+  }
+
+  /** Returns the files and directories that a Java command must be able to read. */
+  static List<Path> listJavaPaths() {
+    return Stream.concat(
+            Stream.of(Path.of(System.getProperty("java.home"))), listClassPath().stream())
+        .toList();
+  }
+
+  private static List<Path> listClassPath() {
+    return Splitter.on(File.pathSeparator)
+        .omitEmptyStrings()
+        .splitToStream(System.getProperty("java.class.path"))
+        .map(entry -> Path.of(entry).toAbsolutePath())
+        .toList();
   }
 
   private static Path runLocatorScript(String name) {

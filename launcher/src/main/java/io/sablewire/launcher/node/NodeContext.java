@@ -79,7 +79,7 @@ public record NodeContext(ClusterLayout layout, NodeSpec node, Path clusterDirec
   }
 
   /** Returns the factor for failure timeouts: processes that share a core stall for longer. */
-  int computeTimeoutFactor() {
+  public int computeTimeoutFactor() {
     return isOversubscribed() ? 3 : 1;
   }
 

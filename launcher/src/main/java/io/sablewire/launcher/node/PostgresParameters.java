@@ -22,6 +22,7 @@ final class PostgresParameters {
     int factor = context.computeTimeoutFactor();
     Map<String, Object> parameters = new LinkedHashMap<>();
     parameters.put("unix_socket_directories", "");
+    parameters.put("timezone", "UTC");
     parameters.put("max_connections", 500);
     parameters.put("shared_buffers", (isSmall ? 128 : Math.max(128, bufferMegabytes)) + "MB");
     parameters.put("effective_cache_size", Math.max(1024, shareMegabytes) + "MB");
@@ -51,7 +52,10 @@ final class PostgresParameters {
     parameters.put("tcp_keepalives_count", 3);
     parameters.put("hot_standby_feedback", "on");
     parameters.put("wal_keep_size", isSmall ? "64MB" : "2GB");
-    parameters.put("wal_retrieve_retry_interval", "100ms");
+    parameters.put("max_slot_wal_keep_size", isSmall ? "512MB" : "4GB");
+    // Commits wait for replay, so a query on a standby must not delay it for long.
+    parameters.put("max_standby_streaming_delay", 250 * factor + "ms");
+    parameters.put("max_standby_archive_delay", 250 * factor + "ms");
     parameters.put("wal_receiver_status_interval", "1s");
     parameters.put("wal_receiver_timeout", 5 * factor + "s");
     parameters.put("wal_sender_timeout", 10 * factor + "s");

@@ -12,9 +12,12 @@ public enum Role {
   EDGE("dns", "admin", "store"),
   /** A Kafka broker, which may also be a controller. */
   LOG("client", "controller"),
-  /** PostgreSQL; with standbys, under Patroni. */
+  /**
+   * PostgreSQL; with standbys, under a failover agent. Nothing listens on the second port, but the
+   * ports of existing clusters are counted past it.
+   */
   DATABASE("client", "manager"),
-  /** An etcd member, which holds Patroni's leader locks. */
+  /** An etcd member, which holds the shards' failover records. */
   COORDINATOR("client", "peer");
 
   private final ImmutableList<String> portNames;

@@ -62,7 +62,7 @@ class GenerateCommandTest {
   }
 
   @Test
-  void certifiesLoopbackHostAsLocalhostForPatroni() throws Exception {
+  void certifiesLoopbackHostAsLocalhost() throws Exception {
     runGenerate(HOSTS.replace(" a\n", " 127.0.0.1\n"), "--small");
 
     String pem = Files.readString(output.resolve("hosts/127.0.0.1/nodes/database-1/identity.pem"));

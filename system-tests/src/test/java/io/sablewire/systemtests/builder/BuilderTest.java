@@ -14,10 +14,10 @@ import io.sablewire.core.model.Partitions;
 import io.sablewire.core.model.Setting;
 import io.sablewire.core.store.DomainState;
 import io.sablewire.core.store.Sweep;
-import io.sablewire.launcher.node.Commands;
 import io.sablewire.runtime.KafkaTopics;
 import io.sablewire.systemtests.builder.BuilderFixture.TestZone;
 import io.sablewire.systemtests.harness.TestCluster;
+import io.sablewire.systemtests.harness.TestShard;
 import io.sablewire.zonedb.SessionProfile;
 import io.sablewire.zonedb.Shard;
 import java.sql.Connection;
@@ -112,14 +112,12 @@ class BuilderTest {
   void neverWritesFromAStandbyWhoseReplayIsPaused() throws Exception {
     TestZone zone = fixture.createZone();
     fixture.waitUntilInSync(zone, fixture.setAddress(zone, "www", OLD_ADDRESS).join());
-    // Patroni would undo pg_wal_replay_pause() within a second.
-    List<Long> replayPids =
-        queryServers("SELECT pid FROM pg_stat_activity WHERE backend_type = 'startup'").stream()
-            .map(Long::valueOf)
-            .toList();
-    assertThat(replayPids).hasSize(2).doesNotHaveDuplicates();
-    Commands.sendSignal("STOP", replayPids);
-    try {
+    // Commits wait for the replay of one standby, which is hidden from the builders.
+    TestShard shard = new TestShard(fixture.cluster);
+    List<String> standbys = shard.listOtherDatabases(shard.waitForReplicatedPrimary());
+    String paused = standbys.getFirst();
+    shard.runSql(paused, "SELECT pg_wal_replay_pause()");
+    try (AutoCloseable _ = shard.hideFromClients(standbys.getLast(), BUILDERS)) {
       long laggingReads =
           fixture.cluster.readMetric("sablewire_builder_lagging_reads_total", BUILDERS);
       for (String address : List.of(NEW_ADDRESS, OLD_ADDRESS, NEW_ADDRESS)) {
@@ -133,7 +131,7 @@ class BuilderTest {
       assertThat(fixture.queryAddresses(zone, formatHost(499))).containsExactly(OLD_ADDRESS);
       fixture.assertIdentical();
     } finally {
-      Commands.sendSignal("CONT", replayPids);
+      shard.runSql(paused, "SELECT pg_wal_replay_resume()");
     }
   }
 

@@ -50,6 +50,14 @@ public final class EditLoad implements AutoCloseable {
     await("saved edits").atMost(TIMEOUT).until(() -> savedNames.size() >= expectedCount);
   }
 
+  /** Asserts that no edit that is sent after this call is saved within two seconds. */
+  public void assertNoEditIsSaved() throws InterruptedException {
+    // Each writer may have one edit that has already committed.
+    int maxCount = savedNames.size() + ZONE_COUNT;
+    Thread.sleep(Duration.ofSeconds(2));
+    assertThat(savedNames).hasSizeLessThanOrEqualTo(maxCount);
+  }
+
   /** Stops the writers, and asserts that every edge node answers with every saved edit. */
   public void assertSavedEditsVisible() throws InterruptedException {
     stopWriters();

@@ -204,8 +204,8 @@ public final class TestCluster implements AutoCloseable {
   }
 
   /**
-   * Suspends only the node's main process. On a database node that is Patroni, whose watcher then
-   * stops PostgreSQL. To freeze the whole node, signal {@link TestShard#listPids}.
+   * Suspends only the node's main process. On a database node that is the failover agent, without
+   * which PostgreSQL keeps running. To freeze the whole node, signal {@link TestShard#listPids}.
    */
   public void pauseNode(String name) throws IOException, InterruptedException {
     cluster.openNode(name).sendSignal("STOP");

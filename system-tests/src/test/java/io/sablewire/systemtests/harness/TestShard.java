@@ -1,24 +1,31 @@
 package io.sablewire.systemtests.harness;
 
-import static com.google.common.base.Preconditions.checkState;
 import static io.sablewire.systemtests.harness.TestCluster.TIMEOUT;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.sablewire.failover.agent.AgentConfig;
+import io.sablewire.failover.agent.ShardStore;
+import io.sablewire.failover.rules.ShardState;
+import io.sablewire.failover.rules.ShardState.Standby;
+import io.sablewire.launcher.node.AgentProgram;
 import io.sablewire.launcher.node.Commands;
 import io.sablewire.launcher.node.DatabaseDriver;
 import io.sablewire.launcher.node.DatabaseUser;
 import io.sablewire.launcher.node.Installation;
-import io.sablewire.launcher.node.NodeContext;
-import io.sablewire.launcher.node.TlsClients;
+import io.sablewire.launcher.node.JsonFiles;
+import io.sablewire.launcher.node.NodeProcess;
+import java.io.IOException;
 import java.io.RandomAccessFile;
-import java.net.URI;
 import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpRequest.BodyPublishers;
-import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.function.Executable;
@@ -30,8 +37,10 @@ public record TestShard(TestCluster cluster) {
 
   public static final List<String> DATABASES = List.of("database-1", "database-2", "database-3");
 
+  /** Uses the database that a server offers even while it refuses clients. */
   public String runSql(String node, String sql) throws Exception {
-    return TestDatabases.runSql(TestDatabases.formatUrl(cluster.readFile(), node), sql);
+    String url = TestDatabases.formatUrl(cluster.readFile(), node);
+    return TestDatabases.runSql(url.replace("/sablewire?", "/postgres?"), sql);
   }
 
   /** Ends the recovery of a stopped standby with a checkpoint, on the primary's timeline. */
@@ -92,38 +101,6 @@ public record TestShard(TestCluster cluster) {
   /** A location in the WAL, and its undamaged value. */
   public record WalByte(String fileName, int offset, byte value) {}
 
-  public boolean isIntact(String node, WalByte expected) throws Exception {
-    try (RandomAccessFile file = openWalFile(node, expected.fileName())) {
-      file.seek(expected.offset());
-      return file.readByte() == expected.value();
-    }
-  }
-
-  /** Kills the primary when the WAL that its only standby has received ends at a page boundary. */
-  public void killPrimaryAtPageBoundary(String primary, String standby) throws Throwable {
-    String senderRow = " FROM pg_stat_replication WHERE application_name = '" + standby + "'";
-    List<Long> senderPids = List.of(Long.valueOf(runSql(primary, "SELECT pid" + senderRow)));
-    // Only the switch's own WAL may be sent, so the clients that write must not run.
-    runWhilePaused(
-        List.of("api-1", "builder-1"),
-        () -> {
-          await()
-              .atMost(TIMEOUT)
-              .pollInSameThread()
-              .until(
-                  () -> {
-                    Commands.sendSignal("CONT", senderPids);
-                    String lsn = runSql(primary, "SELECT pg_switch_wal()");
-                    waitUntilTrue(standby, "SELECT pg_last_wal_receive_lsn() >= '" + lsn + "'");
-                    Commands.sendSignal("STOP", senderPids);
-                    String condition = "flush_lsn = sent_lsn AND (sent_lsn - '0/0') % 8192 = 0";
-                    return runSql(primary, "SELECT " + condition + senderRow).equals("t");
-                  });
-          Commands.sendSignal("KILL", listPids(List.of(primary)));
-        });
-    cluster.killNode(primary);
-  }
-
   public List<Long> listSenderPids(String node) throws Exception {
     String query =
         "SELECT string_agg(pid::text, ' ') FROM pg_stat_replication WHERE state = 'streaming'";
@@ -136,27 +113,36 @@ public record TestShard(TestCluster cluster) {
             node, "SELECT pid FROM pg_stat_activity WHERE backend_type = '" + backendType + "'"));
   }
 
-  /** Reserves the id after the primary's timeline, as a candidate that then fails would. */
-  public int reserveTimeline() throws Exception {
-    int timeline = Integer.parseInt(readWalFileName(waitForPrimary()), 0, 8, 16) + 1;
-    NodeContext etcd = cluster.getContext("coordinator-1");
-    URI uri =
-        URI.create(
-            "%s/v2/keys/service/shard-0/last-timeline?value=%d"
-                .formatted(etcd.layout().formatUrl(etcd.node(), "client"), timeline));
-    try (HttpClient http =
-        TlsClients.createHttpClientBuilder(
-                etcd.resolveFile(NodeContext.COORDINATOR_PREFIX + NodeContext.AUTHORITY_FILE),
-                etcd.resolveFile(NodeContext.COORDINATOR_PREFIX + NodeContext.IDENTITY_FILE))
-            .build()) {
-      int status =
-          http.send(
-                  HttpRequest.newBuilder(uri).PUT(BodyPublishers.noBody()).build(),
-                  BodyHandlers.discarding())
-              .statusCode();
-      checkState(status == 200, "PUT uri=%s returned status=%s", uri, status);
+  public ShardState readState() throws Exception {
+    return updateState(null);
+  }
+
+  /** Replaces the shard's record, as an agent that then fails would. */
+  public ShardState updateState(UnaryOperator<ShardState> change) throws Exception {
+    Path file = cluster.getContext(DATABASES.getFirst()).resolveFile(AgentProgram.CONFIG_FILE);
+    AgentConfig config = JsonFiles.read(file, AgentConfig.class);
+    try (HttpClient client = AgentProgram.createStoreClient(config)) {
+      ShardStore store = new ShardStore(client, config.storeUrls(), config.storeKey());
+      await()
+          .atMost(TIMEOUT)
+          .pollDelay(Duration.ZERO)
+          .ignoreException(IOException.class)
+          .until(
+              () -> {
+                store.refreshState();
+                ShardState next = change == null ? null : change.apply(store.getState());
+                if (next != null && !next.equals(store.getState())) {
+                  store.updateState(next);
+                }
+                return next == null || next.equals(store.getState());
+              });
+      return store.getState();
     }
-    return timeline;
+  }
+
+  /** Returns the record once {@code condition} holds. */
+  public ShardState waitForState(Predicate<ShardState> condition) {
+    return await().atMost(TIMEOUT).until(this::readState, condition);
   }
 
   public void waitUntilReplayed(String standby) throws Exception {
@@ -164,14 +150,14 @@ public record TestShard(TestCluster cluster) {
     waitUntilTrue(standby, "SELECT pg_last_wal_replay_lsn() >= '" + lsn + "'");
   }
 
-  /** A former primary is ready before its rewind, which restarts it. */
+  /** Returns the primary once both other nodes are ready voters that have replayed its WAL. */
   public String waitForReplicatedPrimary() throws Exception {
     String primary = waitForPrimary();
     for (String standby : listOtherDatabases(primary)) {
+      await().atMost(TIMEOUT).until(() -> cluster.isNodeReady(standby));
       waitUntilReplayed(standby);
     }
-    // A rewound standby reconnects once more, under the name that counts for commits.
-    waitUntilTrue(primary, "SELECT (" + QUORUM_SIZE_QUERY + ") = 2");
+    waitForState(state -> state.standbys().values().stream().filter(Standby::isVoter).count() == 2);
     return primary;
   }
 
@@ -179,16 +165,68 @@ public record TestShard(TestCluster cluster) {
     await(query).atMost(TIMEOUT).ignoreExceptions().until(() -> runSql(node, query).equals("t"));
   }
 
-  public Path writeMarker(String node, String name, String position) throws Exception {
-    return Files.writeString(cluster.getContext(node).resolveFile(name), position);
-  }
-
-  public void startUntilPromotionIsRefused(List<String> nodes) throws Exception {
-    long refusalCount = countLogLines("promotion refused");
+  /**
+   * Starts {@code nodes}, opens an election, and asserts that their reports lead to no promotion.
+   */
+  public ShardState assertNoPromotion(List<String> nodes) throws Exception {
+    int timelineId = readState().lastTimelineId();
     for (String node : nodes) {
       cluster.startNodeWithoutWaiting(node);
     }
-    await().atMost(TIMEOUT).until(() -> countLogLines("promotion refused") > refusalCount);
+    updateState(
+        state ->
+            new ShardState(
+                state.history(),
+                state.lastTimelineId(),
+                state.primary(),
+                state.standbys(),
+                true,
+                Map.of(),
+                state.offers()));
+    waitForState(
+        state ->
+            state.reports().keySet().containsAll(nodes) || state.lastTimelineId() > timelineId);
+    Thread.sleep(Duration.ofSeconds(2));
+    ShardState state = readState();
+    assertThat(state.lastTimelineId()).isEqualTo(timelineId);
+    assertThat(listPrimaries()).isEmpty();
+    return state;
+  }
+
+  /** Makes a standby refuse clients, and returns once {@code clients} have noticed. */
+  public AutoCloseable hideFromClients(String standby, String... clients) throws Exception {
+    Path file = cluster.getContext(standby).resolveFile("pg_hba.conf");
+    String rules = Files.readString(file);
+    Map<String, Integer> logLengths = new HashMap<>();
+    for (String client : clients) {
+      logLengths.put(client, cluster.readLog(client).length());
+    }
+    Files.writeString(file, "host sablewire all all reject\n" + rules);
+    runSql(standby, "SELECT pg_reload_conf()");
+    for (String client : clients) {
+      await()
+          .atMost(TIMEOUT)
+          .until(
+              () -> {
+                runSql(
+                    standby,
+                    "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE datname = 'sablewire'");
+                return cluster.readLog(client).indexOf("pg_hba.conf", logLengths.get(client)) >= 0;
+              });
+    }
+    return () -> {
+      Files.writeString(file, rules);
+      runSql(standby, "SELECT pg_reload_conf()");
+    };
+  }
+
+  /** Kills all processes of {@code nodes} at one instant, as a power loss would. */
+  public void killNodes(List<String> nodes) throws Exception {
+    Commands.sendSignal("STOP", listPids(nodes));
+    Commands.sendSignal("KILL", listPids(nodes));
+    for (String node : nodes) {
+      cluster.killNode(node);
+    }
   }
 
   public List<String> listOtherDatabases(String node) {
@@ -201,18 +239,6 @@ public record TestShard(TestCluster cluster) {
       count += cluster.readLog(node).lines().filter(Pattern.compile(pattern).asPredicate()).count();
     }
     return count;
-  }
-
-  /**
-   * Returns after two further cycles in which each standby found {@code leader} holding the lock.
-   */
-  public void waitUntilLeaderIsFollowed(String leader) throws Exception {
-    for (String standby : listOtherDatabases(leader)) {
-      String pattern =
-          Pattern.quote("(" + standby + "), a secondary, and following a leader (" + leader + ")");
-      long cycleCount = countLogLines(pattern);
-      await().atMost(TIMEOUT).until(() -> countLogLines(pattern) >= cycleCount + 2);
-    }
   }
 
   public void runWhilePaused(List<String> nodes, Executable action) throws Throwable {
@@ -228,20 +254,18 @@ public record TestShard(TestCluster cluster) {
     }
   }
 
-  /** Returns the pids of the processes that name a node's directory, and of their children. */
+  /** Returns the pids of all processes of the nodes that are running. */
   public List<Long> listPids(List<String> nodes) {
-    List<String> directories =
-        nodes.stream().map(node -> cluster.getContext(node).getDirectory() + "/").toList();
-    return ProcessHandle.allProcesses()
-        .filter(
-            process ->
-                directories.stream().anyMatch(process.info().commandLine().orElse("")::contains))
-        .flatMap(process -> Stream.concat(Stream.of(process), process.children()))
+    return nodes.stream()
+        .map(node -> new NodeProcess(cluster.getContext(node)))
+        .filter(NodeProcess::isRunning)
+        .flatMap(node -> node.findLastPid().flatMap(ProcessHandle::of).stream())
+        .flatMap(process -> Stream.concat(Stream.of(process), process.descendants()))
         .map(ProcessHandle::pid)
-        .distinct()
         .toList();
   }
 
+  /** Returns the nodes that serve clients as a primary. */
   public List<String> listPrimaries() {
     return DATABASES.stream()
         .filter(name -> new DatabaseDriver(cluster.getContext(name)).isPrimary())

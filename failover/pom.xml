@@ -1,0 +1,31 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.sablewire</groupId>
+    <artifactId>sablewire</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>sablewire-failover</artifactId>
+
+  <properties>
+    <allowed.modules>*:sablewire-core,*:sablewire-runtime</allowed.modules>
+  </properties>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.sablewire</groupId>
+      <artifactId>sablewire-runtime</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.postgresql</groupId>
+      <artifactId>postgresql</artifactId>
+    </dependency>
+    <!-- javac reads the annotations of pgjdbc's classes. -->
+    <dependency>
+      <groupId>org.checkerframework</groupId>
+      <artifactId>checker-qual</artifactId>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,41 @@
+package io.sablewire.failover.agent;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.SYNC;
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.OpenOption;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+
+/** File changes that are atomic, and that survive a power loss once they return. */
+final class DurableFiles {
+  private DurableFiles() {}
+
+  static void writeFile(Path file, String content) throws IOException {
+    Path temporaryFile = file.resolveSibling("failover.tmp");
+    OpenOption[] options = {CREATE, TRUNCATE_EXISTING, WRITE, SYNC};
+    moveFile(Files.writeString(temporaryFile, content, options), file);
+  }
+
+  static void moveFile(Path source, Path target) throws IOException {
+    Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
+    flushParent(target);
+  }
+
+  static void deleteFile(Path file) throws IOException {
+    if (Files.deleteIfExists(file)) {
+      flushParent(file);
+    }
+  }
+
+  private static void flushParent(Path file) throws IOException {
+    try (FileChannel directory = FileChannel.open(file.resolveSibling(""))) {
+      directory.force(true);
+    }
+  }
+}

@@ -1,0 +1,327 @@
+package io.sablewire.failover.agent;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.net.HostAndPort;
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.sablewire.failover.rules.Action;
+import io.sablewire.failover.rules.Action.Command;
+import io.sablewire.failover.rules.FailoverRules;
+import io.sablewire.failover.rules.History;
+import io.sablewire.failover.rules.Observation;
+import io.sablewire.failover.rules.Observation.PrimaryHealth;
+import io.sablewire.failover.rules.Observation.Running;
+import io.sablewire.failover.rules.Observation.Server;
+import io.sablewire.failover.rules.Run;
+import io.sablewire.failover.rules.ShardState;
+import io.sablewire.runtime.Backoff;
+import io.sablewire.runtime.Timeouts;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs one database node: observes it, and executes what {@link FailoverRules} decides. */
+public final class FailoverAgent {
+  /** While this file exists in a node's directory, it may be promoted without an election. */
+  public static final String FORCE_PROMOTION_FILE = "force-promotion";
+
+  /** The name of the agent's session while its server is the primary or a voter. */
+  public static final String READY_SESSION_NAME = "failover-agent-ready";
+
+  private static final Logger LOG = LoggerFactory.getLogger(FailoverAgent.class);
+  private static final Duration MIN_POLL_INTERVAL = Timeouts.scaleMillis(10);
+  private static final Duration MAX_POLL_INTERVAL = Timeouts.scaleMillis(500);
+  private static final Duration UNSTABLE_POLL_INTERVAL = Timeouts.scaleMillis(100);
+  private static final int MAX_STARTUP_FAILURE_COUNT = 3;
+
+  private final AgentConfig config;
+  private final ShardStore store;
+  private final DataDirectory data;
+  private final Path forceFile;
+  private final AwakeClock clock = new AwakeClock();
+  private final DiskProbe disk;
+  private final Semaphore events = new Semaphore(0);
+  private final Backoff restartBackoff = new Backoff(Duration.ofMillis(100), Duration.ofSeconds(3));
+  private final Backoff copyBackoff = new Backoff(Duration.ofMillis(100), Duration.ofSeconds(15));
+  private long nextCopyNanos;
+  private @Nullable ServerRun server;
+  private @Nullable BaseBackup backup;
+  private @Nullable PrimaryProbe probe;
+  private int startupFailureCount;
+  private boolean hasRewrittenRecord;
+  private long lastChangeNanos = System.nanoTime();
+  private String lastMessage = "";
+  private volatile boolean isStopping;
+
+  public FailoverAgent(AgentConfig config, HttpClient storeClient) throws IOException {
+    this.config = config;
+    store = new ShardStore(storeClient, config.storeUrls(), config.storeKey());
+    data = new DataDirectory(config);
+    forceFile = config.directory().resolve(FORCE_PROMOTION_FILE);
+    disk = new DiskProbe(data.getPath().resolveSibling("disk-probe"), clock);
+  }
+
+  /** Returns after SIGTERM, once PostgreSQL has shut down. */
+  public void runAgent() throws InterruptedException {
+    CountDownLatch stopped = new CountDownLatch(1);
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> requestStop(stopped)));
+    try {
+      startThread("clock", clock::runSteps);
+      startThread("disk-probe", disk::runProbes);
+      startThread("writeback", () -> new TableWriteback(data.getPath()).runWriteback());
+      startThread("etcd-leadership", this::keepStoreLeaderOffDegradedDisk);
+      runSteps();
+      if (backup != null) {
+        backup.abortCopy();
+      }
+      if (server != null) {
+        server.shutDownServer();
+      }
+    } finally {
+      stopped.countDown();
+    }
+  }
+
+  private void requestStop(CountDownLatch stopped) {
+    isStopping = true;
+    events.release();
+    Uninterruptibles.awaitUninterruptibly(stopped);
+  }
+
+  private void runSteps() throws InterruptedException {
+    boolean isRecordCurrent = false;
+    while (!isStopping) {
+      Duration delay = UNSTABLE_POLL_INTERVAL;
+      try {
+        boolean isStoreReachable = isRecordCurrent || refreshRecord();
+        isRecordCurrent = false;
+        ShardState state = store.getState();
+        Observation local = observeNode(state, isStoreReachable);
+        Action action = FailoverRules.decideAction(state, local);
+        // Each attempt makes the source write a checkpoint.
+        if (action instanceof Action.Copy && (disk.isFull() || clock.read() < nextCopyNanos)) {
+          action = Command.WAIT;
+        }
+        if (action != Command.WAIT) {
+          logOnce(action.toString());
+          executeAction(action, state, local);
+          isRecordCurrent = isStoreReachable;
+          lastChangeNanos = System.nanoTime();
+        }
+        // A promotion is requested again until it is complete.
+        delay =
+            action == Command.WAIT || action == Command.PROMOTE
+                ? selectPollInterval(state, local)
+                : Duration.ZERO;
+        isRecordCurrent &= delay.isZero();
+      } catch (IOException | SQLException e) {
+        logOnce("Step failed: " + e);
+      }
+      if (events.tryAcquire(delay.toNanos(), TimeUnit.NANOSECONDS)) {
+        events.drainPermits();
+        lastChangeNanos = System.nanoTime();
+      }
+    }
+  }
+
+  /** Polls quickly just after a change, when a peer's next step is likely. */
+  private Duration selectPollInterval(ShardState state, Observation local) {
+    boolean isStable =
+        !state.isElecting()
+            && state.standbys().values().stream().allMatch(ShardState.Standby::isVoter)
+            && local.server() instanceof Running running
+            && state.trustsRun(running.run())
+            && (probe == null || local.primaryHealth() == PrimaryHealth.HEALTHY);
+    Duration maxInterval = isStable ? MAX_POLL_INTERVAL : UNSTABLE_POLL_INTERVAL;
+    long quietNanos = System.nanoTime() - lastChangeNanos;
+    return Duration.ofNanos(
+        Math.clamp(quietNanos / 16, MIN_POLL_INTERVAL.toNanos(), maxInterval.toNanos()));
+  }
+
+  private boolean refreshRecord() throws InterruptedException {
+    try {
+      ShardState previous = store.getState();
+      store.refreshState();
+      if (!hasRewrittenRecord) {
+        // A new revision voids any update that an earlier agent of this node left in transit.
+        store.updateState(store.getState());
+        hasRewrittenRecord = true;
+      }
+      if (!store.getState().equals(previous)) {
+        lastChangeNanos = System.nanoTime();
+      }
+      return true;
+    } catch (IOException e) {
+      logOnce(e.toString());
+      return false;
+    }
+  }
+
+  private Observation observeNode(ShardState state, boolean isStoreReachable)
+      throws IOException, InterruptedException {
+    collectEndedWork();
+    Server observed;
+    if (backup != null) {
+      observed = backup.observeProgress();
+    } else if (server != null) {
+      observed = server.observeServer(state, disk.isDegraded());
+    } else {
+      data.inspectStoppedData();
+      observed = data.hasUsableData() ? new Observation.Stopped() : new Observation.NoData();
+    }
+    if (observed instanceof Running running && state.trustsRun(running.run())) {
+      DurableFiles.deleteFile(forceFile);
+      startupFailureCount = 0;
+      restartBackoff.reset();
+      copyBackoff.reset();
+    }
+    boolean isForced = Files.exists(forceFile) && !data.isDonor();
+    return new Observation(
+        config.node(),
+        observed,
+        data.isDonor(),
+        startupFailureCount >= MAX_STARTUP_FAILURE_COUNT || (server != null && server.isStuck()),
+        isForced,
+        isForced || state.history() == null
+            ? data.getTimelineFiles().readNewestHistory()
+            : History.INITIAL,
+        observePrimary(state),
+        isStoreReachable);
+  }
+
+  private void collectEndedWork() throws IOException, InterruptedException {
+    if (server != null && (!server.isAlive() || server.getLog().findUnusableReason() != null)) {
+      ServerLog log = server.getLog();
+      stopWork();
+      startupFailureCount += log.hasStartupFailed() ? 1 : 0;
+      String reason = log.findUnusableReason();
+      if (reason != null) {
+        data.markUnusable(reason);
+      }
+      restartBackoff.sleep();
+    }
+    if (backup != null && backup.isFinished()) {
+      if (backup.isComplete()) {
+        Path copy = backup.getDirectory();
+        backup = null;
+        data.installCopy(copy);
+        startupFailureCount = 0;
+        LOG.info("Installed the copy");
+      } else {
+        stopWork();
+        nextCopyNanos = clock.read() + copyBackoff.computeNextDelay().toNanos();
+      }
+    }
+  }
+
+  private PrimaryHealth observePrimary(ShardState state) {
+    Run primary = state.primary();
+    if (probe != null && !probe.getPrimary().equals(primary)) {
+      probe.stopProbing();
+      probe = null;
+    }
+    if (primary == null || primary.node().equals(config.node())) {
+      return PrimaryHealth.FAILED;
+    }
+    if (probe == null) {
+      probe = new PrimaryProbe(config, clock, primary, events::release);
+      startThread("primary-probe", probe::runProbes);
+    }
+    if (server != null && server.getLog().pollAheadOfSource()) {
+      probe.requestSegmentSwitch();
+    }
+    return probe.judgeHealth(server == null ? null : server.findMessageAge(primary), disk.isFast());
+  }
+
+  private void executeAction(Action action, ShardState state, Observation local)
+      throws IOException, SQLException, InterruptedException {
+    switch (action) {
+      case Action.Update(ShardState next) -> store.updateState(next);
+      case Action.Stream(Run source) -> {
+        History history = requireNonNull(state.history());
+        data.getTimelineFiles().writeFiles(history, history.findNewest().id());
+        getServer().changeSource(source);
+      }
+      case Action.Copy request -> {
+        stopWork();
+        backup = new BaseBackup(config, clock, request, data.createCopyPath());
+        startThread("copy", backup::runCopy);
+      }
+      case Action.CreateSlot(String runId) -> getServer().getSlots().createSlot(runId);
+      case Action.DropSlot(String runId) -> getServer().getSlots().dropSlot(runId);
+      case Command.START -> {
+        Optional<ControlData> control =
+            data.prepareStart(local.isForced() ? null : state.history());
+        if (control.isPresent()) {
+          server = new ServerRun(config, data, control.get(), clock, events::release);
+        }
+      }
+      case Command.STOP -> stopWork();
+      case Command.FENCE -> getServer().changeSource(null);
+      case Command.PROMOTE -> getServer().promoteServer(requireNonNull(state.history()));
+      case Command.ACCEPT_CLIENTS -> getServer().changeClientAccess(true);
+      case Command.REFUSE_CLIENTS -> getServer().changeClientAccess(false);
+      case Command.TRUST_PAGES -> data.removeDonorMark();
+      case Command.WAIT -> {}
+    }
+  }
+
+  private ServerRun getServer() {
+    return requireNonNull(server);
+  }
+
+  private void stopWork() throws IOException, InterruptedException {
+    if (server != null) {
+      server.killServer();
+      server = null;
+    }
+    if (backup != null) {
+      Path copy = backup.getDirectory();
+      backup.abortCopy();
+      backup = null;
+      data.discardDirectory(copy);
+    }
+  }
+
+  /** An etcd leader on this machine's degraded disk would slow down every step of the election. */
+  private void keepStoreLeaderOffDegradedDisk() {
+    String host = HostAndPort.fromString(config.address()).getHost();
+    List<String> localUrls =
+        config.storeUrls().stream().filter(url -> host.equals(URI.create(url).getHost())).toList();
+    while (localUrls.size() == 1) {
+      try {
+        Thread.sleep(MAX_POLL_INTERVAL);
+        if (disk.isDegraded()) {
+          store.transferLeadership(localUrls.getFirst());
+        }
+      } catch (IOException e) {
+        LOG.warn("Cannot transfer etcd's leadership: {}", e.toString());
+      } catch (InterruptedException _) {
+        return;
+      }
+    }
+  }
+
+  private void logOnce(String message) {
+    if (!message.equals(lastMessage)) {
+      LOG.info("{}", message);
+      lastMessage = message;
+    }
+  }
+
+  private static void startThread(String name, Runnable task) {
+    Thread.ofPlatform().daemon().name(name).start(task);
+  }
+}

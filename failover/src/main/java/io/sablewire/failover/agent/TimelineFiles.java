@@ -1,0 +1,116 @@
+package io.sablewire.failover.agent;
+
+import com.google.common.base.Splitter;
+import io.sablewire.failover.rules.History;
+import io.sablewire.failover.rules.History.Timeline;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.TreeMap;
+import org.postgresql.replication.LogSequenceNumber;
+
+/**
+ * The timeline history files of a WAL directory. PostgreSQL follows, and promotes to, the highest
+ * id that it reaches without a gap, so an id outside the history has an empty file.
+ */
+record TimelineFiles(Path walDirectory) {
+  History readNewestHistory() throws IOException {
+    for (var entry : listFiles().descendingMap().entrySet()) {
+      List<Timeline> timelines = new ArrayList<>();
+      long startLsn = 0;
+      for (String line : Files.readAllLines(entry.getValue())) {
+        if (!line.isBlank() && !line.startsWith("#")) {
+          List<String> fields = Splitter.on('\t').splitToList(line);
+          timelines.add(new Timeline(Integer.parseInt(fields.get(0)), startLsn));
+          startLsn = LogSequenceNumber.valueOf(fields.get(1)).asLong();
+        }
+      }
+      if (!timelines.isEmpty()) {
+        timelines.add(new Timeline(entry.getKey(), startLsn));
+        return new History(timelines);
+      }
+    }
+    return History.INITIAL;
+  }
+
+  /** Makes the files up to {@code lastId} match {@code history}. */
+  void writeFiles(History history, int lastId) throws IOException {
+    List<Timeline> timelines = history.timelines();
+    StringBuilder ancestors = new StringBuilder();
+    int index = 1;
+    for (int id = 2; id <= lastId; id++) {
+      String content = "";
+      if (index < timelines.size() && timelines.get(index).id() == id) {
+        String lsn = LogSequenceNumber.valueOf(timelines.get(index).startLsn()).asString();
+        content = ancestors.append(timelines.get(index - 1).id() + "\t" + lsn + "\n").toString();
+        index++;
+      }
+      Path file = walDirectory.resolve("%08X.history".formatted(id));
+      if (!Files.exists(file) || !Files.readString(file).equals(content)) {
+        DurableFiles.writeFile(file, content);
+      }
+    }
+  }
+
+  void deleteFilesAfter(int lastId) throws IOException {
+    for (Path file : listFiles().tailMap(lastId, false).values()) {
+      DurableFiles.deleteFile(file);
+    }
+  }
+
+  /**
+   * A timeline's first segment begins with a copy of its parent's WAL, and hides the parent's file
+   * from recovery. A standby that crashed while it received that part would lose replayed commits.
+   */
+  void completeFirstSegments(History history, int replayedTimelineId, int segmentBytes)
+      throws IOException {
+    List<Timeline> timelines = history.timelines();
+    for (int index = 1; index < timelines.size(); index++) {
+      long forkLsn = timelines.get(index).startLsn();
+      Path child = resolveSegment(timelines.get(index).id(), forkLsn, segmentBytes);
+      int parentIndex = index - 1;
+      while (timelines.get(parentIndex).startLsn() == forkLsn) {
+        parentIndex--;
+      }
+      Path parent = resolveSegment(timelines.get(parentIndex).id(), forkLsn, segmentBytes);
+      if (timelines.get(index).id() > replayedTimelineId
+          && Files.exists(child)
+          && Files.exists(parent)) {
+        int length = (int) (forkLsn % segmentBytes);
+        byte[] prefix = readPrefix(parent, length);
+        if (!Arrays.equals(prefix, readPrefix(child, length))) {
+          Files.write(child, prefix, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
+        }
+      }
+    }
+  }
+
+  private static byte[] readPrefix(Path file, int length) throws IOException {
+    try (InputStream input = Files.newInputStream(file)) {
+      return input.readNBytes(length);
+    }
+  }
+
+  private Path resolveSegment(int timelineId, long lsn, int segmentBytes) {
+    return walDirectory.resolve(
+        "%08X%08X%08X".formatted(timelineId, lsn >>> 32, (lsn & 0xFFFFFFFFL) / segmentBytes));
+  }
+
+  private TreeMap<Integer, Path> listFiles() throws IOException {
+    TreeMap<Integer, Path> files = new TreeMap<>();
+    if (Files.isDirectory(walDirectory)) {
+      try (DirectoryStream<Path> entries =
+          Files.newDirectoryStream(walDirectory, "????????.history")) {
+        entries.forEach(
+            file -> files.put(Integer.parseInt(file.getFileName().toString(), 0, 8, 16), file));
+      }
+    }
+    return files;
+  }
+}

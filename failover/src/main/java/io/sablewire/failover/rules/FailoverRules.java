@@ -1,0 +1,255 @@
+package io.sablewire.failover.rules;
+
+import static io.sablewire.failover.rules.Action.Command.ACCEPT_CLIENTS;
+import static io.sablewire.failover.rules.Action.Command.FENCE;
+import static io.sablewire.failover.rules.Action.Command.PROMOTE;
+import static io.sablewire.failover.rules.Action.Command.REFUSE_CLIENTS;
+import static io.sablewire.failover.rules.Action.Command.START;
+import static io.sablewire.failover.rules.Action.Command.STOP;
+import static io.sablewire.failover.rules.Action.Command.WAIT;
+import static java.util.Comparator.comparingInt;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Maps;
+import io.sablewire.failover.rules.Action.Copy;
+import io.sablewire.failover.rules.Action.CreateSlot;
+import io.sablewire.failover.rules.Action.DropSlot;
+import io.sablewire.failover.rules.Action.Stream;
+import io.sablewire.failover.rules.Action.Update;
+import io.sablewire.failover.rules.Observation.Copying;
+import io.sablewire.failover.rules.Observation.Fenced;
+import io.sablewire.failover.rules.Observation.NoData;
+import io.sablewire.failover.rules.Observation.Primary;
+import io.sablewire.failover.rules.Observation.PrimaryHealth;
+import io.sablewire.failover.rules.Observation.Recovering;
+import io.sablewire.failover.rules.Observation.Running;
+import io.sablewire.failover.rules.Observation.Slot;
+import io.sablewire.failover.rules.Observation.Stopped;
+import io.sablewire.failover.rules.Observation.Streaming;
+import io.sablewire.failover.rules.ShardState.Standby;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * Every decision of the failover, as a function of the shard's record and one node's observation.
+ * docs/failover.md explains the rules. They use no clock, and do no I/O.
+ */
+public final class FailoverRules {
+  private static final int NODE_COUNT = 3;
+
+  private FailoverRules() {}
+
+  /** Returns the node's next action. Consecutive updates are merged into one. */
+  public static Action decideAction(ShardState state, Observation local) {
+    Action action = decideStep(state, local);
+    while (action instanceof Update(ShardState next)
+        && decideStep(next, local) instanceof Update later) {
+      action = later;
+    }
+    return action;
+  }
+
+  private static Action decideStep(ShardState state, Observation local) {
+    if (!local.isStoreReachable()) {
+      // A primary that may have a successor must not keep answering reads.
+      return local.server() instanceof Primary primary
+              && primary.acceptsClients()
+              && primary.slots().values().stream().allMatch(Slot::isSilent)
+          ? REFUSE_CLIENTS
+          : WAIT;
+    }
+    if (local.server() instanceof Running server && server.run().equals(state.primary())) {
+      return decideAsPrimary(state, server);
+    }
+    if (local.server() instanceof Primary) {
+      return STOP;
+    }
+    boolean wasPrimary = state.isPrimaryNode(local.node());
+    if (wasPrimary && !state.isElecting()) {
+      return new Update(state.withElection(true));
+    }
+    boolean hasPrimary = !wasPrimary && isPrimaryUsable(state, local);
+    boolean isPromotable = !local.isDonor() && !(local.server() instanceof NoData);
+    if (local.isForced() && isPromotable && !hasPrimary) {
+      return forcePromotion(state, local);
+    }
+    if (state.history() == null) {
+      return offerHistory(state, local);
+    }
+    return state.isElecting() && !hasPrimary
+        ? new Election(state, local).decideAction()
+        : decideAsStandby(state, local, hasPrimary);
+  }
+
+  /** A degraded primary is given up only if two voters can replace it. */
+  private static boolean isPrimaryUsable(ShardState state, Observation local) {
+    long voterCount = state.standbys().values().stream().filter(Standby::isVoter).count();
+    return state.primary() != null
+        && (local.primaryHealth() == PrimaryHealth.HEALTHY
+            || (local.primaryHealth() == PrimaryHealth.DEGRADED && voterCount < 2));
+  }
+
+  private static Action decideAsPrimary(ShardState state, Running server) {
+    if (!(server instanceof Primary primary && primary.isPromotionComplete())) {
+      // A node that streamed during the election may be no member.
+      return reconcileSlots(server, List.of()).orElse(PROMOTE);
+    }
+    List<Run> runs = new ArrayList<>();
+    state.standbys().values().forEach(standby -> runs.add(requireNonNull(standby.run())));
+    Optional<Run> liveVoter =
+        runs.stream().filter(run -> state.trustsRun(run) && isLive(server, run)).findFirst();
+    Optional<Run> leaving =
+        runs.stream()
+            .filter(run -> liveVoter.isPresent() && findSlot(server, run).isSilent())
+            .findFirst();
+    leaving.ifPresent(runs::remove);
+    Optional<Action> slotChange = reconcileSlots(server, runs);
+    if (slotChange.isPresent()) {
+      return slotChange.get();
+    }
+    runs.removeIf(run -> !findSlot(server, run).isCaughtUp() || !isLive(server, run));
+    if (!server.acceptsClients() && !runs.isEmpty()) {
+      return ACCEPT_CLIENTS;
+    }
+    if (state.isElecting()) {
+      return WAIT;
+    }
+    for (Run run : runs) {
+      if (!state.trustsRun(run)) {
+        return new Update(state.withStandby(run.node(), new Standby(run, true, false)));
+      }
+      if (leaving.isPresent()) {
+        // The remaining voter has replayed every commit that the other has acknowledged.
+        return new Update(state.withStandby(leaving.get().node(), null));
+      }
+    }
+    return WAIT;
+  }
+
+  private static Slot findSlot(Running server, Run run) {
+    return server.slots().getOrDefault(run.id(), new Slot(false, false, false));
+  }
+
+  private static boolean isLive(Running server, Run run) {
+    Slot slot = findSlot(server, run);
+    return slot.exists() && !slot.isSilent();
+  }
+
+  /** Returns the next step toward having slots for exactly {@code runs}. Drops come first. */
+  static Optional<Action> reconcileSlots(Running server, List<Run> runs) {
+    List<String> expectedIds = runs.stream().map(Run::id).toList();
+    var existingIds = Maps.filterValues(server.slots(), Slot::exists).keySet();
+    return existingIds.stream()
+        .filter(id -> !expectedIds.contains(id))
+        .<Action>map(DropSlot::new)
+        .findFirst()
+        .or(
+            () ->
+                expectedIds.stream()
+                    .filter(id -> !existingIds.contains(id))
+                    .<Action>map(CreateSlot::new)
+                    .findFirst());
+  }
+
+  private static Action decideAsStandby(ShardState state, Observation local, boolean hasPrimary) {
+    Run primary = requireNonNull(state.primary());
+    if (!state.isElecting()
+        && local.server() instanceof Running server
+        && state.trustsRun(server.run())) {
+      boolean suspectsPrimary = !hasPrimary && local.primaryHealth() != PrimaryHealth.UNKNOWN;
+      ShardState next =
+          state.withStandby(local.node(), new Standby(server.run(), true, suspectsPrimary));
+      // A standby that is no voter needs the primary's report, whose agent then opens the election.
+      if (suspectsPrimary && next.standbys().values().stream().allMatch(Standby::suspectsPrimary)) {
+        return new Update(next.withElection(true));
+      }
+      if (!next.equals(state)) {
+        return new Update(next);
+      }
+    }
+    if (local.server() instanceof Copying copy) {
+      return copy.isStalled() && hasPrimary && !copy.source().equals(primary) ? STOP : WAIT;
+    }
+    // A diverged standby would acknowledge LSNs of the primary's timeline that it does not have.
+    boolean isDiverged =
+        local.server() instanceof Fenced server
+            && !requireNonNull(state.history()).contains(server.position());
+    if (local.server() instanceof NoData || local.isDonor() || local.isStuck() || isDiverged) {
+      if (!hasPrimary) {
+        return WAIT;
+      }
+      return state.reports().containsKey(local.node())
+          ? new Update(state.withReport(local.node(), null))
+          : new Copy(primary, requireNonNull(state.history()).findNewest().startLsn());
+    }
+    if (!(local.server() instanceof Running server)) {
+      return local.server() instanceof Stopped ? START : WAIT;
+    }
+    return reconcileSlots(server, List.of())
+        .orElseGet(() -> followPrimary(state, server, primary, hasPrimary));
+  }
+
+  private static Action followPrimary(
+      ShardState state, Running server, Run primary, boolean hasPrimary) {
+    if (server instanceof Streaming streaming && !streaming.source().equals(primary)) {
+      return FENCE;
+    }
+    if (state.isElecting()) {
+      return new Update(state.withElection(false));
+    }
+    Run run = server.run();
+    Standby entry = state.standbys().get(run.node());
+    if (entry == null || !run.equals(entry.run())) {
+      return hasPrimary
+          ? new Update(state.withStandby(run.node(), new Standby(run, false, false)))
+          : WAIT;
+    }
+    if (server instanceof Fenced) {
+      return new Stream(primary);
+    }
+    return entry.isVoter() && !server.acceptsClients() ? ACCEPT_CLIENTS : WAIT;
+  }
+
+  /** Creates the record from the newest history of all nodes, which are then all members. */
+  private static Action offerHistory(ShardState state, Observation local) {
+    if (!(local.server() instanceof Stopped || local.server() instanceof NoData)) {
+      return STOP;
+    }
+    ShardState next = state.withOffer(local.node(), local.localHistory());
+    if (next.offers().size() < NODE_COUNT) {
+      return next.equals(state) ? WAIT : new Update(next);
+    }
+    History newest =
+        next.offers().values().stream()
+            .max(comparingInt(history -> history.findNewest().id()))
+            .orElseThrow();
+    Map<String, Standby> standbys =
+        Maps.transformValues(next.offers(), _ -> new Standby(null, false, false));
+    return new Update(
+        new ShardState(newest, newest.findNewest().id(), null, standbys, true, Map.of(), Map.of()));
+  }
+
+  /** Makes this node the only member. Its data may be a backup, or outside the recorded history. */
+  private static Action forcePromotion(ShardState state, Observation local) {
+    return switch (local.server()) {
+      case Stopped _ -> START;
+      case Streaming _ -> FENCE;
+      case Copying _ -> STOP;
+      case Recovering _, NoData _, Primary _ -> WAIT;
+      case Fenced server -> {
+        if (!state.isElecting() && local.primaryHealth() != PrimaryHealth.FAILED) {
+          yield WAIT;
+        }
+        int lastId = Math.max(state.lastTimelineId(), local.localHistory().findNewest().id());
+        for (History offer : state.offers().values()) {
+          lastId = Math.max(lastId, offer.findNewest().id());
+        }
+        History history = local.localHistory().fork(lastId + 1, server.position());
+        yield new Update(
+            new ShardState(history, lastId + 1, server.run(), Map.of(), false, Map.of(), Map.of()));
+      }
+    };
+  }
+}

@@ -1,0 +1,90 @@
+package io.sablewire.failover.rules;
+
+import io.sablewire.failover.rules.History.Position;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+
+/** The disk, the PostgreSQL run and the agent of one node. An LSN is a count of commits. */
+final class SimulatedNode {
+  record Commit(int timelineId, int number) {}
+
+  /** A data directory. {@code wal} is null if it is unusable. */
+  record Disk(List<Commit> wal, boolean isDonor, boolean isCorrupt) {
+    static final Disk EMPTY = new Disk(null, false, false);
+
+    Disk withWal(List<Commit> nextWal) {
+      return new Disk(List.copyOf(nextWal), isDonor, isCorrupt);
+    }
+  }
+
+  final String name;
+  final List<Disk> oldDisks = new ArrayList<>();
+  final Set<String> slots = new TreeSet<>();
+  final Set<String> droppedSlots = new TreeSet<>();
+  Disk disk = Disk.EMPTY;
+  boolean isForced;
+
+  // The run, if any.
+  Run run;
+  Run source;
+  int replayedLsn;
+  int barrierLsn;
+  boolean acceptsClients;
+  int promotedTimelineId;
+  boolean isPromotionComplete;
+
+  // The copy, if any.
+  Action.Copy copy;
+  Disk copiedDisk;
+
+  // The agent, which reads, decides and acts in three steps.
+  boolean isAgentRunning = true;
+  ShardState readState;
+  long readRevision;
+  Action pendingAction;
+  Run observedRun;
+
+  SimulatedNode(String name) {
+    this.name = name;
+  }
+
+  boolean isPrimary() {
+    return run != null && promotedTimelineId != 0;
+  }
+
+  List<Commit> listReplayed() {
+    return disk.wal().subList(0, replayedLsn);
+  }
+
+  Position getPosition() {
+    return new Position(
+        replayedLsn == 0 ? 1 : disk.wal().get(replayedLsn - 1).timelineId(), replayedLsn);
+  }
+
+  void appendCommit(Commit commit) {
+    List<Commit> wal = new ArrayList<>(disk.wal());
+    wal.add(commit);
+    disk = disk.withWal(wal);
+  }
+
+  /** Returns what a crash would leave. */
+  Disk createCrashImage() {
+    return isPrimary() ? new Disk(disk.wal(), true, disk.isCorrupt()) : disk;
+  }
+
+  void stopServer(boolean isCrash) {
+    disk = isCrash ? createCrashImage() : disk;
+    run = null;
+    source = null;
+    copy = null;
+    copiedDisk = null;
+    replayedLsn = 0;
+    promotedTimelineId = 0;
+    isPromotionComplete = false;
+    acceptsClients = false;
+    slots.clear();
+    droppedSlots.clear();
+  }
+}

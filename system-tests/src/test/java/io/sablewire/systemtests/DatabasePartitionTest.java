@@ -1,0 +1,49 @@
+package io.sablewire.systemtests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sablewire.failover.rules.Run;
+import io.sablewire.systemtests.harness.EditLoad;
+import io.sablewire.systemtests.harness.InTestNetwork;
+import io.sablewire.systemtests.harness.TestCluster;
+import io.sablewire.systemtests.harness.TestPartitions;
+import io.sablewire.systemtests.harness.TestShard;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+
+/** Drops packets between database nodes, all of which still reach etcd and the clients. */
+@ExtendWith(InTestNetwork.class)
+class DatabasePartitionTest {
+  @Test
+  void replacesPrimaryOnlyWhenCutOffFromBothStandbys() throws Exception {
+    try (TestCluster cluster = TestCluster.start("--small", "--tls", "--standbys=2");
+        EditLoad load = new EditLoad(cluster.readFile())) {
+      TestPartitions partitions = new TestPartitions(cluster);
+      TestShard shard = new TestShard(cluster);
+
+      String firstPrimary = shard.waitForReplicatedPrimary();
+      Run run = shard.readState().primary();
+      String standby = shard.listOtherDatabases(firstPrimary).getFirst();
+      partitions.cutLinks(firstPrimary, List.of(standby));
+      shard.waitForState(state -> !state.standbys().containsKey(standby));
+      load.waitForMoreSavedEdits();
+      assertThat(shard.readState().primary()).isEqualTo(run);
+      partitions.healLinks();
+
+      for (String direction : List.of("both", "outgoing", "incoming")) {
+        String primary = shard.waitForReplicatedPrimary();
+        List<String> standbys = shard.listOtherDatabases(primary);
+        switch (direction) {
+          case "outgoing" -> partitions.dropPackets(List.of(primary), standbys);
+          case "incoming" -> partitions.dropPackets(standbys, List.of(primary));
+          default -> partitions.cutLinks(primary, standbys);
+        }
+        shard.waitForState(state -> !state.primary().node().equals(primary));
+        load.waitForMoreSavedEdits();
+        partitions.healLinks();
+      }
+      load.assertSavedEditsVisible();
+    }
+  }
+}
