@@ -25,7 +25,6 @@ import java.util.random.RandomGenerator;
 /** Many kinds of change at once, beside continuous imports of medium and giant zones. */
 final class MixedScenario {
   private static final int HOT_ZONE_COUNT = 3;
-  private static final int MEDIUM_RECORD_COUNT = 30_000;
   private static final Duration TRANSIENT_LIFETIME = Duration.ofSeconds(10);
 
   private final BenchRun run;
@@ -48,7 +47,8 @@ final class MixedScenario {
     List<LargeZone> importedZones = new ArrayList<>();
     for (int i = 0; i < run.options.importerCount; i++) {
       importedZones.add(
-          LargeZone.open(run, run.dataset.defineZone("imported" + i, MEDIUM_RECORD_COUNT)));
+          LargeZone.open(
+              run, run.dataset.defineZone("imported" + i, run.options.importRecordCount)));
     }
     for (int i = 0; i < run.options.giantCount; i++) {
       importedZones.add(LargeZone.open(run, LargeZone.defineGiant(run, "giant" + i)));

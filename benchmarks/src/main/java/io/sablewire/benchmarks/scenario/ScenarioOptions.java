@@ -68,8 +68,13 @@ public final class ScenarioOptions {
   @Option(
       names = "--importers",
       description =
-          "Zones of 30,000 records that mixed imports continuously. Default: ${DEFAULT-VALUE}.")
+          "Zones of --import-records that mixed imports continuously. Default: ${DEFAULT-VALUE}.")
   int importerCount = 8;
+
+  @Option(
+      names = "--import-records",
+      description = "Records in each zone of --importers. Default: ${DEFAULT-VALUE}.")
+  int importRecordCount = 30_000;
 
   @Option(
       names = "--giants",
