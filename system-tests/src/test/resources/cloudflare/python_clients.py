@@ -25,7 +25,7 @@ def check_library(client: Any, zone_name: str) -> None:
     try:
         records.post(zone_id, data=replacement)
     except CloudFlare.exceptions.CloudFlareAPIError as error:
-        assert int(error) == 81057, error
+        assert int(error) == 81058, error
     else:
         raise AssertionError("A duplicate record was accepted")
 

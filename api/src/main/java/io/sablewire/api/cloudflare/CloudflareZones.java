@@ -5,6 +5,7 @@ import static io.sablewire.api.cloudflare.CloudflareRoutes.BASE_PATH;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.base.CharMatcher;
 import com.google.common.collect.ImmutableMap;
 import io.sablewire.api.auth.AccountRegistry;
 import io.sablewire.api.http.ApiException;
@@ -26,6 +27,7 @@ import io.sablewire.core.model.ZoneStatus;
 import io.sablewire.zonedb.query.ZoneQueries;
 import io.sablewire.zonedb.query.ZoneRow;
 import io.vertx.core.http.HttpMethod;
+import java.net.IDN;
 import java.sql.SQLException;
 import java.time.Instant;
 import java.util.Comparator;
@@ -46,11 +48,11 @@ final class CloudflareZones {
 
   private static final ImmutableMap<String, Function<String, Predicate<ZoneRow>>> FILTERS =
       ImmutableMap.of(
-          "name", text -> matchDomain(DnsName.parse(text)),
+          "name", CloudflareZones::matchDomain,
           "status", text -> row -> formatStatus(row.zone()).equals(text),
           "type", text -> _ -> text.contains("full"),
           "account.id", text -> row -> row.account().equals(text),
-          "account.name", text -> row -> row.account().equals(text));
+          "account.name", CloudflareZones::matchAccount);
 
   private static final ImmutableMap<String, Comparator<ZoneRow>> ORDERS =
       ImmutableMap.of(
@@ -101,8 +103,11 @@ final class CloudflareZones {
 
   private ApiResponse listZones(ApiRequest request) throws SQLException {
     ListQuery<ZoneRow> query = new ListQuery<>(request, FILTERS, ORDERS);
+    String nameFilter = request.getQueryParameter("name", text -> text);
     DnsName name =
-        query.requiresAllFilters() ? request.getQueryParameter("name", DnsName::parse) : null;
+        query.requiresAllFilters() && nameFilter != null && !TextFilter.hasOperator(nameFilter)
+            ? request.getQueryParameter("name", UnicodeNames::parseName)
+            : null;
     List<ZoneRow> rows =
         name != null
             ? zones.listZonesOfDomains(List.of(name))
@@ -142,7 +147,7 @@ final class CloudflareZones {
     if (!request.getPrincipal().canAccess(account)) {
       throw new ApiException(403, "The token does not belong to account.id=" + account);
     }
-    DnsName domain = body.getMember("name").parseText(DnsName::parse);
+    DnsName domain = body.getMember("name").parseText(UnicodeNames::parseName);
     accounts.ensureAccount(account).join();
     ObjectNode settings = JsonNodeFactory.instance.objectNode();
     WriteResult result =
@@ -214,8 +219,26 @@ final class CloudflareZones {
     return request.createZoneTarget(readZone(zones, request).zone().id());
   }
 
-  private static Predicate<ZoneRow> matchDomain(DnsName domain) {
-    return row -> row.zone().domain().equals(domain);
+  private static Predicate<ZoneRow> matchDomain(String text) {
+    if (!TextFilter.hasOperator(text)) {
+      DnsName domain = UnicodeNames.parseName(text);
+      return row -> row.zone().domain().equals(domain);
+    }
+    Predicate<String> filter = TextFilter.parseFilter(text);
+    boolean isUnicode = !CharMatcher.ascii().matchesAllOf(text);
+    return row -> {
+      String name = DnsRecord.formatName(row.zone().domain());
+      return filter.test(isUnicode ? IDN.toUnicode(name) : name);
+    };
+  }
+
+  /** An account's name may itself contain a colon. */
+  private static Predicate<ZoneRow> matchAccount(String text) {
+    if (!TextFilter.hasKnownOperator(text)) {
+      return row -> row.account().equals(text);
+    }
+    Predicate<String> filter = TextFilter.parseFilter(text);
+    return row -> filter.test(row.account());
   }
 
   private static String formatStatus(Zone zone) {

@@ -14,7 +14,7 @@ record Envelope(
     @Nullable Object result,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable PageInfo resultInfo) {
   /** Clients compare these texts, as well as the codes. */
-  static final String DUPLICATE_RECORD = "The record already exists.";
+  static final String DUPLICATE_RECORD = "An identical record already exists.";
 
   static final String MISSING_RECORD = "Record does not exist.";
 
@@ -41,7 +41,7 @@ record Envelope(
           case 401 -> 9109;
           case 403 -> 10000;
           case 404 -> message.startsWith(MISSING_RECORD) ? 81044 : 7003;
-          case 409 -> message.startsWith(DUPLICATE_RECORD) ? 81057 : 1061;
+          case 409 -> message.startsWith(DUPLICATE_RECORD) ? 81058 : 1061;
           case 429 -> 971;
           default -> error.getStatus() < 500 ? 1004 : 1000;
         };

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.StringJoiner;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.xbill.DNS.Type;
 
 /**
@@ -100,8 +101,17 @@ final class RecordContent {
           }
           String prefix =
               needsPriority && priority != null ? priority.getNonNegativeInteger() + " " : "";
-          return RdataCodec.parse(type, prefix + (text.equals("@") ? zoneName : text));
+          return RdataCodec.parse(
+              type, convertTarget(type, prefix + (text.equals("@") ? zoneName : text)));
         });
+  }
+
+  private static String convertTarget(int type, String content) {
+    int start = content.stripTrailing().lastIndexOf(' ') + 1;
+    return TARGET_TYPES.contains(type)
+        ? content.substring(0, start)
+            + UnicodeNames.convertToAscii(content.substring(start).strip())
+        : content;
   }
 
   private static Bytes parseData(int type, JsonInput record, JsonInput data) {
@@ -110,7 +120,11 @@ final class RecordContent {
       throw data.createError(
           "a %s record takes \"content\"".formatted(RecordTypes.formatType(type)));
     }
-    data.allowOnly(fields.stream().map(field -> field.replace("\"", "")).toArray(String[]::new));
+    data.allowOnly(
+        Stream.concat(
+                fields.stream().map(field -> field.replace("\"", "")),
+                type == Type.SRV ? Stream.of("service", "proto", "name") : Stream.empty())
+            .toArray(String[]::new));
     StringJoiner text = new StringJoiner(" ");
     for (String field : fields) {
       String name = field.replace("\"", "");
@@ -129,6 +143,8 @@ final class RecordContent {
         token = quoteText(token, Integer.MAX_VALUE);
       } else if (!isLast && !token.matches("\\S+")) {
         throw data.createError("member \"%s\" must be one word".formatted(name));
+      } else if (name.equals("target") || name.equals("replacement")) {
+        token = UnicodeNames.convertToAscii(token);
       }
       text.add(token);
     }

@@ -10,7 +10,9 @@ import io.sablewire.core.model.Zone;
 import io.sablewire.core.rdata.RecordTypes;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.xbill.DNS.Type;
 
 /** Parses the records in POST, PUT and PATCH requests. */
 final class RecordParser {
@@ -94,7 +96,7 @@ final class RecordParser {
     String now = DnsRecord.formatCurrentTime();
     return new DnsRecord(
         zone,
-        input.getMember("name").parseText(text -> parseName(zone.domain(), text)),
+        parseOwner(zone.domain(), type, input),
         type,
         ttl == DnsRecord.AUTOMATIC_TTL ? DnsRecord.DEFAULT_TTL : ttl,
         rdata,
@@ -108,8 +110,38 @@ final class RecordParser {
             now));
   }
 
+  /**
+   * Older clients also give an SRV owner as {@code service}, {@code proto} and {@code name} in
+   * {@code data}.
+   */
+  private static NameKey parseOwner(DnsName domain, int type, JsonInput input) {
+    Function<String, NameKey> parser = text -> parseName(domain, text);
+    JsonInput data = type == Type.SRV ? input.findMember("data") : null;
+    if (data == null || (data.findMember("service") == null && data.findMember("proto") == null)) {
+      return input.getMember("name").parseText(parser);
+    }
+    String prefix =
+        data.getMember("service").parseText(text -> text)
+            + "."
+            + data.getMember("proto").parseText(text -> text);
+    NameKey base =
+        (data.findMember("name") == null ? input : data).getMember("name").parseText(parser);
+    String baseText = domain.resolve(base).toString();
+    NameKey owner =
+        baseText.regionMatches(true, 0, prefix + ".", 0, prefix.length() + 1)
+            ? base
+            : parser.apply(prefix + "." + baseText);
+    JsonInput name = input.findMember("name");
+    if (name != null && !List.of(owner, base).contains(name.parseText(parser))) {
+      throw name.createError(
+          "data.service, data.proto and data.name give the name " + domain.resolve(owner));
+    }
+    return owner;
+  }
+
   /** Parses {@code @}, a name in the zone, or a name that is relative to the zone. */
-  static NameKey parseName(DnsName domain, String text) {
+  static NameKey parseName(DnsName domain, String unicodeText) {
+    String text = UnicodeNames.convertToAscii(unicodeText);
     if (text.equals("@")) {
       return NameKey.APEX;
     }

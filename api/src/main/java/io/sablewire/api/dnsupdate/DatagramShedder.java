@@ -46,6 +46,12 @@ public final class DatagramShedder implements DnsHandler {
     }
   }
 
+  /** An update may fill the largest datagram. */
+  @Override
+  public int getMaxDatagramBytes() {
+    return 0xffff;
+  }
+
   private boolean shouldDrop(DnsExchange exchange) {
     SheddingPolicy<InetAddress> policy = policies.get();
     long nowNanos = ticker.read();

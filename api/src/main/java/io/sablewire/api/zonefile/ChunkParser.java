@@ -9,12 +9,15 @@ import io.sablewire.core.model.InvalidInputException;
 import io.sablewire.core.model.NameKey;
 import io.sablewire.core.rdata.EntryTokenizer;
 import io.sablewire.core.rdata.RdataCodec;
+import io.sablewire.core.rdata.RecordTypes;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import org.xbill.DNS.Name;
 import org.xbill.DNS.Type;
 
 /** Parses the entries of one chunk (RFC 1035 section 5.1, RFC 2308 section 4). */
@@ -31,6 +34,10 @@ final class ChunkParser {
     static final Inherited NONE = new Inherited(null, Directives.NO_TTL, Directives.NO_TTL);
   }
 
+  /** The time at which Windows DNS last refreshed a dynamic record. */
+  private static final Pattern AGING_TIMESTAMP = Pattern.compile("(?i)\\[AGE:[0-9]+]");
+
+  private static final int SOA_FIELD_COUNT = 7;
   private static final int AUTOMATIC_TTL = 1;
   private static final int RESOLVED_AUTOMATIC_TTL = 300;
 
@@ -77,7 +84,7 @@ final class ChunkParser {
           parseDirective(tokens, line);
         } else if (!tokens.isEmpty()) {
           if (!isIndented) {
-            lastOwner = parseOwner(tokens.getFirst(), line);
+            lastOwner = isMisspelledApexSoa(tokens) ? domain : parseOwner(tokens.getFirst(), line);
           }
           parseRecord(lastOwner, tokens, isIndented ? 0 : 1, line, false);
         }
@@ -107,6 +114,25 @@ final class ChunkParser {
     }
   }
 
+  /**
+   * Recognizes this zone's SOA record in Cloudflare's exports. Its owner is the zone's name without
+   * the final dot or, in old exports, {@code @} under {@code $ORIGIN .}; there the SOA's first two
+   * fields name the zone.
+   */
+  private boolean isMisspelledApexSoa(List<String> tokens) {
+    int typeIndex = tokens.size() - 1 - SOA_FIELD_COUNT;
+    if (typeIndex < 1 || !Ascii.equalsIgnoreCase(tokens.get(typeIndex), "SOA")) {
+      return false;
+    }
+    Directives absolute = new Directives(Name.root, Directives.NO_TTL);
+    if (!tokens.getFirst().equals("@")) {
+      return DnsName.fromName(absolute.parseName(tokens.getFirst())).equals(domain);
+    }
+    return directives.origin().equals(Name.root)
+        && tokens.subList(typeIndex + 1, typeIndex + 3).stream()
+            .anyMatch(token -> DnsName.fromName(absolute.parseName(token)).isWithin(domain));
+  }
+
   private DnsName parseOwner(String token, long line) {
     // GoDaddy exports SRV owners as _service._protocol.@
     boolean hasOriginSuffix = token.length() > 2 && token.endsWith(".@") && !token.endsWith("\\.@");
@@ -127,7 +153,7 @@ final class ChunkParser {
       char first = token.charAt(0);
       if (ttl == Directives.NO_TTL && ((first >= '0' && first <= '9') || first == '-')) {
         ttl = Directives.parseTtl(token);
-      } else if (!isClass(token)) {
+      } else if (!isClass(token) && !(first == '[' && AGING_TIMESTAMP.matcher(token).matches())) {
         break;
       }
     }
@@ -180,13 +206,15 @@ final class ChunkParser {
   }
 
   private static int parseType(String token, boolean isFirstToken) {
-    int type = Type.value(Ascii.toUpperCase(token));
+    int type = RecordTypes.findType(token);
     if (type < 0) {
       throw new InvalidInputException(
           "Unknown record type or class %s%s"
               .formatted(
                   Directives.quoteToken(token),
-                  isFirstToken ? "; an owner name or a directive must not be indented" : ""));
+                  isFirstToken
+                      ? "; an owner name or a directive must not be indented"
+                      : "; write other types as TYPEnnn \\# LENGTH HEX"));
     }
     return type;
   }

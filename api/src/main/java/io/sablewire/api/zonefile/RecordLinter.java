@@ -63,7 +63,7 @@ final class RecordLinter {
       }
       if (!isStringList) {
         checkTarget(token, rdata, origin, line);
-      } else if (tokens.size() > 1) {
+      } else if (tokens.size() > 1 && (type == Type.TXT || type == Type.SPF)) {
         report.addWarning(
             WarningCause.UNQUOTED_SPACES,
             line,

@@ -38,10 +38,17 @@ final class ZoneExporter {
   }
 
   private static void appendRRset(StringBuilder text, String owner, RRset rrset) {
-    String type = RecordTypes.formatType(rrset.type());
+    // Servers that predate a type load only its RFC 3597 form.
+    boolean isGeneric = RecordTypes.isRecentType(rrset.type());
+    String type = isGeneric ? "TYPE" + rrset.type() : RecordTypes.formatType(rrset.type());
     for (Bytes rdata : rrset.rdata()) {
       text.append(owner).append('\t').append(rrset.ttl()).append("\tIN\t").append(type);
-      text.append('\t').append(RdataCodec.format(rrset.type(), rdata)).append('\n');
+      text.append('\t')
+          .append(
+              isGeneric
+                  ? RdataCodec.formatGeneric(rdata.array())
+                  : RdataCodec.format(rrset.type(), rdata))
+          .append('\n');
     }
   }
 }

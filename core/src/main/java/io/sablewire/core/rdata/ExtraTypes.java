@@ -33,7 +33,7 @@ final class ExtraTypes {
 
   /** Returns the type whose codec reads and writes {@code type}. */
   static int getLayoutType(int type) {
-    return LAYOUT_TYPES.getOrDefault(type, type);
+    return RecordTypes.isRecentType(type) ? Type.TXT : LAYOUT_TYPES.getOrDefault(type, type);
   }
 
   /** Returns whether {@link #parse} and {@link #format} handle {@code type}. */

@@ -63,6 +63,7 @@ public final class RdataCodec {
     }
     // Clients join the strings of a record, so that v=spf1 -all would be read as v=spf1-all.
     if (isStringList(type)
+        && !RecordTypes.isRecentType(type)
         && tokens.size() > 1
         && !tokens.getFirst().equals(GENERIC_MARKER)
         && !tokens.stream().allMatch(token -> token.startsWith("\""))) {
@@ -231,7 +232,8 @@ public final class RdataCodec {
     return wire;
   }
 
-  private static String formatGeneric(byte[] wire) {
+  /** Returns the RFC 3597 form. */
+  public static String formatGeneric(byte[] wire) {
     String header = GENERIC_MARKER + " " + wire.length;
     return wire.length == 0 ? header : header + " " + HexFormat.of().formatHex(wire);
   }

@@ -1,16 +1,35 @@
 package io.sablewire.core.rdata;
 
 import com.google.common.base.Ascii;
+import com.google.common.collect.ImmutableBiMap;
 import io.sablewire.core.model.InvalidInputException;
 import org.xbill.DNS.Type;
 
 /** Record type mnemonics, including the {@code TYPEnnn} form of RFC 3597. */
 public final class RecordTypes {
+  /**
+   * Registered types that are newer than dnsjava's table. The data of each is a list of strings.
+   */
+  private static final ImmutableBiMap<String, Integer> RECENT_TYPES =
+      ImmutableBiMap.of("RESINFO", 261, "WALLET", 262, "CLA", 263);
+
   private RecordTypes() {}
+
+  /** Returns the type of a mnemonic in any letter case, or -1. */
+  public static int findType(String mnemonic) {
+    String upperCase = Ascii.toUpperCase(mnemonic);
+    int type = Type.value(upperCase);
+    return type >= 0 ? type : RECENT_TYPES.getOrDefault(upperCase, -1);
+  }
+
+  /** Returns whether other DNS software may not know the mnemonic of {@code type}. */
+  public static boolean isRecentType(int type) {
+    return type > Type.AMTRELAY && RECENT_TYPES.containsValue(type);
+  }
 
   /** Parses the mnemonic of a data type, in any letter case. */
   public static int parseType(String mnemonic) {
-    int type = Type.value(Ascii.toUpperCase(mnemonic));
+    int type = findType(mnemonic);
     if (type < 0) {
       throw new InvalidInputException("Unknown record type '%s'".formatted(mnemonic));
     }
@@ -19,7 +38,7 @@ public final class RecordTypes {
   }
 
   public static String formatType(int type) {
-    return Type.string(type);
+    return RECENT_TYPES.inverse().getOrDefault(type, Type.string(type));
   }
 
   /** Refuses the reserved, query and meta types of RFC 6895 section 3.1. */

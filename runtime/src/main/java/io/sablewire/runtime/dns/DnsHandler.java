@@ -11,6 +11,11 @@ public interface DnsHandler {
    */
   void handleMessage(byte[] message, DnsExchange exchange);
 
+  /** Returns the size of the UDP receive buffers. A longer datagram is cut, and so malformed. */
+  default int getMaxDatagramBytes() {
+    return 4096;
+  }
+
   /** Runs on each thread that reads the UDP socket, before its first datagram. */
   default ReadScheduler initializeUdpThread(int threadIndex, int threadCount) {
     return (_, _) -> Duration.ZERO;

@@ -21,8 +21,8 @@ import org.slf4j.LoggerFactory;
 final class UdpServer implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(UdpServer.class);
 
-  /** Longer datagrams are cut to this size, which makes them malformed. */
-  private static final int MAX_DATAGRAM_BYTES = 4096;
+  /** A longer reply is sent by itself. */
+  private static final int MAX_BATCHED_REPLY_BYTES = 4096;
 
   private static final int DATAGRAMS_PER_READ = 16;
   private static final long NO_BACKLOG = Long.MIN_VALUE;
@@ -53,9 +53,9 @@ final class UdpServer implements AutoCloseable {
   private void serveDatagrams(ReadScheduler scheduler) {
     try (Arena arena = Arena.ofConfined()) {
       DatagramBatch requests =
-          new DatagramBatch(socket, arena, DATAGRAMS_PER_READ, MAX_DATAGRAM_BYTES);
+          new DatagramBatch(socket, arena, DATAGRAMS_PER_READ, handler.getMaxDatagramBytes());
       DatagramBatch replies =
-          new DatagramBatch(socket, arena, DATAGRAMS_PER_READ, MAX_DATAGRAM_BYTES);
+          new DatagramBatch(socket, arena, DATAGRAMS_PER_READ, MAX_BATCHED_REPLY_BYTES);
       boolean isFull = false;
       while (!isClosed) {
         // The read after a full one must not block, so that it ends the backlog.
