@@ -23,6 +23,7 @@ final class CopyBuffer {
   private final ByteArrayOutputStream bytes = new ByteArrayOutputStream();
   private final ByteArrayDataOutput output = ByteStreams.newDataOutput(bytes);
   private final String target;
+  private int rowCount;
 
   private CopyBuffer(String target) {
     this.target = target;
@@ -58,6 +59,10 @@ final class CopyBuffer {
     writeBytes(segment.names());
   }
 
+  int getRowCount() {
+    return rowCount;
+  }
+
   int getByteCount() {
     return bytes.size();
   }
@@ -75,6 +80,7 @@ final class CopyBuffer {
   }
 
   private void startRow(int columnCount, long generation, Bytes key) {
+    rowCount++;
     output.writeShort(columnCount);
     output.writeInt(Long.BYTES);
     output.writeLong(generation);

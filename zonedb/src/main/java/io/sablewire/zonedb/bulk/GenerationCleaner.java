@@ -11,7 +11,6 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,7 +24,8 @@ public final class GenerationCleaner {
 
   private static final Logger LOG = LoggerFactory.getLogger(GenerationCleaner.class);
   private static final SessionProfile PROFILE =
-      SessionProfile.createIndexed("cleanup", 1, Duration.ofMinutes(1), Map.of());
+      SessionProfile.createIndexed(
+          "cleanup", 1, Duration.ofMinutes(1), StandbyPacer.SESSION_SETTINGS);
   private static final Duration IDLE_INTERVAL = Duration.ofSeconds(1);
   private static final int MAX_GENERATIONS_PER_BATCH = 64;
 

@@ -13,7 +13,6 @@ import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.sql.SQLTransientException;
 import java.time.Duration;
-import java.util.Map;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
@@ -29,10 +28,13 @@ import org.slf4j.LoggerFactory;
 public final class GenerationLoader {
   private static final Logger LOG = LoggerFactory.getLogger(GenerationLoader.class);
   private static final SessionProfile PROFILE =
-      new SessionProfile("import", 4, Duration.ofSeconds(30), Map.of());
+      new SessionProfile("import", 4, Duration.ofSeconds(30), StandbyPacer.SESSION_SETTINGS);
 
   /** Small, because another zone's commit may have to wait for one batch to reach a standby. */
   private static final int BATCH_BYTES = 256 << 10;
+
+  /** A standby replays a row and its index entry in a few microseconds, on one thread. */
+  private static final int BATCH_ROW_COUNT = 1_000;
 
   private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(30);
 
@@ -104,7 +106,7 @@ public final class GenerationLoader {
     } else {
       batch.addRRsets(generation, records);
     }
-    if (batch.getByteCount() >= BATCH_BYTES) {
+    if (batch.getByteCount() >= BATCH_BYTES || batch.getRowCount() >= BATCH_ROW_COUNT) {
       startWrite();
     }
   }

@@ -5,9 +5,17 @@ import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.Map;
 
 /** Delays bulk writes while a standby falls behind, because all commits share the WAL stream. */
 public final class StandbyPacer {
+  /**
+   * Makes each bulk commit wait until a synchronous standby has replayed it. This needs no
+   * privilege, whereas {@link #awaitStandbys} sees no standby without {@code pg_read_all_stats}.
+   */
+  public static final Map<String, String> SESSION_SETTINGS =
+      Map.of("synchronous_commit", "remote_apply");
+
   private static final long MAX_LAG_BYTES = 8 << 20;
   private static final Duration POLL_INTERVAL = Duration.ofMillis(5);
 
