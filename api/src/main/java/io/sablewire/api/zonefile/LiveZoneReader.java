@@ -14,6 +14,7 @@ import io.sablewire.core.model.NameRecords;
 import io.sablewire.core.model.Zone;
 import io.sablewire.runtime.Backoff;
 import io.sablewire.zonedb.Shard;
+import io.sablewire.zonedb.ZoneDatabase;
 import io.sablewire.zonedb.snapshot.SnapshotException;
 import io.sablewire.zonedb.snapshot.SnapshotSource;
 import java.time.Duration;
@@ -26,18 +27,21 @@ import org.jspecify.annotations.Nullable;
  * Scans the names of a zone with one short snapshot for each page. Every page includes the writes
  * that were saved before the reader was opened.
  */
-record LiveZoneReader(Shard shard, DnsName domain, long zoneId, long minVersion) {
+record LiveZoneReader(ZoneDatabase database, DnsName domain, long zoneId, long minVersion) {
   private static final int PAGE_RRSET_COUNT = 8_192;
   private static final int PAGE_RDATA_BYTES = 1 << 20;
   private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(30);
   private static final SnapshotSource SNAPSHOTS =
       new SnapshotSource("compare", 4, Duration.ofSeconds(30));
 
-  static LiveZoneReader open(Shard shard, DnsName domain, long zoneId) {
-    try (ZoneSnapshot snapshot = SNAPSHOTS.openOnPrimary(shard)) {
-      return new LiveZoneReader(
-          shard, domain, zoneId, snapshot.readDomain(domain).version().number());
-    }
+  static LiveZoneReader open(ZoneDatabase database, DnsName domain, long zoneId) {
+    return database.runWithRerouting(
+        () -> {
+          try (ZoneSnapshot snapshot = SNAPSHOTS.openOnPrimary(database.getShard(domain))) {
+            return new LiveZoneReader(
+                database, domain, zoneId, snapshot.readDomain(domain).version().number());
+          }
+        });
   }
 
   /** Returns the names of {@code range} in key order. */
@@ -58,7 +62,7 @@ record LiveZoneReader(Shard shard, DnsName domain, long zoneId, long minVersion)
     };
   }
 
-  /** Retries during a failover, as the load does. */
+  /** Retries during a failover or a partition move, as the load does. */
   private Page readPageWithRetries(KeyRange range) {
     long deadline = System.nanoTime() + RETRY_TIMEOUT.toNanos();
     Backoff backoff = new Backoff(Duration.ofMillis(50), Duration.ofSeconds(1));
@@ -75,6 +79,7 @@ record LiveZoneReader(Shard shard, DnsName domain, long zoneId, long minVersion)
   }
 
   private Page readPage(KeyRange range) {
+    Shard shard = database.getShard(domain);
     try (ZoneSnapshot snapshot = SNAPSHOTS.openPreferringStandby(shard)) {
       DomainRow row = snapshot.readDomain(domain);
       if (row.version().number() >= minVersion) {

@@ -68,8 +68,7 @@ final class ZoneImporter implements AutoCloseable {
     try (SpillFile spillFile = new SpillFile(space)) {
       sorter.sortRecords(domain, input, report, spillFile);
       long sortedNanos = System.nanoTime();
-      LiveZoneReader liveZone =
-          LiveZoneReader.open(database.getShard(domain), domain, target.zoneId());
+      LiveZoneReader liveZone = LiveZoneReader.open(database, domain, target.zoneId());
       if (mode.isDryRun()) {
         RangeLoader.Counts counts =
             rangeLoader.loadRecords(domain, spillFile, report, liveZone, null);
