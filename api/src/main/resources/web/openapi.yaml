@@ -388,7 +388,17 @@ paths:
       operationId: createToken
       summary: Create a token, and the account if necessary (operator)
       description: Only this reply contains `token`.
-      requestBody: {$ref: "#/components/requestBodies/NewCredential"}
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                description: {type: string, maxLength: 256}
+                read_only: {type: boolean, description: Allows only GET requests}
+                zone_ids: {type: array, minItems: 1, maxItems: 100, items: {type: string}}
+                expires_at: {type: string, format: date-time}
       responses:
         "201": {$ref: "#/components/responses/Credential"}
         default: {$ref: "#/components/responses/Problem"}
@@ -503,7 +513,7 @@ components:
   responses:
     Problem:
       description: >-
-        RFC 9457 problem details. 400 malformed, 401 no valid token, 403 operator only, 404 not
+        RFC 9457 problem details. 400 malformed, 401 no valid token, 403 not allowed for this token, 404 not
         found, 408 slow body, 409 conflict, 412 If-Match failed, 413 too large, 422 invalid, 429
         overloaded, 5xx outcome unknown.
       content:
@@ -667,6 +677,9 @@ components:
         account: {type: string}
         description: {type: string}
         created_at: {type: string, format: date-time}
+        read_only: {type: boolean}
+        zone_ids: {type: array, items: {type: string}, description: Absent for all zones}
+        expires_at: {type: string, format: date-time}
         token: {type: string}
         name: {type: string, description: The name of a TSIG key}
         algorithm: {const: hmac-sha256}

@@ -144,7 +144,7 @@ public final class ApiCommand implements Callable<Integer> {
             zoneFiles,
             new CloudflareRoutes(writer, database, registry, zoneFiles),
             new ExplainRoutes(writer, zones),
-            new AccountRoutes(accounts, authenticator, revocations),
+            new AccountRoutes(accounts, authenticator, revocations, zones),
             new OperationsRoutes(nodeOptions.getName(), writer, lagReader, database, store));
     new WarmUp(node.getVertx(), database, warmUpTimeout).runRounds();
     node.closeOnShutdown(

@@ -111,7 +111,7 @@ final class CloudflareZones {
     List<ZoneRow> rows =
         name != null
             ? zones.listZonesOfDomains(List.of(name))
-            : zones.listZones(request.getPrincipal().account(), 0, ListQuery.MAX_LIST_SIZE + 1);
+            : ZoneAccess.listZones(zones, request, request.getPrincipal().account(), 0, ListQuery.MAX_LIST_SIZE + 1);
     if (rows.size() > ListQuery.MAX_LIST_SIZE) {
       throw new ApiException(
           400,
@@ -122,7 +122,7 @@ final class CloudflareZones {
     ListQuery.Page<ZoneRow> page =
         query.selectPage(
             rows.stream()
-                .filter(row -> request.getPrincipal().canAccess(row.account()))
+                .filter(row -> request.getPrincipal().canAccess(row))
                 .sorted(Comparator.comparing(row -> name != null && !row.zone().status().isOwner()))
                 .toList(),
             20);
@@ -132,6 +132,7 @@ final class CloudflareZones {
   }
 
   private ApiResponse createZone(ApiRequest request) {
+    request.getPrincipal().requireAllZones("create a zone");
     JsonInput body = request.parseBody("name", "account", "type", "jump_start");
     DnsSettings.requireConstants(body, "{\"type\": \"full\", \"jump_start\": false}");
     JsonInput accountInput = body.findMember("account");

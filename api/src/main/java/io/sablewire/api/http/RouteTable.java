@@ -139,6 +139,7 @@ final class RouteTable implements Routes {
     if (dialectPrefixes.stream().noneMatch(path::startsWith)) {
       endpoints.add(new Endpoint(method.name(), path.replaceAll(":(\\w+)", "{$1}"), queryNames));
     }
+    boolean isWrite = !method.equals(HttpMethod.GET);
     router
         .route(method, path)
         // Normalization would remove the root's name, ".".
@@ -148,6 +149,9 @@ final class RouteTable implements Routes {
                 authenticateRequest(
                     context,
                     principal -> {
+                      if (isWrite && principal.scope().isReadOnly()) {
+throw new ApiException(403, "The token is read-only");
+}
                       checkQueryNames(context, queryNames);
                       handler.accept(context, principal);
                     }));
@@ -171,7 +175,7 @@ final class RouteTable implements Routes {
   }
 
   private static Principal requirePrincipal(Optional<Principal> principal) {
-    return principal.orElseThrow(() -> new ApiException(401, "The token is unknown or revoked"));
+    return principal.orElseThrow(() -> new ApiException(401, "The token is unknown, expired or revoked"));
   }
 
   private static void checkQueryNames(RoutingContext context, List<String> queryNames) {

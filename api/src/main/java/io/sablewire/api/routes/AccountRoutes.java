@@ -1,5 +1,7 @@
 package io.sablewire.api.routes;
 
+import io.sablewire.zonedb.query.TokenScope;
+import io.sablewire.zonedb.query.ZoneQueries;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.sablewire.api.auth.Authenticator;
 import io.sablewire.api.auth.RevocationLog;
@@ -46,17 +48,24 @@ public final class AccountRoutes implements RouteGroup {
       String account,
       String description,
       String createdAt,
+      @Nullable Boolean readOnly,
+@Nullable List<String> zoneIds,
+@Nullable String expiresAt,
       @Nullable String token,
       @Nullable String name,
       @Nullable String algorithm,
       @Nullable String secret) {
     static CredentialBody from(Credential credential, @Nullable String plaintext) {
       boolean isToken = credential.kind() == Kind.TOKEN;
+TokenScope scope = credential.scope();
       return new CredentialBody(
           credential.id(),
           credential.account(),
           credential.description(),
           credential.createdAt().toString(),
+isToken ? scope.isReadOnly() : null,
+scope.zoneIds().isEmpty() ? null : scope.zoneIds().stream().map(String::valueOf).toList(),
+scope.expiresAt() == null ? null : scope.expiresAt().toString(),
           isToken ? plaintext : null,
           isToken ? null : credential.id() + ".",
           isToken ? null : TSIG_ALGORITHM,
@@ -67,8 +76,10 @@ public final class AccountRoutes implements RouteGroup {
   private final AccountStore store;
   private final Authenticator authenticator;
   private final RevocationLog revocations;
+  private final TokenScopeParser scopeParser;
 
-  public AccountRoutes(AccountStore store, Authenticator authenticator, RevocationLog revocations) {
+  public AccountRoutes(AccountStore store, Authenticator authenticator, RevocationLog revocations, ZoneQueries zones) {
+scopeParser = new TokenScopeParser(zones);
     this.revocations = revocations;
     this.store = store;
     this.authenticator = authenticator;
@@ -123,7 +134,8 @@ public final class AccountRoutes implements RouteGroup {
 
   private ApiResponse createCredential(ApiRequest request, Kind kind) throws SQLException {
     String account = getAccount(request);
-    JsonInput description = request.parseOptionalBody("description").findMember("description");
+    JsonInput body = kind == Kind.TOKEN ? request.parseOptionalBody("description", "read_only", "zone_ids", "expires_at") : request.parseOptionalBody("description");
+    JsonInput description = body.findMember("description");
     String plaintext;
     Bytes secret;
     if (kind == Kind.TOKEN) {
@@ -140,7 +152,7 @@ public final class AccountRoutes implements RouteGroup {
             kind,
             secret,
             description == null ? "" : description.parseText(AccountRoutes::parseDescription),
-            Instant.now().truncatedTo(ChronoUnit.SECONDS));
+            Instant.now().truncatedTo(ChronoUnit.SECONDS), scopeParser.parseScope(body, account));
     store.addCredential(credential);
     return new ApiResponse(201, CredentialBody.from(credential, plaintext));
   }

@@ -30,6 +30,7 @@ final class WriteParser {
   private WriteParser() {}
 
   static WriteRequest.CreateZone parseZoneCreation(ApiRequest request) {
+    request.getPrincipal().requireAllZones("create a zone");
     JsonInput body = request.parseBody("name", "account", "status", "settings", "allow_takeover");
     String account = Objects.requireNonNullElse(request.getPrincipal().account(), OPERATOR_ACCOUNT);
     JsonInput namedAccount = body.findMember("account");

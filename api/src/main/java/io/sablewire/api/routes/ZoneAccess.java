@@ -1,5 +1,10 @@
 package io.sablewire.api.routes;
 
+import java.util.List;
+import java.util.ArrayList;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 import io.sablewire.api.http.ApiException;
 import io.sablewire.api.http.ApiRequest;
 import io.sablewire.zonedb.query.ZoneQueries;
@@ -32,7 +37,22 @@ public final class ZoneAccess {
 
   private static Optional<ZoneRow> findZone(ZoneQueries zones, ApiRequest request, long zoneId)
       throws SQLException {
-    return zones.findZone(zoneId).filter(row -> request.getPrincipal().canAccess(row.account()));
+    return zones.findZone(zoneId).filter(row -> request.getPrincipal().canAccess(row));
+  }
+
+  /** Returns the first zones after {@code afterId} that the client reaches, of one account or of all. */
+  public static List<ZoneRow> listZones(ZoneQueries zones, ApiRequest request, @Nullable String account, long afterId, int limit) throws SQLException {
+    Set<Long> zoneIds = request.getPrincipal().scope().zoneIds();
+    if (zoneIds.isEmpty()) {
+      return zones.listZones(account, afterId, limit);
+    }
+    List<ZoneRow> rows = new ArrayList<>();
+    for (long zoneId : new TreeSet<>(zoneIds).tailSet(afterId, false)) {
+      if (rows.size() < limit) {
+        findZone(zones, request, zoneId).filter(row -> !row.isDeleted()).ifPresent(rows::add);
+      }
+    }
+    return rows;
   }
 
   public static ApiException createNotFoundError(ApiRequest request) {

@@ -137,10 +137,10 @@ public final class ZoneRoutes implements RouteGroup {
       domains = statusReader.listFlaggedDomains(MAX_INDEXED_DOMAINS);
     }
     if (domains == null || domains.size() >= MAX_INDEXED_DOMAINS) {
-      return zones.listZones(account, afterId, limit);
+      return ZoneAccess.listZones(zones, request, account, afterId, limit);
     }
     return zones.listZonesOfDomains(domains).stream()
-        .filter(row -> row.zone().id() > afterId)
+        .filter(row -> row.zone().id() > afterId && request.getPrincipal().canAccess(row))
         .filter(row -> account == null || account.equals(row.account()))
         .limit(limit)
         .toList();

@@ -1,5 +1,8 @@
 package io.sablewire.cli.commands;
 
+import java.util.List;
+import java.util.HashMap;
+import org.jspecify.annotations.Nullable;
 import io.sablewire.cli.client.ApiClient;
 import io.sablewire.cli.client.ApiRequest;
 import java.util.Map;
@@ -16,7 +19,23 @@ public abstract sealed class CredentialsCommand {
       description = "Creates, lists and revokes an account's API tokens. Operators only.")
   public static final class Tokens extends CredentialsCommand {
     public Tokens() {
-      super("tokens");
+      super("tokens", "id", "created_at", "read_only", "expires_at", "zone_ids", "description");
+    }
+
+    @Command(name = "create", description = CREATE_DESCRIPTION)
+    int createToken(
+        @Mixin SessionOptions options,
+        @Parameters(paramLabel = "ACCOUNT") String account,
+        @Option(names = "--description", paramLabel = "TEXT", defaultValue = "", description = "What the token is for.") String description,
+        @Option(names = "--read-only", description = "Allows only GET requests.") boolean isReadOnly,
+        @Option(names = "--zone-id", paramLabel = "ID", split = ",", description = "Allows only these zones. Default: all of the account.") @Nullable List<String> zoneIds,
+        @Option(names = "--expires-at", paramLabel = "TIME", description = "When the token expires, such as 2030-01-31T12:00:00Z. Default: never.") @Nullable String expiresAt) {
+      Map<String, Object> body = new HashMap<>(new Fields().addField("description", description).addField("expires_at", expiresAt).toMap());
+      body.put("read_only", isReadOnly);
+      if (zoneIds != null) {
+        body.put("zone_ids", zoneIds);
+      }
+      return submitCredential(options, account, body);
     }
   }
 
@@ -26,36 +45,31 @@ public abstract sealed class CredentialsCommand {
       description = "Creates, lists and revokes an account's RFC 2136 keys. Operators only.")
   public static final class TsigKeys extends CredentialsCommand {
     public TsigKeys() {
-      super("tsig-keys");
+      super("tsig-keys", "id", "created_at", "description");
+    }
+
+    @Command(name = "create", description = CREATE_DESCRIPTION)
+    int createKey(
+        @Mixin SessionOptions options,
+        @Parameters(paramLabel = "ACCOUNT") String account,
+        @Option(names = "--description", paramLabel = "TEXT", defaultValue = "", description = "What the key is for.") String description) {
+      return submitCredential(options, account, Map.of("description", description));
     }
   }
 
-  private final String collectionName;
+  private static final String CREATE_DESCRIPTION = "Creates a credential and prints its secret, which is never shown again.";
 
-  private CredentialsCommand(String collectionName) {
+  private final String collectionName;
+  private final String[] columns;
+
+  private CredentialsCommand(String collectionName, String... columns) {
+this.columns = columns;
     this.collectionName = collectionName;
   }
 
-  @Command(
-      name = "create",
-      description = "Creates a credential and prints its secret, which is never shown again.")
-  int createCredential(
-      @Mixin SessionOptions options,
-      @Parameters(paramLabel = "ACCOUNT") String account,
-      @Option(
-              names = "--description",
-              paramLabel = "TEXT",
-              defaultValue = "",
-              description = "What the credential is for.")
-          String description) {
+  final int submitCredential(SessionOptions options, String account, Map<String, Object> body) {
     return options.runSession(
-        session ->
-            session
-                .printer()
-                .printObject(
-                    session.fetchJson(
-                        new ApiRequest(
-                            "POST", getPath(account), Map.of("description", description)))));
+        session -> session.printer().printObject(session.fetchJson(new ApiRequest("POST", getPath(account), body))));
   }
 
   @Command(name = "list", description = "Lists credentials without their secrets.")
@@ -69,9 +83,7 @@ public abstract sealed class CredentialsCommand {
                     session
                         .client()
                         .streamPages(getPath(account), Map.of(), collectionName.replace('-', '_')),
-                    "id",
-                    "created_at",
-                    "description"));
+columns));
   }
 
   @Command(name = "revoke", description = "Revokes a credential.")

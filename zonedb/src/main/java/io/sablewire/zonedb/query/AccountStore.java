@@ -1,5 +1,8 @@
 package io.sablewire.zonedb.query;
 
+import io.sablewire.zonedb.Pipeline;
+import java.util.Objects;
+import com.google.common.collect.ImmutableSet;
 import io.sablewire.core.model.Bytes;
 import io.sablewire.zonedb.Shard;
 import io.sablewire.zonedb.ZoneDatabase;
@@ -36,8 +39,9 @@ public final class AccountStore {
     statements.readRows(
         shard,
         """
-        INSERT INTO credentials (id, account, kind, secret, description, created_at)
-        VALUES (?, ?, ?, ?, ?, ?) RETURNING id
+        INSERT INTO credentials (id, account, kind, secret, description, created_at,
+          read_only, zone_ids, expires_at)
+        VALUES (?, ?, ?, ?, ?, ?, ?, ?::bigint[], nullif(?::text, '')::timestamptz) RETURNING id
         """,
         row -> row.getString(1),
         credential.id(),
@@ -45,7 +49,7 @@ public final class AccountStore {
         credential.kind().name(),
         credential.secret().array(),
         credential.description(),
-        Timestamp.from(credential.createdAt()));
+        Timestamp.from(credential.createdAt()), credential.scope().isReadOnly(), Pipeline.toLongs(credential.scope().zoneIds(), zoneId -> zoneId), Objects.toString(credential.scope().expiresAt(), ""));
   }
 
   public List<Credential> listCredentials(
@@ -74,12 +78,13 @@ public final class AccountStore {
   }
 
   private static Credential readCredential(ResultSet row) throws SQLException {
+    Timestamp expiresAt = row.getTimestamp("expires_at");
     return new Credential(
         row.getString("id"),
         row.getString("account"),
         Credential.Kind.valueOf(row.getString("kind")),
         Bytes.wrap(row.getBytes("secret")),
         row.getString("description"),
-        row.getTimestamp("created_at").toInstant());
+        row.getTimestamp("created_at").toInstant(), new TokenScope(row.getBoolean("read_only"), ImmutableSet.copyOf((Long[]) row.getArray("zone_ids").getArray()), expiresAt == null ? null : expiresAt.toInstant()));
   }
 }
