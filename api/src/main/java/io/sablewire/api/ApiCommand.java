@@ -1,5 +1,8 @@
 package io.sablewire.api;
 
+import io.sablewire.api.routes.DefaultSettings;
+import io.sablewire.api.write.ZoneWriter;
+import java.util.function.UnaryOperator;
 import com.google.common.base.Ticker;
 import com.google.common.net.HostAndPort;
 import io.sablewire.api.auth.AccountRegistry;
@@ -60,6 +63,7 @@ public final class ApiCommand implements Callable<Integer> {
   @Mixin WriteOptions writeOptions;
   @Mixin ForwardOptions forwardOptions;
   @Mixin ImportOptions importOptions;
+  @Mixin DefaultSettings defaultSettings;
 
   @Option(
       names = "--listen",
@@ -98,6 +102,7 @@ public final class ApiCommand implements Callable<Integer> {
   private void startApi(Node node) throws Exception {
     // Flags are checked before the node waits for its dependencies.
     HttpServerOptions serverOptions = node.createHttpServerOptions("--listen", listenAddress);
+    UnaryOperator<ZoneWriter> addDefaults = defaultSettings.createDecorator();
     TokenHash operatorTokenHash = nodeOptions.getOperatorTokenHash();
     StoreClient store = node.closeOnShutdown(storeOptions.createClient(nodeOptions));
     ZoneDatabase database = node.closeOnShutdown(databaseOptions.open());
@@ -139,11 +144,11 @@ public final class ApiCommand implements Callable<Integer> {
     List<RouteGroup> groups =
         List.of(
             new RRsetRoutes(writer, zones),
-            new ZoneRoutes(writer, zones, statusReader, registry),
+            new ZoneRoutes(addDefaults.apply(writer), zones, statusReader, registry),
             new BuildRoutes(writer, zones, store, statusReader),
             zoneFiles,
-            new CloudflareRoutes(writer, database, registry, zoneFiles),
-            new ExplainRoutes(writer, zones),
+            new CloudflareRoutes(addDefaults.apply(writer), database, registry, zoneFiles),
+            new ExplainRoutes(addDefaults.apply(writer), zones),
             new AccountRoutes(accounts, authenticator, revocations, zones),
             new OperationsRoutes(nodeOptions.getName(), writer, lagReader, database, store));
     new WarmUp(node.getVertx(), database, warmUpTimeout).runRounds();
