@@ -235,6 +235,58 @@ paths:
             text/dns:
               schema: {type: string}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/zones/{id}/rollback:
+    parameters:
+      - $ref: "#/components/parameters/Id"
+    post:
+      operationId: rollBackZone
+      summary: Return to the records before an import or the zone's deletion
+      description: A deleted zone returns with a new id.
+      parameters:
+        - $ref: "#/components/parameters/IfMatch"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [version]
+              properties:
+                version: {$ref: "#/components/schemas/Version", description: That of a rollback point}
+      responses:
+        "200": {$ref: "#/components/responses/Zone"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/domains/{name}/rollback-points:
+    parameters:
+      - {name: name, in: path, required: true, schema: {type: string}}
+    get:
+      operationId: listRollbackPoints
+      summary: List the imports and zone deletions that can be rolled back
+      responses:
+        "200":
+          description: The newest 1,000, newest first
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [rollback_points]
+                properties:
+                  rollback_points:
+                    type: array
+                    items:
+                      type: object
+                      additionalProperties: false
+                      required: [zone_id, account, version, kind, replaced_at, expires_at]
+                      properties:
+                        zone_id: {type: string}
+                        account: {type: string}
+                        version: {$ref: "#/components/schemas/Version"}
+                        kind: {type: string, enum: [import, delete_zone]}
+                        replaced_at: {type: string, format: date-time}
+                        expires_at: {type: string, format: date-time}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/zones/{id}/rebuild:
     parameters:
       - $ref: "#/components/parameters/Id"

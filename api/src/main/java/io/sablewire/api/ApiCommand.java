@@ -1,8 +1,5 @@
 package io.sablewire.api;
 
-import io.sablewire.api.routes.DefaultSettings;
-import io.sablewire.api.write.ZoneWriter;
-import java.util.function.UnaryOperator;
 import com.google.common.base.Ticker;
 import com.google.common.net.HostAndPort;
 import io.sablewire.api.auth.AccountRegistry;
@@ -20,12 +17,15 @@ import io.sablewire.api.operations.PartitionLagReader;
 import io.sablewire.api.operations.PropagationSampler;
 import io.sablewire.api.routes.AccountRoutes;
 import io.sablewire.api.routes.BuildRoutes;
+import io.sablewire.api.routes.DefaultSettings;
 import io.sablewire.api.routes.ExplainRoutes;
 import io.sablewire.api.routes.RRsetRoutes;
+import io.sablewire.api.routes.RollbackRoutes;
 import io.sablewire.api.routes.ZoneRoutes;
 import io.sablewire.api.status.StatusReader;
 import io.sablewire.api.write.WriteOptions;
 import io.sablewire.api.write.WritePath;
+import io.sablewire.api.write.ZoneWriter;
 import io.sablewire.api.zonefile.ImportOptions;
 import io.sablewire.api.zonefile.ZoneFileRoutes;
 import io.sablewire.runtime.AddressConverter;
@@ -48,6 +48,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -148,6 +149,7 @@ public final class ApiCommand implements Callable<Integer> {
             new BuildRoutes(writer, zones, store, statusReader),
             zoneFiles,
             new CloudflareRoutes(addDefaults.apply(writer), database, registry, zoneFiles),
+            new RollbackRoutes(writer, database, importOptions.getRollbackRetention()),
             new ExplainRoutes(addDefaults.apply(writer), zones),
             new AccountRoutes(accounts, authenticator, revocations, zones),
             new OperationsRoutes(nodeOptions.getName(), writer, lagReader, database, store));

@@ -56,7 +56,11 @@ public final class Authenticator {
     }
     return tokensByHash
         .get(Secrets.hashToken(token))
-        .thenApply(found -> found.filter(credential -> !credential.scope().isExpired()).map(credential -> new Principal(credential.account(), credential.scope())));
+        .thenApply(
+            found ->
+                found
+                    .filter(credential -> !credential.scope().isExpired())
+                    .map(credential -> new Principal(credential.account(), credential.scope())));
   }
 
   public CompletableFuture<Optional<Credential>> findTsigKey(String id) {

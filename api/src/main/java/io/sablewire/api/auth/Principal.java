@@ -1,7 +1,7 @@
 package io.sablewire.api.auth;
 
-import io.sablewire.zonedb.query.TokenScope;
 import io.sablewire.api.http.ApiException;
+import io.sablewire.zonedb.query.TokenScope;
 import io.sablewire.zonedb.query.ZoneRow;
 import org.jspecify.annotations.Nullable;
 

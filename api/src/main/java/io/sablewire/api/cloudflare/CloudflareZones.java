@@ -111,7 +111,8 @@ final class CloudflareZones {
     List<ZoneRow> rows =
         name != null
             ? zones.listZonesOfDomains(List.of(name))
-            : ZoneAccess.listZones(zones, request, request.getPrincipal().account(), 0, ListQuery.MAX_LIST_SIZE + 1);
+            : ZoneAccess.listZones(
+                zones, request, request.getPrincipal().account(), 0, ListQuery.MAX_LIST_SIZE + 1);
     if (rows.size() > ListQuery.MAX_LIST_SIZE) {
       throw new ApiException(
           400,

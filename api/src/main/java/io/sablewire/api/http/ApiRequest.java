@@ -66,7 +66,10 @@ public final class ApiRequest {
     return Objects.requireNonNull(context.pathParam(name), name);
   }
 
-  /** Returns the path parameter {@code id}. A zone outside the token's limit looks like a missing one. */
+  /**
+   * Returns the path parameter {@code id}. A zone outside the token's limit looks like a missing
+   * one.
+   */
   public long getZoneId() {
     Long zoneId = Longs.tryParse(getPathParameter("id"));
     if (zoneId == null || zoneId < 0 || !principal.canAccessZone(zoneId)) {

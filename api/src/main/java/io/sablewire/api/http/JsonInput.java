@@ -137,6 +137,13 @@ public final class JsonInput {
     return node.intValue();
   }
 
+  public long getNonNegativeLong() {
+    requireType(
+        node.isIntegralNumber() && node.canConvertToLong() && node.longValue() >= 0,
+        "a non-negative integer");
+    return node.longValue();
+  }
+
   /** Parses a string. An {@link IllegalArgumentException} from {@code parser} answers 422. */
   public <T> T parseText(Function<String, T> parser) {
     requireType(node.isTextual(), "a string");

@@ -150,8 +150,8 @@ final class RouteTable implements Routes {
                     context,
                     principal -> {
                       if (isWrite && principal.scope().isReadOnly()) {
-throw new ApiException(403, "The token is read-only");
-}
+                        throw new ApiException(403, "The token is read-only");
+                      }
                       checkQueryNames(context, queryNames);
                       handler.accept(context, principal);
                     }));
@@ -175,7 +175,8 @@ throw new ApiException(403, "The token is read-only");
   }
 
   private static Principal requirePrincipal(Optional<Principal> principal) {
-    return principal.orElseThrow(() -> new ApiException(401, "The token is unknown, expired or revoked"));
+    return principal.orElseThrow(
+        () -> new ApiException(401, "The token is unknown, expired or revoked"));
   }
 
   private static void checkQueryNames(RoutingContext context, List<String> queryNames) {

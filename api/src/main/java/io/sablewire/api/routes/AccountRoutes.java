@@ -1,7 +1,5 @@
 package io.sablewire.api.routes;
 
-import io.sablewire.zonedb.query.TokenScope;
-import io.sablewire.zonedb.query.ZoneQueries;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.sablewire.api.auth.Authenticator;
 import io.sablewire.api.auth.RevocationLog;
@@ -16,6 +14,8 @@ import io.sablewire.core.model.Bytes;
 import io.sablewire.zonedb.query.AccountStore;
 import io.sablewire.zonedb.query.Credential;
 import io.sablewire.zonedb.query.Credential.Kind;
+import io.sablewire.zonedb.query.TokenScope;
+import io.sablewire.zonedb.query.ZoneQueries;
 import io.vertx.core.http.HttpMethod;
 import java.sql.SQLException;
 import java.time.Instant;
@@ -49,23 +49,23 @@ public final class AccountRoutes implements RouteGroup {
       String description,
       String createdAt,
       @Nullable Boolean readOnly,
-@Nullable List<String> zoneIds,
-@Nullable String expiresAt,
+      @Nullable List<String> zoneIds,
+      @Nullable String expiresAt,
       @Nullable String token,
       @Nullable String name,
       @Nullable String algorithm,
       @Nullable String secret) {
     static CredentialBody from(Credential credential, @Nullable String plaintext) {
       boolean isToken = credential.kind() == Kind.TOKEN;
-TokenScope scope = credential.scope();
+      TokenScope scope = credential.scope();
       return new CredentialBody(
           credential.id(),
           credential.account(),
           credential.description(),
           credential.createdAt().toString(),
-isToken ? scope.isReadOnly() : null,
-scope.zoneIds().isEmpty() ? null : scope.zoneIds().stream().map(String::valueOf).toList(),
-scope.expiresAt() == null ? null : scope.expiresAt().toString(),
+          isToken ? scope.isReadOnly() : null,
+          scope.zoneIds().isEmpty() ? null : scope.zoneIds().stream().map(String::valueOf).toList(),
+          scope.expiresAt() == null ? null : scope.expiresAt().toString(),
           isToken ? plaintext : null,
           isToken ? null : credential.id() + ".",
           isToken ? null : TSIG_ALGORITHM,
@@ -78,8 +78,12 @@ scope.expiresAt() == null ? null : scope.expiresAt().toString(),
   private final RevocationLog revocations;
   private final TokenScopeParser scopeParser;
 
-  public AccountRoutes(AccountStore store, Authenticator authenticator, RevocationLog revocations, ZoneQueries zones) {
-scopeParser = new TokenScopeParser(zones);
+  public AccountRoutes(
+      AccountStore store,
+      Authenticator authenticator,
+      RevocationLog revocations,
+      ZoneQueries zones) {
+    scopeParser = new TokenScopeParser(zones);
     this.revocations = revocations;
     this.store = store;
     this.authenticator = authenticator;
@@ -134,7 +138,10 @@ scopeParser = new TokenScopeParser(zones);
 
   private ApiResponse createCredential(ApiRequest request, Kind kind) throws SQLException {
     String account = getAccount(request);
-    JsonInput body = kind == Kind.TOKEN ? request.parseOptionalBody("description", "read_only", "zone_ids", "expires_at") : request.parseOptionalBody("description");
+    JsonInput body =
+        kind == Kind.TOKEN
+            ? request.parseOptionalBody("description", "read_only", "zone_ids", "expires_at")
+            : request.parseOptionalBody("description");
     JsonInput description = body.findMember("description");
     String plaintext;
     Bytes secret;
@@ -152,7 +159,8 @@ scopeParser = new TokenScopeParser(zones);
             kind,
             secret,
             description == null ? "" : description.parseText(AccountRoutes::parseDescription),
-            Instant.now().truncatedTo(ChronoUnit.SECONDS), scopeParser.parseScope(body, account));
+            Instant.now().truncatedTo(ChronoUnit.SECONDS),
+            scopeParser.parseScope(body, account));
     store.addCredential(credential);
     return new ApiResponse(201, CredentialBody.from(credential, plaintext));
   }

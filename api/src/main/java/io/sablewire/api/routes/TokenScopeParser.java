@@ -1,10 +1,10 @@
 package io.sablewire.api.routes;
 
+import com.google.common.collect.ImmutableSet;
+import com.google.common.primitives.Longs;
 import io.sablewire.api.http.JsonInput;
 import io.sablewire.zonedb.query.TokenScope;
 import io.sablewire.zonedb.query.ZoneQueries;
-import com.google.common.collect.ImmutableSet;
-import com.google.common.primitives.Longs;
 import java.sql.SQLException;
 import java.time.Instant;
 import java.time.OffsetDateTime;
@@ -12,6 +12,7 @@ import java.time.format.DateTimeParseException;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+
 /** Parses the limits of a new token. */
 record TokenScopeParser(ZoneQueries zones) {
   private static final int MAX_ZONE_COUNT = 100;
@@ -25,20 +26,25 @@ record TokenScopeParser(ZoneQueries zones) {
         expiry == null ? null : expiry.parseText(TokenScopeParser::parseExpiry));
   }
 
-  private ImmutableSet<Long> parseZoneIds(@Nullable JsonInput list, String account) throws SQLException {
+  private ImmutableSet<Long> parseZoneIds(@Nullable JsonInput list, String account)
+      throws SQLException {
     if (list == null) {
       return ImmutableSet.of();
     }
     List<JsonInput> elements = list.getElements();
     if (elements.isEmpty() || elements.size() > MAX_ZONE_COUNT) {
-      throw list.createError("expected 1 to %d zone ids; omit it to allow all zones".formatted(MAX_ZONE_COUNT));
+      throw list.createError(
+          "expected 1 to %d zone ids; omit it to allow all zones".formatted(MAX_ZONE_COUNT));
     }
     ImmutableSet.Builder<Long> zoneIds = ImmutableSet.builder();
     for (JsonInput element : elements) {
       Long zoneId = Longs.tryParse(element.parseText(text -> text));
       if (zoneId == null
           || zoneId < 0
-          || zones.findZone(zoneId).filter(row -> !row.isDeleted() && row.account().equals(account)).isEmpty()) {
+          || zones
+              .findZone(zoneId)
+              .filter(row -> !row.isDeleted() && row.account().equals(account))
+              .isEmpty()) {
         throw element.createError("account '%s' has no zone with this id".formatted(account));
       }
       zoneIds.add(zoneId);
@@ -54,7 +60,8 @@ record TokenScopeParser(ZoneQueries zones) {
       }
       return expiry;
     } catch (DateTimeParseException e) {
-      throw new IllegalArgumentException("expected an RFC 3339 time such as 2030-01-31T12:00:00Z", e);
+      throw new IllegalArgumentException(
+          "expected an RFC 3339 time such as 2030-01-31T12:00:00Z", e);
     }
   }
 }

@@ -1,16 +1,16 @@
 package io.sablewire.api.routes;
 
-import java.util.List;
-import java.util.ArrayList;
-import java.util.Set;
-import java.util.TreeSet;
-import org.jspecify.annotations.Nullable;
 import io.sablewire.api.http.ApiException;
 import io.sablewire.api.http.ApiRequest;
 import io.sablewire.zonedb.query.ZoneQueries;
 import io.sablewire.zonedb.query.ZoneRow;
 import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the zone in a request's path. Another account's zone looks like one that does not exist.
@@ -40,8 +40,13 @@ public final class ZoneAccess {
     return zones.findZone(zoneId).filter(row -> request.getPrincipal().canAccess(row));
   }
 
-  /** Returns the first zones after {@code afterId} that the client reaches, of one account or of all. */
-  public static List<ZoneRow> listZones(ZoneQueries zones, ApiRequest request, @Nullable String account, long afterId, int limit) throws SQLException {
+  /**
+   * Returns the first zones after {@code afterId} that the client reaches, of one account or of
+   * all.
+   */
+  public static List<ZoneRow> listZones(
+      ZoneQueries zones, ApiRequest request, @Nullable String account, long afterId, int limit)
+      throws SQLException {
     Set<Long> zoneIds = request.getPrincipal().scope().zoneIds();
     if (zoneIds.isEmpty()) {
       return zones.listZones(account, afterId, limit);

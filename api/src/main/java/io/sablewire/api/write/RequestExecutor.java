@@ -175,7 +175,7 @@ final class RequestExecutor {
     Zone zone = row.zone();
     ZoneRow previous = rows.findZone(zone.id());
     if (previous != null && (row.isDeleted() || change.kind() == Kind.IMPORT)) {
-      rows.retireGeneration(previous.zone().generation(), zone.id());
+      rows.retainGeneration(previous, change);
     }
     if (zone.status().isOwner() && (previous == null || !previous.zone().status().isOwner())) {
       for (ZoneRow other : rows.getLiveZones(zone.domain())) {

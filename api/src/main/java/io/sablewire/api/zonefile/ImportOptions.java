@@ -1,6 +1,7 @@
 package io.sablewire.api.zonefile;
 
 import io.sablewire.runtime.UsageException;
+import java.time.Duration;
 import picocli.CommandLine.Option;
 
 /** The flags that bound zone file imports. */
@@ -33,7 +34,22 @@ public final class ImportOptions {
               + " Default: ${DEFAULT-VALUE}.")
   long packedRecordCount = 100_000;
 
+  @Option(
+      names = "--rollback-retention",
+      paramLabel = "DURATION",
+      description =
+          "How long an import or a zone deletion can be rolled back, in ISO 8601. Default: P7D.")
+  Duration rollbackRetention = Duration.ofDays(7);
+
+  public Duration getRollbackRetention() {
+    return rollbackRetention;
+  }
+
   void validate() {
+    if (rollbackRetention.isNegative() || rollbackRetention.toDays() > 36_500) {
+      throw new UsageException(
+          "--rollback-retention=%s must be from PT0S to P36500D", rollbackRetention);
+    }
     if (threadCount < 1 || spillSpaceMib < 1) {
       throw new UsageException(
           "--import-threads=%d and --spill-space-mib=%d must be positive",

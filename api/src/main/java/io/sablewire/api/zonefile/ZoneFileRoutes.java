@@ -84,7 +84,9 @@ public final class ZoneFileRoutes implements RouteGroup {
         .register(node.getMetrics());
     database.addShardListener(
         shard -> {
-          GenerationCleaner cleaner = new GenerationCleaner(shard, GenerationCleaner.IMPORT_EXPIRY);
+          GenerationCleaner cleaner =
+              new GenerationCleaner(
+                  shard, GenerationCleaner.IMPORT_EXPIRY, options.rollbackRetention);
           node.startThread("generation-cleaner-" + shard.getIndex(), cleaner::runCleanup);
         });
     return new ZoneFileRoutes(

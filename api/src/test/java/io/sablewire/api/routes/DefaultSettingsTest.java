@@ -2,21 +2,23 @@ package io.sablewire.api.routes;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sablewire.api.write.WriteFixture;
+import io.sablewire.api.write.WriteRequest;
+import io.sablewire.api.write.ZoneTarget;
+import io.sablewire.api.write.ZoneWriter;
+import io.sablewire.core.model.DnsName;
+import io.sablewire.core.model.Zone;
+import io.sablewire.core.model.ZoneStatus;
+import io.sablewire.runtime.UsageException;
+import io.sablewire.zonedb.TestPostgres;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import picocli.CommandLine;
-import io.sablewire.zonedb.TestPostgres;
-import io.sablewire.api.write.WriteFixture;
-import io.sablewire.api.write.WriteRequest;
-import io.sablewire.api.write.ZoneWriter;
-import io.sablewire.api.write.ZoneTarget;
-import io.sablewire.core.model.Zone;
-import io.sablewire.core.model.DnsName;
-import io.sablewire.core.model.ZoneStatus;
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.fasterxml.jackson.databind.ObjectMapper;
-import io.sablewire.runtime.UsageException;
+
 class DefaultSettingsTest {
   private static DefaultSettings parseFlags(String... flags) {
     return CommandLine.populateCommand(new DefaultSettings(), flags);
@@ -30,18 +32,38 @@ class DefaultSettingsTest {
   void storesDefaultsAtCreationAndReset() throws Exception {
     try (WriteFixture fixture = new WriteFixture(TestPostgres.openDatabase(1))) {
       ZoneWriter writer =
-          parseFlags("--default-nameservers=A.host.test, b.host.test", "--default-apex-setting=soa_rname=dns@host.test,ns_ttl=600")
+          parseFlags(
+                  "--default-nameservers=A.host.test, b.host.test",
+                  "--default-apex-setting=soa_rname=dns@host.test,ns_ttl=600")
               .createDecorator()
               .apply(fixture.writer);
 
       Zone created =
-          writer.submit(new WriteRequest.CreateZone(DnsName.parse("z.test"), "a", ZoneStatus.ACTIVE, parseJson("{'ns_ttl':5,'soa_ttl':6}"))).join().zone();
+          writer
+              .submit(
+                  new WriteRequest.CreateZone(
+                      DnsName.parse("z.test"),
+                      "a",
+                      ZoneStatus.ACTIVE,
+                      parseJson("{'ns_ttl':5,'soa_ttl':6}")))
+              .join()
+              .zone();
       Zone reset =
-          writer.submit(new WriteRequest.UpdateZone(new ZoneTarget(created.id(), null), null, parseJson("{'ns_ttl':null,'soa_ttl':null}"))).join().zone();
+          writer
+              .submit(
+                  new WriteRequest.UpdateZone(
+                      new ZoneTarget(created.id(), null),
+                      null,
+                      parseJson("{'ns_ttl':null,'soa_ttl':null}")))
+              .join()
+              .zone();
 
-      String common = "{'nameservers':['a.host.test.','b.host.test.'],'soa_mname':'a.host.test.','soa_rname':'dns.host.test.',";
-      assertThat(parseJson(created.settings().toString())).isEqualTo(parseJson(common + "'ns_ttl':5,'soa_ttl':6}"));
-      assertThat(parseJson(reset.settings().toString())).isEqualTo(parseJson(common + "'ns_ttl':600}"));
+      String common =
+          "{'nameservers':['a.host.test.','b.host.test.'],'soa_mname':'a.host.test.','soa_rname':'dns.host.test.',";
+      assertThat(parseJson(created.settings().toString()))
+          .isEqualTo(parseJson(common + "'ns_ttl':5,'soa_ttl':6}"));
+      assertThat(parseJson(reset.settings().toString()))
+          .isEqualTo(parseJson(common + "'ns_ttl':600}"));
     }
   }
 
@@ -52,6 +74,8 @@ class DefaultSettingsTest {
     "--default-apex-setting=soa_ttl=1h, soa_ttl"
   })
   void refusesInvalidFlag(String flag, String expectedMessage) {
-    assertThatThrownBy(() -> parseFlags(flag).createDecorator()).isInstanceOf(UsageException.class).hasMessageContaining(expectedMessage);
+    assertThatThrownBy(() -> parseFlags(flag).createDecorator())
+        .isInstanceOf(UsageException.class)
+        .hasMessageContaining(expectedMessage);
   }
 }

@@ -1,11 +1,11 @@
 package io.sablewire.cli.commands;
 
-import java.util.List;
-import java.util.HashMap;
-import org.jspecify.annotations.Nullable;
 import io.sablewire.cli.client.ApiClient;
 import io.sablewire.cli.client.ApiRequest;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -26,11 +26,32 @@ public abstract sealed class CredentialsCommand {
     int createToken(
         @Mixin SessionOptions options,
         @Parameters(paramLabel = "ACCOUNT") String account,
-        @Option(names = "--description", paramLabel = "TEXT", defaultValue = "", description = "What the token is for.") String description,
-        @Option(names = "--read-only", description = "Allows only GET requests.") boolean isReadOnly,
-        @Option(names = "--zone-id", paramLabel = "ID", split = ",", description = "Allows only these zones. Default: all of the account.") @Nullable List<String> zoneIds,
-        @Option(names = "--expires-at", paramLabel = "TIME", description = "When the token expires, such as 2030-01-31T12:00:00Z. Default: never.") @Nullable String expiresAt) {
-      Map<String, Object> body = new HashMap<>(new Fields().addField("description", description).addField("expires_at", expiresAt).toMap());
+        @Option(
+                names = "--description",
+                paramLabel = "TEXT",
+                defaultValue = "",
+                description = "What the token is for.")
+            String description,
+        @Option(names = "--read-only", description = "Allows only GET requests.")
+            boolean isReadOnly,
+        @Option(
+                names = "--zone-id",
+                paramLabel = "ID",
+                split = ",",
+                description = "Allows only these zones. Default: all of the account.")
+            @Nullable List<String> zoneIds,
+        @Option(
+                names = "--expires-at",
+                paramLabel = "TIME",
+                description =
+                    "When the token expires, such as 2030-01-31T12:00:00Z. Default: never.")
+            @Nullable String expiresAt) {
+      Map<String, Object> body =
+          new HashMap<>(
+              new Fields()
+                  .addField("description", description)
+                  .addField("expires_at", expiresAt)
+                  .toMap());
       body.put("read_only", isReadOnly);
       if (zoneIds != null) {
         body.put("zone_ids", zoneIds);
@@ -52,24 +73,33 @@ public abstract sealed class CredentialsCommand {
     int createKey(
         @Mixin SessionOptions options,
         @Parameters(paramLabel = "ACCOUNT") String account,
-        @Option(names = "--description", paramLabel = "TEXT", defaultValue = "", description = "What the key is for.") String description) {
+        @Option(
+                names = "--description",
+                paramLabel = "TEXT",
+                defaultValue = "",
+                description = "What the key is for.")
+            String description) {
       return submitCredential(options, account, Map.of("description", description));
     }
   }
 
-  private static final String CREATE_DESCRIPTION = "Creates a credential and prints its secret, which is never shown again.";
+  private static final String CREATE_DESCRIPTION =
+      "Creates a credential and prints its secret, which is never shown again.";
 
   private final String collectionName;
   private final String[] columns;
 
   private CredentialsCommand(String collectionName, String... columns) {
-this.columns = columns;
+    this.columns = columns;
     this.collectionName = collectionName;
   }
 
   final int submitCredential(SessionOptions options, String account, Map<String, Object> body) {
     return options.runSession(
-        session -> session.printer().printObject(session.fetchJson(new ApiRequest("POST", getPath(account), body))));
+        session ->
+            session
+                .printer()
+                .printObject(session.fetchJson(new ApiRequest("POST", getPath(account), body))));
   }
 
   @Command(name = "list", description = "Lists credentials without their secrets.")
@@ -83,7 +113,7 @@ this.columns = columns;
                     session
                         .client()
                         .streamPages(getPath(account), Map.of(), collectionName.replace('-', '_')),
-columns));
+                    columns));
   }
 
   @Command(name = "revoke", description = "Revokes a credential.")

@@ -15,7 +15,12 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "zones",
     description = "Creates, inspects, imports, exports and rebuilds zones.",
-    subcommands = {ZoneFileCommands.Import.class, ZoneFileCommands.Export.class})
+    subcommands = {
+      ZoneFileCommands.Import.class,
+      ZoneFileCommands.Export.class,
+      RollbackCommands.ListPoints.class,
+      RollbackCommands.Rollback.class
+    })
 public final class ZonesCommand {
   static final String STATUS_DESCRIPTION = "pending, active, suspended or moved. Operators only.";
   private static final String TAKEOVER_DESCRIPTION =
@@ -125,10 +130,9 @@ public final class ZonesCommand {
       @Mixin SessionOptions options,
       @Mixin WaitOptions wait,
       @Parameters(paramLabel = "ZONE", description = Session.ZONE_DESCRIPTION) String zone,
-      @Option(names = "--yes", description = "Confirms the deletion, which cannot be undone.")
-          boolean isConfirmed) {
+      @Option(names = "--yes", description = "Confirms the deletion.") boolean isConfirmed) {
     if (!isConfirmed) {
-      throw new UsageException("Deleting zone %s cannot be undone: add --yes", zone);
+      throw new UsageException("This deletes zone %s and all its records: add --yes", zone);
     }
     return sendWrite(options, wait, zone, "DELETE", "");
   }

@@ -80,6 +80,18 @@ public final class ZoneSettings {
     return new ZoneSettings(patched.removeNulls());
   }
 
+  /** Returns the stored settings, without defaults. */
+  public ObjectNode toStoredJson() {
+    return stored.deepCopy();
+  }
+
+  /** Returns the patch that gives the settings {@code names} their present stored values again. */
+  public ObjectNode createUndoPatch(List<String> names) {
+    ObjectNode patch = MAPPER.createObjectNode();
+    names.forEach(name -> patch.set(name, stored.get(name)));
+    return patch.deepCopy();
+  }
+
   /** Returns a setting's value for the compiler input that {@link Setting} declares for it. */
   public JsonNode getValue(Setting setting, Setting.Input reader) {
     checkArgument(

@@ -49,7 +49,9 @@ class ZoneFileTransferTest {
 
   @BeforeAll
   static void startCluster() {
-    cluster = TestCluster.start("--small", "--set=api:packed-import-records=100");
+    cluster =
+        TestCluster.start(
+            "--small", "--set=api:packed-import-records=100", "--set=api:rollback-retention=PT0S");
     api = cluster.createApiClient();
     files = new ZoneFiles(api);
     database = ZoneDatabase.open(cluster.readFile().databaseUrls());

@@ -15,8 +15,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Deletes the records of retired generations, and retires imports whose node has stopped. Several
- * cleaners may work on one shard. Snapshots that still read a generation are not affected.
+ * Deletes the records of retired generations that are no rollback points, and retires imports whose
+ * node has stopped. Several cleaners may work on one shard. Snapshots that still read a generation
+ * are not affected.
  */
 public final class GenerationCleaner {
   /** An import refreshes its row with every batch. */
@@ -49,12 +50,19 @@ public final class GenerationCleaner {
 
   private final Shard shard;
   private final Duration importExpiry;
+  private final Duration rollbackRetention;
 
   private final Table rrsets = new Table("rrsets", "generation", "name_key");
   private final Table segments = new Table("name_segments", "generation", "last_key");
   private final Table recordIds = new Table("record_ids", "zone_id", "name_key");
 
+  /** Creates a cleaner that keeps no rollback point. */
   public GenerationCleaner(Shard shard, Duration importExpiry) {
+    this(shard, importExpiry, Duration.ZERO);
+  }
+
+  public GenerationCleaner(Shard shard, Duration importExpiry, Duration rollbackRetention) {
+    this.rollbackRetention = rollbackRetention;
     this.shard = shard;
     this.importExpiry = importExpiry;
   }
@@ -83,6 +91,8 @@ public final class GenerationCleaner {
   /** Runs one transaction. Returns the number of retired generations that it locked. */
   public int cleanBatch() throws SQLException, InterruptedException {
     try (Connection connection = shard.getPrimaryConnection(PROFILE)) {
+      // Committed first, because a write that trims rollback points may wait for these rows.
+      releaseExpiredPoints(connection);
       connection.setAutoCommit(false);
       List<Retired> generations = lockGenerations(connection);
       int rowBudget = MAX_ROWS_PER_BATCH;
@@ -124,6 +134,21 @@ public final class GenerationCleaner {
     }
   }
 
+  private void releaseExpiredPoints(Connection connection) throws SQLException {
+    new Pipeline()
+        .addCommand(
+            """
+            UPDATE detached_generations SET replaced_at = NULL WHERE generation = ANY (ARRAY(
+              SELECT generation FROM detached_generations
+              WHERE replaced_at < now() - ? * interval '1 millisecond'
+                AND zone_id & 255 = ANY ((SELECT get_owned_partitions())::int[])
+              ORDER BY replaced_at LIMIT ? FOR UPDATE SKIP LOCKED))
+            """,
+            rollbackRetention.toMillis(),
+            MAX_GENERATIONS_PER_BATCH)
+        .execute(connection);
+  }
+
   private List<Retired> lockGenerations(Connection connection) throws SQLException {
     return Pipeline.queryRows(
         connection,
@@ -132,11 +157,13 @@ public final class GenerationCleaner {
               SELECT generation, zone_id, state FROM detached_generations
               WHERE (state = 'retired' OR updated_at < now() - ? * interval '1 millisecond')
                 AND zone_id & 255 = ANY ((SELECT get_owned_partitions())::int[])
-              ORDER BY generation LIMIT ? FOR UPDATE SKIP LOCKED),
+              AND replaced_at IS NULL ORDER BY generation LIMIT ? FOR UPDATE SKIP LOCKED),
             expired AS (
               UPDATE detached_generations SET state = 'retired'
               WHERE generation = ANY (ARRAY(SELECT generation FROM locked WHERE state <> 'retired')))
-            SELECT generation, zone_id, (SELECT deleted FROM zones WHERE id = zone_id)
+            SELECT generation, zone_id, (SELECT deleted FROM zones WHERE id = zone_id) AND NOT EXISTS (
+              SELECT FROM zones JOIN detached_generations AS point USING (generation)
+              WHERE zones.id = locked.zone_id AND replaced_at IS NOT NULL)
             FROM locked ORDER BY generation
             """,
         row -> new Retired(row.getLong(1), row.getLong(2), row.getBoolean(3)),

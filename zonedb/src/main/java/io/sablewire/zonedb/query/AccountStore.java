@@ -1,15 +1,15 @@
 package io.sablewire.zonedb.query;
 
-import io.sablewire.zonedb.Pipeline;
-import java.util.Objects;
 import com.google.common.collect.ImmutableSet;
 import io.sablewire.core.model.Bytes;
+import io.sablewire.zonedb.Pipeline;
 import io.sablewire.zonedb.Shard;
 import io.sablewire.zonedb.ZoneDatabase;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Timestamp;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 
 /** Accounts and their credentials, on shard 0. Methods block. */
@@ -49,7 +49,10 @@ public final class AccountStore {
         credential.kind().name(),
         credential.secret().array(),
         credential.description(),
-        Timestamp.from(credential.createdAt()), credential.scope().isReadOnly(), Pipeline.toLongs(credential.scope().zoneIds(), zoneId -> zoneId), Objects.toString(credential.scope().expiresAt(), ""));
+        Timestamp.from(credential.createdAt()),
+        credential.scope().isReadOnly(),
+        Pipeline.toLongs(credential.scope().zoneIds(), zoneId -> zoneId),
+        Objects.toString(credential.scope().expiresAt(), ""));
   }
 
   public List<Credential> listCredentials(
@@ -85,6 +88,10 @@ public final class AccountStore {
         Credential.Kind.valueOf(row.getString("kind")),
         Bytes.wrap(row.getBytes("secret")),
         row.getString("description"),
-        row.getTimestamp("created_at").toInstant(), new TokenScope(row.getBoolean("read_only"), ImmutableSet.copyOf((Long[]) row.getArray("zone_ids").getArray()), expiresAt == null ? null : expiresAt.toInstant()));
+        row.getTimestamp("created_at").toInstant(),
+        new TokenScope(
+            row.getBoolean("read_only"),
+            ImmutableSet.copyOf((Long[]) row.getArray("zone_ids").getArray()),
+            expiresAt == null ? null : expiresAt.toInstant()));
   }
 }

@@ -9,7 +9,13 @@ import java.time.Instant;
  * @param secret the SHA-256 hash of a token, or the HMAC key
  */
 public record Credential(
-    String id, String account, Kind kind, Bytes secret, String description, Instant createdAt, TokenScope scope) {
+    String id,
+    String account,
+    Kind kind,
+    Bytes secret,
+    String description,
+    Instant createdAt,
+    TokenScope scope) {
   /** The protocol that accepts a credential. */
   public enum Kind {
     TOKEN,

@@ -35,6 +35,8 @@ import org.jspecify.annotations.Nullable;
  * Each request of a group commit sees the effects of those before it. Does no I/O.
  */
 public final class WorkingSet {
+  record RetainedGeneration(ZoneRow previous, Change change) {}
+
   /** The change that a request with an id made, and that request's fingerprint. */
   public record SavedRequest(Change change, int fingerprint) {}
 
@@ -60,6 +62,7 @@ public final class WorkingSet {
   final RecordIdUpdates recordIds = new RecordIdUpdates();
   final List<Long> attachedGenerations = new ArrayList<>();
   final Map<Long, Long> zoneIdsByRetiredGeneration = new LinkedHashMap<>();
+  final List<RetainedGeneration> retainedGenerations = new ArrayList<>();
 
   private final BiMap<String, DnsName> domainsByText = HashBiMap.create();
 
@@ -138,6 +141,13 @@ public final class WorkingSet {
 
   public void retireGeneration(long generation, long zoneId) {
     zoneIdsByRetiredGeneration.put(generation, zoneId);
+  }
+
+  /**
+   * Keeps the generation of {@code previous}, which {@code change} replaces, as a rollback point.
+   */
+  public void retainGeneration(ZoneRow previous, Change change) {
+    retainedGenerations.add(new RetainedGeneration(previous, change));
   }
 
   public void putZone(ZoneRow row) {

@@ -311,5 +311,8 @@ final class WriteStatements {
           toLongs(rows.zoneIdsByRetiredGeneration.keySet(), generation -> generation),
           toLongs(rows.zoneIdsByRetiredGeneration.values(), zoneId -> zoneId));
     }
+    if (!rows.retainedGenerations.isEmpty()) {
+      RollbackPoints.addRetention(pipeline, rows.retainedGenerations);
+    }
   }
 }

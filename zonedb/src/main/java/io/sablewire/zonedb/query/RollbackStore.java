@@ -1,0 +1,119 @@
+package io.sablewire.zonedb.query;
+
+import com.google.common.base.Strings;
+import io.sablewire.core.model.DnsName;
+import io.sablewire.core.model.Partitions;
+import io.sablewire.zonedb.Pipeline.RowMapper;
+import io.sablewire.zonedb.ZoneDatabase;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.time.Instant;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads and claims the generations that imports and zone deletions have replaced. Methods block.
+ */
+public final class RollbackStore {
+  private static final Statements STATEMENTS = Statements.create("rollback", 2);
+  private static final int MAX_LIST_SIZE = 1_000;
+
+  private static final String SELECT_POINTS =
+      """
+      SELECT point.*, zone.* FROM detached_generations AS point CROSS JOIN LATERAL (
+        SELECT account, deleted AND version = replaced_version AS is_deletion
+        FROM zones WHERE id = zone_id OFFSET 0) AS zone
+      WHERE domain = ? AND replaced_at IS NOT NULL
+      """;
+
+  /** Record ids, comments and tags follow the records of a deleted zone into its successor. */
+  private static final String CLAIM_POINT =
+      """
+      WITH claimed AS (
+        UPDATE detached_generations SET state = 'importing', zone_id = ?, updated_at = now()
+        WHERE generation = ? AND zone_id = ? AND replaced_at IS NOT NULL RETURNING zone_id),
+      removed AS (
+        DELETE FROM record_ids WHERE zone_id = ? AND (SELECT zone_id FROM claimed) <> ? RETURNING *),
+      added AS (
+        INSERT INTO record_ids (zone_id, type, name_key, rdata_hash, id, attributes)
+        SELECT claimed.zone_id, type, name_key, rdata_hash, id, attributes FROM claimed, removed
+        ON CONFLICT DO NOTHING)
+      SELECT zone_id FROM claimed
+      """;
+
+  /**
+   * The records of a zone before an import or its deletion.
+   *
+   * @param version the domain version of that import or deletion
+   * @param undoSettings the JSON patch that undoes the import's changes to the settings
+   */
+  public record Point(
+      long zoneId,
+      String account,
+      long version,
+      boolean isDeletion,
+      Instant replacedAt,
+      long generation,
+      long rrsetCount,
+      String undoSettings) {}
+
+  private final ZoneDatabase database;
+
+  public RollbackStore(ZoneDatabase database) {
+    this.database = database;
+  }
+
+  /** Returns the newest points of the domain's zones, of one account or of all. */
+  public List<Point> listPoints(DnsName domain, @Nullable String account) throws SQLException {
+    return readRows(
+        Partitions.getPartition(domain),
+        SELECT_POINTS + "AND ?::text IN ('', account) ORDER BY replaced_version DESC LIMIT ?",
+        RollbackStore::readPoint,
+        domain.toString(),
+        Strings.nullToEmpty(account),
+        MAX_LIST_SIZE);
+  }
+
+  /**
+   * Lets {@code point} become the live generation of {@code zoneId}, a zone of the same domain. It
+   * stays a rollback point until then. Returns false if it no longer is one.
+   */
+  public boolean claimPoint(Point point, long zoneId) throws SQLException {
+    long previousId = point.zoneId();
+    return !readRows(
+            Partitions.getPartition(zoneId),
+            CLAIM_POINT,
+            row -> row.getLong(1),
+            zoneId,
+            point.generation(),
+            previousId,
+            previousId,
+            previousId)
+        .isEmpty();
+  }
+
+  private <T> List<T> readRows(int partition, String sql, RowMapper<T> mapper, Object... parameters)
+      throws SQLException {
+    return database.runWithRerouting(
+        () ->
+            STATEMENTS.readFencedRows(
+                database.getShardOfPartition(partition),
+                IntStream.of(partition),
+                sql,
+                mapper,
+                parameters));
+  }
+
+  private static Point readPoint(ResultSet row) throws SQLException {
+    return new Point(
+        row.getLong("zone_id"),
+        row.getString("account"),
+        row.getLong("replaced_version"),
+        row.getBoolean("is_deletion"),
+        row.getTimestamp("replaced_at").toInstant(),
+        row.getLong("generation"),
+        row.getLong("rrset_count"),
+        row.getString("undo_settings"));
+  }
+}
