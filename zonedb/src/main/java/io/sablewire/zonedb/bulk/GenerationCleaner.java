@@ -11,6 +11,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,8 +26,7 @@ public final class GenerationCleaner {
 
   private static final Logger LOG = LoggerFactory.getLogger(GenerationCleaner.class);
   private static final SessionProfile PROFILE =
-      SessionProfile.createIndexed(
-          "cleanup", 1, Duration.ofMinutes(1), StandbyPacer.SESSION_SETTINGS);
+      SessionProfile.createIndexed("cleanup", 1, Duration.ofMinutes(1), Map.of());
   private static final Duration IDLE_INTERVAL = Duration.ofSeconds(1);
   private static final int MAX_GENERATIONS_PER_BATCH = 64;
 

@@ -13,6 +13,7 @@ import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.sql.SQLTransientException;
 import java.time.Duration;
+import java.util.Map;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
@@ -28,7 +29,7 @@ import org.slf4j.LoggerFactory;
 public final class GenerationLoader {
   private static final Logger LOG = LoggerFactory.getLogger(GenerationLoader.class);
   private static final SessionProfile PROFILE =
-      new SessionProfile("import", 4, Duration.ofSeconds(30), StandbyPacer.SESSION_SETTINGS);
+      new SessionProfile("import", 4, Duration.ofSeconds(30), Map.of());
 
   /** Small, because another zone's commit may have to wait for one batch to reach a standby. */
   private static final int BATCH_BYTES = 256 << 10;

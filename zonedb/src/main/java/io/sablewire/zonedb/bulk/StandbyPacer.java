@@ -5,33 +5,35 @@ import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.time.Duration;
-import java.util.Map;
 
 /** Delays bulk writes while a standby falls behind, because all commits share the WAL stream. */
 public final class StandbyPacer {
-  /**
-   * Makes each bulk commit wait until a synchronous standby has replayed it. This needs no
-   * privilege, whereas {@link #awaitStandbys} sees no standby without {@code pg_read_all_stats}.
-   */
-  public static final Map<String, String> SESSION_SETTINGS =
-      Map.of("synchronous_commit", "remote_apply");
-
   private static final long MAX_LAG_BYTES = 8 << 20;
   private static final Duration POLL_INTERVAL = Duration.ofMillis(5);
 
   /** Bounds the delay of one batch, so that a slow standby cannot stop bulk work. */
   private static final int MAX_POLL_COUNT = 20;
 
-  /** Ignores standbys that are catching up or have stopped replying. */
+  /**
+   * Ignores standbys that are catching up or have stopped replying. A user without {@code
+   * pg_read_all_stats} sees no standby, so the query makes that session's commits wait for a
+   * synchronous standby's replay instead. That wait has no bound, so it is only the fallback.
+   */
   private static final String LAG_QUERY =
       """
-      SELECT coalesce(max(pg_current_wal_lsn() - replay_lsn), 0)::bigint FROM pg_stat_replication
+      SELECT coalesce(max(pg_current_wal_lsn() - replay_lsn), 0)::bigint,
+        CASE WHEN NOT pg_has_role('pg_read_all_stats', 'USAGE')
+          THEN set_config('synchronous_commit', 'remote_apply', false) END
+      FROM pg_stat_replication
       WHERE state = 'streaming' AND reply_time > clock_timestamp() - interval '2 seconds'
       """;
 
   private StandbyPacer() {}
 
-  /** {@code primary} must be in auto-commit mode, in which each query sees new statistics. */
+  /**
+   * {@code primary} must belong to a pool for bulk work and be in auto-commit mode, in which each
+   * query sees new statistics.
+   */
   public static void awaitStandbys(Connection primary) throws SQLException, InterruptedException {
     try (PreparedStatement statement = primary.prepareStatement(LAG_QUERY)) {
       for (int i = 0; i < MAX_POLL_COUNT; i++) {

@@ -30,7 +30,8 @@ class BulkPacingTest {
         database.migrateSchema();
         GenerationCleaner cleaner =
             new GenerationCleaner(database.getShard(1), Duration.ofMinutes(1));
-        assertThat(cleaner.cleanBatch()).isZero();
+        statement.execute("INSERT INTO detached_generations VALUES (2, 1, 'retired')");
+        assertThat(cleaner.cleanBatch()).isEqualTo(1);
         standby.execute("SELECT pg_wal_replay_pause()");
         statement.execute("INSERT INTO detached_generations VALUES (1, 1, 'retired')");
 
