@@ -181,6 +181,9 @@ public final class KafkaOptions {
     }
     Properties properties = new Properties();
     properties.putAll(COMMON_DEFAULTS);
+    // Kafka's fixed buffers of 64 and 128 KiB cap the bytes per round trip; -1 lets Linux size them.
+    properties.put(CommonClientConfigs.RECEIVE_BUFFER_CONFIG, "-1");
+    properties.put(CommonClientConfigs.SEND_BUFFER_CONFIG, "-1");
     properties.putAll(defaults);
     properties.put(CommonClientConfigs.BOOTSTRAP_SERVERS_CONFIG, bootstrapServers);
     properties.put(CommonClientConfigs.CLIENT_ID_CONFIG, clientId);

@@ -198,6 +198,10 @@ public record KafkaDriver(NodeContext context) implements RoleDriver {
     properties.put("offsets.topic.replication.factor", replicaCount);
     properties.put("offsets.topic.num.partitions", 1);
     properties.put("replica.fetch.max.bytes", KafkaTopics.MAX_RECORD_BYTES);
+    // Kafka's fixed buffers of 64 and 100 KiB cap the bytes per round trip; -1 lets Linux size them.
+    properties.put("socket.send.buffer.bytes", -1);
+    properties.put("socket.receive.buffer.bytes", -1);
+    properties.put("replica.socket.receive.buffer.bytes", -1);
     boolean needsFewThreads = context.layout().small() || context.isOversubscribed();
     properties.put("num.replica.fetchers", needsFewThreads ? 1 : 2);
     if (needsFewThreads) {
