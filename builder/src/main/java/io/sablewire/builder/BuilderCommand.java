@@ -50,7 +50,7 @@ public final class BuilderCommand implements Callable<Integer> {
     StoreClient client = node.closeOnShutdown(storeOptions.createClient(nodeOptions));
     ChangeLogProducer producer =
         node.closeOnShutdown(ChangeLogProducer.open(kafkaOptions, name + "-relay"));
-    EdgeLogWriter log = node.closeOnShutdown(new EdgeLogWriter(kafkaOptions, name + "-edge-log"));
+    EdgeLogWriter log = node.closeOnShutdown(client.openLogWriter());
     database.awaitSchema();
 
     BuilderMetrics metrics = new BuilderMetrics(node.getMetrics());

@@ -2,6 +2,7 @@ package io.sablewire.edge;
 
 import com.google.common.base.Ticker;
 import com.google.common.net.HostAndPort;
+import io.grpc.BindableService;
 import io.grpc.Server;
 import io.sablewire.edge.dns.DnsResponder;
 import io.sablewire.edge.replica.EdgeStore;
@@ -28,7 +29,7 @@ import io.sablewire.runtime.UsageException;
 import io.sablewire.runtime.dns.DnsServer;
 import io.sablewire.runtime.dns.DnsServerLimits;
 import io.sablewire.store.ClusterMonitor;
-import io.sablewire.store.EdgeLogWriter;
+import io.sablewire.store.KafkaLogWriter;
 import io.sablewire.store.StoreTransport;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -37,6 +38,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -86,10 +88,11 @@ public final class EdgeCommand implements Callable<Integer> {
             metrics);
     Subtree subtree = new Subtree(status, options.maxChildCount, metrics);
     PriorityLog priorityLog = new PriorityLog(Ticker.systemTicker());
+    List<BindableService> services = new ArrayList<>();
     Upstream upstream =
         node.closeOnShutdown(
             kafka.isConfigured()
-                ? connectToKafka(node, transport, status, subtree, metrics)
+                ? connectToKafka(node, transport, status, subtree, metrics, services)
                 : new ParentUpstream(options.parents, transport, frames, status, subtree, metrics));
     CheckpointSource checkpoints =
         new CheckpointSource(
@@ -98,14 +101,11 @@ public final class EdgeCommand implements Callable<Integer> {
             options.checkpointMegabytesPerSecond << 20,
             status::isLagging);
 
+    services.add(new StoreService(store, subtree));
+    services.add(
+        new ReplicationService(status, subtree, frames, priorityLog, upstream, checkpoints));
     Server server =
-        transport.startServer(
-            options.storeAddress,
-            nodeOptions.getTlsFiles(),
-            List.of(
-                new StoreService(store, subtree),
-                new ReplicationService(
-                    status, subtree, frames, priorityLog, upstream, checkpoints)));
+        transport.startServer(options.storeAddress, nodeOptions.getTlsFiles(), services);
     CheckpointInstaller installer =
         new CheckpointInstaller(directory.resolve("download"), store, transport);
     node.startThread("heartbeat", subtree::runHeartbeats);
@@ -144,8 +144,14 @@ public final class EdgeCommand implements Callable<Integer> {
             responder));
   }
 
+  /** Adds the services of a root to {@code services}. */
   private Upstream connectToKafka(
-      Node node, StoreTransport transport, NodeStatus status, Subtree subtree, EdgeMetrics metrics)
+      Node node,
+      StoreTransport transport,
+      NodeStatus status,
+      Subtree subtree,
+      EdgeMetrics metrics,
+      List<BindableService> services)
       throws InterruptedException {
     List<HostAndPort> otherRoots =
         options.peers.stream()
@@ -154,7 +160,11 @@ public final class EdgeCommand implements Callable<Integer> {
     ClusterMonitor peers = node.closeOnShutdown(new ClusterMonitor(otherRoots, transport));
     KafkaTopics.ensureTopics(kafka);
     kafka.startLinkMonitor(node);
-    EdgeLogWriter writer = node.closeOnShutdown(new EdgeLogWriter(kafka, nodeOptions.getName()));
+    KafkaLogWriter writer =
+        node.closeOnShutdown(
+            new KafkaLogWriter(
+                kafka, nodeOptions.getName(), Duration.ofMillis(options.appendIntervalMillis)));
+    services.add(new EdgeLogService(writer));
     DigestCoordinator coordinator = new DigestCoordinator(status, subtree, peers, writer, metrics);
     node.startThread(
         "digest-coordinator",

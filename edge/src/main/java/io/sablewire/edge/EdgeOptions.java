@@ -93,6 +93,15 @@ final class EdgeOptions {
   long digestIntervalSeconds = 10;
 
   @Option(
+      names = "--append-interval-millis",
+      paramLabel = "MILLIS",
+      description =
+          "On a root: least time between appends to the edge log. A lower value cuts latency by"
+              + " half the difference, and costs CPU on all brokers and edge nodes."
+              + " Default: ${DEFAULT-VALUE}.")
+  long appendIntervalMillis = 3;
+
+  @Option(
       names = "--dns-threads",
       paramLabel = "COUNT",
       description = "Threads that answer DNS queries. Default: ${DEFAULT-VALUE}.")
@@ -117,6 +126,7 @@ final class EdgeOptions {
     checkMinimum("--frame-retention-megabytes", frameRetentionMegabytes, 1);
     checkMinimum("--checkpoint-megabytes-per-second", checkpointMegabytesPerSecond, 1);
     checkMinimum("--digest-interval-seconds", digestIntervalSeconds, 1);
+    checkMinimum("--append-interval-millis", appendIntervalMillis, 0);
     checkMinimum("--dns-threads", dnsThreadCount, 1);
   }
 

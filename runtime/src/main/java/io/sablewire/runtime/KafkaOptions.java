@@ -181,7 +181,8 @@ public final class KafkaOptions {
     }
     Properties properties = new Properties();
     properties.putAll(COMMON_DEFAULTS);
-    // Kafka's fixed buffers of 64 and 128 KiB cap the bytes per round trip; -1 lets Linux size them.
+    // Kafka's fixed buffers of 64 and 128 KiB cap the bytes per round trip; -1 lets Linux size
+    // them.
     properties.put(CommonClientConfigs.RECEIVE_BUFFER_CONFIG, "-1");
     properties.put(CommonClientConfigs.SEND_BUFFER_CONFIG, "-1");
     properties.putAll(defaults);

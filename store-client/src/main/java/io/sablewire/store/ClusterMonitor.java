@@ -238,6 +238,26 @@ public final class ClusterMonitor implements AutoCloseable {
     }
   }
 
+  /**
+   * Lists the roots that can append, in the order that all clients prefer: the healthy ones first.
+   * Silent roots are listed only if all are silent.
+   */
+  List<RootConnection> listAppendRoots() {
+    synchronized (lock) {
+      List<RootConnection> connectedRoots =
+          roots.stream()
+              .filter(root -> root.report != null)
+              .sorted(Comparator.comparing(root -> root.address.toString()))
+              .toList();
+      List<RootConnection> responsiveRoots =
+          connectedRoots.stream()
+              .filter(root -> root.getSilence().compareTo(FAILOVER_TIMEOUT) < 0)
+              .sorted(Comparator.comparing(root -> !isHealthy(root)))
+              .toList();
+      return responsiveRoots.isEmpty() ? connectedRoots : responsiveRoots;
+    }
+  }
+
   /** Returns whether a read that waits on {@code root} should move to another root. */
   boolean hasBetterRoot(RootConnection root) {
     synchronized (lock) {

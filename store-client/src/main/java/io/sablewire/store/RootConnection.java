@@ -24,6 +24,7 @@ final class RootConnection {
   final HostAndPort address;
   final ManagedChannel channel;
   final ManagedChannel bulkChannel;
+  final ManagedChannel appendChannel;
 
   /** Null while disconnected. */
   @Nullable Report report;
@@ -60,6 +61,7 @@ final class RootConnection {
     this.onChange = onChange;
     channel = transport.openChannel(address);
     bulkChannel = transport.openBulkChannel(address);
+    appendChannel = transport.openChannel(address);
   }
 
   Duration getSilence() {
@@ -114,6 +116,7 @@ final class RootConnection {
     stream = null;
     channel.shutdownNow();
     bulkChannel.shutdownNow();
+    appendChannel.shutdownNow();
   }
 
   private final class WatchStream implements ClientResponseObserver<WatchRequest, Report> {

@@ -47,12 +47,18 @@ public final class StoreClient implements StoreReader, AutoCloseable {
   public static final int MAX_VALUE_BYTES = 32 << 20;
 
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration APPEND_TIMEOUT = Duration.ofSeconds(20);
 
   private final ClusterMonitor monitor;
 
   public StoreClient(List<HostAndPort> addresses, StoreTransport transport) {
     checkArgument(!addresses.isEmpty(), "addresses must not be empty");
     monitor = new ClusterMonitor(addresses, transport);
+  }
+
+  /** Returns a writer that appends through the roots. Close it before this client. */
+  public EdgeLogWriter openLogWriter() {
+    return new RemoteLogWriter(monitor, APPEND_TIMEOUT);
   }
 
   @Override

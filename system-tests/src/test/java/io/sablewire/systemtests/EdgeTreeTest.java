@@ -23,6 +23,7 @@ import io.sablewire.launcher.node.Role;
 import io.sablewire.runtime.KafkaTopics;
 import io.sablewire.runtime.Token;
 import io.sablewire.store.EdgeLogWriter;
+import io.sablewire.store.KafkaLogWriter;
 import io.sablewire.store.StoreClient;
 import io.sablewire.store.StoreTransport;
 import io.sablewire.store.SyncStatus;
@@ -76,7 +77,7 @@ final class EdgeTreeTest {
     for (String name : List.of("builder-1", "api-1", "database-1")) {
       cluster.killNode(name);
     }
-    writer = new EdgeLogWriter(cluster.readFile().createKafkaOptions(), "test");
+    writer = new KafkaLogWriter(cluster.readFile().createKafkaOptions(), "test", Duration.ZERO);
     store = createClient(cluster.readFile().storeAddresses());
   }
 

@@ -38,6 +38,13 @@ public final class ServerStream<T> {
     }
   }
 
+  /** Sends {@code message} without waiting for room. The caller bounds the number of messages. */
+  public synchronized void queueMessage(T message) {
+    if (!isClosed) {
+      responses.onNext(message);
+    }
+  }
+
   /** Ends the call, unless it has ended. */
   public synchronized void closeStream(Status status) {
     if (!isClosed) {

@@ -198,7 +198,8 @@ public record KafkaDriver(NodeContext context) implements RoleDriver {
     properties.put("offsets.topic.replication.factor", replicaCount);
     properties.put("offsets.topic.num.partitions", 1);
     properties.put("replica.fetch.max.bytes", KafkaTopics.MAX_RECORD_BYTES);
-    // Kafka's fixed buffers of 64 and 100 KiB cap the bytes per round trip; -1 lets Linux size them.
+    // Kafka's fixed buffers of 64 and 100 KiB cap the bytes per round trip; -1 lets Linux size
+    // them.
     properties.put("socket.send.buffer.bytes", -1);
     properties.put("socket.receive.buffer.bytes", -1);
     properties.put("replica.socket.receive.buffer.bytes", -1);

@@ -30,6 +30,9 @@ public final class Frames {
   public static final int MAX_PAYLOAD_BYTES = 512 << 10;
 
   private static final int HEADER_BYTES = 10;
+
+  public static final int MAX_FRAME_BYTES = HEADER_BYTES + MAX_PAYLOAD_BYTES;
+
   private static final int VERSION_OFFSET = 4;
   private static final int MIN_COMPRESSED_PAYLOAD_BYTES = 512;
   private static final int COMPRESSION_LEVEL = 1;
@@ -73,7 +76,7 @@ public final class Frames {
   /** Returns whether {@code frame} has a legal length and a matching checksum. */
   public static boolean isIntact(byte[] frame) {
     return frame.length >= HEADER_BYTES
-        && frame.length <= HEADER_BYTES + MAX_PAYLOAD_BYTES
+        && frame.length <= MAX_FRAME_BYTES
         && getChecksum(frame) == computeChecksum(frame);
   }
 

@@ -60,9 +60,14 @@ public final class EditLoad implements AutoCloseable {
 
   /** Stops the writers, and asserts that every edge node answers with every saved edit. */
   public void assertSavedEditsVisible() throws InterruptedException {
+    assertSavedEditsVisible(cluster.findNodes(Role.EDGE));
+  }
+
+  /** Like {@link #assertSavedEditsVisible()}, for some of the edge nodes. */
+  public void assertSavedEditsVisible(List<NodeEntry> edges) throws InterruptedException {
     stopWriters();
     assertThat(savedNames).isNotEmpty();
-    for (NodeEntry edge : cluster.findNodes(Role.EDGE)) {
+    for (NodeEntry edge : edges) {
       DnsProbe probe = new DnsProbe(edge.dnsAddress());
       savedNames.forEach(name -> probe.waitUntilAnswer(name, Type.A, List.of(ADDRESS), TIMEOUT));
     }

@@ -3,8 +3,11 @@ package io.sablewire.store;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import io.sablewire.store.format.Frames;
 import io.sablewire.store.format.StoreCodec;
+import io.sablewire.store.proto.StoreRpc.LogEntry;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
@@ -19,7 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 @Timeout(60)
-final class EdgeLogWriterTest {
+final class KafkaLogWriterTest {
   private final Semaphore startedRequests = new Semaphore(0);
   private final Semaphore allowedRequests = new Semaphore(0);
   private final MockProducer<byte[], byte[]> producer =
@@ -36,7 +39,7 @@ final class EdgeLogWriterTest {
           super.flush();
         }
       };
-  private final EdgeLogWriter writer = new EdgeLogWriter(producer);
+  private final EdgeLogWriter writer = new KafkaLogWriter(List.of(producer), Duration.ZERO);
 
   @BeforeEach
   void holdOneRequestInFlight() throws InterruptedException {
@@ -113,6 +116,38 @@ final class EdgeLogWriterTest {
     writer.close();
     assertThat(queued).isCompletedExceptionally();
     assertThat(writer.appendBarrier()).isCompletedExceptionally();
+  }
+
+  @Test
+  void discardsCancelledAppendsThatAreNotSent() {
+    appendBatch("a.test", 1, 1).cancel(false);
+    CompletableFuture<Long> next = appendBatch("b.test", 1, 1);
+    allowedRequests.release(100);
+    assertThat(next.join()).isEqualTo(2);
+    assertThat(describeFrames()).containsExactly("", "b.test./1");
+  }
+
+  @Test
+  void refusesAnOversizedEntryAndContinues() {
+    LogEntry entry =
+        LogEntry.newBuilder().setPayload(ByteString.copyFrom(new byte[1 << 20])).build();
+    assertThat(writer.appendEntries(List.of(entry))).isCompletedExceptionally();
+    assertThat(writer.appendEntries(List.of())).isCompletedExceptionally();
+    allowedRequests.release(100);
+    assertThat(appendBatch("a.test", 1, 1).join()).isEqualTo(2);
+  }
+
+  @Test
+  void refusesAppendsWhileTheQueueIsFull() {
+    List<LogEntry> entries =
+        List.of(LogEntry.newBuilder().setFrame(ByteString.copyFrom(new byte[512 << 10])).build());
+    CompletableFuture<Long> first = writer.appendEntries(entries);
+    for (int i = 1; i < 192; i++) {
+      assertThat(writer.appendEntries(entries)).isNotDone();
+    }
+    assertThat(writer.appendEntries(entries)).isCompletedExceptionally();
+    first.cancel(false);
+    assertThat(writer.appendEntries(entries)).isNotDone();
   }
 
   private CompletableFuture<Long> appendBatch(String domain, long batchId, int kilobytes) {

@@ -1,0 +1,66 @@
+package io.sablewire.edge;
+
+import com.google.common.base.Throwables;
+import io.grpc.Status;
+import io.grpc.stub.StreamObserver;
+import io.sablewire.edge.rpc.ServerStream;
+import io.sablewire.store.KafkaLogWriter;
+import io.sablewire.store.proto.EdgeLogGrpc.EdgeLogImplBase;
+import io.sablewire.store.proto.StoreRpc.AppendReply;
+import io.sablewire.store.proto.StoreRpc.AppendRequest;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/** Appends the builders' entries to the edge log. Only roots have this service. */
+final class EdgeLogService extends EdgeLogImplBase {
+  private final KafkaLogWriter writer;
+
+  EdgeLogService(KafkaLogWriter writer) {
+    this.writer = writer;
+  }
+
+  @Override
+  public StreamObserver<AppendRequest> append(StreamObserver<AppendReply> responses) {
+    ServerStream<AppendReply> stream = new ServerStream<>(responses);
+    Map<Long, CompletableFuture<Long>> openAppends = new ConcurrentHashMap<>();
+    AtomicBoolean isClosed = new AtomicBoolean();
+    return new StreamObserver<>() {
+      @Override
+      public void onNext(AppendRequest request) {
+        AppendReply.Builder reply = AppendReply.newBuilder().setRequestId(request.getRequestId());
+        CompletableFuture<Long> append = writer.appendEntries(request.getEntriesList());
+        openAppends.put(reply.getRequestId(), append);
+        var _ =
+            append.whenComplete(
+                (position, error) -> {
+                  openAppends.remove(reply.getRequestId());
+                  if (error == null) {
+                    stream.queueMessage(reply.setPosition(position).build());
+                  } else {
+                    closeStream(Throwables.getRootCause(error).toString());
+                  }
+                });
+      }
+
+      @Override
+      public void onError(Throwable error) {
+        closeStream("The builder cancelled the stream");
+      }
+
+      @Override
+      public void onCompleted() {
+        closeStream("The builder ended the stream");
+      }
+
+      // The builder sends the open appends again, so those that are still queued are dropped.
+      private void closeStream(String reason) {
+        if (isClosed.compareAndSet(false, true)) {
+          stream.closeStream(Status.UNAVAILABLE.withDescription(reason));
+          openAppends.values().forEach(append -> append.cancel(false));
+        }
+      }
+    };
+  }
+}
