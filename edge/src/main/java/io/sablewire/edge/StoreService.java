@@ -126,6 +126,7 @@ final class StoreService extends StoreImplBase {
     return new StreamObserver<>() {
       @Override
       public void onNext(WatchRequest request) {
+        watcher.limitSiteRate(request.getMaxSitesPerSecond());
         watcher.requestPosition(request.getPosition());
       }
 

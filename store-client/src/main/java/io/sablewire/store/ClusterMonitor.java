@@ -40,6 +40,15 @@ public final class ClusterMonitor implements AutoCloseable {
   /** Bulk writes may use all of a node's cores while queries use less than this share. */
   private static final int MIN_PACED_QUERY_CPU_PERCENT = 25;
 
+  /**
+   * Each root sends each client at most this many site entries, so that the traffic does not grow
+   * with clients times sites. Changes of the serving count and positions are still prompt.
+   */
+  private static final int MAX_SITES_PER_SECOND = 100;
+
+  /** For this long after {@link #getLoad}, every heartbeat lists the sites. */
+  private static final Duration LOAD_WATCH_TIME = Duration.ofSeconds(5);
+
   private static final long MAINTENANCE_PERIOD_MILLIS = Timeouts.scaleMillis(100).toMillis();
   private static final Comparator<Site> SITE_PRECEDENCE =
       Comparator.comparing(Site::getIsReachable).thenComparingLong(Site::getPosition);
@@ -59,6 +68,7 @@ public final class ClusterMonitor implements AutoCloseable {
   private int expectedServingCount;
   // Runs while more than one of the expected nodes is missing.
   private final Stopwatch reattachTime = Stopwatch.createUnstarted();
+  private long loadWatchEndNanos = System.nanoTime();
   private boolean isClosed;
 
   public ClusterMonitor(List<HostAndPort> addresses, StoreTransport transport) {
@@ -193,6 +203,9 @@ public final class ClusterMonitor implements AutoCloseable {
   }
 
   StoreLoad getLoad() {
+    synchronized (lock) {
+      loadWatchEndNanos = System.nanoTime() + LOAD_WATCH_TIME.toNanos();
+    }
     return computeLoad(listSites());
   }
 
@@ -275,6 +288,8 @@ public final class ClusterMonitor implements AutoCloseable {
   private void maintainStreams() {
     synchronized (lock) {
       if (!isClosed) {
+        boolean watchesLoad = loadWatchEndNanos - System.nanoTime() > 0;
+        roots.forEach(root -> root.limitSiteRate(watchesLoad ? 0 : MAX_SITES_PER_SECOND));
         roots.forEach(RootConnection::maintainStream);
         updateMembership();
       }

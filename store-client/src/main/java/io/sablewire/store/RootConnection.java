@@ -44,6 +44,7 @@ final class RootConnection {
   private @Nullable WatchStream stream;
   private long lastActivityNanos;
   private long requestedPosition;
+  private int maxSitesPerSecond;
 
   /**
    * {@code onMembershipChange} runs with the lock when the sites or their count may have changed.
@@ -96,9 +97,21 @@ final class RootConnection {
     }
   }
 
+  /** See {@link WatchRequest#getMaxSitesPerSecond}. */
+  void limitSiteRate(int sitesPerSecond) {
+    if (sitesPerSecond != maxSitesPerSecond) {
+      maxSitesPerSecond = sitesPerSecond;
+      sendRequest();
+    }
+  }
+
   private void sendRequest() {
     if (stream != null && stream.requests != null) {
-      stream.requests.onNext(WatchRequest.newBuilder().setPosition(requestedPosition).build());
+      stream.requests.onNext(
+          WatchRequest.newBuilder()
+              .setPosition(requestedPosition)
+              .setMaxSitesPerSecond(maxSitesPerSecond)
+              .build());
     }
   }
 

@@ -35,6 +35,7 @@ public final class Subtree {
 
   private static final Logger LOG = LoggerFactory.getLogger(Subtree.class);
   private static final Duration MIN_CLIENT_REPORT_INTERVAL = Duration.ofMillis(2);
+  private static final Duration MAX_SITES_AGE = Duration.ofSeconds(2);
   private static final Duration LOST_SITE_RETENTION = Duration.ofHours(24);
   private static final int MAX_REMEMBERED_SITES = 10_000;
 
@@ -64,6 +65,8 @@ public final class Subtree {
     private Report lastReport = Report.getDefaultInstance();
     private long lastReportNanos;
     private boolean isReportScheduled;
+    private volatile int maxSitesPerSecond;
+    private long lastSitesNanos;
 
     private Watcher(Consumer<Report> sink, Duration minInterval) {
       this.sink = sink;
@@ -78,10 +81,24 @@ public final class Subtree {
       }
     }
 
+    /** Lets heartbeats omit their sites to keep {@code sitesPerSecond}; 0 for no limit. */
+    public void limitSiteRate(int sitesPerSecond) {
+      maxSitesPerSecond = sitesPerSecond;
+    }
+
     private void sendReport(Report report) {
       lastReport = report;
       lastReportNanos = System.nanoTime();
+      lastSitesNanos = report.getSitesCount() > 0 ? lastReportNanos : lastSitesNanos;
       sink.accept(report);
+    }
+
+    private boolean needsSites(Report report) {
+      long ageNanos = System.nanoTime() - lastSitesNanos;
+      return maxSitesPerSecond == 0
+          || ageNanos >= MAX_SITES_AGE.toNanos()
+          || report.getServingCount() != lastReport.getServingCount()
+          || ageNanos / 1e9 * maxSitesPerSecond >= report.getSitesCount();
     }
 
     private boolean needsReport(Report report) {
@@ -230,7 +247,7 @@ public final class Subtree {
     }
   }
 
-  private synchronized void sendHeartbeats() {
+  synchronized void sendHeartbeats() {
     for (Child child : List.copyOf(children.values())) {
       if (System.nanoTime() - child.lastReportNanos
           > ClusterMonitor.UNREACHABLE_TIMEOUT.toNanos()) {
@@ -240,8 +257,10 @@ public final class Subtree {
         child.disconnect.run();
       }
     }
-    Report report = addSites(createReport());
-    watchers.forEach(watcher -> watcher.sendReport(report));
+    Report shortReport = createReport();
+    Report report = addSites(shortReport);
+    watchers.forEach(
+        watcher -> watcher.sendReport(watcher.needsSites(report) ? report : shortReport));
   }
 
   private Report createReport() {
