@@ -9,6 +9,7 @@ import io.sablewire.core.queue.WorkQueue;
 import io.sablewire.runtime.KafkaOptions;
 import io.sablewire.runtime.Node;
 import io.sablewire.runtime.NodeOptions;
+import io.sablewire.store.AppendOptions;
 import io.sablewire.store.EdgeLogWriter;
 import io.sablewire.store.StoreClient;
 import io.sablewire.store.StoreOptions;
@@ -34,6 +35,7 @@ public final class BuilderCommand implements Callable<Integer> {
   @Mixin KafkaOptions kafkaOptions;
   @Mixin DatabaseOptions databaseOptions;
   @Mixin StoreOptions storeOptions;
+  @Mixin AppendOptions appendOptions;
   @Mixin BuilderOptions options;
   @Mixin AuditOptions auditOptions;
 
@@ -50,7 +52,8 @@ public final class BuilderCommand implements Callable<Integer> {
     StoreClient client = node.closeOnShutdown(storeOptions.createClient(nodeOptions));
     ChangeLogProducer producer =
         node.closeOnShutdown(ChangeLogProducer.open(kafkaOptions, name + "-relay"));
-    EdgeLogWriter log = node.closeOnShutdown(client.openLogWriter());
+    EdgeLogWriter log =
+        node.closeOnShutdown(appendOptions.openWriter(client, kafkaOptions, name + "-edge-log"));
     database.awaitSchema();
 
     BuilderMetrics metrics = new BuilderMetrics(node.getMetrics());

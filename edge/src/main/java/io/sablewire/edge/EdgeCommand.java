@@ -28,6 +28,7 @@ import io.sablewire.runtime.NodeOptions;
 import io.sablewire.runtime.UsageException;
 import io.sablewire.runtime.dns.DnsServer;
 import io.sablewire.runtime.dns.DnsServerLimits;
+import io.sablewire.store.AppendOptions;
 import io.sablewire.store.ClusterMonitor;
 import io.sablewire.store.KafkaLogWriter;
 import io.sablewire.store.StoreTransport;
@@ -50,8 +51,11 @@ public final class EdgeCommand implements Callable<Integer> {
   /** Queues 400 ms of 100,000 queries/s. A longer wait would reach resolvers' timeouts. */
   private static final int UDP_RECEIVE_BUFFER_BYTES = 16 << 20;
 
+  private static final int LOG_CONNECTION_COUNT = 3;
+
   @Mixin NodeOptions nodeOptions;
   @Mixin KafkaOptions kafka;
+  @Mixin AppendOptions appendOptions;
   @Mixin EdgeOptions options;
 
   @Override
@@ -163,8 +167,12 @@ public final class EdgeCommand implements Callable<Integer> {
     KafkaLogWriter writer =
         node.closeOnShutdown(
             new KafkaLogWriter(
-                kafka, nodeOptions.getName(), Duration.ofMillis(options.appendIntervalMillis)));
-    services.add(new EdgeLogService(writer));
+                kafka,
+                nodeOptions.getName(),
+                LOG_CONNECTION_COUNT,
+                Duration.ofMillis(options.appendIntervalMillis)));
+    services.add(
+        StoreTransport.requireAppendToken(new EdgeLogService(writer), appendOptions.readToken()));
     DigestCoordinator coordinator = new DigestCoordinator(status, subtree, peers, writer, metrics);
     node.startThread(
         "digest-coordinator",

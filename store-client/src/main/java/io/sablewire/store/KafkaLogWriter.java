@@ -1,15 +1,14 @@
 package io.sablewire.store;
 
 import com.google.common.collect.Iterables;
-import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.Uninterruptibles;
-import com.google.protobuf.ByteString;
 import io.sablewire.runtime.KafkaOptions;
 import io.sablewire.runtime.KafkaTopics;
 import io.sablewire.runtime.ThreadPriority;
 import io.sablewire.store.AppendQueue.Entry;
 import io.sablewire.store.format.Frames;
 import io.sablewire.store.proto.StoreRpc.LogEntry;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -29,7 +28,8 @@ import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.errors.InterruptException;
 
 /**
- * A root's writer: the group commit of all builders' entries to Kafka. It never blocks its callers.
+ * Commits entries to Kafka in groups: on a root, those of all builders. It never blocks its
+ * callers.
  *
  * <p>Each produce request costs an fsync on every broker, so requests keep an interval, and what
  * arrives meanwhile is packed into the next. Small batches go first and share frames; bulk frames
@@ -38,8 +38,6 @@ import org.apache.kafka.common.errors.InterruptException;
  * journal/edge-log-designs.md.
  */
 public final class KafkaLogWriter extends EdgeLogWriter {
-  private static final int CONNECTION_COUNT = 3;
-
   /** Builders limit what they send, so only a stalled log reaches this. */
   private static final int MAX_QUEUED_BYTES = 96 << 20;
 
@@ -70,11 +68,13 @@ public final class KafkaLogWriter extends EdgeLogWriter {
   /**
    * Connects to the edge log, whose topic the caller has created.
    *
+   * @param connectionCount the most requests in flight
    * @param interval the least time between the starts of two requests
    */
-  public KafkaLogWriter(KafkaOptions kafka, String clientId, Duration interval) {
+  public KafkaLogWriter(
+      KafkaOptions kafka, String clientId, int connectionCount, Duration interval) {
     this(
-        IntStream.range(0, CONNECTION_COUNT)
+        IntStream.range(0, connectionCount)
             .mapToObj(index -> createProducer(kafka, clientId + "-" + index))
             .toList(),
         interval);
@@ -199,12 +199,7 @@ public final class KafkaLogWriter extends EdgeLogWriter {
   @SuppressWarnings("FutureReturnValueIgnored") // The callback receives the outcome.
   private static void sendFrame(Producer<byte[], byte[]> producer, List<Entry> entries) {
     LogEntry first = entries.getFirst().content();
-    byte[] frame =
-        first.hasFrame()
-            ? first.getFrame().toByteArray()
-            : Frames.encodeFrame(
-                ByteString.copyFrom(Lists.transform(entries, entry -> entry.content().getPayload()))
-                    .toByteArray());
+    byte[] frame = first.hasFrame() ? first.getFrame().toByteArray() : packPayloads(entries);
     try {
       producer.send(
           new ProducerRecord<>(KafkaTopics.EDGE_LOG, 0, null, frame),
@@ -221,6 +216,13 @@ public final class KafkaLogWriter extends EdgeLogWriter {
     } catch (KafkaException e) {
       AppendQueue.failEntries(entries, e);
     }
+  }
+
+  private static byte[] packPayloads(List<Entry> entries) {
+    ByteBuffer payload =
+        ByteBuffer.allocate(entries.stream().mapToInt(Entry::getPayloadBytes).sum());
+    entries.forEach(entry -> entry.content().getPayload().copyTo(payload));
+    return Frames.encodeFrame(payload.array());
   }
 
   @Override

@@ -3,9 +3,11 @@ package io.sablewire.store;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
+import io.grpc.ClientInterceptor;
 import io.grpc.stub.ClientCallStreamObserver;
 import io.grpc.stub.ClientResponseObserver;
 import io.sablewire.runtime.Timeouts;
+import io.sablewire.runtime.Token;
 import io.sablewire.store.AppendQueue.Entry;
 import io.sablewire.store.format.Frames;
 import io.sablewire.store.proto.EdgeLogGrpc;
@@ -58,6 +60,7 @@ final class RemoteLogWriter extends EdgeLogWriter {
   private record Request(List<Entry> entries, int bulkBytes, int heapBytes) {}
 
   private final ClusterMonitor monitor;
+  private final ClientInterceptor authorization;
   private final Duration appendTimeout;
   private final ScheduledExecutorService timer =
       Executors.newSingleThreadScheduledExecutor(
@@ -76,7 +79,8 @@ final class RemoteLogWriter extends EdgeLogWriter {
   private long progressNanos;
   private boolean isClosed;
 
-  RemoteLogWriter(ClusterMonitor monitor, Duration appendTimeout) {
+  RemoteLogWriter(ClusterMonitor monitor, Token appendToken, Duration appendTimeout) {
+    authorization = StoreTransport.attachAppendToken(appendToken);
     this.monitor = monitor;
     this.appendTimeout = appendTimeout;
     var _ =
@@ -143,7 +147,7 @@ final class RemoteLogWriter extends EdgeLogWriter {
 
   private AppendStream openStream(RootConnection root) {
     AppendStream opened = new AppendStream(root);
-    var _ = EdgeLogGrpc.newStub(root.appendChannel).append(opened);
+    var _ = EdgeLogGrpc.newStub(root.appendChannel).withInterceptors(authorization).append(opened);
     return opened;
   }
 
@@ -171,7 +175,7 @@ final class RemoteLogWriter extends EdgeLogWriter {
 
   private void abandonStream(RootConnection root, String reason) {
     if (!reason.equals(lastFailure) || hasElapsed(failureNanos, RETURN_DELAY)) {
-      LOG.info("Moving appends away from root address={}: {}", root.address, reason);
+      LOG.warn("Moving appends away from root address={}: {}", root.address, reason);
     }
     failedRoot = root;
     lastFailure = reason;

@@ -12,6 +12,7 @@ import io.sablewire.core.keys.KeyValue;
 import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.DnsName;
 import io.sablewire.core.store.BuildRecord;
+import io.sablewire.runtime.Token;
 import io.sablewire.store.format.StoreCodec;
 import io.sablewire.store.proto.StoreRpc.AwaitVersionRequest;
 import io.sablewire.store.proto.StoreRpc.ListBuildsRequest;
@@ -57,8 +58,8 @@ public final class StoreClient implements StoreReader, AutoCloseable {
   }
 
   /** Returns a writer that appends through the roots. Close it before this client. */
-  public EdgeLogWriter openLogWriter() {
-    return new RemoteLogWriter(monitor, APPEND_TIMEOUT);
+  EdgeLogWriter openLogWriter(Token appendToken) {
+    return new RemoteLogWriter(monitor, appendToken, APPEND_TIMEOUT);
   }
 
   @Override

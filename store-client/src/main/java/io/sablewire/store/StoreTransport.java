@@ -2,12 +2,14 @@ package io.sablewire.store;
 
 import com.google.common.net.HostAndPort;
 import io.grpc.BindableService;
+import io.grpc.ClientInterceptor;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.Server;
 import io.grpc.ServerCall;
 import io.grpc.ServerCallHandler;
 import io.grpc.ServerInterceptor;
+import io.grpc.ServerInterceptors;
 import io.grpc.Status;
 import io.grpc.netty.GrpcSslContexts;
 import io.grpc.netty.NettyChannelBuilder;
@@ -49,6 +51,8 @@ public final class StoreTransport {
   private static final int MAX_CALLS_PER_CONNECTION = 20_000;
   private static final Metadata.Key<String> AUTHORIZATION =
       Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER);
+  private static final Metadata.Key<String> APPEND_AUTHORIZATION =
+      Metadata.Key.of("append-authorization", Metadata.ASCII_STRING_MARSHALLER);
 
   // Separate, so that frames from a parent never wait for handshakes and checkpoint uploads.
   private static final EventLoopGroup CLIENT_LOOPS = createEventLoops("store-client");
@@ -105,8 +109,6 @@ public final class StoreTransport {
   }
 
   private NettyChannelBuilder configureChannel(HostAndPort address) {
-    Metadata headers = new Metadata();
-    headers.put(AUTHORIZATION, token.toBearerHeader());
     NettyChannelBuilder builder =
         NettyChannelBuilder.forAddress(address.getHost(), address.getPort())
             .eventLoopGroup(CLIENT_LOOPS)
@@ -118,7 +120,7 @@ public final class StoreTransport {
             .disableRetry()
             .flowControlWindow(FLOW_CONTROL_WINDOW_BYTES)
             .maxInboundMessageSize(MAX_MESSAGE_BYTES)
-            .intercept(MetadataUtils.newAttachHeadersInterceptor(headers));
+            .intercept(attachToken(AUTHORIZATION, token));
     return clientTls == null ? builder.usePlaintext() : builder.sslContext(clientTls);
   }
 
@@ -141,7 +143,8 @@ public final class StoreTransport {
             .maxConcurrentCallsPerConnection(MAX_CALLS_PER_CONNECTION)
             .maxInboundMessageSize(MAX_MESSAGE_BYTES)
             .directExecutor()
-            .intercept(new TokenCheck());
+            .intercept(
+                new TokenCheck(AUTHORIZATION, token, "The token in --cluster-token-file is wrong"));
     if (tls.isPresent()) {
       builder.sslContext(
           GrpcSslContexts.forServer(
@@ -152,16 +155,38 @@ public final class StoreTransport {
     return builder.build().start();
   }
 
-  private final class TokenCheck implements ServerInterceptor {
+  /**
+   * Lets {@code service} refuse calls without the append token, or all if {@code token} is null.
+   */
+  public static BindableService requireAppendToken(BindableService service, @Nullable Token token) {
+    String refusal =
+        token == null
+            ? "This root has no --append-token-file"
+            : "The token in --append-token-file is wrong";
+    return () ->
+        ServerInterceptors.intercept(service, new TokenCheck(APPEND_AUTHORIZATION, token, refusal));
+  }
+
+  /** Returns an interceptor that passes {@link #requireAppendToken}. */
+  static ClientInterceptor attachAppendToken(Token token) {
+    return attachToken(APPEND_AUTHORIZATION, token);
+  }
+
+  private static ClientInterceptor attachToken(Metadata.Key<String> header, Token token) {
+    Metadata headers = new Metadata();
+    headers.put(header, token.toBearerHeader());
+    return MetadataUtils.newAttachHeadersInterceptor(headers);
+  }
+
+  private record TokenCheck(Metadata.Key<String> header, @Nullable Token token, String refusal)
+      implements ServerInterceptor {
     @Override
     public <Q, R> ServerCall.Listener<Q> interceptCall(
         ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
-      if (token.matches(Token.parseBearerHeader(headers.get(AUTHORIZATION)))) {
+      if (token != null && token.matches(Token.parseBearerHeader(headers.get(header)))) {
         return next.startCall(call, headers);
       }
-      call.close(
-          Status.UNAUTHENTICATED.withDescription("The token in --cluster-token-file is wrong"),
-          new Metadata());
+      call.close(Status.UNAUTHENTICATED.withDescription(refusal), new Metadata());
       return new ServerCall.Listener<>() {};
     }
   }

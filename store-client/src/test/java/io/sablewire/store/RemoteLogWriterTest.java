@@ -45,8 +45,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Root selection, failover and the bulk window, against scripted roots on real sockets. */
 @Timeout(60)
 final class RemoteLogWriterTest {
-  private final StoreTransport transport = new StoreTransport(Token.generate(), null);
+  private final Token clusterToken = Token.generate();
+  private final StoreTransport transport = new StoreTransport(clusterToken, null);
   private final ScheduledExecutorService executor = Executors.newScheduledThreadPool(2);
+  private final Token appendToken = Token.generate();
   private final AtomicLong position = new AtomicLong();
   private final List<FakeRoot> roots =
       Stream.generate(FakeRoot::new)
@@ -80,7 +82,9 @@ final class RemoteLogWriterTest {
       try {
         server =
             transport.startServer(
-                HostAndPort.fromParts("127.0.0.1", 0), Optional.empty(), List.of(this, store));
+                HostAndPort.fromParts("127.0.0.1", 0),
+                Optional.empty(),
+                List.of(StoreTransport.requireAppendToken(this, appendToken), store));
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }
@@ -218,6 +222,14 @@ final class RemoteLogWriterTest {
   }
 
   @Test
+  void cannotAppendWithTheClusterTokenAlone() {
+    writers.add(new RemoteLogWriter(monitor, clusterToken, Duration.ofSeconds(2)));
+    assertThatThrownBy(appendBatch(writers.getLast(), "a.test", 1, 1)::join)
+        .hasMessageContaining("--append-token-file is wrong");
+    assertThat(roots).allMatch(root -> root.receivedEntries.isEmpty());
+  }
+
+  @Test
   void failsOpenAppendsWhenClosed() {
     EdgeLogWriter writer = openWriter(Duration.ofSeconds(50));
     roots.forEach(root -> root.setStalled(true));
@@ -228,7 +240,7 @@ final class RemoteLogWriterTest {
   }
 
   private EdgeLogWriter openWriter(Duration appendTimeout) {
-    writers.add(new RemoteLogWriter(monitor, appendTimeout));
+    writers.add(new RemoteLogWriter(monitor, appendToken, appendTimeout));
     return writers.getLast();
   }
 

@@ -94,7 +94,7 @@ class DeploymentTest {
     try (var paths = Files.walk(resolveHostDirectory("127.0.0.2"))) {
       assertThat(paths.map(path -> path.getFileName().toString()))
           .contains("cluster-token", "identity.pem")
-          .doesNotContain("kafka-password", "database-password", "ca-key.pem");
+          .doesNotContain("append-token", "kafka-password", "database-password", "ca-key.pem");
     }
   }
 

@@ -77,7 +77,7 @@ final class EdgeTreeTest {
     for (String name : List.of("builder-1", "api-1", "database-1")) {
       cluster.killNode(name);
     }
-    writer = new KafkaLogWriter(cluster.readFile().createKafkaOptions(), "test", Duration.ZERO);
+    writer = new KafkaLogWriter(cluster.readFile().createKafkaOptions(), "test", 1, Duration.ZERO);
     store = createClient(cluster.readFile().storeAddresses());
   }
 

@@ -50,6 +50,10 @@ record ApplicationDriver(NodeContext context) implements RoleDriver {
         "operator-token-sha256",
         Files.readString(context.resolveFile(Secret.OPERATOR_TOKEN_HASH_FILE)).strip());
     flags.put("cluster-token-file", Secret.CLUSTER_TOKEN.resolveFile(context.getDirectory()));
+    Path appendTokenFile = Secret.APPEND_TOKEN.resolveFile(context.getDirectory());
+    if (Files.exists(appendTokenFile)) {
+      flags.put("append-token-file", appendTokenFile);
+    }
     if (layout.tls()) {
       flags.put("tls-certificate", context.resolveFile(NodeContext.IDENTITY_FILE));
       flags.put("tls-private-key", context.resolveFile(NodeContext.IDENTITY_FILE));

@@ -11,6 +11,7 @@ import java.util.Locale;
 public enum Secret {
   OPERATOR_TOKEN,
   CLUSTER_TOKEN,
+  APPEND_TOKEN,
   DATABASE_PASSWORD,
   KAFKA_PASSWORD;
 
@@ -54,6 +55,7 @@ public enum Secret {
     return switch (this) {
       case OPERATOR_TOKEN -> false;
       case CLUSTER_TOKEN -> role.isApplication();
+      case APPEND_TOKEN -> role == Role.BUILDER || (role == Role.EDGE && !node.relay());
       case DATABASE_PASSWORD -> role == Role.API || role == Role.BUILDER || role == Role.DATABASE;
       case KAFKA_PASSWORD -> role == Role.LOG || (role.isApplication() && !node.relay());
     };
