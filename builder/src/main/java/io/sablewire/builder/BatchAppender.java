@@ -1,8 +1,10 @@
 package io.sablewire.builder;
 
+import com.google.common.collect.Lists;
 import io.sablewire.core.store.DomainState;
 import io.sablewire.core.store.EdgeBatch;
 import io.sablewire.runtime.Node;
+import io.sablewire.store.AcceptedRange;
 import io.sablewire.store.EdgeLogWriter;
 import io.sablewire.store.StoreUnavailableException;
 import java.time.Duration;
@@ -24,6 +26,9 @@ final class BatchAppender implements Node.Task {
   private static final int MUTATION_OVERHEAD_BYTES = 100;
   private static final int MAX_DOMAINS_PER_READ = 2048;
 
+  /** Fewer states cost the root less than the second call that follows a rejection. */
+  private static final int MIN_BATCHES_TO_READ_RANGE = 8;
+
   /** No change waits for a confirmation while its domain can pipeline further batches. */
   private static final Duration CONFIRMATION_LINGER_TIME = Duration.ofMillis(20);
 
@@ -40,6 +45,7 @@ final class BatchAppender implements Node.Task {
       ShardQueue shard,
       List<EdgeBatch> batches,
       int permits,
+      long positionBefore,
       long position,
       long endNanos,
       @Nullable Throwable error) {}
@@ -73,6 +79,7 @@ final class BatchAppender implements Node.Task {
     int permits = (int) Math.min(sizeBytes, MAX_UNCONFIRMED_BYTES);
     unconfirmedBytes.acquire(permits);
     stalls.recordAppendStart();
+    long positionBefore = store.getPosition();
     long startNanos = System.nanoTime();
     // BatchBuilder emits only batches that the log accepts, so an exception here is a bug.
     var _ =
@@ -84,6 +91,7 @@ final class BatchAppender implements Node.Task {
                             shard,
                             batches,
                             permits,
+                            positionBefore,
                             error == null ? position : 0,
                             metrics.edgeLogStage.recordSince(startNanos),
                             error),
@@ -117,13 +125,7 @@ final class BatchAppender implements Node.Task {
   private void readOutcomes(List<Append> combined) {
     List<DomainState> states;
     try {
-      states =
-          store.readStates(
-              combined.stream().mapToLong(Append::position).max().orElseThrow(),
-              combined.stream()
-                  .flatMap(append -> append.batches().stream())
-                  .map(EdgeBatch::domain)
-                  .toList());
+      states = findStates(combined);
     } catch (StoreUnavailableException e) {
       combined.forEach(append -> reportUnknownOutcome(append, e));
       return;
@@ -134,6 +136,22 @@ final class BatchAppender implements Node.Task {
       index += append.batches().size();
       confirmBatches(append, states.subList(start, index));
     }
+  }
+
+  /** Returns a state for each batch that shows whether it was accepted. */
+  private List<DomainState> findStates(List<Append> combined) {
+    long position = combined.stream().mapToLong(Append::position).max().orElseThrow();
+    List<EdgeBatch> batches =
+        combined.stream().flatMap(append -> append.batches().stream()).toList();
+    if (batches.size() >= MIN_BATCHES_TO_READ_RANGE) {
+      AcceptedRange range = store.readAcceptedRange(position);
+      if (combined.stream()
+          .allMatch(append -> range.containsAppend(append.positionBefore(), append.position()))) {
+        return Lists.transform(batches, EdgeBatch::state);
+      }
+    }
+    metrics.confirmationReads.inc(batches.size());
+    return store.readStates(position, Lists.transform(batches, EdgeBatch::domain));
   }
 
   private void reportUnknownOutcome(Append append, Throwable error) {

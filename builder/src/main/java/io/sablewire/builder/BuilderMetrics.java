@@ -17,6 +17,7 @@ public final class BuilderMetrics {
   final Counter hints;
   final Counter batches;
   final Counter standbyBuilds;
+  final Counter confirmationReads;
   final Counter laggingReads;
   final Counter unmatchedEvents;
   final Counter failures;
@@ -45,6 +46,10 @@ public final class BuilderMetrics {
     List.of("accepted", "rejected", "unknown").forEach(batches::initLabelValues);
     standbyBuilds =
         createCounter("sablewire_builder_standby_builds_total", "Builds that preferred a standby.");
+    confirmationReads =
+        createCounter(
+            "sablewire_builder_confirmation_reads_total",
+            "Batches whose outcome was read from their domain's state.");
     laggingReads =
         createCounter(
             "sablewire_builder_lagging_reads_total",

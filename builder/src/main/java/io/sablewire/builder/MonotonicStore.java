@@ -3,6 +3,7 @@ package io.sablewire.builder;
 import io.sablewire.core.build.StoreReader;
 import io.sablewire.core.model.DnsName;
 import io.sablewire.core.store.DomainState;
+import io.sablewire.store.AcceptedRange;
 import io.sablewire.store.StoreClient;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
@@ -45,6 +46,12 @@ final class MonotonicStore implements StoreReader {
   /** Reads outside a build, so its time is not recorded. */
   List<DomainState> readStates(long minPosition, List<DnsName> domains) {
     return recordPosition(client.read(Query.ofDomains(minPosition, domains))).states();
+  }
+
+  AcceptedRange readAcceptedRange(long minPosition) {
+    AcceptedRange range = client.readAcceptedRange(minPosition);
+    position.accumulateAndGet(range.through(), Math::max);
+    return range;
   }
 
   private Result recordPosition(Result result) {

@@ -182,7 +182,9 @@ final class StoreService extends StoreImplBase {
   }
 
   private static ReadReply.Builder createReply(ReplicaSnapshot snapshot) {
-    return ReadReply.newBuilder().setPosition(snapshot.getCursor().position());
+    return ReadReply.newBuilder()
+        .setPosition(snapshot.getCursor().position())
+        .setLastRejectionPosition(snapshot.getLastRejectionPosition());
   }
 
   private static ReadReply readAll(ReplicaSnapshot snapshot, ReadRequest request) {

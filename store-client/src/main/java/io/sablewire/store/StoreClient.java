@@ -73,6 +73,14 @@ public final class StoreClient implements StoreReader, AutoCloseable {
     return () -> decodeResult(getResult(reply));
   }
 
+  /** Reads the accepted end of the log, from a node that has applied {@code minPosition}. */
+  public AcceptedRange readAcceptedRange(long minPosition) {
+    ReadReply reply = getResult(sendRead(Query.ofDomains(minPosition, List.of())));
+    return new AcceptedRange(
+        reply.hasLastRejectionPosition() ? reply.getLastRejectionPosition() : reply.getPosition(),
+        reply.getPosition());
+  }
+
   public CompletableFuture<Result> readAsync(Query query) {
     return sendRead(query).thenApply(StoreClient::decodeResult);
   }
