@@ -1,7 +1,9 @@
 package io.sablewire.core.queue;
 
+import com.google.common.collect.Maps;
 import io.sablewire.core.build.BatchBuilder;
 import io.sablewire.core.build.BuildRequest;
+import io.sablewire.core.plan.BuildScope;
 import java.util.Map;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
@@ -33,11 +35,20 @@ public final class BuildTask {
             entry.domain,
             work.eventVersion,
             guessStoredVersion(),
-            Map.copyOf(work.expectedScopes),
+            selectExpectedScopes(),
             Map.copyOf(work.repairScopes),
             work.ranges.stream().map(Work.QueuedRange::range).toList(),
             entry.unconfirmed.stream().map(QueueEntry.Unconfirmed::batch).toList(),
             entry.sweepFailure);
+  }
+
+  /** A busy domain's builds run ahead of its events, whose names are then not worth reading. */
+  private Map<Long, BuildScope> selectExpectedScopes() {
+    long unbuiltCount = work.eventVersion - entry.builtVersion;
+    return Map.copyOf(
+        entry.builtVersion > 0 && 2 * unbuiltCount < work.eventCount
+            ? Maps.transformValues(work.expectedScopes, scope -> BuildScope.of(scope.kind()))
+            : work.expectedScopes);
   }
 
   private OptionalLong guessStoredVersion() {
@@ -48,7 +59,7 @@ public final class BuildTask {
     }
     return OptionalLong.of(
         entry.unconfirmed.isEmpty()
-            ? Math.max(0, work.eventVersion - work.eventCount)
+            ? Math.max(entry.builtVersion, work.eventVersion - work.eventCount)
             : entry.unconfirmed.getLast().batch().state().version().number());
   }
 

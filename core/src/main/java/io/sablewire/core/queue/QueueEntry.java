@@ -44,6 +44,8 @@ final class QueueEntry {
   // Set exactly in READY.
   private @Nullable Lane lane;
   private boolean hasSkippedRanges;
+  // The version of the last build, unless it was rejected; 0 if unknown.
+  long builtVersion;
   Attempt attempt = Attempt.FIRST;
   // Set while a backoff keeps the entry from READY. A confirmation can start one in any state.
   @Nullable Long retryAtNanos;
@@ -119,6 +121,7 @@ final class QueueEntry {
 
   /** Queues the work of all unconfirmed batches again. */
   void discardUnconfirmed() {
+    builtVersion = 0;
     while (!unconfirmed.isEmpty()) {
       prepend(unconfirmed.removeLast().work());
     }

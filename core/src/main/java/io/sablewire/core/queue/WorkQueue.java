@@ -238,8 +238,10 @@ public final class WorkQueue {
     }
     entry.endBuild();
     switch (outcome) {
-      case BuildOutcome.Built built ->
-          entry.unconfirmed.add(new QueueEntry.Unconfirmed(built.batch(), task.work));
+      case BuildOutcome.Built built -> {
+        entry.builtVersion = built.batch().state().version().number();
+        entry.unconfirmed.add(new QueueEntry.Unconfirmed(built.batch(), task.work));
+      }
       case BuildOutcome.Unchanged unchanged -> {
         if (entry.unconfirmed.isEmpty()) {
           finishWork(entry, task.work, unchanged.state());

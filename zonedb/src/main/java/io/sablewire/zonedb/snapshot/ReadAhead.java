@@ -26,11 +26,12 @@ import org.jspecify.annotations.Nullable;
 final class ReadAhead {
   private static final long MAX_RDATA_BYTES = 4 << 20;
 
-  private record ZoneName(long zoneId, NameKey name, List<RRset> rrsets) {}
+  private record ZoneName(int zoneNumber, NameKey name, List<RRset> rrsets) {}
 
   private final Map<Long, Map<NameKey, List<RRset>>> namesByZoneId = new HashMap<>();
   private final Map<Long, ZoneTraits> traitsByZoneId = new HashMap<>();
   private final Map<Long, Long> zoneIdsByGeneration = new HashMap<>();
+  private final List<Long> namedZoneIds = new ArrayList<>();
   private long rdataBytes;
 
   /** Adds the reads for {@code expectedScopes}, by zone id, to {@code pipeline}. */
@@ -58,7 +59,8 @@ final class ReadAhead {
             rdataBytes += rrset.encodedRdata().length();
             names.get(row.getInt(1) - 1).rrsets().add(rrset);
           },
-          toLongs(names, ZoneName::zoneId),
+          toLongs(namedZoneIds, zoneId -> zoneId),
+          Pipeline.toInts(names, ZoneName::zoneNumber),
           toByteArrays(names, name -> name.name().bytes().array()),
           MAX_RDATA_BYTES);
     }
@@ -72,9 +74,12 @@ final class ReadAhead {
   }
 
   private void addName(long zoneId, NameKey name, List<ZoneName> names) {
+    if (namedZoneIds.isEmpty() || namedZoneIds.getLast() != zoneId) {
+      namedZoneIds.add(zoneId);
+    }
     List<RRset> rrsets = new ArrayList<>(1);
     if (requireNonNull(namesByZoneId.get(zoneId)).putIfAbsent(name, rrsets) == null) {
-      names.add(new ZoneName(zoneId, name, rrsets));
+      names.add(new ZoneName(namedZoneIds.size(), name, rrsets));
     }
   }
 

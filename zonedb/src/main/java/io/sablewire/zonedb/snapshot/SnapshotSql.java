@@ -64,7 +64,11 @@ final class SnapshotSql {
       WHERE preceding_bytes <= ?""";
 
   static final String READ_NAMES = NAMES_TEMPLATE.replace("%s", GENERATIONS);
-  static final String READ_ZONE_NAMES = NAMES_TEMPLATE.replace("%s", ZONE_GENERATIONS);
+
+  /** Each name has a 1-based index into the zone ids, so that a zone is looked up once. */
+  static final String READ_ZONE_NAMES =
+      NAMES_TEMPLATE.replace(
+          "%s", "ARRAY(SELECT (" + ZONE_GENERATIONS + ")[i] FROM unnest(?::int[]) zone(i))");
 
   static final String READ_RANGES =
       """
