@@ -1,5 +1,6 @@
 package io.sablewire.builder;
 
+import com.google.common.collect.Lists;
 import io.sablewire.changelog.ChangeLogProducer;
 import io.sablewire.changelog.EventCodec;
 import io.sablewire.core.model.Change;
@@ -28,6 +29,7 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.InterruptException;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -40,6 +42,9 @@ final class ChangeConsumer implements Node.Task, ConsumerRebalanceListener {
   private static final Duration POLL_TIMEOUT = Timeouts.scaleMillis(100);
   private static final Duration COMMIT_INTERVAL = Timeouts.scaleMillis(250);
   private static final Duration LEAVE_TIMEOUT = Duration.ofSeconds(1);
+
+  /** So large a poll means that this thread is near its limit. */
+  private static final int MIN_PARALLEL_RECORDS = 1000;
 
   private final KafkaConsumer<byte[], byte[]> consumer;
   private final ChangeLogProducer producer;
@@ -115,29 +120,45 @@ final class ChangeConsumer implements Node.Task, ConsumerRebalanceListener {
     }
   }
 
-  private void queueRecords(Iterable<ConsumerRecord<byte[], byte[]>> records) {
-    List<BuildScheduler.Event> events = new ArrayList<>();
-    for (ConsumerRecord<byte[], byte[]> record : records) {
-      consumedOffsets.put(record.partition(), record.offset() + 1);
+  /** Has a change, or else the reason why the record is unreadable. */
+  private record DecodedRecord(
+      ConsumerRecord<byte[], byte[]> record, @Nullable Change change, String error) {
+    static DecodedRecord decode(ConsumerRecord<byte[], byte[]> record) {
       try {
-        Change change = EventCodec.decode(record.value());
-        int partition = Partitions.getIndex(change.domain(), scheduler.getPartitionCount());
-        if (partition == record.partition()) {
-          events.add(new BuildScheduler.Event(change, record.partition(), record.offset()));
-          metrics.changeLogStage.recordSinceEpochMillis(record.timestamp());
-        } else {
-          metrics.events.labelValues("forwarded").inc();
-          relay.startCopy(record, () -> producer.publishChange(change, partition));
-        }
+        return new DecodedRecord(record, EventCodec.decode(record.value()), "");
       } catch (InvalidInputException e) {
+        return new DecodedRecord(record, null, String.valueOf(e.getMessage()));
+      }
+    }
+  }
+
+  private void queueRecords(ConsumerRecords<byte[], byte[]> polled) {
+    List<ConsumerRecord<byte[], byte[]>> records = Lists.newArrayList(polled);
+    List<BuildScheduler.Event> events = new ArrayList<>(records.size());
+    for (DecodedRecord decoded :
+        (records.size() < MIN_PARALLEL_RECORDS ? records.stream() : records.parallelStream())
+            .map(DecodedRecord::decode)
+            .toList()) {
+      ConsumerRecord<byte[], byte[]> record = decoded.record();
+      Change change = decoded.change();
+      consumedOffsets.put(record.partition(), record.offset() + 1);
+      if (change == null) {
         LOG.warn(
             "Unreadable event at partition={} offset={}: {}",
             record.partition(),
             record.offset(),
-            e.getMessage());
+            decoded.error());
         metrics.events.labelValues("unreadable").inc();
-        relay.startCopy(
-            record, () -> producer.publishDeadLetter(record, String.valueOf(e.getMessage())));
+        relay.startCopy(record, () -> producer.publishDeadLetter(record, decoded.error()));
+        continue;
+      }
+      int partition = Partitions.getIndex(change.domain(), scheduler.getPartitionCount());
+      if (partition == record.partition()) {
+        events.add(new BuildScheduler.Event(change, partition, record.offset()));
+        metrics.changeLogStage.recordSinceEpochMillis(record.timestamp());
+      } else {
+        metrics.events.labelValues("forwarded").inc();
+        relay.startCopy(record, () -> producer.publishChange(change, partition));
       }
     }
     scheduler.addEvents(events);

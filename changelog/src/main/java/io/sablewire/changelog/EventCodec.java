@@ -18,9 +18,9 @@ import io.sablewire.core.model.NameKey;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,10 +42,6 @@ public final class EventCodec {
                   .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
                   .build())
           .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
-
-  /** Lower-case labels of 1 to 63 bytes, each followed by 0x00, as {@link NameKey} has them. */
-  private static final Pattern NAME_KEY =
-      Pattern.compile("(?:(?:010[12]|(?!0[01]|4[1-9a-f]|5[0-9a])[0-9a-f]{2}){1,63}+00){0,127}+");
 
   private EventCodec() {}
 
@@ -150,11 +146,13 @@ public final class EventCodec {
 
   private static NameKey readNameKey(JsonNode node) {
     String hex = readText("name_keys", node);
-    if (NAME_KEY.matcher(hex).matches()) {
+    try {
       NameKey name = new NameKey(Bytes.parseHex(hex));
-      if (name.toWire().length <= 255) {
+      if (name.isValid()) {
         return name;
       }
+    } catch (IllegalArgumentException e) {
+      // Reported below.
     }
     throw createError("name_keys", node, "a name key in hexadecimal");
   }
@@ -164,7 +162,9 @@ public final class EventCodec {
     if (!node.isArray() && !node.isMissingNode()) {
       throw createError(member, node, "an array");
     }
-    return node.valueStream().map(reader).toList();
+    List<T> values = new ArrayList<>(node.size());
+    node.forEach(element -> values.add(reader.apply(element)));
+    return values;
   }
 
   private static InvalidInputException createError(String member, JsonNode node, String expected) {

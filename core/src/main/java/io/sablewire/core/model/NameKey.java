@@ -81,6 +81,24 @@ public record NameKey(Bytes bytes) implements Comparable<NameKey> {
     return start;
   }
 
+  /** Returns whether the bytes are the encoding of a name of at most 255 bytes in wire format. */
+  public boolean isValid() {
+    byte[] key = bytes.array();
+    int wireLength = 1;
+    int labelLength = 0;
+    for (int i = 0; i < key.length; i++, wireLength++) {
+      if (key[i] == 0 ? labelLength == 0 : Ascii.isUpperCase((char) key[i])) {
+        return false;
+      }
+      labelLength = key[i] == 0 ? 0 : labelLength + 1;
+      if (labelLength > 63
+          || (key[i] == ESCAPE && (++i == key.length || (key[i] != 1 && key[i] != 2)))) {
+        return false;
+      }
+    }
+    return labelLength == 0 && wireLength <= 255;
+  }
+
   public boolean isApex() {
     return bytes.isEmpty();
   }

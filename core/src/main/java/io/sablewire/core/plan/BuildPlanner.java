@@ -1,6 +1,7 @@
 package io.sablewire.core.plan;
 
 import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Iterables;
 import io.sablewire.core.model.Change;
 import io.sablewire.core.model.NameKey;
 import io.sablewire.core.model.Setting;
@@ -34,9 +35,9 @@ public interface BuildPlanner {
       return ScopeKind.FULL;
     }
     boolean affectsTraits =
-        change.names().stream().anyMatch(NameKey::hasWildcardLabel)
-            || change.types().stream()
-                .anyMatch(type -> !ZoneTraits.of(NameKey.APEX, type).equals(ZoneTraits.NONE));
+        Iterables.any(change.names(), NameKey::hasWildcardLabel)
+            || Iterables.any(
+                change.types(), type -> !ZoneTraits.of(NameKey.APEX, type).equals(ZoneTraits.NONE));
     return affectsTraits ? ScopeKind.NAMES_AND_METADATA : ScopeKind.NAMES;
   }
 
