@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import org.apache.kafka.clients.consumer.ConsumerGroupMetadata;
 import org.apache.kafka.clients.consumer.ConsumerPartitionAssignor;
 import org.apache.kafka.common.Cluster;
@@ -32,6 +33,9 @@ public final class PartitionAssignor implements ConsumerPartitionAssignor, Confi
 
     /** Precedes the listener's call for the partitions that were assigned with this count. */
     void setPartitionCount(int partitionCount);
+
+    /** Sets this builder's index among the members of the group. */
+    void setMemberIndex(int index);
   }
 
   private @Nullable LocalMember localMember;
@@ -59,11 +63,12 @@ public final class PartitionAssignor implements ConsumerPartitionAssignor, Confi
   @Override
   public void onAssignment(Assignment assignment, ConsumerGroupMetadata metadata) {
     ByteBuffer userData = assignment.userData();
-    requireNonNull(localMember)
-        .setPartitionCount(
-            userData == null || !userData.hasRemaining()
-                ? KafkaTopics.CHANGE_PARTITION_COUNT
-                : userData.getInt(userData.position()));
+    // A leader of release 0.1.0 sends nothing.
+    if (userData != null && userData.hasRemaining()) {
+      ByteBuffer fields = userData.duplicate();
+      requireNonNull(localMember).setPartitionCount(fields.getInt());
+      localMember.setMemberIndex(fields.getInt());
+    }
   }
 
   @Override
@@ -82,7 +87,7 @@ public final class PartitionAssignor implements ConsumerPartitionAssignor, Confi
 
     AssignmentPlan plan =
         new AssignmentPlan(partitionCount, requireNonNull(localMember).getPartitionMap());
-    Map<String, AssignmentPlan.Member> members = new HashMap<>();
+    Map<String, AssignmentPlan.Member> members = new TreeMap<>();
     Map<Integer, String> owners = new HashMap<>();
     for (Map.Entry<String, Subscription> entry : entries) {
       AssignmentPlan.Member member = plan.addMember(requireNonNull(statuses.get(entry.getKey())));
@@ -112,7 +117,11 @@ public final class PartitionAssignor implements ConsumerPartitionAssignor, Confi
           assignments.put(
               id,
               new Assignment(
-                  partitions, ByteBuffer.allocate(Integer.BYTES).putInt(0, partitionCount)));
+                  partitions,
+                  ByteBuffer.allocate(2 * Integer.BYTES)
+                      .putInt(partitionCount)
+                      .putInt(assignments.size())
+                      .flip()));
         });
     return new GroupAssignment(assignments);
   }

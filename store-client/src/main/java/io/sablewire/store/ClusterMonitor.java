@@ -271,6 +271,24 @@ public final class ClusterMonitor implements AutoCloseable {
     }
   }
 
+  /**
+   * Moves reads to one root if it is healthy. {@code number} wraps around the addresses, and the
+   * append root comes last.
+   */
+  void preferRoot(int number) {
+    synchronized (lock) {
+      RootConnection root =
+          roots.stream()
+              .sorted(Comparator.comparing(candidate -> candidate.address.toString()))
+              .toList()
+              .reversed()
+              .get(number % roots.size());
+      if (isHealthy(root)) {
+        preferredIndex = roots.indexOf(root);
+      }
+    }
+  }
+
   /** Returns whether a read that waits on {@code root} should move to another root. */
   boolean hasBetterRoot(RootConnection root) {
     synchronized (lock) {
