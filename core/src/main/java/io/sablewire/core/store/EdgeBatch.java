@@ -3,7 +3,6 @@ package io.sablewire.core.store;
 import io.sablewire.core.keys.KeyRange;
 import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.DnsName;
-import io.sablewire.core.model.InvalidInputException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -76,7 +75,7 @@ public record EdgeBatch(
 
   /** Returns why no replica may apply this batch, or null if it is valid. */
   public @Nullable String findViolation() {
-    if (!isValidDomain(domain())) {
+    if (!domain().key().isValid()) {
       return "Batch has an invalid domain key=" + domain().key().bytes();
     }
     if (batchId() == 0 || batchId() == parentBatchId) {
@@ -97,14 +96,5 @@ public record EdgeBatch(
 
   private static boolean isEdgeKey(Bytes key) {
     return key.length() <= MAX_KEY_BYTES && key.compareTo(EDGE_KEYS_END) < 0;
-  }
-
-  private static boolean isValidDomain(DnsName domain) {
-    try {
-      return domain.key().bytes().length() <= MAX_KEY_BYTES
-          && DnsName.fromName(domain.toName()).equals(domain);
-    } catch (InvalidInputException | IndexOutOfBoundsException e) {
-      return false;
-    }
   }
 }
