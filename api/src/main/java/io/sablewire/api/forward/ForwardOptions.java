@@ -5,10 +5,15 @@ import io.sablewire.api.write.GroupCommitWriter;
 import io.sablewire.api.write.ZoneWriter;
 import io.sablewire.core.model.PartitionMap;
 import io.sablewire.runtime.AddressConverter;
+import io.sablewire.runtime.Backoff;
 import io.sablewire.runtime.Node;
 import io.sablewire.runtime.NodeOptions;
 import io.sablewire.runtime.Token;
+import io.sablewire.zonedb.SqlErrors;
 import io.sablewire.zonedb.ZoneDatabase;
+import io.sablewire.zonedb.query.AccountStore;
+import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
 import picocli.CommandLine.Option;
 
@@ -43,8 +48,9 @@ public final class ForwardOptions {
 
   /** Accepts the writes of other nodes, and returns the writer for this node's own requests. */
   public ZoneWriter startForwarding(
-      Node node, NodeOptions options, ZoneDatabase database, GroupCommitWriter localWriter) {
-    Token token = options.readClusterToken();
+      Node node, NodeOptions options, ZoneDatabase database, GroupCommitWriter localWriter)
+      throws SQLException, InterruptedException {
+    Token token = awaitToken(new AccountStore(database));
     new ForwardServer(localWriter, token).registerRoute(node.getAdminRouter());
     if (addresses.size() < 2) {
       return localWriter;
@@ -53,5 +59,19 @@ public final class ForwardOptions {
         Peers.create(
             addresses, options.getAdminAddress(), node.getVertx(), options.getTlsFiles(), token);
     return new ForwardingWriter(localWriter, database, peers, minRate, node.getMetrics());
+  }
+
+  private static Token awaitToken(AccountStore accounts) throws SQLException, InterruptedException {
+    Backoff backoff = new Backoff(Duration.ofMillis(100), Duration.ofSeconds(1));
+    while (true) {
+      try {
+        return new Token(accounts.readApiToken());
+      } catch (SQLException e) {
+        if (!SqlErrors.isTransient(e)) {
+          throw e;
+        }
+        backoff.sleep();
+      }
+    }
   }
 }

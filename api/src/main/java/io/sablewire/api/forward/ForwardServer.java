@@ -17,7 +17,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Executes the writes that other API nodes forward. It never forwards them again. */
-record ForwardServer(ZoneWriter writer, Token clusterToken) {
+record ForwardServer(ZoneWriter writer, Token token) {
   private static final Logger LOG = LoggerFactory.getLogger(ForwardServer.class);
 
   /** The outcomes of one transaction are known within this time. */
@@ -29,10 +29,10 @@ record ForwardServer(ZoneWriter writer, Token clusterToken) {
 
   private void upgradeRequest(RoutingContext context) {
     String header = context.request().getHeader(HttpHeaders.AUTHORIZATION);
-    if (clusterToken.matches(Token.parseBearerHeader(header))) {
+    if (token.matches(Token.parseBearerHeader(header))) {
       context.request().toWebSocket().onSuccess(this::serveSocket);
     } else {
-      Problems.sendProblem(context.response(), 401, "The cluster token is required");
+      Problems.sendProblem(context.response(), 401, "The token of the API nodes is required");
     }
   }
 

@@ -28,18 +28,18 @@ record Peers(
     HostAndPort self,
     Context context,
     WebSocketClient client,
-    Token clusterToken) {
-  private static final int MAX_CONNECTIONS_PER_PEER = 1024;
+    Token token) {
+  private static final int MAX_CONNECTIONS = 1024;
 
   static Peers create(
       List<HostAndPort> addresses,
       HostAndPort self,
       Vertx vertx,
       Optional<TlsFiles> tls,
-      Token clusterToken) {
+      Token token) {
     WebSocketClientOptions options =
         new WebSocketClientOptions()
-            .setMaxConnections(MAX_CONNECTIONS_PER_PEER)
+            .setMaxConnections(MAX_CONNECTIONS)
             .setClosingTimeout(1)
             .setConnectTimeout((int) PeerChannel.STALL_TIMEOUT.toMillis());
     if (tls.isPresent()) {
@@ -56,7 +56,7 @@ record Peers(
         self,
         vertx.getOrCreateContext(),
         vertx.createWebSocketClient(options),
-        clusterToken);
+        token);
   }
 
   static List<HostAndPort> sortAddresses(List<HostAndPort> addresses) {
@@ -77,6 +77,6 @@ record Peers(
             .setPort(address.getPort())
             .setURI(ForwardCodec.PATH)
             .setTimeout(PeerChannel.STALL_TIMEOUT.multipliedBy(2).toMillis())
-            .putHeader(HttpHeaders.AUTHORIZATION, clusterToken.toBearerHeader()));
+            .putHeader(HttpHeaders.AUTHORIZATION, token.toBearerHeader()));
   }
 }

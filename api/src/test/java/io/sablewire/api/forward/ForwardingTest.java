@@ -21,6 +21,7 @@ import io.sablewire.core.model.PartitionMap;
 import io.sablewire.core.model.Zone;
 import io.sablewire.runtime.Token;
 import io.sablewire.zonedb.TestPostgres;
+import io.sablewire.zonedb.query.AccountStore;
 import io.vertx.core.Vertx;
 import io.vertx.core.http.HttpServer;
 import io.vertx.ext.web.Router;
@@ -37,8 +38,6 @@ import org.junit.jupiter.api.Test;
 
 /** An entry node that owns no partition, and an owner, on one database. */
 class ForwardingTest {
-  private static final Token TOKEN = Token.generate();
-
   private final Vertx vertx = Vertx.vertx();
   private final BlockingQueue<WriteRequest> heldRequests = new LinkedBlockingQueue<>();
   private volatile boolean isOwnerStalled;
@@ -52,10 +51,11 @@ class ForwardingTest {
   void connectNodes() throws Exception {
     entry = new WriteFixture(TestPostgres.openDatabase(1));
     owner = new WriteFixture(entry.database);
+    Token token = new Token(new AccountStore(entry.database).readApiToken());
     Router router = Router.router(vertx);
-    new ForwardServer(this::submitToOwner, TOKEN).registerRoute(router);
+    new ForwardServer(this::submitToOwner, token).registerRoute(router);
     server = vertx.createHttpServer().requestHandler(router).listen(0, "127.0.0.1").await();
-    Peers peers = createPeers(TOKEN);
+    Peers peers = createPeers(token);
     writer = new ForwardingWriter(entry.writer, entry.database, peers, 0, new PrometheusRegistry());
     Zone probe = entry.createZone("probe.test");
     await()

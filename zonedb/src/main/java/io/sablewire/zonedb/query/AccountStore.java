@@ -22,6 +22,13 @@ public final class AccountStore {
     shard = database.getShards().getFirst();
   }
 
+  /** Returns the secret with which API nodes authenticate to each other. */
+  public String readApiToken() throws SQLException {
+    return statements
+        .findRow(shard, "SELECT api_token FROM shard_identity", row -> row.getString(1))
+        .orElseThrow();
+  }
+
   /** Returns false if the account already exists. */
   public boolean createAccount(String name) throws SQLException {
     String sql = "INSERT INTO accounts (name) VALUES (?) ON CONFLICT DO NOTHING RETURNING name";
