@@ -30,7 +30,12 @@ import picocli.CommandLine.Spec;
         "Measures the time from a change's scheduled send time until every edge node serves it.",
     footer =
         "Exit code: 0 with a result; 1 after a lost change, a regression or a wrong answer; 2 on any other error.",
-    subcommands = {ProbeCommand.class, WritePathCommand.class, PrimitivesCommand.class},
+    subcommands = {
+      ProbeCommand.class,
+      WritePathCommand.class,
+      PrimitivesCommand.class,
+      ApplyCommand.class
+    },
     mixinStandardHelpOptions = true,
     sortOptions = false)
 public final class BenchCommand implements Callable<Integer> {

@@ -2,6 +2,7 @@ package io.sablewire.edge.replica;
 
 import com.google.common.hash.Hashing;
 import io.sablewire.core.keys.EdgeKeys;
+import io.sablewire.runtime.ThreadPriority;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
@@ -37,6 +38,8 @@ final class DomainFilter {
 
   private void loadKeys(ReplicaSnapshot snapshot) {
     try (snapshot) {
+      // The scan starts when a node begins to serve, and takes 20 s of CPU time at 30M zones.
+      ThreadPriority.lowerCurrentThread();
       snapshot.scanEdgeKeys(
           EdgeKeys.ALL_DOMAIN_KEYS,
           (key, _) -> {

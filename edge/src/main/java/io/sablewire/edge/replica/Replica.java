@@ -3,6 +3,7 @@ package io.sablewire.edge.replica;
 import static com.google.common.base.Preconditions.checkState;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.sablewire.core.keys.EdgeKeys;
 import io.sablewire.core.keys.KeyRange;
 import io.sablewire.core.model.Bytes;
 import io.sablewire.runtime.UsageException;
@@ -21,8 +22,11 @@ import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.FlushOptions;
+import org.rocksdb.Range;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
+import org.rocksdb.SizeApproximationFlag;
+import org.rocksdb.Slice;
 import org.rocksdb.WriteBatch;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,6 +38,7 @@ public final class Replica implements AutoCloseable {
 
   private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
   private static final int HEADER_BYTES = 16;
+  private static final int TYPICAL_DOMAIN_KEY_BYTES = 20;
 
   /** Bounds how much of the log a crashed node applies again. */
   private static final Duration FLUSH_PERIOD = Duration.ofSeconds(30);
@@ -190,7 +195,8 @@ public final class Replica implements AutoCloseable {
     if (cache != null && !cache.domains().isFull()) {
       return new ReplicaSnapshot(this, header, cache);
     }
-    long domainCount = cache == null ? 0 : cache.domains().estimateDomainCount();
+    long domainCount =
+        cache == null ? estimateStoredDomainCount() : cache.domains().estimateDomainCount();
     DomainFilter replacement =
         new DomainFilter(Math.max(settings.minDomainFilterCapacity, 2 * domainCount));
     QueryCache next =
@@ -205,6 +211,17 @@ public final class Replica implements AutoCloseable {
     checkState(snapshot.tryRetain());
     replacement.startLoading(snapshot);
     return snapshot;
+  }
+
+  /** A low estimate only costs a second scan for the domain filter. */
+  private long estimateStoredDomainCount() {
+    try (Slice from = new Slice(EdgeKeys.ALL_DOMAIN_KEYS.from().array());
+        Slice to = new Slice(EdgeKeys.ALL_DOMAIN_KEYS.to().array())) {
+      return database
+              .getApproximateSizes(
+                  List.of(new Range(from, to)), SizeApproximationFlag.INCLUDE_FILES)[0]
+          / TYPICAL_DOMAIN_KEY_BYTES;
+    }
   }
 
   void handleSnapshotRelease() {

@@ -103,8 +103,9 @@ public final class RocksSettings {
                 createTableConfig(cache)
                     .setFilterPolicy(new BloomFilter(10))
                     .setPartitionFilters(true));
+    // Flushes are atomic, so a smaller buffer would flush the keys early and add compactions.
     builds =
-        createFifoOptions(cache, smallBufferBytes, MAX_BUILD_HISTORY_BYTES, true)
+        createFifoOptions(cache, Math.max(MIB, writeBufferBytes / 2), MAX_BUILD_HISTORY_BYTES, true)
             .setCompressionType(CompressionType.LZ4_COMPRESSION);
     frames =
         new Options(

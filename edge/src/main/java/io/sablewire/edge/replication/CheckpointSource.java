@@ -11,6 +11,7 @@ import io.sablewire.edge.replica.EdgeStore;
 import io.sablewire.edge.replica.ReplicaException;
 import io.sablewire.edge.replica.ReplicaSnapshot;
 import io.sablewire.edge.rpc.ServerStream;
+import io.sablewire.runtime.ThreadPriority;
 import io.sablewire.store.proto.ReplicationRpc.CheckpointManifest;
 import io.sablewire.store.proto.ReplicationRpc.FileChunk;
 import io.sablewire.store.proto.ReplicationRpc.FileRequest;
@@ -127,6 +128,7 @@ public final class CheckpointSource {
   }
 
   private void sendFile(FileRequest request, ServerStream<FileChunk> stream) {
+    ThreadPriority.lowerCurrentThread();
     String id = request.getCheckpointId();
     try (InputStream input =
         Files.newInputStream(directory.resolve(id).resolve(request.getName()))) {

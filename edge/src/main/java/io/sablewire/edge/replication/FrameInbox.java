@@ -19,7 +19,7 @@ final class FrameInbox {
   private static final int MAX_PRIORITY_POSITIONS = 8192;
 
   /** Priority batches wait for at most this much other work. */
-  private static final int MAX_POLL_BYTES = 128 << 10;
+  private static final int MAX_POLL_BYTES = 256 << 10;
 
   private final FrameCache frameCache;
   private final Deque<byte[]> frames = new ArrayDeque<>();
