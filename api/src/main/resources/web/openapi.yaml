@@ -398,6 +398,24 @@ paths:
             application/json:
               schema: {$ref: "#/components/schemas/Cluster"}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/sites/{name}:
+    parameters:
+      - {name: name, in: path, required: true, schema: {type: string}}
+    delete:
+      operationId: retireSite
+      summary: Stop counting an edge node that will not return (operator)
+      description: Answers 409 for a root and for a node that is still connected.
+      responses:
+        "200":
+          description: No root reports the node any more
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [name]
+                properties:
+                  name: {type: string}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/accounts:
     post:
       operationId: createAccount

@@ -10,6 +10,7 @@ import io.sablewire.cli.commands.CredentialsCommand;
 import io.sablewire.cli.commands.ExplainCommand;
 import io.sablewire.cli.commands.RecordsCommand;
 import io.sablewire.cli.commands.SettingsCommand;
+import io.sablewire.cli.commands.SitesCommand;
 import io.sablewire.cli.commands.ZonesCommand;
 import io.sablewire.cli.demo.DemoCommand;
 import io.sablewire.cli.shards.ShardsCommand;
@@ -40,6 +41,7 @@ import picocli.CommandLine.Command;
       AccountsCommand.class,
       CredentialsCommand.Tokens.class,
       CredentialsCommand.TsigKeys.class,
+      SitesCommand.class,
       AcceptHistoryCommand.class,
       CompletionCommand.class,
     })

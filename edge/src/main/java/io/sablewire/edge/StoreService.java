@@ -20,6 +20,8 @@ import io.sablewire.store.format.StoreCodec;
 import io.sablewire.store.proto.LogFormat.State;
 import io.sablewire.store.proto.StoreGrpc.StoreImplBase;
 import io.sablewire.store.proto.StoreRpc.AwaitVersionRequest;
+import io.sablewire.store.proto.StoreRpc.ForgetSiteReply;
+import io.sablewire.store.proto.StoreRpc.ForgetSiteRequest;
 import io.sablewire.store.proto.StoreRpc.ListBuildsReply;
 import io.sablewire.store.proto.StoreRpc.ListBuildsRequest;
 import io.sablewire.store.proto.StoreRpc.ListOpenWorkRequest;
@@ -117,6 +119,13 @@ final class StoreService extends StoreImplBase {
                       .addStates(state)
                       .build();
                 }));
+  }
+
+  @Override
+  public void forgetSite(ForgetSiteRequest request, StreamObserver<ForgetSiteReply> responses) {
+    subtree.forgetSite(request.getName());
+    Calls.sendReply(
+        responses, () -> CompletableFuture.completedFuture(ForgetSiteReply.getDefaultInstance()));
   }
 
   @Override

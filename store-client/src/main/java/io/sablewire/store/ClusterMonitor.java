@@ -4,7 +4,10 @@ import com.google.common.base.Stopwatch;
 import com.google.common.base.Ticker;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.net.HostAndPort;
+import io.grpc.StatusRuntimeException;
 import io.sablewire.runtime.Timeouts;
+import io.sablewire.store.proto.StoreGrpc;
+import io.sablewire.store.proto.StoreRpc.ForgetSiteRequest;
 import io.sablewire.store.proto.StoreRpc.Report;
 import io.sablewire.store.proto.StoreRpc.Site;
 import java.time.Duration;
@@ -96,6 +99,22 @@ public final class ClusterMonitor implements AutoCloseable {
       }
     }
     return List.copyOf(sites.values());
+  }
+
+  /** Asks each root to forget a lost site, and throws if one does not confirm that. */
+  void forgetSite(String name, Duration timeout) {
+    ForgetSiteRequest request = ForgetSiteRequest.newBuilder().setName(name).build();
+    for (RootConnection root : roots) {
+      try {
+        var _ =
+            StoreGrpc.newBlockingStub(root.channel).withDeadlineAfter(timeout).forgetSite(request);
+      } catch (StatusRuntimeException e) {
+        throw new StoreUnavailableException(
+            "Cannot retire site=%s: root address=%s answered %s. Start it, or remove it from --store-addresses"
+                .formatted(name, root.address, e.getStatus().getCode()),
+            e);
+      }
+    }
   }
 
   /** Returns the highest position that a root has reported. */

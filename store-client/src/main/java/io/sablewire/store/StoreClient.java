@@ -162,6 +162,11 @@ public final class StoreClient implements StoreReader, AutoCloseable {
     return monitor.listSites();
   }
 
+  /** Removes an unreachable relay from {@link #listSites} of every client, until it connects. */
+  public void forgetSite(String name) {
+    monitor.forgetSite(name, READ_TIMEOUT);
+  }
+
   /** Returns the last reported lag and compaction debt, without I/O. */
   public StoreLoad getLoad() {
     return monitor.getLoad();

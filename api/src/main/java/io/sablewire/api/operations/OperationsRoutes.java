@@ -2,6 +2,7 @@ package io.sablewire.api.operations;
 
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.sablewire.api.http.ApiException;
 import io.sablewire.api.http.ApiRequest;
 import io.sablewire.api.http.ApiResponse;
 import io.sablewire.api.http.RouteGroup;
@@ -94,6 +95,7 @@ public final class OperationsRoutes implements RouteGroup {
   @Override
   public void registerRoutes(Routes routes) {
     routes.addBlocking(HttpMethod.GET, "/v1/cluster", this::getCluster);
+    routes.addBlocking(HttpMethod.DELETE, "/v1/sites/:name", this::retireSite);
     routes.addResource("/v1/openapi.yaml", "web/openapi.yaml", "application/yaml");
     routes.addResource("/operations", "web/operations.html", "text/html; charset=utf-8");
     routes.addResource("/operations.css", "web/operations.css", "text/css");
@@ -113,6 +115,28 @@ public final class OperationsRoutes implements RouteGroup {
             countBuilds(sites),
             log.partitions(),
             sites.stream().map(EdgeBody::from).toList()));
+  }
+
+  private ApiResponse retireSite(ApiRequest request) {
+    request.requireOperator("retire a site");
+    String name = request.getPathParameter("name");
+    Site site =
+        store.listSites().stream()
+            .filter(known -> known.getName().equals(name))
+            .findAny()
+            .orElseThrow(() -> new ApiException(404, "No edge node has name=" + name));
+    if (site.getParent().isEmpty()) {
+      throw new ApiException(
+          409,
+          "Edge node name=%s is a root: remove it from --store-addresses, --peers and --parents instead"
+              .formatted(name));
+    }
+    if (site.getIsReachable()) {
+      throw new ApiException(
+          409, "Edge node name=%s is still connected: stop it first".formatted(name));
+    }
+    store.forgetSite(name);
+    return ApiResponse.ok(Map.of("name", name));
   }
 
   /** Every node applies every build, so the one that has run longest has the largest counts. */

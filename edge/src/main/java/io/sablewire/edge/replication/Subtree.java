@@ -239,6 +239,12 @@ public final class Subtree {
     publishChange();
   }
 
+  /** Stops listing a lost descendant. */
+  public synchronized void forgetSite(String name) {
+    rememberedSites.remove(name);
+    sendHeartbeats();
+  }
+
   /** Drops silent children and sends heartbeats, until interrupted. */
   public void runHeartbeats() throws InterruptedException {
     while (true) {

@@ -89,6 +89,7 @@ class AuthenticationTest {
             customer.get("/v1/zones?account=other"),
             customer.get("/v1/accounts"),
             customer.get("/v1/accounts/customer/tokens"),
+            customer.send("DELETE", "/v1/sites/edge-1", ""),
             customer.get("/v1/cluster"))
         .forEach(reply -> reply.expectProblem(403, "operator token"));
   }

@@ -1,0 +1,49 @@
+package io.sablewire.systemtests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.sablewire.cli.client.ApiClient;
+import io.sablewire.cli.client.ApiRequest;
+import io.sablewire.systemtests.harness.TestCluster;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+final class RetireSiteTest {
+  @Test
+  void retiresOnlyAStoppedRelay() throws Exception {
+    try (TestCluster cluster = TestCluster.start("--small", "--edges=2", "--root-edges=1");
+        ApiClient api = cluster.createApiClient()) {
+      await()
+          .atMost(TestCluster.TIMEOUT)
+          .until(() -> listServingSites(cluster).equals(List.of(1.0, 1.0)));
+      assertThat(cluster.runSablewire("sites", "list").requireOutput())
+          .contains("edge-1", "edge-2");
+      Map.of("edge-1", 409, "edge-2", 409, "edge-3", 404)
+          .forEach(
+              (name, status) ->
+                  assertThat(
+                          api.send(new ApiRequest("DELETE", "/v1/sites/" + name, null))
+                              .join()
+                              .status())
+                      .isEqualTo(status));
+
+      cluster.killNode("edge-2");
+      await().atMost(TestCluster.TIMEOUT).until(() -> listServingSites(cluster).contains(0.0));
+      cluster.runSablewire("sites", "retire", "edge-2").requireOutput();
+      await()
+          .atMost(TestCluster.TIMEOUT)
+          .until(() -> listServingSites(cluster).equals(List.of(1.0)));
+
+      cluster.startNode("edge-2");
+      await()
+          .atMost(TestCluster.TIMEOUT)
+          .until(() -> listServingSites(cluster).equals(List.of(1.0, 1.0)));
+    }
+  }
+
+  private static List<Double> listServingSites(TestCluster cluster) {
+    return cluster.listSamples("sablewire_site_serving{", "api-1");
+  }
+}
