@@ -12,6 +12,7 @@ import io.sablewire.core.plan.BuildScope;
 import io.sablewire.core.plan.ScopeKind;
 import io.sablewire.core.store.Backlog;
 import io.sablewire.core.store.DomainState;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -31,7 +32,8 @@ final class DomainPlan {
   private final ZoneSnapshot.DomainRow row;
   private final ChangeHistory history;
   private final Map<Long, Zone> liveZones = new HashMap<>();
-  private final SortedMap<Long, ZoneBuild> zoneBuilds = new TreeMap<>();
+  private final SortedMap<Long, ZonePlan> zonePlans = new TreeMap<>();
+  private final List<ZoneBuild> zoneBuilds = new ArrayList<>();
   private @Nullable Backlog backlog;
   private boolean isOverflowing;
   private boolean hasOnlyEdits = true;
@@ -76,14 +78,17 @@ final class DomainPlan {
     for (SweepRange range : request.ranges()) {
       addRange(range);
     }
+    zonePlans
+        .values()
+        .forEach(zone -> zoneBuilds.add(new ZoneBuild(zone, state, row.version().number())));
     return true;
   }
 
   private void addChange(Change change) {
     hasOnlyEdits &= change.kind() == Change.Kind.EDIT_RECORDS;
     BuildScope scope = planner.classifyChange(change);
-    ZoneBuild build = getZoneBuild(change.zoneId());
-    if (!isOverflowing && nameCount + build.countNewNames(scope) > limits.maxNames()) {
+    ZonePlan zone = getZonePlan(change.zoneId());
+    if (!isOverflowing && nameCount + zone.countNewNames(scope) > limits.maxNames()) {
       isOverflowing = true;
       long toVersion = row.version().number();
       backlog =
@@ -94,13 +99,13 @@ final class DomainPlan {
     if (isOverflowing) {
       scope = BuildScope.of(scope.kind());
     }
-    nameCount += build.countNewNames(scope);
-    build.addChange(change, scope);
+    nameCount += zone.countNewNames(scope);
+    zone.addChange(change, scope);
   }
 
   /** A repair of more names than one build may read is a full build. */
   private void addRepair(long zoneId, BuildScope scope) {
-    getZoneBuild(zoneId)
+    getZonePlan(zoneId)
         .widenScope(
             scope.names().size() > limits.maxNames() ? BuildScope.of(ScopeKind.FULL) : scope,
             "audit");
@@ -122,7 +127,7 @@ final class DomainPlan {
           change
               .names()
               .subList(doneNames, Math.min(change.names().size(), doneNames + remainingNames));
-      getZoneBuild(change.zoneId())
+      getZonePlan(change.zoneId())
           .widenScope(new BuildScope(ScopeKind.NAMES, Set.copyOf(names)), "backlog");
       remainingNames -= Math.max(1, names.size());
       doneNames += names.size();
@@ -140,21 +145,21 @@ final class DomainPlan {
   /** Also ends the backlog, whose changes may be gone or belong to an abandoned history. */
   private void rebuildAllZones(String reason) {
     backlog = null;
-    liveZones.keySet().forEach(zoneId -> getZoneBuild(zoneId).widenToUnlistedNames(reason));
+    liveZones.keySet().forEach(zoneId -> getZonePlan(zoneId).widenToUnlistedNames(reason));
   }
 
   /** Purges built zones that no longer exist, and builds zones that the store lacks. */
   private void reconcileZoneIds() {
     Set<Long> builtZoneIds = Set.copyOf(state.builtZoneIds());
     for (long zoneId : Sets.difference(builtZoneIds, liveZones.keySet())) {
-      getZoneBuild(zoneId);
+      getZonePlan(zoneId);
     }
     for (long zoneId : liveZones.keySet()) {
       if (!builtZoneIds.contains(zoneId)) {
-        getZoneBuild(zoneId)
+        getZonePlan(zoneId)
             .widenScope(BuildScope.of(ScopeKind.FULL), "the zone is not in the store");
       } else if ((backlog == null) != (state.backlog() == null)) {
-        getZoneBuild(zoneId).widenScope(BuildScope.of(ScopeKind.NAMES_AND_METADATA), "backlog");
+        getZonePlan(zoneId).widenScope(BuildScope.of(ScopeKind.NAMES_AND_METADATA), "backlog");
       }
     }
   }
@@ -182,22 +187,20 @@ final class DomainPlan {
               }
             });
     if (chain == ChangeHistory.Chain.COMPLETE && !kinds.contains(Change.Kind.UNKNOWN)) {
-      getZoneBuild(zone.id()).addRange(range, changedKeys);
+      getZonePlan(zone.id()).addRange(range, changedKeys);
     }
   }
 
-  private ZoneBuild getZoneBuild(long zoneId) {
-    return zoneBuilds.computeIfAbsent(
-        zoneId, _ -> new ZoneBuild(zoneId, liveZones.get(zoneId), state, row.version().number()));
+  private ZonePlan getZonePlan(long zoneId) {
+    return zonePlans.computeIfAbsent(zoneId, _ -> new ZonePlan(zoneId, liveZones.get(zoneId)));
   }
 
   boolean editsOnlyNames() {
-    return hasOnlyEdits
-        && zoneBuilds.values().stream().allMatch(zone -> zone.getKind() == ScopeKind.NAMES);
+    return hasOnlyEdits && zoneBuilds.stream().allMatch(zone -> zone.getKind() == ScopeKind.NAMES);
   }
 
   Collection<ZoneBuild> getZoneBuilds() {
-    return zoneBuilds.values();
+    return zoneBuilds;
   }
 
   @Nullable Backlog getBacklog() {
