@@ -61,6 +61,20 @@ the send window keeps at the parent: a slow site would change parents throughout
   replies can be reordered. A local poller that compared each reply with the values known *when its query was sent* found 9
   such reorderings and no regression in 294,000 replies. The events on the machines could not be checked that way.
 
+## The canary's decreases
+
+A root and three relays with four DNS threads each ran for 150 s beside repeated imports of 100,000 names, on a busy machine.
+Relays were killed nine times and emptied in five of those, which made them install a checkpoint. A counter was edited
+7,800 times. Each node had two readers.
+
+| Reader | Replies | Below an earlier reply | Below the highest value known when the query was sent | Denials |
+| --- | --- | --- | --- | --- |
+| One query at a time | 307,516 | 0 | 0 | 0 |
+| Eight overlapping queries | 2,109,629 | 884 | 0 | 0 |
+
+The root, which was never restarted, had as many such decreases as each relay. So they are replies that overtake each other,
+and have nothing to do with joins. The samples from the separate machines were not kept, so for those this is an inference.
+
 ## What a 2-core relay spends
 
 In a rewrite of 125,000 keys/s with the burst it used 0.6 cores, and p99 was 8 ms behind the root: applying 38%, the canary's

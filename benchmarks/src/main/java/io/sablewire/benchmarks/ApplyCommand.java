@@ -3,7 +3,6 @@ package io.sablewire.benchmarks;
 import static com.google.common.base.Preconditions.checkState;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.sun.management.OperatingSystemMXBean;
 import io.sablewire.benchmarks.data.Dataset;
@@ -85,7 +84,7 @@ final class ApplyCommand implements Callable<Integer> {
             directory.resolve("replica"), new RocksSettings(1L << 30, 1L << 30, isRoot))) {
       store.ensureOpen();
       for (List<SeededZone> zones :
-          Iterables.partition(dataset.streamZones()::iterator, SEED_FRAME_ZONES)) {
+          Lists.partition(dataset.streamZones().toList(), SEED_FRAME_ZONES)) {
         store.applyFrames(
             List.of(encodeFrame(Lists.transform(zones, ApplyCommand::createFirstBatch))), _ -> {});
       }
