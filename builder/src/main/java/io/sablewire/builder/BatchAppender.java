@@ -46,6 +46,7 @@ final class BatchAppender implements Node.Task {
       List<EdgeBatch> batches,
       int permits,
       long positionBefore,
+      Consumer<Duration> onResolved,
       long position,
       long endNanos,
       @Nullable Throwable error) {}
@@ -68,8 +69,10 @@ final class BatchAppender implements Node.Task {
    * Returns without waiting for the outcome, unless too many bytes are unconfirmed.
    *
    * @param isUrgent whether further work is likely to wait for the confirmation
+   * @param onResolved receives the time that the confirmation took, or zero if it failed
    */
-  void appendBatches(ShardQueue shard, List<EdgeBatch> batches, boolean isUrgent)
+  void appendBatches(
+      ShardQueue shard, List<EdgeBatch> batches, boolean isUrgent, Consumer<Duration> onResolved)
       throws InterruptedException {
     long sizeBytes = 0;
     for (EdgeBatch batch : batches) {
@@ -92,6 +95,7 @@ final class BatchAppender implements Node.Task {
                             batches,
                             permits,
                             positionBefore,
+                            onResolved,
                             error == null ? position : 0,
                             metrics.edgeLogStage.recordSince(startNanos),
                             error),
@@ -157,6 +161,7 @@ final class BatchAppender implements Node.Task {
   private void reportUnknownOutcome(Append append, Throwable error) {
     List<EdgeBatch> batches = append.batches();
     unconfirmedBytes.release(append.permits());
+    append.onResolved().accept(Duration.ZERO);
     stalls.recordAppendEnd(false);
     LOG.warn(
         "The outcome of {} batches is unknown; building them again: {}",
@@ -169,6 +174,7 @@ final class BatchAppender implements Node.Task {
   private void confirmBatches(Append append, List<DomainState> states) {
     List<EdgeBatch> batches = append.batches();
     unconfirmedBytes.release(append.permits());
+    append.onResolved().accept(Duration.ofNanos(System.nanoTime() - append.endNanos()));
     stalls.recordAppendEnd(true);
     metrics.confirmStage.recordSince(append.endNanos());
     List<EdgeBatch> rejected = new ArrayList<>();

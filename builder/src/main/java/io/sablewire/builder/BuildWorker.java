@@ -1,10 +1,12 @@
 package io.sablewire.builder;
 
+import io.sablewire.builder.sweep.SweepPacer;
 import io.sablewire.core.build.BatchBuilder;
 import io.sablewire.core.build.BuildOutcome;
 import io.sablewire.core.build.BuildRequest;
 import io.sablewire.core.queue.BuildTask;
 import io.sablewire.core.queue.GroupSelector;
+import io.sablewire.core.queue.WorkQueue;
 import io.sablewire.core.store.DomainState;
 import io.sablewire.core.store.EdgeBatch;
 import io.sablewire.runtime.Backoff;
@@ -14,7 +16,10 @@ import io.sablewire.zonedb.snapshot.SnapshotSource;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,6 +34,8 @@ final class BuildWorker implements Node.Task {
       MonotonicStore store,
       SnapshotSource snapshots,
       BatchAppender appender,
+      BulkWindow bulkWindow,
+      SweepPacer pacer,
       StallDetector stalls,
       BuilderMetrics metrics) {}
 
@@ -89,7 +96,51 @@ final class BuildWorker implements Node.Task {
               tasks.size(),
               tasks.size() == 1 ? new BuildOutcome.Failed(e) : new BuildOutcome.NeedsIsolation());
     }
-    completeBuilds(tasks, outcomes);
+    if (pool.isBulk()) {
+      snapshot.close();
+      completeBulkBuilds(tasks, outcomes);
+    } else {
+      completeBuilds(tasks, outcomes, BulkWindow.NO_RELEASE);
+    }
+  }
+
+  /**
+   * Appends the smallest batches first, in steps. A task that waits for the window still counts as
+   * running, so no targeted worker waits for its batch as a parent.
+   */
+  private void completeBulkBuilds(List<BuildTask> tasks, List<BuildOutcome> outcomes)
+      throws InterruptedException {
+    List<Integer> indexes =
+        IntStream.range(0, tasks.size())
+            .boxed()
+            .sorted(Comparator.comparingInt(index -> countKeys(outcomes.get(index))))
+            .toList();
+    for (int start = 0, end = 0; start < indexes.size(); start = end) {
+      int keyCount = 0;
+      do {
+        keyCount += countKeys(outcomes.get(indexes.get(end++)));
+      } while (end < indexes.size()
+          && keyCount + countKeys(outcomes.get(indexes.get(end)))
+              <= pool.bulkWindow().getStepKeys());
+      List<Integer> step = indexes.subList(start, end);
+      // A sweep's ranges have passed the pacer before they were queued.
+      int unpacedKeyCount =
+          step.stream()
+              .filter(index -> tasks.get(index).getRequest().ranges().isEmpty())
+              .mapToInt(index -> countKeys(outcomes.get(index)))
+              .sum();
+      if (unpacedKeyCount > BulkWindow.MAX_EXEMPT_KEY_COUNT) {
+        pool.pacer().acquireKeys(unpacedKeyCount);
+      }
+      completeBuilds(
+          step.stream().map(tasks::get).toList(),
+          step.stream().map(outcomes::get).toList(),
+          pool.bulkWindow().acquireKeys(keyCount, queue.call(WorkQueue::getMaxSweepBatches)));
+    }
+  }
+
+  private static int countKeys(BuildOutcome outcome) {
+    return outcome instanceof BuildOutcome.Built built ? built.batch().mutations().size() : 0;
   }
 
   private List<BuildOutcome> buildDomains(
@@ -114,7 +165,8 @@ final class BuildWorker implements Node.Task {
                             : pool.snapshots().openOnPrimary(shard)));
   }
 
-  private void completeBuilds(List<BuildTask> tasks, List<BuildOutcome> outcomes)
+  private void completeBuilds(
+      List<BuildTask> tasks, List<BuildOutcome> outcomes, Consumer<Duration> onResolved)
       throws InterruptedException {
     List<EdgeBatch> batches = new ArrayList<>();
     queue.run(
@@ -136,8 +188,11 @@ final class BuildWorker implements Node.Task {
           .appendBatches(
               queue,
               batches,
-              pool.isBulk() || tasks.stream().anyMatch(BuildTask::limitsPipelining));
+              pool.isBulk() || tasks.stream().anyMatch(BuildTask::limitsPipelining),
+              onResolved);
       queue.appendOrder.removeBatches(batches);
+    } else {
+      onResolved.accept(Duration.ZERO);
     }
   }
 

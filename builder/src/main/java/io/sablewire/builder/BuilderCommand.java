@@ -97,6 +97,8 @@ public final class BuilderCommand implements Callable<Integer> {
               store,
               isBulk ? new SnapshotSource(poolName, workerCount, READ_TIMEOUT) : targetedSnapshots,
               new BatchAppender(log, store, stalls, metrics, sweeps::scheduleSweeps),
+              new BulkWindow(options.sweepRangeRows),
+              sweeps.getPacer(),
               stalls,
               metrics);
       pools.add(pool);

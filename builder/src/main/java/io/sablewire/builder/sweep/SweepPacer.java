@@ -6,14 +6,16 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
 /**
- * Slows sweeps while edge nodes lag, compact or are busy with queries, because bulk data ahead in
- * the edge log delays small zones. Sweeps never fall below a minimum rate. Thread-safe.
+ * Slows sweeps and large full builds while edge nodes lag, compact or are busy with queries,
+ * because bulk data ahead in the edge log delays small zones. Sweeps never fall below a minimum
+ * rate. Thread-safe.
  */
 public final class SweepPacer {
+  public static final int MIN_KEYS_PER_SECOND = 10_000;
+
   private static final Duration MAX_ROOT_LAG = Duration.ofMillis(50);
   private static final Duration MAX_COMMON_SITE_LAG = Duration.ofMillis(700);
   private static final long MAX_COMPACTION_DEBT_BYTES = 16L << 30;
-  private static final int MIN_KEYS_PER_SECOND = 10_000;
   private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
 
   private final Supplier<StoreLoad> loads;

@@ -110,6 +110,10 @@ public final class SweepScheduler {
     this.positions = positions;
   }
 
+  public SweepPacer getPacer() {
+    return context.pacer();
+  }
+
   public void startThreads(Node node) {
     for (int i = 1; i <= CONCURRENT_TURNS; i++) {
       node.startThread("sweep-" + i, this::runJobs);

@@ -27,6 +27,7 @@ public final class GroupSelector {
   private final long baseIntervalNanos;
   private final LongSupplier nanoClock;
   private long nextStartNanos;
+  private long nextCreationNanos;
   private boolean isSettingsTurn;
   // Started, and waiting for a worker.
   private List<BuildTask> busyTasks = List.of();
@@ -44,6 +45,7 @@ public final class GroupSelector {
     this.baseIntervalNanos = baseInterval.toNanos();
     this.nanoClock = nanoClock;
     nextStartNanos = nanoClock.getAsLong();
+    nextCreationNanos = nextStartNanos;
   }
 
   /**
@@ -54,13 +56,19 @@ public final class GroupSelector {
     if (!isBulk && !busyTasks.isEmpty()) {
       return 0;
     }
-    if (isBulk ? queue.isReady(Lane.BULK) : hasTargetedWork()) {
-      return isBulk ? 0 : Math.max(0, nextStartNanos - nanoClock.getAsLong());
+    if (isBulk) {
+      return queue.isReady(Lane.BULK) ? 0 : queue.computeRetryDelayNanos();
     }
-    return queue.computeRetryDelayNanos();
+    long delayNanos =
+        hasTargetedWork()
+            ? Math.max(0, nextStartNanos - nanoClock.getAsLong())
+            : queue.computeRetryDelayNanos();
+    return queue.isReady(Lane.CREATIONS)
+        ? Math.min(delayNanos, Math.max(0, nextCreationNanos - nanoClock.getAsLong()))
+        : delayNanos;
   }
 
-  /** Starts a group from the bulk lane or from the other two. It is empty if none is due. */
+  /** Starts a group from the bulk lane or from the others. It is empty if none is due. */
   public Group startGroup(boolean isBulk) {
     if (isBulk) {
       return new Group(queue.startBuilds(Lane.BULK), false);
@@ -69,6 +77,10 @@ public final class GroupSelector {
       Group group = new Group(busyTasks, false);
       busyTasks = List.of();
       return group;
+    }
+    if (queue.isReady(Lane.CREATIONS) && nanoClock.getAsLong() - nextCreationNanos >= 0) {
+      nextCreationNanos = nanoClock.getAsLong() + MAX_INTERVAL_FACTOR * baseIntervalNanos;
+      return new Group(queue.startBuilds(Lane.CREATIONS), false);
     }
     List<BuildTask> tasks = startTargetedBuilds();
     List<BuildTask> quietTasks = tasks.stream().filter(BuildTask::isQuiet).toList();

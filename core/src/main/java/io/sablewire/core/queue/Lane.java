@@ -6,6 +6,10 @@ public enum Lane {
   EDITS,
   /** Setting and status changes, which a product may send for millions of zones at once. */
   SETTINGS,
-  /** Full builds, large edits, sweep ranges, repairs and retries. It has its own workers. */
+  /**
+   * New zones. They must not wait behind imports, nor add their range reads to a group of edits.
+   */
+  CREATIONS,
+  /** Other full builds, large edits, sweep ranges, repairs and retries. It has its own workers. */
   BULK
 }

@@ -36,6 +36,8 @@ final class Work {
   long nameCount;
   long sizeBytes;
   boolean hasEdits;
+  // Whether the scope is full for another reason than a new zone, which has no records.
+  boolean rebuildsRecords;
   ScopeKind widestKind = ScopeKind.NAMES;
 
   record QueuedRange(SweepRange range, CompletableFuture<DomainState> result) {}
@@ -52,6 +54,8 @@ final class Work {
     work.nameCount = scope.names().size();
     work.hasEdits = !scope.names().isEmpty() || scope.kind() == ScopeKind.PURGE;
     work.widestKind = scope.kind();
+    work.rebuildsRecords =
+        scope.kind() == ScopeKind.FULL && change.kind() != Change.Kind.CREATE_ZONE;
     work.addExpectedScope(change.zoneId(), scope);
     return work;
   }
@@ -73,6 +77,7 @@ final class Work {
     eventCount += later.eventCount;
     nameCount += later.nameCount;
     hasEdits |= later.hasEdits;
+    rebuildsRecords |= later.rebuildsRecords;
     widestKind = widestKind.join(later.widestKind);
   }
 
@@ -111,8 +116,11 @@ final class Work {
   }
 
   Lane getLane() {
-    if (eventCount == 0 || widestKind == ScopeKind.FULL || nameCount > MAX_SMALL_EDIT_NAMES) {
+    if (eventCount == 0 || rebuildsRecords || nameCount > MAX_SMALL_EDIT_NAMES) {
       return Lane.BULK;
+    }
+    if (widestKind == ScopeKind.FULL) {
+      return Lane.CREATIONS;
     }
     return hasEdits ? Lane.EDITS : Lane.SETTINGS;
   }

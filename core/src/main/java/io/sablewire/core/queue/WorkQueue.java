@@ -12,6 +12,7 @@ import io.sablewire.core.model.DnsName;
 import io.sablewire.core.model.DomainVersion;
 import io.sablewire.core.plan.BuildPlanner;
 import io.sablewire.core.plan.BuildScope;
+import io.sablewire.core.plan.ScopeKind;
 import io.sablewire.core.store.DomainState;
 import io.sablewire.core.store.EdgeBatch;
 import io.sablewire.core.store.Failure;
@@ -149,6 +150,7 @@ public final class WorkQueue {
     for (BuildScope scope : scopes.values()) {
       work.nameCount += scope.names().size();
       work.widestKind = work.widestKind.join(scope.kind());
+      work.rebuildsRecords |= scope.kind() == ScopeKind.FULL;
     }
     CompletableFuture<DomainState> result = new CompletableFuture<>();
     work.repairResults.add(result);
@@ -206,6 +208,11 @@ public final class WorkQueue {
     return entry == null
         ? Long.MAX_VALUE
         : Math.max(0, requireNonNull(entry.retryAtNanos) - nanoClock.getAsLong());
+  }
+
+  /** Returns how many batches of a sweep may now be unconfirmed. */
+  public int getMaxSweepBatches() {
+    return sweepWindow.getMaxBatches();
   }
 
   /** Starts a bounded group of builds from {@code lanes}, in order. An isolated build is alone. */

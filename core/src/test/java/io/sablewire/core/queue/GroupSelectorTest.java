@@ -138,6 +138,27 @@ class GroupSelectorTest {
     assertThat(startOnlyTask(target).getRequest().eventVersion()).isEqualTo(2);
   }
 
+  @Test
+  void startsNewZonesInTheirOwnGroupAndNotBehindImports() {
+    queue.addEvent(createChange(0, 1, Change.Kind.CREATE_ZONE, List.of()), 0, nextOffset++);
+    queue.addEvent(createChange(0, 2, Change.Kind.IMPORT, List.of()), 0, nextOffset++);
+    queue.addEvent(createChange(1, 1, Change.Kind.CREATE_ZONE, List.of()), 0, nextOffset++);
+    addEdit(2, 1);
+
+    assertThat(startTasks())
+        .map(task -> task.getRequest().domain().toString())
+        .containsExactly("z1.test.");
+    queue.addEvent(createChange(3, 1, Change.Kind.CREATE_ZONE, List.of()), 0, nextOffset++);
+    assertThat(startTasks())
+        .map(task -> task.getRequest().domain().toString())
+        .containsExactly("z2.test.");
+    assertThat(startTasks()).isEmpty();
+    nanos.addAndGet(selector.computeDelayNanos(false));
+    assertThat(startTasks())
+        .map(task -> task.getRequest().domain().toString())
+        .containsExactly("z3.test.");
+  }
+
   private WorkQueue createQueue() {
     return new WorkQueue(BuildPlanner.TARGETED, BuildLimits.DEFAULT, nanos::get);
   }
