@@ -35,5 +35,7 @@ Design 2 is in use. **It misses the target.** Its parts were not measured one by
 ## What remains
 
 With at most one large batch of each builder in flight, `fetch` still has a p99 of 240 ms, so single roots stall for longer than
-those keys explain. The cause is not established. An atomic batch of 20,000 keys also blocks a root for about 60 ms, so the goal needs a lower
+those keys explain. The cause is not established. One run of B on a busy machine logged no RocksDB write stall, no degenerated
+collection and no pause above 18 ms on an edge node. That run also lost a finished upload to a 429 at its last write, which is now retried.
+An atomic batch of 20,000 keys also blocks a root for about 60 ms, so the goal needs a lower
 `--sweep-threshold` or an apply that lets small batches pass.

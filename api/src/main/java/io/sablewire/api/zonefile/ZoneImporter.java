@@ -2,15 +2,20 @@ package io.sablewire.api.zonefile;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.sablewire.api.http.ApiException;
+import io.sablewire.api.write.WriteException;
 import io.sablewire.api.write.WriteRequest;
+import io.sablewire.api.write.WriteResult;
 import io.sablewire.api.write.ZoneTarget;
 import io.sablewire.api.write.ZoneWriter;
 import io.sablewire.api.zonefile.ImportReport.SkippedRecord;
 import io.sablewire.api.zonefile.ImportReport.Warning;
 import io.sablewire.core.model.DnsName;
 import io.sablewire.core.model.NameRecords;
+import io.sablewire.runtime.Backoff;
 import io.sablewire.zonedb.ZoneDatabase;
+import io.sablewire.zonedb.bulk.GenerationCleaner;
 import io.sablewire.zonedb.bulk.GenerationLoader;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -19,12 +24,14 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletionException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Sorts a zone file, loads it into a new generation, and makes that generation live. */
 final class ZoneImporter implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ZoneImporter.class);
+  private static final Duration OVERLOAD_TIMEOUT = GenerationCleaner.IMPORT_EXPIRY.dividedBy(2);
   private static final int MAX_PARSED_RDATA_BYTES = 8 << 20;
 
   /** The query parameters of an import. */
@@ -94,7 +101,7 @@ final class ZoneImporter implements AutoCloseable {
                 loader.getGeneration(),
                 counts.rrsets().countImported(),
                 report.getSettings());
-        long version = writer.submit(request).join().getVersion();
+        long version = submitSwitch(request).getVersion();
         LOG.atInfo()
             .addKeyValue("domain", domain)
             .addKeyValue("version", version)
@@ -107,6 +114,24 @@ final class ZoneImporter implements AutoCloseable {
       } catch (SQLException | RuntimeException e) {
         loader.abandonGeneration();
         throw e;
+      }
+    }
+  }
+
+  /** Waits out a short overload, because a refusal would discard the whole upload. */
+  private WriteResult submitSwitch(WriteRequest request) {
+    long deadline = System.nanoTime() + OVERLOAD_TIMEOUT.toNanos();
+    Backoff backoff = new Backoff(Duration.ofMillis(50), Duration.ofSeconds(1));
+    while (true) {
+      try {
+        return writer.submit(request).join();
+      } catch (CompletionException e) {
+        if (!(e.getCause() instanceof WriteException refusal)
+            || refusal.getReason() != WriteException.Reason.OVERLOADED
+            || System.nanoTime() - deadline > 0) {
+          throw e;
+        }
+        Uninterruptibles.sleepUninterruptibly(backoff.computeNextDelay());
       }
     }
   }
