@@ -26,11 +26,8 @@ final class ZoneLockQuery implements Pipeline.RowHandler {
 
   private static final int MAX_RDATA_BYTES = 1024;
 
-  /**
-   * Returns each zone with index 0, then the RRsets of its names. A name is a range of one byte
-   * string. Its relative key is right only if the domain's text is as long as its key: no escapes.
-   */
-  private static final String QUERY =
+  /** The start of a query that returns each zone with index 0. */
+  private static final String ZONE_ROWS =
       """
       SELECT found.* FROM
         (SELECT unnest(?::bigint[]) AS id, unnest(?::int[]) AS first_index,
@@ -47,6 +44,17 @@ final class ZoneLockQuery implements Pipeline.RowHandler {
             LEFT JOIN LATERAL (SELECT ctid FROM domains
               WHERE ctid = seen.ctid AND version = seen.version
               FOR NO KEY UPDATE SKIP LOCKED) AS locked ON true
+      """;
+
+  private static final String ZONES_QUERY = ZONE_ROWS + ") AS found";
+
+  /**
+   * Adds the RRsets of each zone's names. A name is a range of one byte string. Its relative key is
+   * right only if the domain's text is as long as its key: no escapes.
+   */
+  private static final String NAMES_QUERY =
+      ZONE_ROWS
+          + """
           UNION ALL
           SELECT index, rrset.ctid::text, type, ttl,
             CASE WHEN octet_length(rdata) <= %d THEN rdata END,
@@ -57,7 +65,7 @@ final class ZoneLockQuery implements Pipeline.RowHandler {
                 (?::int[])[index] + zone.key_length, greatest(0, (?::int[])[index] - zone.key_length))
               LIMIT %d) AS rrset) AS found
       """
-          .formatted(MAX_RDATA_BYTES, MAX_RRSETS_PER_NAME);
+              .formatted(MAX_RDATA_BYTES, MAX_RRSETS_PER_NAME);
 
   private final WorkingSet rows;
   private final long[] zoneIds;
@@ -91,8 +99,19 @@ final class ZoneLockQuery implements Pipeline.RowHandler {
       }
       lastIndexes[i] = nameIndex;
     }
-    pipeline.addQuery(
-        QUERY, this, zoneIds, firstIndexes, lastIndexes, keys.toByteArray(), keyStarts, keyLengths);
+    if (names.isEmpty()) {
+      pipeline.addQuery(ZONES_QUERY, this, zoneIds, firstIndexes, lastIndexes);
+    } else {
+      pipeline.addQuery(
+          NAMES_QUERY,
+          this,
+          zoneIds,
+          firstIndexes,
+          lastIndexes,
+          keys.toByteArray(),
+          keyStarts,
+          keyLengths);
+    }
   }
 
   @Override
