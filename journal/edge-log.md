@@ -1,5 +1,7 @@
 # Edge-log latency
 
+Later work on scale, partitions and Raft is in [edge-log-designs.md](edge-log-designs.md).
+
 ## Problem
 
 The edge log must be flushed on every append, because a lost tail that some nodes have applied would
