@@ -118,10 +118,6 @@ final class AppendQueue {
     return smallLane.heapBytes + bulkLane.heapBytes;
   }
 
-  boolean hasSmallEntry() {
-    return !smallLane.entries.isEmpty();
-  }
-
   /** Returns whether a small payload waits behind bulk frames of its domain. */
   boolean hasSmallBulkEntry() {
     return bulkLane.smallEntryCount > 0;

@@ -38,7 +38,7 @@ import org.apache.kafka.common.errors.InterruptException;
  * journal/edge-log-designs.md.
  */
 public final class KafkaLogWriter extends EdgeLogWriter {
-  /** Builders limit what they send, so only a stalled log reaches this. */
+  /** Builders limit what they send, so only a stalled log with dozens of builders reaches this. */
   private static final int MAX_QUEUED_BYTES = 96 << 20;
 
   private static final int MAX_REQUEST_BULK_BYTES = 5 << 18;

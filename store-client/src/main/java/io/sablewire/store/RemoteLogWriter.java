@@ -26,6 +26,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -54,10 +55,27 @@ final class RemoteLogWriter extends EdgeLogWriter {
 
   private static final int MAX_UNACKNOWLEDGED_BYTES = 32 << 20;
 
+  /** Further small batches wait here, so that a stalled log does not fill the root's queue. */
+  private static final int SMALL_WINDOW_BYTES = 2 << 20;
+
   /** Further bulk payload waits here, where small batches can pass it. */
   private static final int BULK_WINDOW_BYTES = 4 << 20;
 
-  private record Request(List<Entry> entries, int bulkBytes, int heapBytes) {}
+  /** Limits what one lane has sent and the root has not acknowledged. */
+  private static final class Window {
+    final int maxBytes;
+    long openBytes;
+
+    Window(int maxBytes) {
+      this.maxBytes = maxBytes;
+    }
+
+    boolean hasRoom() {
+      return openBytes < maxBytes;
+    }
+  }
+
+  private record Request(List<Entry> entries, Window window, int windowBytes, int heapBytes) {}
 
   private final ClusterMonitor monitor;
   private final ClientInterceptor authorization;
@@ -70,7 +88,8 @@ final class RemoteLogWriter extends EdgeLogWriter {
   private final SequencedMap<Long, Request> openRequests = new LinkedHashMap<>();
   private final Map<RootConnection, AppendStream> probes = new HashMap<>();
   private long nextRequestId = PROBE_REQUEST_ID + 1;
-  private long openBulkBytes;
+  private final Window smallWindow = new Window(SMALL_WINDOW_BYTES);
+  private final Window bulkWindow = new Window(BULK_WINDOW_BYTES);
   private long openHeapBytes;
   private @Nullable AppendStream stream;
   private @Nullable RootConnection failedRoot;
@@ -107,31 +126,37 @@ final class RemoteLogWriter extends EdgeLogWriter {
   }
 
   private void sendQueuedEntries() {
-    while (queue.hasSmallEntry()) {
-      addRequest(queue.removeSmallEntries(Frames.MAX_PAYLOAD_BYTES, _ -> false), 0);
-    }
-    while (queue.getHeapBytes() > 0 && openBulkBytes < BULK_WINDOW_BYTES) {
-      List<Entry> entries = queue.removeBulkEntries(0, _ -> false);
-      addRequest(entries, entries.stream().mapToInt(Entry::getPayloadBytes).sum());
-    }
+    while (smallWindow.hasRoom()
+        && tryAddRequest(
+            smallWindow,
+            queue.removeSmallEntries(Frames.MAX_PAYLOAD_BYTES, _ -> false),
+            Entry::estimateHeapBytes)) {}
+    while (bulkWindow.hasRoom()
+        && tryAddRequest(
+            bulkWindow, queue.removeBulkEntries(0, _ -> false), Entry::getPayloadBytes)) {}
   }
 
-  private void addRequest(List<Entry> entries, int bulkBytes) {
+  private boolean tryAddRequest(Window window, List<Entry> entries, ToIntFunction<Entry> size) {
     if (entries.isEmpty()) {
-      return;
+      return false;
     }
     if (openRequests.isEmpty()) {
       progressNanos = System.nanoTime();
     }
     Request request =
-        new Request(entries, bulkBytes, entries.stream().mapToInt(Entry::estimateHeapBytes).sum());
+        new Request(
+            entries,
+            window,
+            entries.stream().mapToInt(size).sum(),
+            entries.stream().mapToInt(Entry::estimateHeapBytes).sum());
     long requestId = nextRequestId++;
     openRequests.put(requestId, request);
-    openBulkBytes += request.bulkBytes();
+    window.openBytes += request.windowBytes();
     openHeapBytes += request.heapBytes();
     if (stream != null) {
       stream.sendRequest(requestId, request);
     }
+    return true;
   }
 
   private List<Entry> removeRequest(long requestId) {
@@ -139,7 +164,7 @@ final class RemoteLogWriter extends EdgeLogWriter {
     if (request == null) {
       return List.of();
     }
-    openBulkBytes -= request.bulkBytes();
+    request.window().openBytes -= request.windowBytes();
     openHeapBytes -= request.heapBytes();
     notifyAll();
     return request.entries();

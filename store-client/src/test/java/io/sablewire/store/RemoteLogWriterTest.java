@@ -208,6 +208,28 @@ final class RemoteLogWriterTest {
   }
 
   @Test
+  void holdsSmallBatchesBeyondTheWindowAndKeepsTheirOrder() throws InterruptedException {
+    EdgeLogWriter writer = openWriter(Duration.ofSeconds(50));
+    roots.forEach(root -> root.setStalled(true));
+    List<String> expectedEntries = new ArrayList<>();
+    for (int batchId = 1; batchId <= 400; batchId++) {
+      var _ = appendBatch(writer, "a.test", batchId, 10);
+      expectedEntries.add("a.test./" + batchId);
+    }
+    CompletableFuture<Long> last = appendBatch(writer, "a.test", 401, 100);
+    expectedEntries.add("frame");
+    var _ = appendBatch(writer, "b.test", 1, 100);
+    FakeRoot root = roots.getFirst();
+    waitUntil(() -> root.listBatches().contains("frame"));
+
+    assertThat(root.listBatches()).hasSizeBetween(190, 210).containsOnlyOnce("frame");
+    root.receivedEntries.remove("frame");
+    root.setStalled(false);
+    assertThat(last.join()).isPositive();
+    assertThat(root.listBatches()).isEqualTo(expectedEntries);
+  }
+
+  @Test
   void failsWithTheLastErrorAfterTheTimeoutAndRecovers() {
     roots.forEach(root -> root.isRefusing = true);
     EdgeLogWriter writer = openWriter(Duration.ofSeconds(2));
