@@ -35,3 +35,13 @@ timeout while it asks for a producer id, which happens only at shutdown.
 
 The hosts have addresses in 127.1.0.0/16, so no packet could leave the machine. The first version dropped all traffic between hosts, because Linux
 gives such addresses host scope. It has no ARP, whose retries would outlast a cut.
+
+## A half-connected API node
+
+An API node that clients reach, but that is cut off from a primary or from Kafka, held each write for its timeout of 15 or 20 s.
+A shorter timeout would also fail the writes that wait for an ordinary failover. So the node asks its peers, and turns clients away only if one has
+every path. It closes their connections instead of failing each write, which adds no work to a request. With clients that
+time out after 30 s, the longest write took 2.6 s when a node was cut off from the databases, 2.4 s from only the primary, and 2.0 s from Kafka, once each.
+
+The first version missed the node that is cut off from everything, its peers included, and stalled for the whole fault. A node that
+reaches no broker and no primary now leaves without asking. RFC 2136 clients are not turned away.

@@ -126,7 +126,6 @@ public final class ApiCommand implements Callable<Integer> {
                             nodeOptions, database.getPartitionMap(), shard.getIndex()))),
             store,
             node.getMetrics());
-    kafkaOptions.startLinkMonitor(node);
     PartitionLagReader lagReader = new PartitionLagReader(kafkaOptions);
     node.startThread("partition-lag", lagReader::pollLog);
     OperationsRoutes.registerSiteMetrics(store, node.getMetrics());
@@ -154,8 +153,12 @@ public final class ApiCommand implements Callable<Integer> {
             new AccountRoutes(accounts, authenticator, revocations, zones),
             new OperationsRoutes(nodeOptions.getName(), writer, lagReader, database, store));
     new WarmUp(node.getVertx(), database, warmUpTimeout).runRounds();
-    node.closeOnShutdown(
-        new ApiServer(node.getVertx(), serverOptions, node.getMetrics(), authenticator, groups));
+    ApiServer server =
+        node.closeOnShutdown(
+            new ApiServer(
+                node.getVertx(), serverOptions, node.getMetrics(), authenticator, groups));
+    new ConnectivityMonitor(database, kafkaOptions.startLinkMonitor(node), server)
+        .start(node, nodeOptions, forwardOptions.getAddresses());
     if (dnsUpdateAddress != null) {
       DnsOperations operations = new DnsOperations(writer, zones, zoneFiles.getSpooler());
       node.closeOnShutdown(

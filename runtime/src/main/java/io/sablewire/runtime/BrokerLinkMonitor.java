@@ -11,6 +11,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.DescribeClusterOptions;
@@ -34,20 +36,25 @@ final class BrokerLinkMonitor {
   private static final int PROBES_PER_BROKER_LIST = 120;
 
   private final KafkaOptions kafka;
+  private volatile boolean isAnyReachable = true;
 
   BrokerLinkMonitor(KafkaOptions kafka) {
     this.kafka = kafka;
+  }
+
+  boolean isAnyReachable() {
+    return isAnyReachable;
   }
 
   /** Runs until the thread is interrupted. */
   void watchLinks() throws InterruptedException {
     List<Node> brokers = List.of();
     for (long round = 0; ; round++) {
-      if (brokers.isEmpty() || round % PROBES_PER_BROKER_LIST == 0) {
+      if (brokers.isEmpty() || (isAnyReachable && round % PROBES_PER_BROKER_LIST == 0)) {
         brokers = listBrokers(brokers);
       }
-      List<Node> reachable = new ArrayList<>(brokers);
-      reachable.removeIf(BrokerLinkMonitor::isCutOff);
+      List<Node> reachable = findReachable(brokers);
+      isAnyReachable = brokers.isEmpty() || !reachable.isEmpty();
       // If nodes are cut off from different brokers, a fixed order could alternate between two.
       Collections.shuffle(reachable);
       for (Node broker : brokers) {
@@ -78,6 +85,24 @@ final class BrokerLinkMonitor {
       LOG.info("Cannot list the brokers: {}", e.toString());
       return previous;
     }
+  }
+
+  private static List<Node> findReachable(List<Node> brokers) throws InterruptedException {
+    Set<Node> reachable = ConcurrentHashMap.newKeySet();
+    List<Thread> probes = new ArrayList<>();
+    for (Node broker : brokers) {
+      probes.add(
+          Thread.startVirtualThread(
+              () -> {
+                if (!isCutOff(broker)) {
+                  reachable.add(broker);
+                }
+              }));
+    }
+    for (Thread probe : probes) {
+      probe.join();
+    }
+    return new ArrayList<>(reachable);
   }
 
   private static boolean isCutOff(Node broker) {

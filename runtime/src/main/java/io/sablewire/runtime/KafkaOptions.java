@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.Properties;
+import java.util.function.BooleanSupplier;
 import org.apache.kafka.clients.CommonClientConfigs;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.producer.ProducerConfig;
@@ -134,11 +135,16 @@ public final class KafkaOptions {
     return of(servers, configFile);
   }
 
-  /** Starts to watch the links to the brokers, if {@code --kafka-move-leaders} is set. */
-  public void startLinkMonitor(Node node) {
+  /**
+   * Starts to watch the links to the brokers, if {@code --kafka-move-leaders} is set. The result is
+   * false while this node is known to be cut off from all of them.
+   */
+  public BooleanSupplier startLinkMonitor(Node node) {
+    BrokerLinkMonitor monitor = new BrokerLinkMonitor(this);
     if (movesLeaders) {
-      node.startThread("broker-links", new BrokerLinkMonitor(this)::watchLinks);
+      node.startThread("broker-links", monitor::watchLinks);
     }
+    return monitor::isAnyReachable;
   }
 
   public Properties createAdminProperties(String clientId) {

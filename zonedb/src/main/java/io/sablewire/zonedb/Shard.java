@@ -57,6 +57,13 @@ public final class Shard implements AutoCloseable {
     return standbys.size();
   }
 
+  /**
+   * Returns whether a primary is known. One that is slow counts, and one that is cut off does not.
+   */
+  public boolean hasPrimary() {
+    return primary != null;
+  }
+
   /** Returns the time since a primary last answered a probe, or since this shard was opened. */
   public Duration getPrimarySilence() {
     return servers.stream().map(Server::getPrimarySilence).min(Duration::compareTo).orElseThrow();

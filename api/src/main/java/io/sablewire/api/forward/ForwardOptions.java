@@ -46,6 +46,10 @@ public final class ForwardOptions {
             .equals(options.getAdminAddress());
   }
 
+  public List<HostAndPort> getAddresses() {
+    return addresses;
+  }
+
   /** Accepts the writes of other nodes, and returns the writer for this node's own requests. */
   public ZoneWriter startForwarding(
       Node node, NodeOptions options, ZoneDatabase database, GroupCommitWriter localWriter)

@@ -11,14 +11,18 @@ import io.vertx.core.Deployable;
 import io.vertx.core.Future;
 import io.vertx.core.Vertx;
 import io.vertx.core.http.Http2Settings;
+import io.vertx.core.http.HttpConnection;
 import io.vertx.core.http.HttpServer;
 import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.ext.web.Router;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** Serves route groups over HTTP/1.1, and with TLS also HTTP/2, on several event loops. */
 public final class ApiServer implements AutoCloseable {
@@ -36,6 +40,8 @@ public final class ApiServer implements AutoCloseable {
   private final Router router;
   private final Counter responseCounter;
   private final List<HttpServer> servers = new CopyOnWriteArrayList<>();
+  private final Set<HttpConnection> connections = ConcurrentHashMap.newKeySet();
+  private volatile @Nullable String refusalReason;
 
   /** Binds the address in {@code options} and starts serving. */
   public ApiServer(
@@ -88,6 +94,7 @@ public final class ApiServer implements AutoCloseable {
           _ ->
               vertx
                   .createHttpServer(options)
+                  .connectionHandler(this::trackConnection)
                   .requestHandler(this::routeRequest)
                   .listen()
                   .onSuccess(servers::add);
@@ -100,6 +107,28 @@ public final class ApiServer implements AutoCloseable {
     return servers.getFirst().actualPort();
   }
 
+  /**
+   * Answers 503 from now on. Closes all connections, so that the clients of requests in progress
+   * retry elsewhere, as they would after a crash.
+   */
+  public void refuseClients(String reason) {
+    refusalReason = reason;
+    connections.forEach(HttpConnection::close);
+  }
+
+  public void acceptClients() {
+    refusalReason = null;
+  }
+
+  public boolean isRefusing() {
+    return refusalReason != null;
+  }
+
+  private void trackConnection(HttpConnection connection) {
+    connections.add(connection);
+    connection.closeHandler(_ -> connections.remove(connection));
+  }
+
   private void routeRequest(HttpServerRequest request) {
     request
         .response()
@@ -108,7 +137,12 @@ public final class ApiServer implements AutoCloseable {
                 responseCounter
                     .labelValues(Integer.toString(request.response().getStatusCode()))
                     .inc());
-    router.handle(request);
+    String reason = refusalReason;
+    if (reason == null) {
+      router.handle(request);
+    } else {
+      Problems.sendProblem(request.response(), 503, reason);
+    }
   }
 
   /** Stops accepting connections and lets the requests in progress finish. */

@@ -1,0 +1,136 @@
+package io.sablewire.api;
+
+import com.google.common.net.HostAndPort;
+import io.sablewire.api.http.ApiServer;
+import io.sablewire.runtime.Node;
+import io.sablewire.runtime.NodeOptions;
+import io.sablewire.runtime.Timeouts;
+import io.sablewire.zonedb.Shard;
+import io.sablewire.zonedb.ZoneDatabase;
+import io.vertx.core.Future;
+import io.vertx.core.http.HttpClient;
+import io.vertx.core.http.HttpClientOptions;
+import io.vertx.core.http.HttpClientRequest;
+import io.vertx.core.http.HttpResponseExpectation;
+import io.vertx.core.http.RequestOptions;
+import io.vertx.core.net.PemTrustOptions;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Turns clients away while this node is cut off from a primary or from Kafka and another API node
+ * is cut off from nothing. Otherwise their writes would wait here for the whole write timeout. In
+ * an outage that all nodes share, waiting is better, and no node leaves (journal/partitions.md).
+ */
+final class ConnectivityMonitor {
+  private static final Logger LOG = LoggerFactory.getLogger(ConnectivityMonitor.class);
+  private static final String PATH = "/connected";
+  private static final Duration CHECK_INTERVAL = Timeouts.scaleMillis(200);
+  private static final Duration PEER_TIMEOUT = Timeouts.scaleMillis(1000);
+
+  /** Nodes notice a shared outage up to a probe interval apart, so these two limits differ. */
+  private static final Duration MAX_CONNECTED_SILENCE = Timeouts.scaleMillis(700);
+
+  private static final Duration MIN_CUT_OFF_SILENCE = Timeouts.scaleMillis(1500);
+
+  private final ZoneDatabase database;
+  private final BooleanSupplier isKafkaReachable;
+  private final ApiServer server;
+
+  ConnectivityMonitor(ZoneDatabase database, BooleanSupplier isKafkaReachable, ApiServer server) {
+    this.database = database;
+    this.isKafkaReachable = isKafkaReachable;
+    this.server = server;
+  }
+
+  /** {@code apiNodes} are the admin addresses of all API nodes. */
+  void start(Node node, NodeOptions options, List<HostAndPort> apiNodes) {
+    node.getAdminRouter()
+        .get(PATH)
+        .handler(
+            context ->
+                context
+                    .response()
+                    .setStatusCode(isConnected() && !node.isStopping() ? 200 : 503)
+                    .end());
+    node.addReadinessCheck("connected", () -> !server.isRefusing());
+    HttpClientOptions clientOptions =
+        new HttpClientOptions().setConnectTimeout((int) PEER_TIMEOUT.toMillis());
+    options
+        .getTlsFiles()
+        .map(tls -> new PemTrustOptions().addCertPath(tls.certificateAuthority().toString()))
+        .ifPresent(trust -> clientOptions.setSsl(true).setTrustOptions(trust));
+    HttpClient client = node.getVertx().createHttpClient(clientOptions);
+    if (apiNodes.size() > 1) {
+      node.startThread("connectivity", () -> watchConnectivity(client, apiNodes));
+    }
+  }
+
+  private void watchConnectivity(HttpClient client, List<HostAndPort> apiNodes)
+      throws InterruptedException {
+    // Two checks in a row, because a peer may just be first to find a new primary.
+    for (boolean wasAlone = false; ; ) {
+      Thread.sleep(CHECK_INTERVAL);
+      Optional<String> missing = findMissingDependency();
+      boolean isAlone = missing.isPresent() && (isIsolated() || isAnyConnected(client, apiNodes));
+      if (isAlone && wasAlone && !server.isRefusing()) {
+        String reason = "This API node cannot reach %s; use another one".formatted(missing.get());
+        LOG.warn("Refusing clients: {}", reason);
+        server.refuseClients(reason);
+      } else if (!isAlone && server.isRefusing()) {
+        LOG.info("Accepting clients again");
+        server.acceptClients();
+      }
+      wasAlone = isAlone;
+    }
+  }
+
+  private boolean isConnected() {
+    return isKafkaReachable.getAsBoolean()
+        && database.getShards().stream()
+            .allMatch(
+                shard ->
+                    shard.hasPrimary()
+                        && shard.getPrimarySilence().compareTo(MAX_CONNECTED_SILENCE) < 0);
+  }
+
+  /** A node that reaches nothing cannot ask its peers either. */
+  private boolean isIsolated() {
+    return !isKafkaReachable.getAsBoolean()
+        && database.getShards().stream().noneMatch(Shard::hasPrimary);
+  }
+
+  /** A primary that is merely slow does not count, so that load turns no client away. */
+  private Optional<String> findMissingDependency() {
+    for (Shard shard : database.getShards()) {
+      if (!shard.hasPrimary() && shard.getPrimarySilence().compareTo(MIN_CUT_OFF_SILENCE) > 0) {
+        return Optional.of("the primary of shard=" + shard.getIndex());
+      }
+    }
+    return isKafkaReachable.getAsBoolean() ? Optional.empty() : Optional.of("Kafka");
+  }
+
+  /** This node is in the list too, and answers that it is not. */
+  private static boolean isAnyConnected(HttpClient client, List<HostAndPort> apiNodes) {
+    return Future.any(apiNodes.stream().map(address -> askNode(client, address)).toList())
+        .map(true)
+        .otherwise(false)
+        .await();
+  }
+
+  private static Future<?> askNode(HttpClient client, HostAndPort address) {
+    return client
+        .request(
+            new RequestOptions()
+                .setHost(address.getHost())
+                .setPort(address.getPort())
+                .setURI(PATH)
+                .setTimeout(PEER_TIMEOUT.toMillis()))
+        .compose(HttpClientRequest::send)
+        .expecting(HttpResponseExpectation.SC_OK);
+  }
+}
