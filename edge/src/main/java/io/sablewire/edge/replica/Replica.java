@@ -43,6 +43,11 @@ public final class Replica implements AutoCloseable {
   /** Bounds how much of the log a crashed node applies again. */
   private static final Duration FLUSH_PERIOD = Duration.ofSeconds(30);
 
+  /** Applies after {@link #BUSY_WRITE_COUNT} writes. Each flush adds to the work of compaction. */
+  private static final Duration BUSY_FLUSH_PERIOD = Duration.ofSeconds(10);
+
+  private static final long BUSY_WRITE_COUNT = 200_000;
+
   final RocksDB database;
   final ColumnFamilyHandle builds;
 
@@ -57,6 +62,7 @@ public final class Replica implements AutoCloseable {
   private final Phaser openSnapshots = new Phaser(1);
   private final AtomicBoolean isCompacting = new AtomicBoolean();
   private long lastFlushNanos = System.nanoTime();
+  private long lastFlushSequenceNumber;
   private volatile ReplicaSnapshot current;
   private volatile boolean isClosing;
   private volatile @Nullable ReplicaException corruption;
@@ -90,6 +96,7 @@ public final class Replica implements AutoCloseable {
       closeDatabase();
       throw e;
     }
+    lastFlushSequenceNumber = current.getSequenceNumber();
     recentBatches = new RecentBatches(settings.queryCacheBytes / 4, getCursor().position());
   }
 
@@ -172,7 +179,10 @@ public final class Replica implements AutoCloseable {
     ReplicaSnapshot previous = current;
     current = createSnapshot(next, previous.queryCache);
     previous.close();
-    if (System.nanoTime() - lastFlushNanos > FLUSH_PERIOD.toNanos()) {
+    boolean isBusy = current.getSequenceNumber() - lastFlushSequenceNumber > BUSY_WRITE_COUNT;
+    if (System.nanoTime() - lastFlushNanos
+        > (isBusy ? BUSY_FLUSH_PERIOD : FLUSH_PERIOD).toNanos()) {
+      lastFlushSequenceNumber = current.getSequenceNumber();
       lastFlushNanos = System.nanoTime();
       flushMemtables(false);
     }

@@ -52,7 +52,7 @@ public final class Replicator {
     this.installer = installer;
     this.metrics = metrics;
     digestChecker = new DigestChecker(status, metrics);
-    requireNewBarrier();
+    requireNewBarrier(StartupBarrier.CURRENT_TIME_AFTER_REPLAY);
   }
 
   /** Replicates until interrupted. */
@@ -101,8 +101,8 @@ public final class Replicator {
     }
   }
 
-  private void requireNewBarrier() {
-    barrier = new StartupBarrier(upstream::appendBarrier, System::nanoTime);
+  private void requireNewBarrier(Duration minCurrentTime) {
+    barrier = new StartupBarrier(minCurrentTime, upstream::appendBarrier, System::nanoTime);
   }
 
   private void handleAppliedFrame(AppliedCommit applied) {
@@ -121,7 +121,7 @@ public final class Replicator {
       backoff.sleep();
     }
     if (!store.isReady()) {
-      requireNewBarrier();
+      requireNewBarrier(StartupBarrier.CURRENT_TIME_AFTER_CHECKPOINT);
     }
   }
 
@@ -130,12 +130,12 @@ public final class Replicator {
       case CORRUPTION -> {
         LOG.error("Discarding the replica to bootstrap again: {}", failure.getMessage());
         metrics.quarantines.inc();
-        requireNewBarrier();
+        requireNewBarrier(StartupBarrier.CURRENT_TIME_AFTER_REPLAY);
         store.discardReplica();
       }
       case OTHER -> {
         LOG.error("Reopening the replica: {}", failure.getMessage());
-        requireNewBarrier();
+        requireNewBarrier(StartupBarrier.CURRENT_TIME_AFTER_REPLAY);
         store.close();
         frameCache.close();
       }

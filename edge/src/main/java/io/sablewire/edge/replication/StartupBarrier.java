@@ -22,12 +22,13 @@ final class StartupBarrier {
   /** After the barrier, a node that lags waits at most this long to become current. */
   private static final Duration MAX_LAG_WAIT = Duration.ofSeconds(30);
 
-  /**
-   * After a long catch-up the node must stay current this long, because it is still compiling code
-   * and compacting.
-   */
-  private static final Duration MIN_CURRENT_TIME = Duration.ofSeconds(2);
+  /** After a long catch-up the node must stay current this long, so that no backlog is left. */
+  static final Duration CURRENT_TIME_AFTER_REPLAY = Duration.ofMillis(500);
 
+  /** After a checkpoint it is also still compiling code and compacting. */
+  static final Duration CURRENT_TIME_AFTER_CHECKPOINT = Duration.ofSeconds(2);
+
+  private final Duration minCurrentTime;
   private final Supplier<CompletableFuture<Long>> appendBarrier;
   private final LongSupplier nanoClock;
   private @Nullable CompletableFuture<Long> barrier;
@@ -37,7 +38,11 @@ final class StartupBarrier {
   private @Nullable Long passedNanos;
   private long lastLagNanos;
 
-  StartupBarrier(Supplier<CompletableFuture<Long>> appendBarrier, LongSupplier nanoClock) {
+  StartupBarrier(
+      Duration minCurrentTime,
+      Supplier<CompletableFuture<Long>> appendBarrier,
+      LongSupplier nanoClock) {
+    this.minCurrentTime = minCurrentTime;
     this.appendBarrier = appendBarrier;
     this.nanoClock = nanoClock;
     lastLagNanos = nanoClock.getAsLong();
@@ -53,7 +58,7 @@ final class StartupBarrier {
       passedNanos = nowNanos;
     }
     boolean isCurrent =
-        renewalCount == 0 ? !isLagging : nowNanos - lastLagNanos > MIN_CURRENT_TIME.toNanos();
+        renewalCount == 0 ? !isLagging : nowNanos - lastLagNanos > minCurrentTime.toNanos();
     return passedNanos != null && (isCurrent || nowNanos - passedNanos > MAX_LAG_WAIT.toNanos());
   }
 

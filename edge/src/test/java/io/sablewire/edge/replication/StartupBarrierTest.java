@@ -14,6 +14,7 @@ final class StartupBarrierTest {
   private long nowNanos;
   private final StartupBarrier barrier =
       new StartupBarrier(
+          StartupBarrier.CURRENT_TIME_AFTER_CHECKPOINT,
           () -> {
             requests.add(new CompletableFuture<>());
             return requests.getLast();

@@ -1,0 +1,106 @@
+# Ten times the edits on one edge node
+
+## Problem
+
+Every site applies every change, so 150,000 changes/s leave a 2-core relay 13 µs for each. It needed 25 to 44. The
+earlier work (edge-apply.md) had tuned sorted keys of sweeps, not edits of random domains.
+
+## Method
+
+Single changes were measured with a throwaway loop: a store of 4M zones and 64M keys (1.9 GB), Zipf-distributed edits that each
+create a name, 500 to a frame, CPU time by thread. The machine had a load of 40 to 130 on 32 cores, which inflates cache misses,
+so only runs that ran side by side compare. Each figure is one run. `bench apply` is the shipped form of that loop.
+
+## Roofline
+
+| Per edit, on one thread | Before | After | Floor with this store |
+| --- | --- | --- | --- |
+| The guard's state read | 16 µs | 0.2 | 0 |
+| Memtable inserts, which are cache misses in a skip list | 3, at 3 to 4 µs | 2; 3 on a root | 2 |
+| Decompress, parse, validate, encode | 4 µs | 4 | about 1.5, with a hand-written codec |
+| Flush and compaction | 14 µs | 7 to 11 | the same |
+| Bytes in the log | 82 | 83 | about 50: three random ids, the names and the address |
+| Wake-ups | 1 for a frame, and 6 for one of 192 batches | the same for a commit | 1 |
+
+About three quarters of what remains is inside RocksDB.
+
+## Each change's gain
+
+| Change | CPU per edit | Other effect |
+| --- | --- | --- |
+| No build history on relays | 42.9 to 37.8 µs | 563 to 349 bytes written. The gain was in flushes and compaction; none showed on the apply thread |
+| No state read | 37.8 to 23.2 µs; the apply thread 27.8 to 11.6 | |
+| Queued frames share a commit (frames of 20 edits) | Unchanged | The replication thread of a root: 15.8 to 6.4 µs, because small frames can now be split among threads |
+| A larger write buffer for the history, which had forced early flushes of the keys | Within the noise | 406 to 284 bytes written in one pair of runs; 357 in another with a second change |
+| RocksDB's `WriteBatch` instead of `WriteBatchEncoder` | +0.11 to 0.17 µs for each key of a sweep: 3% of its CPU time | None of that is on the writing thread while frames queue. Removed: it depended on an internal format |
+
+Together, on a quiet 32-core machine: `bench apply --zones 500000 --edits 1500000` under `taskset`, three alternating runs,
+against the apply path of `9371dae`.
+
+| Node | Edits/s before | After | µs before | After |
+| --- | --- | --- | --- | --- |
+| Relay, 2 cores | 58,000-74,000 | 133,000-168,000 | 25-32 | 10-13 |
+| Relay, 4 cores | 92,000-105,000 | 173,000-219,000 | 30-33 | 13-15 |
+| Root, 8 cores, 100 edits to a frame | 96,000-114,000 | 183,000-240,000 | 31-34 | 19-23 |
+| The same, 20 | 52,000-62,000 | 160,000-221,000 | 33-39 | 19-24 |
+| The same, 1,000 | 166,000-184,000 | 202,000-261,000 | 27-29 | 18-21 |
+
+That store is small and the run short, so it has little compaction. 30M zones were not measured.
+
+## The guard without a read
+
+| Option | Verdict |
+| --- | --- |
+| All batch ids in memory | 480 MB at 30M zones, and a scan at each start |
+| A cache of recent states | With Zipf's law, a million entries still miss about a third of the batches (estimated), and those are the reads from disk |
+| Roots send their verdicts | Helps neither roots nor their restarts, and either delays relays or races with the frame |
+| **The batch names the position at which its parent was read** | Chosen |
+
+This is optimistic validation: if the node has not written the domain since that position, the parent is still current.
+`RecentBatches` answers that from a direct-mapped table, and also holds the last batch id for pipelined batches. It can only prove
+acceptance; in any doubt the node reads, so outcomes are unchanged and nodes with different tables agree. It does trust the builder's
+position: the simulation checks each one against the model store, and digests would expose a false one.
+
+After a crash a domain can be ahead of the cursor, and the table does not know that. A proof then writes an older accepted batch again. All
+later batches of that domain follow in order before the start-up barrier, so nobody reads the older state. `GuardShortcutTest` covers it.
+
+## Tried and not kept
+
+| Option | CPU per edit, against 23.5 µs | Why not |
+| --- | --- | --- |
+| Memtables of 16 MiB | 24.9 | Inserts gain 2.8 µs, and compaction loses 4 |
+| Four of those merged at a flush | 23.7 | The same |
+| Memtables of 256 MiB | 22.7 | Inserts lose what compaction gains, and a restart replays more |
+| Eight files in level 0 | 22.1 | Each query reads more filters |
+| Huge pages for memtables | 22.2 | Needs environment variables. We had guessed that TLB misses dominate |
+| Universal compaction | 19.9 | Needs twice the disk, and a sweep or a compaction of tombstones would rewrite unrelated zones. It is the next step for small relays |
+| No insert hint | No gain | |
+| For builders' reads: `MultiGet`; a hash index in data blocks; unpartitioned filters | 9.7; 11.0; 8.3 µs a key, against 9.6 | The last makes memory grow with the store |
+
+The frame cache's write was suspected of stalling the replication thread. At 10 MB/s on the busy disk its slowest of 7,000 calls took 9 ms.
+
+## Found by reading, not measured
+
+- A node that lags gets small batches twice, through the priority lane. At high rates that doubles the work of a node that is already
+  too slow, so the lane now closes above 4,000 batches/s.
+- The domain filter's scan inherited the raised priority of the replication thread, and ran twice when the store was larger than
+  the first filter: 7 s of CPU time at 4M zones, just as a joined node began to answer. It now runs once, at a low priority, as do checkpoint uploads.
+
+## At 920 changes/s
+
+Applying was a seventh of a root's CPU time without queries, and store RPC more than half. So the gains at that rate come from fewer calls
+and fewer frames, which builders and the log's group commit decide.
+
+## Restart
+
+`bench fault --victims edge --rate 10k --zones 5k --warmup 18 --duration 8` on the quiet machine. With the faster apply, a killed root answered
+8.3, 8.6 and 9.7 s after its launch; an earlier run of the old code, with a longer load, had taken 23 s.
+
+| Part | Time |
+| --- | --- |
+| JVM, class loading, clients | 2.8 to 3.9 s |
+| Opening RocksDB, which has no log to recover, and replaying about 30 s of edits with a cold JIT | 3.2 to 3.9 s |
+| The wait for 2 s without lag | 2 s |
+
+In a profile of a restarting relay, the JIT compiler's threads used more CPU time than the replay. The wait is now 0.5 s unless the node installed a
+checkpoint, and a busy replica is flushed every 10 s.
