@@ -125,15 +125,16 @@ public final class DatabaseScan {
             });
   }
 
-  /** Returns the ids of all zones that are not deleted, in order. */
-  Iterable<Long> listZoneIds() {
+  /** Returns the ids above {@code afterId} of all zones that are not deleted, in order. */
+  Iterable<Long> listZoneIds(long afterId) {
     return Iterables.mergeSorted(
-        database.getShards().stream().map(this::listZoneIds).toList(), Comparator.naturalOrder());
+        database.getShards().stream().map(shard -> listZoneIds(shard, afterId)).toList(),
+        Comparator.naturalOrder());
   }
 
-  private Iterable<Long> listZoneIds(Shard shard) {
+  private Iterable<Long> listZoneIds(Shard shard, long afterId) {
     PageReader<Long> reader =
-        (snapshot, last) -> snapshot.listZoneIds(last == null ? 0 : last, PAGE_ZONES);
+        (snapshot, last) -> snapshot.listZoneIds(last == null ? afterId : last, PAGE_ZONES);
     return Iterables.concat(listPages(shard, reader));
   }
 

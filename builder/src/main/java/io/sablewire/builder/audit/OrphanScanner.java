@@ -93,16 +93,31 @@ public final class OrphanScanner {
   /** Lists the zones, and checks the gaps of each page on {@code executor}. */
   public void scanZoneKeys(Executor executor) {
     Bytes gapStart = EdgeKeys.ALL_ZONE_KEYS.from();
-    for (List<Long> zoneIds : Iterables.partition(scan.listZoneIds(), PAGE_SIZE)) {
-      List<KeyRange> gaps = new ArrayList<>();
-      for (long zoneId : zoneIds) {
-        KeyRange zone = EdgeKeys.getZoneRange(zoneId);
-        gaps.add(new KeyRange(gapStart, zone.from()));
-        gapStart = zone.to();
+    long lastZoneId = 0;
+    while (gapStart.compareTo(EdgeBatch.EDGE_KEYS_END) < 0) {
+      for (List<Long> zoneIds : Iterables.partition(scan.listZoneIds(lastZoneId), PAGE_SIZE)) {
+        List<KeyRange> gaps = new ArrayList<>();
+        for (long zoneId : zoneIds) {
+          KeyRange zone = EdgeKeys.getZoneRange(zoneId);
+          if (gapStart.compareTo(zone.from()) <= 0) {
+            gaps.add(new KeyRange(gapStart, zone.from()));
+            gapStart = zone.to();
+          }
+        }
+        lastZoneId = zoneIds.getLast();
+        executor.execute(() -> scanGaps(gaps));
       }
-      executor.execute(() -> scanGaps(gaps));
+      // A key in the last gap is usually a new zone's. Listing again is far cheaper than checking
+      // each zone that is created meanwhile.
+      gapStart =
+          advanceInGap(
+              readPages(List.of(new KeyRange(gapStart, EdgeBatch.EDGE_KEYS_END)), 1).getFirst());
     }
-    scanGaps(List.of(new KeyRange(gapStart, EdgeBatch.EDGE_KEYS_END)));
+  }
+
+  /** Checks the first key of a gap, if any, and returns where the scan continues. */
+  private Bytes advanceInGap(StoreReader.Page page) {
+    return page.entries().isEmpty() ? page.next() : checkKey(page.entries().getFirst());
   }
 
   private void scanGaps(List<KeyRange> gaps) {
@@ -112,8 +127,7 @@ public final class OrphanScanner {
       List<KeyRange> next = new ArrayList<>();
       for (int i = 0; i < pages.size(); i++) {
         KeyRange gap = remaining.get(i);
-        StoreReader.Page page = pages.get(i);
-        Bytes from = page.entries().isEmpty() ? page.next() : checkKey(page.entries().getFirst());
+        Bytes from = advanceInGap(pages.get(i));
         if (gap.contains(from)) {
           next.add(new KeyRange(from, gap.to()));
         }
