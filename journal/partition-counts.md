@@ -23,3 +23,32 @@ were still compiling, so all rows are slower than a warm cluster. At 20,000/s ea
 16 stays, and none of the last row's changes is adopted. The latencies follow the host's steal, not the variant: hints take the
 change log off the path to the edge. The one effect that has a mechanism is the brokers' CPU time at saturation, a third more with 64
 partitions. The heap options show no gain beyond this noise; they stay because the trims blocked for measured times, and the huge pages cost little memory.
+
+## More than 16 builders
+
+| Option | Verdict |
+| --- | --- |
+| A new topic with 256 partitions | Products would have to change their topic, and builders read both. Not built |
+| Always 256 partitions | Too expensive at low rates; see below |
+| **Grow the topic in place on request** | Builders already forward an event from the wrong partition, so nothing migrates |
+
+Nodes take the count from Kafka. The group's leader sends it with each assignment, so all builders route alike and no event is
+forwarded in a loop. A new count revokes every partition once, because the domains behind each offset change.
+
+Three brokers, one builder, a load average of about 100 on 32 cores, one run each. The change log is replicated, not fsynced.
+
+| | 16, one leader | 256, spread leaders |
+| --- | --- | --- |
+| Brokers at 920 changes/s, cores | 1.28 | 3.15 |
+| The builder's consumer at 920 changes/s, µs a change | 82 | 136 |
+| Brokers at an offered 6,000/s, µs a change | 216 | 496; it saved only 4,600/s |
+
+## Assignment by shard
+
+Each builder used to read and listen to every shard, so groups shrank and hints were decoded by everyone as the cluster grew.
+The assignor now swaps partitions while that concentrates builders on shards. Cutting the sorted partitions into blocks is simpler,
+but would move healthy partitions whenever a builder fails. Swaps happen only in a rebalance that reacts to no failure.
+What remains all-to-all is one probe of each shard every 400 ms, which lets an idle builder know whether it can take over.
+
+Audit and backfill list only owned partitions. The orphan scan follows key order, which is unrelated to partitions, so one builder
+runs it for all and repairs any domain; its pass does not shorten with more builders.
