@@ -10,6 +10,8 @@ import io.sablewire.systemtests.harness.EditLoad;
 import io.sablewire.systemtests.harness.TestCluster;
 import java.util.Map;
 import java.util.stream.Collectors;
+import org.apache.kafka.common.KafkaException;
+import org.awaitility.core.ConditionFactory;
 import org.junit.jupiter.api.Test;
 import picocli.CommandLine;
 
@@ -30,7 +32,7 @@ class ChangeLogGrowthTest {
               "--change-partitions=" + PARTITION_COUNT));
       try (KafkaOffsetReader reader = new KafkaOffsetReader(kafka)) {
         Map<Integer, String> owners =
-            awaitCondition().until(reader::readOwners, map -> map.size() == PARTITION_COUNT);
+            awaitKafka().until(reader::readOwners, map -> map.size() == PARTITION_COUNT);
         assertThat(
                 owners.entrySet().stream()
                     .collect(
@@ -38,13 +40,18 @@ class ChangeLogGrowthTest {
                             owner -> owner.getKey() % 2 + " " + owner.getValue(),
                             Collectors.counting())))
             .hasSize(2);
-        awaitCondition()
+        awaitKafka()
             .until(() -> reader.readOffsets().end().stream().skip(16).anyMatch(end -> end > 20));
         load.assertSavedEditsVisible();
-        awaitCondition()
+        awaitKafka()
             .until(reader::readOffsets, offsets -> offsets.committed().equals(offsets.end()));
       }
       cluster.assertVerified();
     }
+  }
+
+  /** Requests time out while the broker creates the new partitions. */
+  private static ConditionFactory awaitKafka() {
+    return awaitCondition().ignoreExceptionsInstanceOf(KafkaException.class);
   }
 }
