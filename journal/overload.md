@@ -127,3 +127,10 @@ in the first seconds of a sudden load can therefore still exceed 10 s once.
 
 Zone creations, imports and rebuilds are outside that limit, and all requests with the operator token
 count as one account. A load too high even to accept and refuse is not handled.
+
+## One policy
+
+The rules had spread over seven classes in three packages, each with its own caller, and `PropagationSampler` owned the
+backlog limit. They now sit behind `OverloadPolicy`, which callers ask and report to; the detectors are private to its
+package, and one counter names the bottleneck. No threshold changed. A single detector for all stages was not attempted:
+each queue is invisible from the next, and the trials above needed a different signal for each.

@@ -15,6 +15,7 @@ import io.sablewire.api.http.RouteGroup;
 import io.sablewire.api.operations.OperationsRoutes;
 import io.sablewire.api.operations.PartitionLagReader;
 import io.sablewire.api.operations.PropagationSampler;
+import io.sablewire.api.overload.OverloadPolicy;
 import io.sablewire.api.routes.AccountRoutes;
 import io.sablewire.api.routes.BuildRoutes;
 import io.sablewire.api.routes.DefaultSettings;
@@ -109,6 +110,7 @@ public final class ApiCommand implements Callable<Integer> {
     ZoneDatabase database = node.closeOnShutdown(databaseOptions.open());
     database.migrateSchema();
     node.startThread("move-cleaner", new AbandonedMoveCleaner(database)::runCleanup);
+    OverloadPolicy overload = new OverloadPolicy(Ticker.systemTicker(), node.getMetrics());
     PropagationSampler writer =
         new PropagationSampler(
             forwardOptions.startForwarding(
@@ -121,11 +123,13 @@ public final class ApiCommand implements Callable<Integer> {
                     kafkaOptions,
                     store,
                     writeOptions,
+                    overload,
                     shard ->
                         forwardOptions.ownsShard(
                             nodeOptions, database.getPartitionMap(), shard.getIndex()))),
             store,
-            node.getMetrics());
+            node.getMetrics(),
+            overload);
     PartitionLagReader lagReader = new PartitionLagReader(kafkaOptions);
     node.startThread("partition-lag", lagReader::pollLog);
     OperationsRoutes.registerSiteMetrics(store, node.getMetrics());
@@ -156,7 +160,12 @@ public final class ApiCommand implements Callable<Integer> {
     ApiServer server =
         node.closeOnShutdown(
             new ApiServer(
-                node.getVertx(), serverOptions, node.getMetrics(), authenticator, groups));
+                node.getVertx(),
+                serverOptions,
+                node.getMetrics(),
+                overload,
+                authenticator,
+                groups));
     new ConnectivityMonitor(database, kafkaOptions.startLinkMonitor(node), server)
         .start(node, nodeOptions, forwardOptions.getAddresses());
     if (dnsUpdateAddress != null) {
@@ -167,7 +176,7 @@ public final class ApiCommand implements Callable<Integer> {
               DnsServerLimits.createDefault(),
               new DatagramShedder(
                   new DnsUpdateHandler(authenticator, operations, node.getMetrics()),
-                  Ticker.systemTicker(),
+                  overload,
                   node.getMetrics())));
     }
   }

@@ -1,9 +1,11 @@
 package io.sablewire.api;
 
 import com.google.common.base.Stopwatch;
+import com.google.common.base.Ticker;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.sablewire.api.auth.Authenticator;
 import io.sablewire.api.http.ApiServer;
+import io.sablewire.api.overload.OverloadPolicy;
 import io.sablewire.api.routes.RRsetRoutes;
 import io.sablewire.api.write.RollbackWriter;
 import io.sablewire.runtime.Token;
@@ -82,6 +84,7 @@ record WarmUp(Vertx vertx, ZoneDatabase database, Duration timeout) {
         vertx,
         new HttpServerOptions().setHost(HOST).setPort(0),
         new PrometheusRegistry(),
+        new OverloadPolicy(Ticker.systemTicker(), new PrometheusRegistry()),
         new Authenticator(TokenHash.compute(token.value()), new AccountStore(database)),
         List.of(new RRsetRoutes(new RollbackWriter(database), zones)));
   }

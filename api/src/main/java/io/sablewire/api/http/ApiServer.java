@@ -1,9 +1,9 @@
 package io.sablewire.api.http;
 
-import com.google.common.base.Ticker;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.sablewire.api.auth.Authenticator;
+import io.sablewire.api.overload.OverloadPolicy;
 import io.sablewire.runtime.CoalescingTlsEngine;
 import io.sablewire.runtime.LatencyHistogram;
 import io.sablewire.runtime.Problems;
@@ -48,6 +48,7 @@ public final class ApiServer implements AutoCloseable {
       Vertx vertx,
       HttpServerOptions options,
       PrometheusRegistry metrics,
+      OverloadPolicy overload,
       Authenticator authenticator,
       List<RouteGroup> groups) {
     responseCounter =
@@ -63,6 +64,7 @@ public final class ApiServer implements AutoCloseable {
         new RouteTable(
             router,
             authenticator,
+            overload,
             executor,
             new BodyReader(),
             new LatencyHistogram(
@@ -73,8 +75,7 @@ public final class ApiServer implements AutoCloseable {
     router.route().failureHandler(ProblemResponses::handleFailure);
     Problems.installErrorHandlers(router);
     options
-        .setSslEngineOptions(
-            new CoalescingTlsEngine(new HandshakeShedder(Ticker.systemTicker())::shouldRefuse))
+        .setSslEngineOptions(new CoalescingTlsEngine(overload::shouldRefuseConnection))
         .setUseAlpn(true)
         .setInitialSettings(
             new Http2Settings()

@@ -1,14 +1,12 @@
 package io.sablewire.api.http;
 
-import com.google.common.base.Strings;
-import com.google.common.base.Ticker;
 import com.google.common.io.Resources;
 import io.sablewire.api.auth.Authenticator;
 import io.sablewire.api.auth.Principal;
+import io.sablewire.api.overload.OverloadPolicy;
 import io.sablewire.runtime.LatencyHistogram;
 import io.sablewire.runtime.Token;
 import io.vertx.core.Context;
-import io.vertx.core.Vertx;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpMethod;
@@ -34,14 +32,11 @@ final class RouteTable implements Routes {
 
   private record Endpoint(String method, String path, List<String> queryParameters) {}
 
-  @SuppressWarnings("ThreadLocalUsage") // Each server has its own state on each of its event loops.
-  private final ThreadLocal<LoadShedder> loadShedders =
-      ThreadLocal.withInitial(RouteTable::createLoadShedder);
-
   private final List<String> dialectPrefixes = new ArrayList<>();
   private final List<Endpoint> endpoints = new ArrayList<>();
   private final Router router;
   private final Authenticator authenticator;
+  private final OverloadPolicy overload;
   private final BlockingExecutor executor;
   private final BodyReader bodyReader;
   private final LatencyHistogram.Stage receiveStage;
@@ -50,11 +45,13 @@ final class RouteTable implements Routes {
   RouteTable(
       Router router,
       Authenticator authenticator,
+      OverloadPolicy overload,
       BlockingExecutor executor,
       BodyReader reader,
       LatencyHistogram.Stage receiveStage) {
     this.router = router;
     this.authenticator = authenticator;
+    this.overload = overload;
     this.executor = executor;
     this.bodyReader = reader;
     this.receiveStage = receiveStage;
@@ -191,14 +188,9 @@ final class RouteTable implements Routes {
     }
   }
 
-  private static LoadShedder createLoadShedder() {
-    Context eventLoop = Vertx.currentContext();
-    return new LoadShedder(task -> eventLoop.runOnContext(_ -> task.run()), Ticker.systemTicker());
-  }
-
   private void callHandler(
       AsyncHandler handler, RoutingContext context, Principal principal, Buffer body) {
-    if (loadShedders.get().shouldRefuse(Strings.nullToEmpty(principal.account()))) {
+    if (overload.shouldRefuseRequest(principal.account())) {
       context.fail(
           new ApiException(
               429, "This account sends more requests than the node can parse; retry later"));

@@ -4,9 +4,9 @@ import com.google.common.base.Throwables;
 import com.google.common.base.Ticker;
 import com.google.common.collect.EvictingQueue;
 import com.google.common.math.Quantiles;
-import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
-import io.sablewire.api.write.BacklogLimiter;
+import io.sablewire.api.overload.Flow;
+import io.sablewire.api.overload.OverloadPolicy;
 import io.sablewire.api.write.WriteException;
 import io.sablewire.api.write.WriteRequest;
 import io.sablewire.api.write.WriteResult;
@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Measures, for a sample of this node's edits and zone updates, the time from submission until
- * every reachable edge node serves the change. The same samples drive the {@link BacklogLimiter}.
+ * every reachable edge node serves the change. The same samples inform the {@link OverloadPolicy}.
  * Thread-safe.
  */
 public final class PropagationSampler implements ZoneWriter {
@@ -56,13 +56,15 @@ public final class PropagationSampler implements ZoneWriter {
   private final ZoneWriter delegate;
   private final StoreClient store;
   private final LatencyHistogram.Stage histogram;
-  private final BacklogLimiter backlog = new BacklogLimiter(Ticker.systemTicker());
+  private final OverloadPolicy overload;
   private final WaitingWrites waitingWrites = new WaitingWrites(Ticker.systemTicker());
   private final AtomicLong nextSampleNanos = new AtomicLong(System.nanoTime());
   // Guarded by this.
   private final Queue<Sample> samples = EvictingQueue.create(MAX_SAMPLES);
 
-  public PropagationSampler(ZoneWriter delegate, StoreClient store, PrometheusRegistry metrics) {
+  public PropagationSampler(
+      ZoneWriter delegate, StoreClient store, PrometheusRegistry metrics, OverloadPolicy overload) {
+    this.overload = overload;
     this.delegate = delegate;
     this.store = store;
     histogram =
@@ -71,11 +73,6 @@ public final class PropagationSampler implements ZoneWriter {
                 "sablewire_propagation_seconds",
                 "Time from the submission of a sampled write until all reachable edge nodes serve it")
             .getStage("total");
-    GaugeWithCallback.builder()
-        .name("sablewire_write_backlog_events")
-        .help("Estimated events that this node has saved and no root edge node has applied")
-        .callback(callback -> callback.call(backlog.getEventCount()))
-        .register(metrics);
   }
 
   @Override
@@ -83,7 +80,8 @@ public final class PropagationSampler implements ZoneWriter {
     if (!isTargeted(request)) {
       return delegate.submit(request);
     }
-    if (!backlog.isAdmitted(request)) {
+    Flow flow = request.getFlow();
+    if (overload.shouldRefuseChange(flow)) {
       return CompletableFuture.failedFuture(
           new WriteException(
               WriteException.Reason.OVERLOADED,
@@ -96,7 +94,7 @@ public final class PropagationSampler implements ZoneWriter {
         result.whenComplete(
             (saved, error) -> {
               if (error == null) {
-                backlog.recordSaved(request);
+                overload.recordSavedChange(flow, request.getEventCount());
               }
               if (entry == null) {
                 return;
@@ -168,15 +166,14 @@ public final class PropagationSampler implements ZoneWriter {
   }
 
   private void measureChange(Change change, long startNanos, WaitingWrites.Entry entry) {
-    BacklogLimiter.Group group = backlog.closeGroup();
+    OverloadPolicy.Completion sample = overload.startBacklogSample();
     long version = change.version().number();
     var _ =
         store
             .awaitVersion(change.domain(), version, TIMEOUT)
             .whenComplete(
                 (result, error) ->
-                    backlog.releaseGroup(
-                        group,
+                    sample.reportOutcome(
                         error == null && result.states().getFirst().version().number() >= version))
             .thenCompose(
                 result ->

@@ -1,9 +1,9 @@
 package io.sablewire.api.write;
 
 import com.google.common.base.Ticker;
-import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
-import io.sablewire.api.write.PendingWrite.Cost;
+import io.sablewire.api.overload.Cost;
+import io.sablewire.api.overload.OverloadPolicy;
 import io.sablewire.api.write.WriteException.Reason;
 import io.sablewire.api.write.WriteQueue.Lane;
 import io.sablewire.api.write.WriteRequest.DomainWrite;
@@ -16,13 +16,11 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.atomic.AtomicLong;
 
 /** Admits writes and runs the threads that commit them in groups, separately for each shard. */
 public final class GroupCommitWriter implements ZoneWriter, AutoCloseable {
   static final Duration DEFAULT_COMMIT_INTERVAL = Duration.ofMillis(4);
 
-  private static final long MAX_TOTAL_BYTES = Runtime.getRuntime().maxMemory() / 3;
   private static final int LOCK_WAIT_THREAD_COUNT = 4;
   private static final int LARGE_THREAD_COUNT = 2;
   private static final Duration LOCK_WAIT_TIMEOUT = Duration.ofMillis(100);
@@ -50,7 +48,8 @@ public final class GroupCommitWriter implements ZoneWriter, AutoCloseable {
 
     /** With several shards, each may use half of the memory, because a node owns few of them. */
     public static Limits createDefault(int shardCount) {
-      long maxBytes = Math.min(512L << 20, MAX_TOTAL_BYTES / Math.min(2, shardCount));
+      long maxBytes =
+          Math.min(512L << 20, OverloadPolicy.MAX_WRITE_BYTES / Math.min(2, shardCount));
       return new Limits(4, 150_000, maxBytes, Duration.ofSeconds(15));
     }
 
@@ -59,15 +58,12 @@ public final class GroupCommitWriter implements ZoneWriter, AutoCloseable {
     }
   }
 
-  /** Each shard admits separately, so that one that is down cannot fill the others' capacity. */
-  private record ShardQueue(AdmissionControl admission, WriteQueue queue) {}
-
   private final ZoneDatabase database;
   private final WriteMetrics metrics;
   private final Cost capacity;
   private final Duration requestTimeout;
-  private final AtomicLong pendingBytes = new AtomicLong();
-  private final List<ShardQueue> shardQueues = new CopyOnWriteArrayList<>();
+  private final OverloadPolicy overload;
+  private final List<WriteQueue> queues = new CopyOnWriteArrayList<>();
   private final List<Thread> threads = new CopyOnWriteArrayList<>();
   private final ArrivalClock arrivalClock = new ArrivalClock(Ticker.systemTicker());
   private volatile boolean isClosed;
@@ -76,18 +72,15 @@ public final class GroupCommitWriter implements ZoneWriter, AutoCloseable {
       ZoneDatabase database,
       ChangePublisher publisher,
       PrometheusRegistry registry,
+      OverloadPolicy overload,
       Limits limits) {
+    this.overload = overload;
     this.database = database;
     metrics = new WriteMetrics(registry);
     capacity = new Cost(limits.maxEvents(), limits.maxBytes());
     requestTimeout = limits.requestTimeout();
     database.addShardListener(shard -> addShard(shard, publisher, limits));
     threads.add(Thread.ofPlatform().daemon().name("write-clock").start(this::runClock));
-    GaugeWithCallback.builder()
-        .name("sablewire_write_pending_bytes")
-        .help("Memory of admitted writes")
-        .callback(callback -> callback.call((double) pendingBytes.get()))
-        .register(registry);
   }
 
   private void addShard(Shard shard, ChangePublisher publisher, Limits limits) {
@@ -95,12 +88,12 @@ public final class GroupCommitWriter implements ZoneWriter, AutoCloseable {
       return;
     }
     WriteQueue queue = new WriteQueue(limits.commitInterval());
-    shardQueues.add(new ShardQueue(new AdmissionControl(capacity, Ticker.systemTicker()), queue));
+    queues.add(queue);
     BatchCommitter committer =
         new BatchCommitter(
             shard,
             queue,
-            request -> findShardQueue(request).queue(),
+            request -> queues.get(findShard(request).getIndex()),
             publisher,
             metrics,
             requestTimeout);
@@ -109,13 +102,11 @@ public final class GroupCommitWriter implements ZoneWriter, AutoCloseable {
     startThreads(queue, committer, Lane.LARGE, LARGE_THREAD_COUNT);
   }
 
-  private ShardQueue findShardQueue(WriteRequest request) {
-    Shard shard =
-        switch (request) {
-          case ZoneWrite write -> database.getShard(write.target().zoneId());
-          case DomainWrite write -> database.getShard(write.domain());
-        };
-    return shardQueues.get(shard.getIndex());
+  private Shard findShard(WriteRequest request) {
+    return switch (request) {
+      case ZoneWrite write -> database.getShard(write.target().zoneId());
+      case DomainWrite write -> database.getShard(write.domain());
+    };
   }
 
   private void runClock() {
@@ -150,7 +141,7 @@ public final class GroupCommitWriter implements ZoneWriter, AutoCloseable {
   @Override
   @SuppressWarnings("FutureReturnValueIgnored") // The callback completes the reply.
   public CompletableFuture<WriteResult> submit(WriteRequest request) {
-    ShardQueue target = findShardQueue(request);
+    int shardIndex = findShard(request).getIndex();
     PendingWrite write = new PendingWrite(request, arrivalClock.getArrivalNanos());
     if (isClosed) {
       return refuseWrite(Reason.UNAVAILABLE, "This API node is shutting down; use another one");
@@ -160,18 +151,17 @@ public final class GroupCommitWriter implements ZoneWriter, AutoCloseable {
           Reason.TOO_LARGE,
           "The write needs %s and the limit is %s".formatted(write.cost, capacity));
     }
-    if (pendingBytes.get() > MAX_TOTAL_BYTES
-        || !target.admission().tryAcquire(write.flow, write.cost)) {
+    OverloadPolicy.Completion admission =
+        overload.tryAdmitWrite(shardIndex, capacity, write.flow, write.cost);
+    if (admission == null) {
       return refuseWrite(
           Reason.OVERLOADED, "This account has too many writes in progress; retry after a second");
     }
-    pendingBytes.addAndGet(write.cost.byteCount());
     // A separate future, so that a caller's cancellation cannot release capacity that is in use.
     CompletableFuture<WriteResult> reply = new CompletableFuture<>();
     write.future.whenComplete(
         (result, error) -> {
-          target.admission().release(write.flow, write.cost, write.submitNanos, error == null);
-          pendingBytes.addAndGet(-write.cost.byteCount());
+          admission.reportOutcome(error == null);
           metrics.total.recordSince(write.submitNanos);
           metrics.recordOutcome(error);
           if (error == null) {
@@ -180,7 +170,7 @@ public final class GroupCommitWriter implements ZoneWriter, AutoCloseable {
             reply.completeExceptionally(error);
           }
         });
-    target.queue().addWrite(write);
+    queues.get(shardIndex).addWrite(write);
     return reply;
   }
 
@@ -201,7 +191,7 @@ public final class GroupCommitWriter implements ZoneWriter, AutoCloseable {
     isClosed = true;
     long deadline = System.nanoTime() + DRAIN_TIMEOUT.toNanos();
     try {
-      while (pendingBytes.get() > 0 && System.nanoTime() - deadline < 0) {
+      while (overload.hasWritesInProgress() && System.nanoTime() - deadline < 0) {
         Thread.sleep(10);
       }
     } catch (InterruptedException e) {

@@ -1,57 +1,21 @@
 package io.sablewire.api.write;
 
+import io.sablewire.api.overload.Cost;
+import io.sablewire.api.overload.Flow;
 import io.sablewire.api.write.WriteException.Reason;
-import io.sablewire.api.write.WriteRequest.AcceptHistory;
-import io.sablewire.api.write.WriteRequest.CreateZone;
 import io.sablewire.api.write.WriteRequest.DryRun;
 import io.sablewire.api.write.WriteRequest.EditNames;
 import io.sablewire.api.write.WriteRequest.PatchRRsets;
 import io.sablewire.api.write.WriteRequest.RRsetPatch;
-import io.sablewire.api.write.WriteRequest.ZoneWrite;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** A request between admission and its reply. The queue hands it to one thread at a time. */
 final class PendingWrite {
-  /** The account of an operator's writes. No real account has an empty name. */
-  private static final String OPERATOR = "";
-
   /** The memory that a request holds besides its data, its HTTP exchange included. */
   private static final int REQUEST_OVERHEAD_BYTES = 2048;
 
   private static final int NAME_OVERHEAD_BYTES = 256;
-
-  /** The writes of one account to one zone id or domain name. They execute in order. */
-  record Flow(String account, Object target) {
-    static Flow of(WriteRequest request) {
-      return switch (request) {
-        case ZoneWrite write ->
-            new Flow(
-                Objects.requireNonNullElse(write.target().account(), OPERATOR),
-                write.target().zoneId());
-        case CreateZone create -> new Flow(create.account(), create.domain());
-        case AcceptHistory accept -> new Flow(OPERATOR, accept.domain());
-      };
-    }
-  }
-
-  /** An amount of work: one event for each name or, if there is none, for the request. */
-  record Cost(long eventCount, long byteCount) {
-    static final Cost ZERO = new Cost(0, 0);
-
-    Cost add(Cost other) {
-      return new Cost(eventCount + other.eventCount, byteCount + other.byteCount);
-    }
-
-    Cost subtract(Cost other) {
-      return new Cost(eventCount - other.eventCount, byteCount - other.byteCount);
-    }
-
-    boolean fitsWithin(Cost limit) {
-      return eventCount <= limit.eventCount && byteCount <= limit.byteCount;
-    }
-  }
 
   final WriteRequest request;
   final Flow flow;
@@ -76,11 +40,11 @@ final class PendingWrite {
   PendingWrite(WriteRequest request, long arrivalNanos) {
     this.request = request;
     this.arrivalNanos = arrivalNanos;
-    flow = Flow.of(request);
+    flow = request.getFlow();
     long nameCount = RequestExecutor.getNames(request).size();
     cost =
         new Cost(
-            Math.max(1, nameCount),
+            request.getEventCount(),
             REQUEST_OVERHEAD_BYTES + nameCount * NAME_OVERHEAD_BYTES + countDataBytes(request));
     // A batch reads names before it executes requests, so a generation switch cannot share one.
     isIsolated = request instanceof WriteRequest.SwitchGeneration;

@@ -2,6 +2,7 @@ package io.sablewire.api.write;
 
 import io.sablewire.api.outbox.OutboxMetrics;
 import io.sablewire.api.outbox.OutboxReconciler;
+import io.sablewire.api.overload.OverloadPolicy;
 import io.sablewire.changelog.ChangeLogProducer;
 import io.sablewire.changelog.KafkaOffsetReader;
 import io.sablewire.core.build.StoreReader;
@@ -22,6 +23,7 @@ public final class WritePath {
       KafkaOptions kafka,
       StoreReader store,
       WriteOptions options,
+      OverloadPolicy overload,
       Predicate<Shard> ownsShard)
       throws InterruptedException {
     ChangeLogProducer log = node.closeOnShutdown(ChangeLogProducer.open(kafka, "api"));
@@ -42,6 +44,7 @@ public final class WritePath {
                 ? new HintSender(node, database, options.hintsPerSecond).addHints(log)
                 : log,
             node.getMetrics(),
+            overload,
             GroupCommitWriter.Limits.createDefault(database.getShards().size())
                 .withCommitInterval(options.commitInterval)));
   }

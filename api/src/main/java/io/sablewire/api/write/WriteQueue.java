@@ -5,8 +5,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.common.collect.Maps;
-import io.sablewire.api.write.PendingWrite.Cost;
-import io.sablewire.api.write.PendingWrite.Flow;
+import io.sablewire.api.overload.Cost;
+import io.sablewire.api.overload.Flow;
 import io.sablewire.runtime.RateMeter;
 import io.sablewire.zonedb.write.WriteTransaction;
 import java.time.Duration;
@@ -27,7 +27,7 @@ import java.util.concurrent.locks.ReentrantLock;
  * Forms the batches of one shard, round robin over accounts and then over each account's flows. A
  * flow is in at most one batch, so its writes merge while that batch commits. A transaction costs
  * as much as ten changes, so batches start at intervals that grow with the load; see
- * journal/group-commit.md. {@link AdmissionControl} bounds the content. Thread-safe.
+ * journal/group-commit.md. Admission bounds the content. Thread-safe.
  */
 final class WriteQueue {
   static final Cost MAX_BATCH_COST = new Cost(WriteTransaction.MAX_PREFETCH_NAMES, 4 << 20);

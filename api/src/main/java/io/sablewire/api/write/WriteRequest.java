@@ -1,12 +1,14 @@
 package io.sablewire.api.write;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sablewire.api.overload.Flow;
 import io.sablewire.core.model.DnsName;
 import io.sablewire.core.model.DomainVersion;
 import io.sablewire.core.model.RRset;
 import io.sablewire.core.model.ZoneStatus;
 import io.sablewire.zonedb.recordid.RecordIdUpdates;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +18,22 @@ import org.jspecify.annotations.Nullable;
  */
 public sealed interface WriteRequest {
   RetryGuard guard();
+
+  default Flow getFlow() {
+    return switch (this) {
+      case ZoneWrite write ->
+          new Flow(
+              Objects.requireNonNullElse(write.target().account(), Flow.OPERATOR),
+              write.target().zoneId());
+      case CreateZone create -> new Flow(create.account(), create.domain());
+      case AcceptHistory accept -> new Flow(Flow.OPERATOR, accept.domain());
+    };
+  }
+
+  /** Returns the number of names that the request reads, and at least 1. */
+  default int getEventCount() {
+    return Math.max(1, RequestExecutor.getNames(this).size());
+  }
 
   /** A write to an existing zone. */
   sealed interface ZoneWrite extends WriteRequest {

@@ -9,6 +9,7 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.net.InetAddresses;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.sablewire.api.overload.OverloadPolicy;
 import io.sablewire.runtime.dns.DnsHandler;
 import io.sablewire.runtime.dns.DnsServer;
 import io.sablewire.runtime.dns.DnsServerLimits;
@@ -32,7 +33,7 @@ class DatagramShedderTest extends Ticker {
   private final DatagramShedder shedder =
       new DatagramShedder(
           (_, exchange) -> parsedSources.add(exchange.getRemoteAddress().getHostString()),
-          this,
+          new OverloadPolicy(this, new PrometheusRegistry()),
           new PrometheusRegistry());
   private long nowNanos;
 

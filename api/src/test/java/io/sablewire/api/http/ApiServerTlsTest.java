@@ -7,7 +7,9 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.common.base.Ticker;
 import com.google.common.net.HostAndPort;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.sablewire.api.auth.Authenticator;
+import io.sablewire.api.overload.OverloadPolicy;
 import io.sablewire.runtime.CoalescingTlsEngine;
 import io.sablewire.runtime.Node;
 import io.sablewire.runtime.NodeOptions;
@@ -86,7 +88,8 @@ class ApiServerTlsTest {
           new HttpServerOptions()
               .setSsl(true)
               .setSslEngineOptions(
-                  new CoalescingTlsEngine(new HandshakeShedder(ticker)::shouldRefuse))
+                  new CoalescingTlsEngine(
+                      new OverloadPolicy(ticker, new PrometheusRegistry())::shouldRefuseConnection))
               .setKeyCertOptions(new PemKeyCertOptions().setCertPath(certificate).setKeyPath(key));
       int port =
           vertx
@@ -129,6 +132,7 @@ class ApiServerTlsTest {
                 node.getVertx(),
                 node.createHttpServerOptions("--listen", HostAndPort.fromParts(HOST, port)),
                 node.getMetrics(),
+                new OverloadPolicy(Ticker.systemTicker(), new PrometheusRegistry()),
                 new Authenticator(TokenHash.compute(token.value()), new AccountStore(database)),
                 List.of())) {
       assertThat(readStatusCode(createTlsClient(node.getVertx()), port)).isEqualTo(200);

@@ -2,9 +2,7 @@ package io.sablewire.api.write;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.base.Ticker;
-import io.sablewire.api.write.PendingWrite.Cost;
-import io.sablewire.api.write.PendingWrite.Flow;
+import io.sablewire.api.overload.Flow;
 import io.sablewire.api.write.WriteQueue.Lane;
 import io.sablewire.api.write.WriteQueue.Slice;
 import io.sablewire.api.write.WriteRequest.Rebuild;
@@ -35,23 +33,6 @@ class FairnessTest {
     queue.releaseSlices(queue.takeBatch(Lane.SHARED), WriteQueue.Release.EXECUTED);
     List<Slice> second = queue.takeBatch(Lane.SHARED);
     assertThat(second).map(Slice::flow).contains(new Flow("alice", -1L));
-  }
-
-  @Test
-  void limitsBytesAndLeavesCapacityForOtherAccounts() {
-    AdmissionControl admission =
-        new AdmissionControl(new Cost(1_000_000, 1000), Ticker.systemTicker());
-    Cost cost = new Cost(1, 10);
-    int admittedCount = 0;
-    while (admission.tryAcquire(new Flow("product", admittedCount), cost)) {
-      admittedCount++;
-    }
-    assertThat(admittedCount).isEqualTo(50);
-    assertThat(admission.tryAcquire(new Flow("customer", 0), cost)).isTrue();
-
-    admission.release(new Flow("customer", 0), cost, System.nanoTime(), true);
-    admission.release(new Flow("product", 0), cost, System.nanoTime(), true);
-    assertThat(admission.tryAcquire(new Flow("product", 0), cost)).isTrue();
   }
 
   private void addWrite(String account, long zoneId) {

@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.base.Ticker;
 import com.google.common.primitives.Ints;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.sablewire.api.overload.OverloadPolicy;
 import io.sablewire.api.write.GroupCommitWriter.Limits;
 import io.sablewire.api.write.WriteRequest.CreateZone;
 import io.sablewire.api.write.WriteRequest.PatchRRsets;
@@ -49,6 +51,7 @@ public final class WriteFixture implements AutoCloseable {
               return changes.stream().map(_ -> acknowledgement).toList();
             },
             new PrometheusRegistry(),
+            new OverloadPolicy(Ticker.systemTicker(), new PrometheusRegistry()),
             limits);
   }
 

@@ -3,6 +3,7 @@ package io.sablewire.benchmarks.write;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.google.common.base.Ticker;
 import com.google.common.io.Closer;
 import com.google.common.math.Quantiles;
 import com.google.common.primitives.Ints;
@@ -10,6 +11,7 @@ import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
 import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
 import io.prometheus.metrics.model.snapshots.MetricSnapshot;
+import io.sablewire.api.overload.OverloadPolicy;
 import io.sablewire.api.write.GroupCommitWriter;
 import io.sablewire.api.write.WriteRequest;
 import io.sablewire.api.write.WriteResult;
@@ -88,6 +90,7 @@ public final class WritePathCommand implements Callable<Integer> {
                 database,
                 log,
                 i == 0 ? registry : new PrometheusRegistry(),
+                new OverloadPolicy(Ticker.systemTicker(), new PrometheusRegistry()),
                 GroupCommitWriter.Limits.createDefault(database.getShards().size()));
         closer.register(writer::close);
         writers.add(writer);

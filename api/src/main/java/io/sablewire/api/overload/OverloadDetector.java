@@ -1,4 +1,4 @@
-package io.sablewire.api.write;
+package io.sablewire.api.overload;
 
 import java.time.Duration;
 

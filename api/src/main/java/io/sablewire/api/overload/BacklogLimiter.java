@@ -1,11 +1,10 @@
-package io.sablewire.api.write;
+package io.sablewire.api.overload;
 
 import com.google.common.base.Ticker;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Multisets;
 import com.google.common.primitives.Longs;
-import io.sablewire.api.write.PendingWrite.Flow;
 import java.time.Duration;
 import java.util.Arrays;
 
@@ -15,7 +14,7 @@ import java.util.Arrays;
  * every write is admitted, because the change log exists to bridge such outages. Thread-safe. See
  * journal/overload.md.
  */
-public final class BacklogLimiter {
+final class BacklogLimiter {
   private static final long SECOND_NANOS = Duration.ofSeconds(1).toNanos();
   private static final long SLOW_GROUP_NANOS = Duration.ofMillis(1500).toNanos();
 
@@ -34,7 +33,7 @@ public final class BacklogLimiter {
   private static final long MIN_EVENT_LIMIT = 20_000;
 
   /** Saved events by account, which count as applied when the group's sample is. */
-  public record Group(Multiset<String> events, long savedNanos, long earlierAppliedCount) {}
+  record Group(Multiset<String> events, long savedNanos, long earlierAppliedCount) {}
 
   private final Ticker ticker;
   private final long startNanos;
@@ -50,23 +49,22 @@ public final class BacklogLimiter {
   private long saturatedRate;
   private volatile long limitEndNanos;
 
-  public BacklogLimiter(Ticker ticker) {
+  BacklogLimiter(Ticker ticker) {
     this.ticker = ticker;
     startNanos = ticker.read();
     lagEndNanos = startNanos;
     limitEndNanos = startNanos;
   }
 
-  /** Returns false if the store lags and the account of {@code request} is a cause. */
-  public boolean isAdmitted(WriteRequest request) {
+  /** Returns false if the store lags and {@code account} is a cause. */
+  boolean isAdmitted(String account) {
     if (ticker.read() - limitEndNanos >= 0) {
       return true;
     }
     synchronized (this) {
       long limit = Math.max(MIN_EVENT_LIMIT, estimateCapacity());
-      long accountEventCount = backlog.count(Flow.of(request).account());
-      return accountEventCount < limit - backlog.size()
-          || accountEventCount * backlog.elementSet().size() < backlog.size();
+      return backlog.count(account) < limit - backlog.size()
+          || !SenderFilter.hasMeanShare(backlog, account);
     }
   }
 
@@ -78,24 +76,20 @@ public final class BacklogLimiter {
         : Arrays.stream(appliedCountsBySecond).sum();
   }
 
-  public void recordSaved(WriteRequest request) {
-    String account = Flow.of(request).account();
-    int eventCount = Math.max(1, RequestExecutor.getNames(request).size());
-    synchronized (this) {
-      backlog.add(account, eventCount);
-      ungroupedEvents.add(account, eventCount);
-    }
+  synchronized void recordSaved(String account, int eventCount) {
+    backlog.add(account, eventCount);
+    ungroupedEvents.add(account, eventCount);
   }
 
   /** Returns the events saved since the last call. The caller must release the group. */
-  public synchronized Group closeGroup() {
+  synchronized Group closeGroup() {
     Group group = new Group(ungroupedEvents, ticker.read(), appliedCount);
     ungroupedEvents = HashMultiset.create();
     return group;
   }
 
   /** {@code isApplied} is false if the sample failed or timed out. */
-  public synchronized void releaseGroup(Group group, boolean isApplied) {
+  synchronized void releaseGroup(Group group, boolean isApplied) {
     Multisets.removeOccurrences(backlog, group.events());
     if (!isApplied) {
       return;
@@ -126,7 +120,7 @@ public final class BacklogLimiter {
     limitEndNanos = nowNanos + Math.max(SLOW_GROUP_NANOS, lagEndNanos - nowNanos);
   }
 
-  public synchronized int getEventCount() {
+  synchronized int getEventCount() {
     return backlog.size();
   }
 }

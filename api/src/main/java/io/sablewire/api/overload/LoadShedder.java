@@ -1,4 +1,4 @@
-package io.sablewire.api.http;
+package io.sablewire.api.overload;
 
 import com.google.common.base.Ticker;
 import java.time.Duration;
@@ -18,7 +18,7 @@ final class LoadShedder {
   private final Executor eventLoop;
   private final Ticker ticker;
   private final int slowProbeLimit;
-  private final SheddingPolicy<String> policy;
+  private final SenderFilter<String> senders;
   private boolean isProbeQueued;
   private long probeStartNanos;
   private long lastLagNanos;
@@ -32,7 +32,7 @@ final class LoadShedder {
     this.slowProbeLimit = slowProbeLimit;
     this.eventLoop = eventLoop;
     this.ticker = ticker;
-    policy = new SheddingPolicy<>(ticker.read());
+    senders = new SenderFilter<>(ticker.read());
     probeStartNanos = ticker.read() - PROBE_INTERVAL_NANOS;
   }
 
@@ -45,7 +45,7 @@ final class LoadShedder {
       eventLoop.execute(this::finishProbe);
     }
     long lagNanos = Math.max(lastLagNanos, isProbeQueued ? nowNanos - probeStartNanos : 0);
-    return policy.shouldRefuse(sender, lagNanos, nowNanos);
+    return senders.shouldRefuse(sender, lagNanos, nowNanos);
   }
 
   private void finishProbe() {
@@ -54,7 +54,7 @@ final class LoadShedder {
     lastLagNanos = nowNanos - probeStartNanos;
     slowProbeCount = lastLagNanos > SLOW_PROBE_NANOS ? slowProbeCount + 1 : 0;
     if (slowProbeCount >= slowProbeLimit) {
-      policy.recordOverload(nowNanos);
+      senders.recordOverload(nowNanos);
     }
   }
 }

@@ -1,4 +1,4 @@
-package io.sablewire.api.http;
+package io.sablewire.api.overload;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
@@ -10,7 +10,7 @@ import java.time.Duration;
  *
  * @param <S> what identifies a sender before its request is parsed
  */
-public final class SheddingPolicy<S> {
+final class SenderFilter<S> {
   private static final long TARGET_LAG_NANOS = Duration.ofMillis(100).toNanos();
   private static final long OVERLOAD_MEMORY_NANOS = Duration.ofSeconds(5).toNanos();
   private static final int REQUEST_SAMPLE_SIZE = 1000;
@@ -19,17 +19,17 @@ public final class SheddingPolicy<S> {
   private Multiset<S> currentSample = HashMultiset.create();
   private long overloadEndNanos;
 
-  public SheddingPolicy(long nowNanos) {
+  SenderFilter(long nowNanos) {
     overloadEndNanos = nowNanos;
   }
 
   /** Reports a lag that has lasted longer than a pause or a burst would. */
-  public void recordOverload(long nowNanos) {
+  void recordOverload(long nowNanos) {
     overloadEndNanos = nowNanos + OVERLOAD_MEMORY_NANOS;
   }
 
   /** Counts a request, and returns true if an overload persists and {@code sender} is a cause. */
-  public boolean shouldRefuse(S sender, long lagNanos, long nowNanos) {
+  boolean shouldRefuse(S sender, long lagNanos, long nowNanos) {
     currentSample.add(sender);
     if (currentSample.size() == REQUEST_SAMPLE_SIZE) {
       previousSample = currentSample;
@@ -48,6 +48,10 @@ public final class SheddingPolicy<S> {
         currentSample.size() >= Math.min(previousSample.size(), REQUEST_SAMPLE_SIZE / 10)
             ? currentSample
             : previousSample;
-    return sample.count(sender) * sample.elementSet().size() >= sample.size();
+    return hasMeanShare(sample, sender);
+  }
+
+  static <S> boolean hasMeanShare(Multiset<S> usage, S sender) {
+    return (long) usage.count(sender) * usage.elementSet().size() >= usage.size();
   }
 }

@@ -1,4 +1,4 @@
-package io.sablewire.api.write;
+package io.sablewire.api.overload;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -6,8 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.base.Ticker;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
-import io.sablewire.api.write.PendingWrite.Cost;
-import io.sablewire.api.write.PendingWrite.Flow;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import org.junit.jupiter.api.Test;
@@ -32,6 +30,23 @@ class OverloadTest {
               return nowNanos;
             }
           });
+
+  @Test
+  void limitsBytesAndLeavesCapacityForOtherAccounts() {
+    AdmissionControl admission =
+        new AdmissionControl(new Cost(1_000_000, 1000), Ticker.systemTicker());
+    Cost cost = new Cost(1, 10);
+    int admittedCount = 0;
+    while (admission.tryAcquire(new Flow("product", admittedCount), cost)) {
+      admittedCount++;
+    }
+    assertThat(admittedCount).isEqualTo(50);
+    assertThat(admission.tryAcquire(new Flow("customer", 0), cost)).isTrue();
+
+    admission.release(new Flow("customer", 0), cost, System.nanoTime(), true);
+    admission.release(new Flow("product", 0), cost, System.nanoTime(), true);
+    assertThat(admission.tryAcquire(new Flow("product", 0), cost)).isTrue();
+  }
 
   @Test
   void boundsTheDelayOfSustainedOverloadAndRefusesOnlyItsCause() {

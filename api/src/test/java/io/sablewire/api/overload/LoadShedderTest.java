@@ -1,4 +1,4 @@
-package io.sablewire.api.http;
+package io.sablewire.api.overload;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;

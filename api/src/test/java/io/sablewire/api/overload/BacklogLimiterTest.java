@@ -1,4 +1,4 @@
-package io.sablewire.api.write;
+package io.sablewire.api.overload;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -122,9 +122,8 @@ class BacklogLimiterTest {
   }
 
   private void submitWrite(String account) {
-    WriteRequest request = new WriteRequest.Rebuild(new ZoneTarget(1, account));
-    if (limiter.isAdmitted(request)) {
-      limiter.recordSaved(request);
+    if (limiter.isAdmitted(account)) {
+      limiter.recordSaved(account, 1);
     } else {
       refusals.add(account);
     }

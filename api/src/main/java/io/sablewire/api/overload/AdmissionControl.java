@@ -1,8 +1,6 @@
-package io.sablewire.api.write;
+package io.sablewire.api.overload;
 
 import com.google.common.base.Ticker;
-import io.sablewire.api.write.PendingWrite.Cost;
-import io.sablewire.api.write.PendingWrite.Flow;
 import java.util.HashMap;
 import java.util.Map;
 
