@@ -17,6 +17,8 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -24,7 +26,8 @@ import picocli.CommandLine.Option;
 /** {@code sablewire deploy generate}. */
 @Command(
     name = "generate",
-    description = "Writes credentials and one directory per host. Rerun it to add nodes.")
+    description =
+        "Writes credentials and one directory per host. Rerun it to add or replace nodes.")
 final class GenerateCommand implements Callable<Integer> {
   @Option(
       names = "--hosts",
@@ -51,6 +54,13 @@ final class GenerateCommand implements Callable<Integer> {
       description = "No TLS, and no authentication for Kafka and etcd. For trusted networks only.")
   boolean allowInsecure;
 
+  @Option(
+      names = "--replace",
+      paramLabel = "HOST",
+      description =
+          "A machine that is gone for good, and whose lines in the host list now name a new one.")
+  @Nullable String replacedHost;
+
   @Mixin OverrideOptions overrides;
 
   @Override
@@ -76,6 +86,18 @@ final class GenerateCommand implements Callable<Integer> {
     }
     JsonFiles.write(
         directory.resolve(ClusterFile.FILE_NAME), ClusterFiles.describeCluster(layout, directory));
+    if (replacedHost != null) {
+      // A new database node can become the primary, so its clients must know it first.
+      System.out.printf(
+          """
+          Wrote %d nodes. Never start the nodes of host=%s again.
+            1. Copy %s to each host.
+            2. If a database node was replaced, restart the api and builder nodes one at a time.
+            3. On the new host, run: sablewire deploy start --dir DIR --wait
+          """,
+          layout.nodes().size(), replacedHost, resolveHostDirectory("HOST"));
+      return 0;
+    }
     System.out.printf(
         "Wrote %d nodes. Copy %s to each host and run there:%n"
             + "  sablewire deploy start --dir DIR --bootstrap   (--bootstrap only for a new cluster or shard)%n",
@@ -92,25 +114,46 @@ final class GenerateCommand implements Callable<Integer> {
             ClusterLayout.createEmpty(basePort, isSmall, !allowInsecure)
                 .addOverrides(overrides.toSettings()),
             Files.readAllLines(hostsFile));
-    if (!Files.exists(directory.resolve(ClusterLayout.FILE_NAME))) {
+    if (replacedHost == null && !Files.exists(directory.resolve(ClusterLayout.FILE_NAME))) {
       return layout;
     }
     ClusterLayout existing = ClusterLayout.read(directory);
+    if (replacedHost != null
+        && (existing.nodes().stream().noneMatch(this::isReplaced)
+            || layout.nodes().stream().anyMatch(this::isReplaced))) {
+      throw new UsageException(
+          "--replace=%s must be a host in %s that --hosts=%s no longer names",
+          replacedHost, directory, hostsFile);
+    }
     for (Role role : List.of(Role.DATABASE, Role.LOG, Role.COORDINATOR)) {
       // Nodes of other roles have shard=0, so this leaves out only the nodes of added shards.
       List<NodeSpec> nodes =
           layout.findNodes(role).stream()
               .filter(node -> node.shard() < existing.countShards())
               .toList();
-      if (!nodes.equals(existing.findNodes(role))) {
+      if (!areUnchangedOrReplaced(existing.findNodes(role), nodes)) {
         throw new UsageException(
             "The %s nodes or their ports differ from those in %s. Only api, builder, edge and relay"
-                + " lines and new shards can be added, at the end of the host list",
+                + " lines and new shards can be added, at the end of the host list. A lost machine needs --replace",
             role, directory);
       }
     }
     return new ClusterLayout(
         existing.clusterId(), basePort, isSmall, layout.tls(), layout.overrides(), layout.nodes());
+  }
+
+  private boolean areUnchangedOrReplaced(List<NodeSpec> before, List<NodeSpec> after) {
+    return before.size() == after.size()
+        && IntStream.range(0, before.size())
+            .allMatch(
+                index ->
+                    isReplaced(before.get(index))
+                        ? before.get(index).shard() == after.get(index).shard()
+                        : before.get(index).equals(after.get(index)));
+  }
+
+  private boolean isReplaced(NodeSpec node) {
+    return node.host().equalsIgnoreCase(replacedHost);
   }
 
   private Path resolveHostDirectory(String host) {

@@ -108,7 +108,9 @@ record EtcdDriver(NodeContext context) implements RoleDriver {
         callMemberApi(client, peer, "list", JsonObject.of()).getJsonArray("members");
     for (int index = 0; index < members.size(); index++) {
       JsonObject member = members.getJsonObject(index);
-      if (peerUrls.equals(member.getJsonArray("peerURLs"))) {
+      // A member that has never started has no name, and a replaced machine had another URL.
+      if (peerUrls.equals(member.getJsonArray("peerURLs"))
+          || context.node().name().equals(member.getString("name"))) {
         callMemberApi(client, peer, "remove", JsonObject.of("ID", member.getString("ID")));
       }
     }

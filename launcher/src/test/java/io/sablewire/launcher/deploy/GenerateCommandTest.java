@@ -98,6 +98,21 @@ class GenerateCommandTest {
     assertThat(runGenerate(HOSTS, "--small")).isEqualTo(2);
   }
 
+  @Test
+  void movesOnlyTheNodesOfTheReplacedHost() throws IOException {
+    String hosts = "database d\nlog l\napi a\nbuilder a\nedge a\n";
+    String moved = hosts.replace("database d", "database n");
+    assertThat(runGenerate(moved, "--replace=d")).isEqualTo(2);
+    runGenerate(hosts, "--small");
+
+    assertThat(runGenerate(hosts, "--replace=d")).isEqualTo(2);
+    assertThat(runGenerate(moved, "--replace=x")).isEqualTo(2);
+    assertThat(runGenerate(moved.replace("log l", "log n"), "--replace=d")).isEqualTo(2);
+    assertThat(runGenerate(moved, "--replace=D")).isZero();
+
+    assertThat(ClusterLayout.read(output).findNode("database-1").host()).isEqualTo("n");
+  }
+
   private int runGenerate(String hosts, String flag) throws IOException {
     Path hostsFile = Files.writeString(output.resolve("hosts.txt"), hosts);
     return new CommandLine(new GenerateCommand())

@@ -1,0 +1,98 @@
+package io.sablewire.systemtests;
+
+import io.sablewire.launcher.node.ClusterLayout;
+import io.sablewire.launcher.node.NodeGroup;
+import io.sablewire.systemtests.harness.CommandResult;
+import io.sablewire.systemtests.harness.EditLoad;
+import io.sablewire.systemtests.harness.TestCluster;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** A generated deployment with TLS, in which loopback addresses stand in for the machines. */
+class MachineReplacementTest {
+  private static final String CLIENT_HOST = "127.0.0.1";
+
+  private final TestCluster workspace = TestCluster.create();
+  private final Map<String, NodeGroup> nodesByHost = new HashMap<>();
+
+  @AfterEach
+  void killNodes() throws Exception {
+    for (NodeGroup nodes : nodesByHost.values()) {
+      nodes.killAll();
+    }
+    workspace.close();
+  }
+
+  @Test
+  void replacesDatabaseBrokerAndCoordinatorAtANewAddress() throws Exception {
+    List<String> servers = List.of("127.0.0.2", "127.0.0.3", "127.0.0.4");
+    generateDeployment(servers);
+    for (String host : servers) {
+      openNodes(host).startAll(true);
+    }
+    for (String host : servers) {
+      openNodes(host).waitUntilAllReady();
+    }
+    restartHost(CLIENT_HOST);
+
+    try (EditLoad load = new EditLoad(workspace.readFile())) {
+      nodesByHost.remove("127.0.0.2").killAll();
+      load.waitForMoreSavedEdits();
+      generateDeployment(List.of("127.0.0.5", "127.0.0.3", "127.0.0.4"), "--replace=127.0.0.2");
+      restartHost(CLIENT_HOST);
+      restartHost("127.0.0.5");
+      load.waitForMoreSavedEdits();
+
+      // The database, Kafka and etcd now all depend on the new machine.
+      openNodes("127.0.0.3").killAll();
+      load.waitForMoreSavedEdits();
+      restartHost("127.0.0.3");
+      openNodes("127.0.0.4").killAll();
+      load.waitForMoreSavedEdits();
+      load.assertSavedEditsVisible();
+    }
+    workspace.assertVerified();
+  }
+
+  private void generateDeployment(List<String> servers, String... flags) throws Exception {
+    List<String> lines = new ArrayList<>();
+    for (String host : servers) {
+      List.of("database ", "coordinator ", "log ").forEach(role -> lines.add(role + host));
+    }
+    List.of("api ", "builder ", "edge ").forEach(role -> lines.add(role + CLIENT_HOST));
+    Path hostsFile = Files.write(workspace.getDirectory().resolve("hosts.txt"), lines);
+    List<String> arguments = new ArrayList<>(List.of("deploy", "generate", "--small"));
+    arguments.add("--hosts=" + hostsFile);
+    arguments.add("--output=" + workspace.getDirectory());
+    arguments.add("--base-port=" + workspace.getBasePort());
+    // A connection to any loopback address comes from 127.0.0.1, which is in no peer's certificate.
+    arguments.add("--set=coordinator:experimental-peer-skip-client-san-verification=true");
+    arguments.addAll(List.of(flags));
+    CommandResult.runSablewire(arguments.toArray(String[]::new)).requireOutput();
+  }
+
+  private void restartHost(String host) throws Exception {
+    NodeGroup nodes = openNodes(host);
+    nodes.stopAll();
+    nodes.startAll(false);
+    nodes.waitUntilAllReady();
+  }
+
+  private NodeGroup openNodes(String host) {
+    Path directory = workspace.getDirectory().resolve("hosts").resolve(host);
+    ClusterLayout layout = ClusterLayout.read(directory);
+    NodeGroup nodes =
+        NodeGroup.create(
+            layout,
+            layout.nodes().stream().filter(node -> node.host().equals(host)).toList(),
+            directory);
+    nodesByHost.put(host, nodes);
+    return nodes;
+  }
+}
