@@ -48,9 +48,17 @@ Time from the last commit on the old primary to the first on the new one, from a
 | SIGSTOP | 2.6 to 3.9 | 1.53, 1.51; with an etcd member 1.61 |
 | Clean shutdown | | 0.21, 0.25 |
 | 450 ms added to each of the node's flushes, counted from the fault | not replaced | 2.49, 2.35, 1.91 |
-| SIGKILL of all database and etcd nodes, counted from `local up` | | 4.6 |
+| SIGKILL of all database and etcd nodes, counted from `local up` | | 4.6; 12.7 with 409 MB of WAL to replay |
 
 An idle agent had 106 MB of resident memory and used about 2% of a core, a minute after its start.
+
+At a load average of 92, 50 s of `bench steady --rate 8k` overloaded the cluster (p99 38 s), and no standby suspected the primary.
+The checker found no violation in 16 faults of database and etcd nodes, with TLS and partitions (`--seed 1701 --seconds 420`, 72,157 saved writes).
+Its slowest edit took 0.8 s around a kill of the primary, 1.9 s around a blackhole and 2.4 s around a partition. It took 29 s where the checker keeps
+two or three nodes down and then starts them one by one; we did not separate that downtime from the recovery.
+
+Two clusters that b055e2c wrote were upgraded with all their records: one after a failover and a clean stop, the other node by node under writes, with its
+primary killed last.
 
 ## The simulation
 
@@ -67,7 +75,7 @@ the real function, and separates reading the record, observing, acting, each par
 
 The first 20,000 runs passed. A million runs lost a commit 21 times. In the trace that we read, a member copied an elected node that was not
 yet promoted, without a minimum LSN. The real probe would not have called that node healthy, but safety must not depend on the probe. With
-that fixed, 1.5 million runs with 4.6 million promotions passed. Of the eight broken assumptions, the rarest fails in 2 of 20,000 runs
+that fixed, 1.5 million runs passed, and 2 million with 6.1 million promotions on the final rules. Of the eight broken assumptions, the rarest fails in 2 of 20,000 runs
 (acknowledging unreplayed WAL), which shows how thin a short search is.
 
 ## What PostgreSQL added
@@ -92,3 +100,4 @@ that fixed, 1.5 million runs with 4.6 million promotions passed. Of the eight br
 | `pg_verifybackup` before a copy is installed | Keeping the old data until the copy has opened covers more, and also a crash between the two renames |
 | A minimum target stored with each poll | It would keep one refusal of the guard: replayed WAL damaged on both standbys, beside an emptied primary. That is three storage faults |
 | Reading Patroni's `last-timeline` in an upgrade | It needs etcd's v2 API. The first election hears all three nodes, and an id that none of them knows has no WAL |
+| Fencing a replaced machine | Its nodes keep their names and certificates, so the operator must keep it off. Kafka and etcd have the same limit |
