@@ -91,6 +91,10 @@ The frame cache's write was suspected of stalling the replication thread. At 10 
 Applying was a seventh of a root's CPU time without queries, and store RPC more than half. So the gains at that rate come from fewer calls
 and fewer frames, which builders and the log's group commit decide.
 
+A later profile of three roots, on the busy machine and almost without probes: store RPC and appends 30%, the Kafka consumer 17%, the producer
+and its writer 12%, applying 15%, the frame cache 6%, digests 2%. Timers and heartbeats were about 3%. Each frame costs a wake-up with cold caches in
+each of those. Storing cached frames in groups would save at most that 6%, and would leave gaps in the cache after a crash, so it was not built.
+
 ## Restart
 
 `bench fault --victims edge --rate 10k --zones 5k --warmup 18 --duration 8` on the quiet machine. With the faster apply, a killed root answered
@@ -103,4 +107,5 @@ and fewer frames, which builders and the log's group commit decide.
 | The wait for 2 s without lag | 2 s |
 
 In a profile of a restarting relay, the JIT compiler's threads used more CPU time than the replay. The wait is now 0.5 s unless the node installed a
-checkpoint, and a busy replica is flushed every 10 s.
+checkpoint, and a busy replica is flushed every 10 s. The gain of these two was not measured. The goal of 5 s also needs a class archive
+(recovery.md).
