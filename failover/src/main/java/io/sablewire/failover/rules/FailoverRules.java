@@ -37,7 +37,7 @@ import java.util.Optional;
  * docs/failover.md explains the rules. They use no clock, and do no I/O.
  */
 public final class FailoverRules {
-  private static final int NODE_COUNT = 3;
+  private static final int SHARD_SIZE = 3;
 
   private FailoverRules() {}
 
@@ -218,7 +218,7 @@ public final class FailoverRules {
       return STOP;
     }
     ShardState next = state.withOffer(local.node(), local.localHistory());
-    if (next.offers().size() < NODE_COUNT) {
+    if (next.offers().size() < SHARD_SIZE) {
       return next.equals(state) ? WAIT : new Update(next);
     }
     History newest =
