@@ -7,6 +7,7 @@ import io.sablewire.checker.faults.FailoverWatch;
 import io.sablewire.checker.faults.FaultInjector;
 import io.sablewire.checker.faults.FaultKind;
 import io.sablewire.checker.faults.LocalNodes;
+import io.sablewire.checker.faults.PartitionMoves;
 import io.sablewire.checker.history.History;
 import io.sablewire.checker.workload.Workload;
 import io.sablewire.checker.workload.WorkloadOptions;
@@ -19,7 +20,12 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -51,6 +57,12 @@ public final class CheckCommand implements Callable<Integer> {
   int durationSeconds = 300;
 
   @Option(
+      names = "--min-faults",
+      paramLabel = "N",
+      description = "Continue beyond --seconds until N faults were injected. Default: 0.")
+  int minFaultCount;
+
+  @Option(
       names = "--dir",
       paramLabel = "D",
       description =
@@ -68,6 +80,13 @@ public final class CheckCommand implements Callable<Integer> {
 
   @Option(names = "--no-faults", description = "Inject no fault, and expect no failover.")
   boolean isFaultFree;
+
+  @Option(
+      names = "--moves",
+      description =
+          "Move partitions between the shards throughout the run, beside any faults."
+              + " Replaces the fault partition_move.")
+  boolean isMovingPartitions;
 
   @Option(
       names = "--roles",
@@ -158,9 +177,33 @@ public final class CheckCommand implements Callable<Integer> {
   }
 
   private void recordHistory(LocalNodes nodes, Path directory) throws Exception {
+    Cluster cluster = Cluster.readFile(nodes.directory());
+    if (isMovingPartitions && cluster.databaseUrls().size() < 2) {
+      throw new ParameterException(spec.commandLine(), "--moves needs at least 2 shards");
+    }
     try (History history = new History(directory);
-        Clients clients = Clients.connect(Cluster.readFile(nodes.directory()), history)) {
-      new Workload(clients, workloadOptions, seed).runLoad(() -> runScenario(nodes, clients));
+        Clients clients = Clients.connect(cluster, history)) {
+      new Workload(clients, workloadOptions, seed).runLoad(() -> runWithMoves(nodes, clients));
+    }
+  }
+
+  private void runWithMoves(LocalNodes nodes, Clients clients) throws Exception {
+    AtomicBoolean isStopping = new AtomicBoolean(!isMovingPartitions);
+    PartitionMoves moves =
+        new PartitionMoves(nodes, clients, new SplittableRandom(seed).split(), getOutput());
+    try (ExecutorService executor = Executors.newSingleThreadExecutor()) {
+      Future<?> mover =
+          executor.submit(
+              () -> {
+                moves.repeatMoves(isStopping::get);
+                return true;
+              });
+      try {
+        runScenario(nodes, clients);
+      } finally {
+        isStopping.set(true);
+      }
+      mover.get();
     }
   }
 
@@ -176,8 +219,11 @@ public final class CheckCommand implements Callable<Integer> {
     } else if (faultKinds == null && (isFaultFree || clusterDirectory != null)) {
       new FailoverWatch(clients).watchLeaders(duration);
     } else {
+      List<FaultKind> kinds =
+          new ArrayList<>(faultKinds == null ? listAvailableFaults() : faultKinds);
+      kinds.removeIf(kind -> isMovingPartitions && kind == FaultKind.PARTITION_MOVE);
       new FaultInjector(nodes, clients, seed, getOutput())
-          .injectFaults(faultKinds == null ? listAvailableFaults() : faultKinds, roles, duration);
+          .injectFaults(kinds, roles, duration, minFaultCount);
     }
     getOutput().printf("%s load is ending%n", Instant.now());
   }

@@ -76,6 +76,16 @@ public final class Report {
     return violationCounts.elementSet();
   }
 
+  /** {@code label} is as in the summary's line of events, such as "Fault" or "Write SAVED". */
+  public int getEventCount(String label) {
+    return eventCounts.count(label);
+  }
+
+  /** {@code name} is as in the summary's line of counts. */
+  public long getCount(String name) {
+    return counts.getOrDefault(name, 0L);
+  }
+
   public void printSummary(PrintWriter output) {
     output.println("events: " + eventCounts);
     output.println("counts: " + counts);

@@ -51,13 +51,15 @@ public final class ApiCaller {
 
   public HttpCaller.Response sendOperation(String domain, Operation operation, UUID idempotencyKey)
       throws IOException, InterruptedException {
+    return sendOperation(domain, operation, Map.of("Idempotency-Key", idempotencyKey.toString()));
+  }
+
+  public HttpCaller.Response sendOperation(
+      String domain, Operation operation, Map<String, String> headers)
+      throws IOException, InterruptedException {
     Call call = createCall(domain, operation);
     return sendToAnyNode(
-        call.method(),
-        ZONES + call.zonePath(),
-        call.body(),
-        call.timeout(),
-        Map.of("Idempotency-Key", idempotencyKey.toString()));
+        call.method(), ZONES + call.zonePath(), call.body(), call.timeout(), headers);
   }
 
   private static Call createCall(String domain, Operation operation) throws IOException {

@@ -13,20 +13,41 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Properties;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** Runs SQL statements, each on a new connection and in its own transaction. */
-public record DatabaseClient(List<String> urls) {
+public record DatabaseClient(List<String> urls, Map<Long, Integer> shardsByPartition) {
+  public static final int PARTITION_COUNT = 256;
+  public static final String SQL_STATE_PARTITION_MOVED = "55M00";
+
   private static final Pattern URL = Pattern.compile("postgresql://([^:]+):([^@]*)@(.+)");
 
   private interface RowReader<T> {
     T readRow(ResultSet row) throws SQLException;
   }
 
-  public int findShard(long zoneId) {
-    return (int) (zoneId & 255) % urls.size();
+  public DatabaseClient(List<String> urls) {
+    this(urls, new ConcurrentHashMap<>());
+  }
+
+  /** Follows the shards' partition maps to the shard that names itself as the zone's owner. */
+  public int findShard(long zoneId) throws SQLException {
+    long partition = zoneId % PARTITION_COUNT;
+    int shard = shardsByPartition.getOrDefault(partition, (int) (partition % urls.size()));
+    for (int hopCount = 0; hopCount < urls.size(); hopCount++) {
+      int owner =
+          Integer.parseInt(queryPrimary(shard, "SELECT get_zone_shard(?)", zoneId).getFirst());
+      shardsByPartition.put(partition, owner);
+      if (owner == shard) {
+        return shard;
+      }
+      shard = owner;
+    }
+    throw new SQLException("No shard owns partition=" + partition, SQL_STATE_PARTITION_MOVED);
   }
 
   /** Returns the first column of each row from the shard's primary. */
@@ -37,11 +58,20 @@ public record DatabaseClient(List<String> urls) {
     }
   }
 
-  /** Returns the event of the change. */
+  /** Returns the event of the change. Uses a cached shard index, which the fence must correct. */
   public String updateSettings(long zoneId, String patch) throws SQLException {
-    return queryPrimary(
-            findShard(zoneId), "SELECT update_zone_settings(?, ?::jsonb)", zoneId, patch)
-        .getFirst();
+    String sql = "SELECT update_zone_settings(?, ?::jsonb)";
+    Integer cachedShard = shardsByPartition.get(zoneId % PARTITION_COUNT);
+    if (cachedShard != null) {
+      try {
+        return queryPrimary(cachedShard, sql, zoneId, patch).getFirst();
+      } catch (SQLException e) {
+        if (!SQL_STATE_PARTITION_MOVED.equals(e.getSQLState())) {
+          throw e;
+        }
+      }
+    }
+    return queryPrimary(findShard(zoneId), sql, zoneId, patch).getFirst();
   }
 
   public long readVersion(int shard, String domain) throws SQLException {

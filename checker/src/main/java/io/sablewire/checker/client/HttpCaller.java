@@ -103,7 +103,7 @@ public final class HttpCaller implements AutoCloseable {
     return sendRequest(method, url, body, timeout, Map.of());
   }
 
-  Response sendRequest(
+  public Response sendRequest(
       String method, String url, String body, Duration timeout, Map<String, String> headers)
       throws IOException, InterruptedException {
     HttpUriRequestBase request = new HttpUriRequestBase(method, URI.create(url));
@@ -161,7 +161,7 @@ public final class HttpCaller implements AutoCloseable {
     return History.JSON.readTree(fetchResponse(url, timeout).body());
   }
 
-  /** Returns the unlabelled counters {@code names} of {@code node}, and throws if one is absent. */
+  /** Returns unlabelled counters of {@code node}, and throws if one of {@code names} is absent. */
   public Map<String, Long> fetchCounters(Cluster.Node node, List<String> names)
       throws IOException, InterruptedException {
     Map<String, Long> counters =

@@ -47,32 +47,39 @@ record DataFaults(Clients clients) {
   }
 
   /** Corrupts a row of a new zone, which must be flagged until the row is repaired. */
-  void failBuilds(Duration duration) throws IOException, SQLException, InterruptedException {
+  void failBuilds(Duration duration) throws IOException, InterruptedException {
     String domain = "failing." + History.readClock() + ".checker.test.";
     long zoneId = Retries.callUntilSuccess(() -> clients.api().ensureZone(domain, "checker-0"));
     waitForStatus(zoneId, 1, "in_sync");
-    int shard = clients.database().findShard(zoneId);
     // Type 65536 and the RDATA's length prefix are both invalid.
-    clients
-        .database()
-        .queryPrimary(
-            shard,
-            """
-            INSERT INTO rrsets (generation, type, ttl, name_key, rdata)
-            SELECT generation, 65536, 1, '\\x6100', '\\xffff' FROM zones WHERE id = ? RETURNING type
-            """,
-            zoneId);
-    clients.database().updateSettings(zoneId, "{\"setting_of_a_later_release\": 1}");
+    updateZoneRows(
+        zoneId,
+        """
+        INSERT INTO rrsets (generation, type, ttl, name_key, rdata)
+        SELECT generation, 65536, 1, '\\x6100', '\\xffff' FROM zones WHERE id = ?
+        ON CONFLICT DO NOTHING RETURNING type
+        """);
+    Retries.callUntilSuccess(
+        () -> clients.database().updateSettings(zoneId, "{\"setting_of_a_later_release\": 1}"));
     waitForStatus(zoneId, 2, "failed");
     Thread.sleep(duration);
-    clients
-        .database()
-        .queryPrimary(
-            shard,
-            "DELETE FROM rrsets USING zones WHERE id = ? AND rrsets.generation = zones.generation"
-                + " RETURNING type",
-            zoneId);
+    updateZoneRows(
+        zoneId,
+        "DELETE FROM rrsets USING zones WHERE id = ? AND rrsets.generation = zones.generation"
+            + " RETURNING type");
     waitForStatus(zoneId, 2, "in_sync");
+  }
+
+  /** Repeats the idempotent {@code sql} until it has run on the zone's shard, which may change. */
+  private void updateZoneRows(long zoneId, String sql) throws IOException, InterruptedException {
+    Retries.waitUntil(
+        "a stable shard for zoneId=" + zoneId,
+        RECOVERY_TIMEOUT,
+        () -> {
+          int shard = clients.database().findShard(zoneId);
+          clients.database().queryPrimary(shard, sql, zoneId);
+          return clients.database().findShard(zoneId) == shard;
+        });
   }
 
   private void waitForStatus(long zoneId, long version, String expected)

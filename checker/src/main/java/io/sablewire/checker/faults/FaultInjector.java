@@ -37,6 +37,7 @@ public final class FaultInjector {
   private final DataFaults dataFaults;
   private final RelayFaults relayFaults;
   private final NetworkFaults networkFaults;
+  private final PartitionMoves partitionMoves;
   private final SplittableRandom random;
   private final PrintWriter output;
 
@@ -48,15 +49,18 @@ public final class FaultInjector {
     relayFaults = new RelayFaults(nodes, clients);
     random = new SplittableRandom(seed);
     networkFaults = new NetworkFaults(clients.cluster(), random, output);
+    partitionMoves = new PartitionMoves(nodes, clients, random, output);
   }
 
   /** Injects each pair of kind and role once, in random order, before it repeats any. */
-  public void injectFaults(Collection<FaultKind> kinds, Collection<String> roles, Duration duration)
+  public void injectFaults(
+      Collection<FaultKind> kinds, Collection<String> roles, Duration duration, int minFaultCount)
       throws IOException, InterruptedException {
     List<Target> targets = new ArrayList<>();
     for (FaultKind kind : kinds) {
       for (String role : kind.roles) {
         if (roles.contains(role)
+            && (kind != FaultKind.PARTITION_MOVE || clients.database().urls().size() > 1)
             && listCandidates(new Target(kind, role)).size() >= getMinNodeCount(kind, role)) {
           targets.add(new Target(kind, role));
         }
@@ -68,7 +72,7 @@ public final class FaultInjector {
     }
     Instant deadline = Instant.now().plus(duration);
     Thread.sleep(INTERVAL);
-    for (int index = 0; Instant.now().isBefore(deadline); index++) {
+    for (int index = 0; index < minFaultCount || Instant.now().isBefore(deadline); index++) {
       if (index % targets.size() == 0) {
         Collections.shuffle(targets, random);
       }
@@ -97,6 +101,7 @@ public final class FaultInjector {
           PARTIAL_PARTITION,
           KILL_ROLE,
           ROLLING_RESTART,
+          PARTITION_MOVE,
           UNREADABLE_EVENT,
           FAILING_BUILD,
           RELAY_KILL,
@@ -191,6 +196,7 @@ public final class FaultInjector {
           nodes.startNode(peer);
         }
       }
+      case PARTITION_MOVE -> partitionMoves.moveRandomRange();
       case RETENTION -> expireLog(node, downtime);
       case UNREADABLE_EVENT -> dataFaults.publishUnreadableEvents(random);
       case FAILING_BUILD -> dataFaults.failBuilds(downtime);

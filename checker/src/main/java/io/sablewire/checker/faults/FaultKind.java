@@ -21,6 +21,8 @@ public enum FaultKind {
   LAGGING_STANDBY("database"),
   /** A paused primary resumes after it was replaced, while the other two nodes are down. */
   STALE_PRIMARY("database"),
+  /** Moves a range of partitions to another shard, and may kill the command that does it. */
+  PARTITION_MOVE("database"),
   /** Deletes the log that the role consumes while it is not consuming. */
   RETENTION("builder", "edge"),
   UNREADABLE_EVENT("builder"),

@@ -18,7 +18,7 @@ import java.util.stream.Stream;
 /** Controls the processes and disks of a cluster that {@code sablewire local up} started. */
 public record LocalNodes(Path directory) {
   // Not bin/sablewire, which would switch to a new build if a source file changed during the run.
-  private static final List<String> LOCAL_COMMAND =
+  private static final List<String> SABLEWIRE_COMMAND =
       List.of(
           Path.of(System.getProperty("java.home"), "bin", "java").toString(),
           "-XX:TieredStopAtLevel=1",
@@ -26,8 +26,7 @@ public record LocalNodes(Path directory) {
           "-Dsablewire.home=" + System.getProperty("sablewire.home"),
           "-cp",
           System.getProperty("java.class.path"),
-          "io.sablewire.cli.SablewireCommand",
-          "local");
+          "io.sablewire.cli.SablewireCommand");
 
   /** Runs {@code sablewire local} and returns its output. */
   public String runLocalCommand(String... arguments) throws IOException, InterruptedException {
@@ -44,11 +43,17 @@ public record LocalNodes(Path directory) {
 
   private String runLocalCommand(List<String> prefix, String... arguments)
       throws IOException, InterruptedException {
+    return runProgram(createCommand(prefix, "local", arguments));
+  }
+
+  /** Returns the command line of {@code sablewire GROUP ARGUMENTS} for this cluster. */
+  List<String> createCommand(List<String> prefix, String group, String... arguments) {
     List<String> command = new ArrayList<>(prefix);
-    command.addAll(LOCAL_COMMAND);
+    command.addAll(SABLEWIRE_COMMAND);
+    command.add(group);
     command.addAll(List.of(arguments));
     command.addAll(List.of("--dir", directory.toString()));
-    return runProgram(command);
+    return command;
   }
 
   /** Returns the nodes of {@code role} with their current process ids. */

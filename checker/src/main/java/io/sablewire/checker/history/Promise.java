@@ -22,6 +22,10 @@ public enum Promise {
   NO_EARLY_DENIAL,
   /** A signed update is saved at most once, however often it is sent. */
   NO_REPLAY,
+  /** Copies of a request with one idempotency key are saved once, and report one version. */
+  IDEMPOTENT,
+  /** A request that arrives after its deadline changes nothing. */
+  DEADLINE,
   /** No digest and no audit finds a wrong key. */
   NO_DRIFT,
   /** Zones on the partition of a rebuilding oversized zone propagate within 10 s at p99. */

@@ -22,8 +22,14 @@ record CounterWatch(Clients clients) {
   private static final Duration INTERVAL = Duration.ofSeconds(2);
   private static final Map<String, List<String>> COUNTERS_BY_ROLE =
       Map.of(
+          "api",
+          List.of("sablewire_write_forwarded_total", "sablewire_write_forward_failures_total"),
           "builder",
-          List.of(DRIFTED_KEYS),
+          List.of(
+              DRIFTED_KEYS,
+              "sablewire_builder_standby_builds_total",
+              "sablewire_builder_lagging_reads_total",
+              "sablewire_builder_confirmation_reads_total"),
           "edge",
           Splitter.on(' ')
               .splitToStream(
@@ -35,9 +41,9 @@ record CounterWatch(Clients clients) {
   void startWatching(Tasks tasks) {
     COUNTERS_BY_ROLE.forEach(
         (role, names) ->
-            clients
-                .cluster()
-                .findNodes(role)
+            clients.cluster().findNodes(role).stream()
+                // A single API node has no forwarding counters.
+                .filter(_ -> !role.equals("api") || clients.cluster().apiUrls().size() > 1)
                 .forEach(node -> tasks.startTask(() -> watchNode(node, names, tasks))));
   }
 

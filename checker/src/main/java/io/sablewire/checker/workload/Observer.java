@@ -95,7 +95,7 @@ record Observer(Clients clients) {
 
   /** Records the database's and each node's state after the last write. Writes nothing itself. */
   void recordFinalState(Domain domain, long deadline) throws IOException, InterruptedException {
-    int shard = clients.database().findShard(domain.firstZoneId);
+    int shard = Retries.callUntilSuccess(() -> clients.database().findShard(domain.firstZoneId));
     long version =
         Retries.callUntilSuccess(() -> clients.database().readVersion(shard, domain.name));
     List<ZoneState> zones = Retries.callUntilSuccess(() -> clients.api().readZones(domain.name));

@@ -43,6 +43,9 @@ public final class Workload {
   private static final int MEDIUM_WRITE_RATE = 4;
   private static final int MEDIUM_READ_RATE = 4;
   private static final int SIGNED_UPDATE_RATE = 2;
+  private static final int REQUEST_COPY_RATE = 10;
+  private static final int EXPIRED_WRITE_RATE = 2;
+  private static final int BURST_EDITS_PER_COPY = 10;
 
   /** An import is too large for a relay's priority lane, and its purge is a range delete. */
   private static final int MEDIUM_NAME_COUNT = 150;
@@ -60,6 +63,7 @@ public final class Workload {
   private final WorkloadOptions options;
   private final SplittableRandom seeds;
   private final Writer writer;
+  private final LateRequests lateRequests;
   private final Observer observer;
   private final OperationGenerator generator = new OperationGenerator();
   private final String suffix = "." + UUID.randomUUID() + ".checker.test.";
@@ -83,7 +87,8 @@ public final class Workload {
     this.clients = clients;
     this.options = options;
     seeds = new SplittableRandom(seed);
-    writer = new Writer(clients, lastUnknownTime);
+    lateRequests = new LateRequests(clients);
+    writer = new Writer(clients, lastUnknownTime, lateRequests);
     observer = new Observer(clients);
     giant = addDomain("giant", listNames(options.giantNameCount / SAMPLED_NAME_COUNT));
     burstDomain = addDomain("burst", listNames(1));
@@ -118,7 +123,7 @@ public final class Workload {
         Tasks timedEdits = new Tasks(clients.history(), Executors.newCachedThreadPool());
         Tasks tasks = new Tasks(clients.history())) {
       Clients probeClients = clients.withHttp(probeHttp);
-      Writer probeWriter = new Writer(probeClients, lastUnknownTime);
+      Writer probeWriter = new Writer(probeClients, lastUnknownTime, lateRequests);
       List<NeighborProbe> probes =
           neighbors.stream()
               .map(domain -> new NeighborProbe(probeClients, domain, pollers))
@@ -155,12 +160,29 @@ public final class Workload {
             MAX_RUNNING_READS,
             (random, _) -> observer.readRandomly(random, edge, mediumDomain, true));
       }
+      startLateRequests(tasks);
       if (updater != null) {
         tasks.startPeriodicTask(
             seeds.split(), SIGNED_UPDATE_RATE, 1, (random, _) -> updater.sendUpdate(random));
       }
       scenario.run();
     }
+  }
+
+  private void startLateRequests(Tasks tasks) {
+    tasks.startPeriodicTask(
+        seeds.split(),
+        REQUEST_COPY_RATE,
+        MAX_RUNNING_SETUP_TASKS,
+        (random, _) -> lateRequests.repeatRandomWrite(random));
+    tasks.startPeriodicTask(
+        seeds.split(),
+        EXPIRED_WRITE_RATE,
+        MAX_RUNNING_SETUP_TASKS,
+        (random, _) ->
+            lateRequests.sendExpiredWrite(
+                burstDomain,
+                generator.createTextEdit(random, burstDomain.firstZoneId, burstDomain.ownerNames)));
   }
 
   private void recordFinalState() throws InterruptedException {
@@ -222,7 +244,11 @@ public final class Workload {
     try (Tasks tasks = new Tasks(clients.history())) {
       for (int index = 0; index < options.burstSize; index++) {
         Operation edit = generator.createTextEdit(random, burstDomain.firstZoneId, names);
-        tasks.startTask(permits, () -> writer.submitWrite(burstDomain, edit));
+        if (index % BURST_EDITS_PER_COPY == 0) {
+          tasks.startTask(permits, () -> writer.submitEditTwice(burstDomain, edit));
+        } else {
+          tasks.startTask(permits, () -> writer.submitWrite(burstDomain, edit));
+        }
       }
     }
   }

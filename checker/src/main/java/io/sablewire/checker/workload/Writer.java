@@ -2,6 +2,7 @@ package io.sablewire.checker.workload;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sablewire.checker.client.Clients;
+import io.sablewire.checker.client.DatabaseClient;
 import io.sablewire.checker.client.HttpCaller;
 import io.sablewire.checker.client.Retries;
 import io.sablewire.checker.history.Event.Outcome;
@@ -12,6 +13,7 @@ import io.sablewire.checker.history.Operation.CreateZone;
 import io.sablewire.checker.history.Operation.DeleteZone;
 import io.sablewire.checker.history.Operation.Route;
 import io.sablewire.checker.history.Operation.UpdateSettings;
+import io.sablewire.checker.workload.LateRequests.SavedWrite;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.sql.SQLException;
@@ -19,6 +21,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.UUID;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.hc.client5.http.ConnectTimeoutException;
@@ -40,9 +44,11 @@ final class Writer {
   private final Clients clients;
   private final Semaphore sqlConnections = new Semaphore(MAX_SQL_CONNECTIONS);
   private final AtomicLong lastUnknownTime;
+  private final LateRequests lateRequests;
 
   /** {@code lastUnknownTime} receives the end of each attempt whose outcome is unknown. */
-  Writer(Clients clients, AtomicLong lastUnknownTime) {
+  Writer(Clients clients, AtomicLong lastUnknownTime, LateRequests lateRequests) {
+    this.lateRequests = lateRequests;
     this.lastUnknownTime = lastUnknownTime;
     this.clients = clients;
   }
@@ -54,10 +60,31 @@ final class Writer {
    */
   OptionalLong submitWrite(Domain domain, Operation operation)
       throws IOException, InterruptedException {
+    return submitWrite(domain, operation, UUID.randomUUID(), Long.MAX_VALUE);
+  }
+
+  /** Sends a copy of {@code edit} at the same time. Its zone must never be deleted. */
+  void submitEditTwice(Domain domain, Operation edit) throws IOException, InterruptedException {
+    UUID idempotencyKey = UUID.randomUUID();
+    long start = History.readClock();
+    FutureTask<HttpCaller.Response> copy =
+        new FutureTask<>(() -> clients.api().sendOperation(domain.name, edit, idempotencyKey));
+    Thread.startVirtualThread(copy);
+    long version = submitWrite(domain, edit, idempotencyKey, start).orElseThrow();
+    try {
+      lateRequests.checkCopy(new SavedWrite(domain, edit, idempotencyKey, version), copy.get());
+    } catch (ExecutionException e) {
+      // The API may be unavailable.
+    }
+  }
+
+  /** {@code copyStart} is when another sender began to use the key, or {@code Long.MAX_VALUE}. */
+  private OptionalLong submitWrite(
+      Domain domain, Operation operation, UUID idempotencyKey, long copyStart)
+      throws IOException, InterruptedException {
     if (!domain.tryReserve(operation, History.readClock())) {
       return OptionalLong.empty();
     }
-    UUID idempotencyKey = UUID.randomUUID();
     List<Attempt> attempts = new ArrayList<>();
     Reply reply;
     try {
@@ -72,7 +99,10 @@ final class Writer {
                 return attempt;
               });
     } finally {
-      recordAttempts(domain, operation, attempts);
+      recordAttempts(domain, operation, attempts, copyStart);
+    }
+    if (reply.outcome() == Outcome.SAVED && attempts.getLast().hasKey()) {
+      lateRequests.sampleWrite(new SavedWrite(domain, operation, idempotencyKey, reply.version()));
     }
     domain.releaseReservation(
         operation,
@@ -120,11 +150,12 @@ final class Writer {
    * Records the attempts that share a saved write's key as that one write, which began with the
    * first of them. A second effect of theirs is then a version that no write explains.
    */
-  private void recordAttempts(Domain domain, Operation operation, List<Attempt> attempts) {
+  private void recordAttempts(
+      Domain domain, Operation operation, List<Attempt> attempts, long copyStart) {
     boolean isKeySaved =
         attempts.stream()
             .anyMatch(attempt -> attempt.hasKey() && attempt.reply().outcome() == Outcome.SAVED);
-    long firstStart = Long.MAX_VALUE;
+    long firstStart = copyStart;
     for (Attempt attempt : attempts) {
       Reply reply = attempt.reply();
       Outcome outcome = reply.outcome();
@@ -186,7 +217,9 @@ final class Writer {
           Outcome.SAVED, true, History.JSON.readTree(event).required("version").asLong(), 0, "sql");
     } catch (SQLException e) {
       boolean isMissing = SQL_STATE_NO_ZONE.equals(e.getSQLState());
-      return Reply.createFailure(isMissing ? Outcome.REFUSED : Outcome.UNKNOWN, isMissing, e);
+      boolean isRefused =
+          isMissing || DatabaseClient.SQL_STATE_PARTITION_MOVED.equals(e.getSQLState());
+      return Reply.createFailure(isRefused ? Outcome.REFUSED : Outcome.UNKNOWN, isMissing, e);
     } catch (IOException e) {
       return Reply.createFailure(Outcome.UNKNOWN, false, e);
     }

@@ -104,7 +104,8 @@ final class CorruptingProxy implements AutoCloseable {
     try (exchange) {
       String target = exchange.getRequestURI().toString();
       String body = new String(exchange.getRequestBody().readAllBytes(), UTF_8);
-      Reply reply = routeRequest(exchange.getRequestMethod(), target, body);
+      Reply reply =
+          routeRequest(exchange.getRequestMethod(), target, body, selectHeaders(exchange));
       byte[] bytes = reply.body().getBytes(UTF_8);
       reply.headers().forEach(exchange.getResponseHeaders()::add);
       exchange.sendResponseHeaders(reply.status(), bytes.length == 0 ? -1 : bytes.length);
@@ -114,21 +115,36 @@ final class CorruptingProxy implements AutoCloseable {
     }
   }
 
-  private Reply routeRequest(String method, String target, String body)
+  private Map<String, String> selectHeaders(HttpExchange exchange) {
+    Map<String, String> headers = new HashMap<>();
+    Map.of(
+            "Idempotency-Key", PlantedBug.IGNORE_IDEMPOTENCY_KEYS,
+            "Sablewire-Deadline", PlantedBug.IGNORE_DEADLINES)
+        .forEach(
+            (name, droppingBug) -> {
+              String value = exchange.getRequestHeaders().getFirst(name);
+              if (value != null && bug != droppingBug) {
+                headers.put(name, value);
+              }
+            });
+    return headers;
+  }
+
+  private Reply routeRequest(String method, String target, String body, Map<String, String> headers)
       throws IOException, InterruptedException {
     if (!requestPermits.tryAcquire()) {
       return new Reply(429, Map.of(), "{}", History.readClock());
     }
     try {
       return target.matches("/v1/(zones|accounts).*")
-          ? callApi(method, target, body)
+          ? callApi(method, target, body, headers)
           : callEdge(target);
     } finally {
       requestPermits.release();
     }
   }
 
-  private Reply callApi(String method, String target, String body)
+  private Reply callApi(String method, String target, String body, Map<String, String> headers)
       throws IOException, InterruptedException {
     boolean isAffectedEdit = target.endsWith("/rrsets") && isAffected();
     if (bug == PlantedBug.ACKNOWLEDGE_WITHOUT_SAVING && isAffectedEdit) {
@@ -137,7 +153,7 @@ final class CorruptingProxy implements AutoCloseable {
           edit.set("rrsets", edit.withArray("rrsets").removeIf(rrset -> rrset.has("ttl")))
               .toString();
     }
-    Reply reply = forwardRequest(method, cluster.apiUrls().getFirst() + target, body);
+    Reply reply = forwardRequest(method, cluster.apiUrls().getFirst() + target, body, headers);
     if (target.endsWith("/tsig-keys") && reply.status() == 201) {
       JsonNode credential = History.JSON.readTree(reply.body());
       tsigKey =
@@ -156,7 +172,7 @@ final class CorruptingProxy implements AutoCloseable {
   }
 
   private Reply callEdge(String target) throws IOException, InterruptedException {
-    Reply reply = forwardRequest("GET", edge.adminUrl() + target, "");
+    Reply reply = forwardRequest("GET", edge.adminUrl() + target, "", Map.of());
     if (reply.status() != 200) {
       return reply;
     }
@@ -207,9 +223,11 @@ final class CorruptingProxy implements AutoCloseable {
     return oldReplies.values().stream().mapToLong(Reply::time).min().orElseThrow() + 16_000_000;
   }
 
-  private Reply forwardRequest(String method, String url, String body)
+  private Reply forwardRequest(
+      String method, String url, String body, Map<String, String> requestHeaders)
       throws IOException, InterruptedException {
-    HttpCaller.Response response = http.sendRequest(method, url, body, Duration.ofMinutes(1));
+    HttpCaller.Response response =
+        http.sendRequest(method, url, body, Duration.ofMinutes(1), requestHeaders);
     Map<String, String> headers =
         Maps.filterKeys(
             response.headers(), name -> Ascii.toLowerCase(name).startsWith("sablewire-"));
