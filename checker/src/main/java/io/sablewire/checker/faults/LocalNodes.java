@@ -17,6 +17,9 @@ import java.util.stream.Stream;
 
 /** Controls the processes and disks of a cluster that {@code sablewire local up} started. */
 public record LocalNodes(Path directory) {
+  static final List<String> NEW_SESSION = List.of("setsid", "--wait");
+  private static final String CLASS_PATH = System.getProperty("java.class.path");
+
   // Not bin/sablewire, which would switch to a new build if a source file changed during the run.
   private static final List<String> SABLEWIRE_COMMAND =
       List.of(
@@ -24,8 +27,9 @@ public record LocalNodes(Path directory) {
           "-XX:TieredStopAtLevel=1",
           "-XX:+UseSerialGC",
           "-Dsablewire.home=" + System.getProperty("sablewire.home"),
+          "-DSABLEWIRE_LOG_LEVEL=ERROR",
           "-cp",
-          System.getProperty("java.class.path"),
+          CLASS_PATH,
           "io.sablewire.cli.SablewireCommand");
 
   /** Runs {@code sablewire local} and returns its output. */
@@ -38,7 +42,7 @@ public record LocalNodes(Path directory) {
    * one part with the load's threads, and take a minute on two cores. See journal/two-cores.md.
    */
   private String runInNewSession(String... arguments) throws IOException, InterruptedException {
-    return runLocalCommand(List.of("setsid", "--wait"), arguments);
+    return runLocalCommand(NEW_SESSION, arguments);
   }
 
   private String runLocalCommand(List<String> prefix, String... arguments)
@@ -138,7 +142,11 @@ public record LocalNodes(Path directory) {
       Process process = new ProcessBuilder(command).redirectError(errorFile.toFile()).start();
       String output = new String(process.getInputStream().readAllBytes(), UTF_8);
       if (process.waitFor() != 0) {
-        throw new IOException(command + " failed: " + output + Files.readString(errorFile));
+        throw new IOException(
+            command.toString().replace(CLASS_PATH, "...")
+                + " failed: "
+                + output
+                + Files.readString(errorFile));
       }
       return output;
     } finally {

@@ -9,10 +9,11 @@ import io.sablewire.checker.history.History;
 import io.sablewire.checker.history.Promise;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.io.Writer;
 import java.lang.ProcessBuilder.Redirect;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.List;
+import java.util.concurrent.FutureTask;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 
@@ -21,7 +22,7 @@ public record PartitionMoves(
     LocalNodes nodes, Clients clients, RandomGenerator random, PrintWriter output) {
   private static final int RANGE_SIZE = PARTITION_COUNT / 2;
   private static final Duration INTERVAL = Duration.ofSeconds(3);
-  private static final Duration MIN_KILL_DELAY = Duration.ofSeconds(1);
+  private static final int MAX_KILL_DELAY_MILLIS = 5000;
 
   /** Runs one move after another. No move is unfinished on return, unless it is a violation. */
   public void repeatMoves(BooleanSupplier isStopping) throws InterruptedException {
@@ -43,14 +44,18 @@ public record PartitionMoves(
     int targetShard = (findShard(firstPartition) + random.nextInt(1, shardCount)) % shardCount;
     boolean isKilled = random.nextInt(3) == 0;
     Duration timeout =
-        isKilled ? MIN_KILL_DELAY.plusMillis(random.nextInt(8000)) : Retries.RECOVERY_TIMEOUT;
+        isKilled
+            ? Duration.ofMillis(random.nextInt(MAX_KILL_DELAY_MILLIS))
+            : Retries.RECOVERY_TIMEOUT;
     String recoveryCommand = random.nextBoolean() ? "resume" : "abort";
     long start = History.readClock();
 
     String outcome = runMove(range, targetShard, timeout);
     if (!outcome.equals("completed")) {
       Retries.callUntilSuccess(
-          () -> LocalNodes.runProgram(nodes.createCommand(List.of(), "shards", recoveryCommand)));
+          () ->
+              LocalNodes.runProgram(
+                  nodes.createCommand(LocalNodes.NEW_SESSION, "shards", recoveryCommand)));
     }
     if (outcome.equals("killed") && !isKilled) {
       clients
@@ -74,16 +79,20 @@ public record PartitionMoves(
         Instant.now(), range, targetShard, outcome, (History.readClock() - start) / 1000, isMoved);
   }
 
-  /** Returns "completed", "failed", or "killed" if the command ran for {@code timeout}. */
+  /** Returns "completed", "failed", or "killed" if the move ran for {@code timeout}. */
   private String runMove(String range, int targetShard, Duration timeout)
       throws IOException, InterruptedException {
     Process process =
         new ProcessBuilder(
-                nodes.createCommand(List.of(), "shards", "move", range, "--to=" + targetShard))
-            .redirectOutput(Redirect.DISCARD)
+                nodes.createCommand(
+                    LocalNodes.NEW_SESSION, "shards", "move", range, "--to=" + targetShard))
             .redirectError(Redirect.INHERIT)
             .start();
     try {
+      // The first line reports that the move is registered. The rest must not fill the pipe.
+      process.inputReader().readLine();
+      Thread.startVirtualThread(
+          new FutureTask<>(() -> process.inputReader().transferTo(Writer.nullWriter())));
       if (!process.waitFor(timeout)) {
         return "killed";
       }

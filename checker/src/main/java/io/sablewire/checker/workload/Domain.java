@@ -8,7 +8,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 
-/** What the clients believe about a domain. It guides the workload and is not used by any check. */
+/** What the clients believe about a domain. It guides the workload, not the analysis. */
 final class Domain {
   /** After this time, an attempt with an unknown outcome is assumed not to take effect anymore. */
   private static final long AMBIGUITY_MICROS = 60_000_000;
@@ -19,6 +19,10 @@ final class Domain {
   final List<String> ownerNames;
 
   final Set<Long> zoneIds = ConcurrentHashMap.newKeySet();
+
+  /** The zones whose deletion has been requested. */
+  final Set<Long> deletedZoneIds = ConcurrentHashMap.newKeySet();
+
   final Set<Long> savedVersions = ConcurrentHashMap.newKeySet();
 
   /** The highest sequence that the reader which moves between nodes has seen. */

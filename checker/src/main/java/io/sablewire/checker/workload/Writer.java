@@ -72,7 +72,7 @@ final class Writer {
     Thread.startVirtualThread(copy);
     long version = submitWrite(domain, edit, idempotencyKey, start).orElseThrow();
     try {
-      lateRequests.checkCopy(new SavedWrite(domain, edit, idempotencyKey, version), copy.get());
+      lateRequests.checkCopy(new SavedWrite(domain, edit, idempotencyKey, version, 0), copy.get());
     } catch (ExecutionException e) {
       // The API may be unavailable.
     }
@@ -84,6 +84,9 @@ final class Writer {
       throws IOException, InterruptedException {
     if (!domain.tryReserve(operation, History.readClock())) {
       return OptionalLong.empty();
+    }
+    if (operation instanceof DeleteZone delete) {
+      domain.deletedZoneIds.add(delete.zoneId());
     }
     List<Attempt> attempts = new ArrayList<>();
     Reply reply;
@@ -102,7 +105,8 @@ final class Writer {
       recordAttempts(domain, operation, attempts, copyStart);
     }
     if (reply.outcome() == Outcome.SAVED && attempts.getLast().hasKey()) {
-      lateRequests.sampleWrite(new SavedWrite(domain, operation, idempotencyKey, reply.version()));
+      lateRequests.sampleWrite(
+          new SavedWrite(domain, operation, idempotencyKey, reply.version(), reply.zoneId()));
     }
     domain.releaseReservation(
         operation,
