@@ -293,7 +293,7 @@ Such a node now streams under a name that does not count for commits. Reporting 
 
 ## Review of the failover changes after 6b76546
 
-All of this ran on six cores of a busy host, with data in memory and up to four clusters at once. [Guarantees](../docs/guarantees.md#results)
+All of this ran on six cores of a busy host, with data in memory and up to four clusters at once. [The list of runs](checker-runs.md)
 lists the checker's runs. On 6d40d12, 24 random database and etcd faults found nothing, including seed 1250, which had failed on 6313853.
 Reading the guard beside Patroni's source then gave three sequences that lose a commit, and each did so in its first staged attempt.
 The fix for the second added a fourth.

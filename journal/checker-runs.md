@@ -1,0 +1,61 @@
+# Runs of the history checker
+
+[History checker](history-checker.md) has the design and what each early run found. [Guarantees](../docs/guarantees.md#results) has the current result.
+
+## Up to b055e2c, with Patroni
+
+The database's failover lost acknowledged writes, or kept unacknowledged ones, in the [staged fault sequences](../docs/failover.md#tests). Each is now fixed and has a test.
+No other run has found a lost write or a wrong answer. **No recent run of 200 faults on separate machines has passed
+`RECOVERY`**: each left the cluster unable to write or build for minutes. The fixes for the last run's three stalls,
+in 924328c, and all later changes to the failover were checked on one machine only, so without a network partition.
+
+The separate machines were 15 VMs of one core, whose speeds vary by up to a factor of 2, with TLS: three databases with etcd,
+three brokers, two API nodes, two builders, three roots and two relays. The flags were
+`--rate 100 --domains 300 --read-rate 50 --burst 300 --giant-names 30000`. A fault began every 4 to 10 s, so faults overlapped.
+Most runs on 4 or 6 cores shared them with other clusters. All kept their data in memory, and had `--rate 100 --read-rate 100 --burst 200 --giant-names 10000`.
+
+| Machines | Commit | Faults | Saved writes | Reads | Result |
+| --- | --- | --- | --- | --- | --- |
+| One; 8 cores | d5a2e6d | 18 | 45,204 | 151,710 | No violation, with every kind enabled. `--seed 14678 --seconds 300`, with the cluster of seed 7307 and Kafka segments of 1 MiB |
+| One; 8 cores | d5a2e6d | 14 | 24,082 | 76,894 | No violation. `--seed 34668 --seconds 180 --roles log,edge --faults kill,kill_role,pause,empty_disk,old_disk,retention`, also with a retention of 1 MiB |
+| One; 8 cores, data in memory, beside a test suite | 0c4e76c | 12 | 30,349 | 108,758 | No violation, with every kind enabled. `--seed 7506 --seconds 210`, otherwise as seed 7307 |
+| One; 4 cores, tripled timeouts | 1f0090c | 3 | 22,046 | 85,228 | No violation, with every kind enabled. `--seed 7505 --seconds 180`, with the same cluster as seed 7307 |
+| One; 4 cores, tripled timeouts | 1f0090c | 4 | 15,790 | 18,937 | No violation. `--seed 7504 --seconds 130 --roles database --faults kill,kill_role,pause,empty_disk,old_disk,lagging_standby -- --small --standbys 2` |
+| One; 4 cores, tripled timeouts | dda3d36 | 3 | 16,302 | 23,405 | No violation. `--seed 7503 --seconds 130 --roles database --faults kill,kill_role,empty_disk,old_disk,stale_primary -- --small --standbys 2` |
+| One; 4 cores, tripled timeouts | 45f7bd0 | 8 | 42,552 | 154,973 | No violation. `--seed 7502 --seconds 270`, with the same cluster as seed 7307. Every kind was enabled, but no database fault fitted |
+| One; 4 cores, tripled timeouts | 9a497c6 | 5 | 35,625 | 93,628 | No violation. `--seed 7501`, otherwise as seed 7301 |
+| One; 6 cores | 0ce71a7 | 10 | 34,952 | 144,144 | No violation, with every kind enabled. `--seed 7421 --seconds 300`, with the same cluster as seed 7307 |
+| One; 6 cores | 0ce71a7 | 8 | 37,409 | 49,467 | No violation. `--seed 7422 --seconds 300`, otherwise as seed 7306 |
+| One; 6 cores | 7fb1df1 | 9 | 44,186 | 162,719 | No violation, with every kind enabled. `--seed 7309 --seconds 300`, with the same cluster as seed 7307 |
+| One; 6 cores | 7fb1df1 | 8 | 42,731 | 61,193 | No violation. `--seed 7308 --seconds 340`, otherwise as seed 7306 |
+| One; 6 cores | fa51791 | 14 | 41,830 | 160,759 | No violation, with every kind enabled. `--seed 7307 --seconds 350 -- --small --standbys 2 --brokers 3 --edges 3 --root-edges 2` |
+| One; 6 cores | c961d41 | 16 | 49,841 | 69,054 | No violation. `--seed 7306 --seconds 400 --roles database`, every kind but `rolling_restart`, `-- --small --standbys 2` |
+| One; 6 cores | e8b3009 | 10 | 74,106 | 251,941 | No violation. `--seed 7305 --seconds 420`, with the same cluster as seed 7307. Every kind was enabled, but no database fault fitted |
+| One; 6 cores | 6d40d12 | 13 | 60,487 | 81,884 | No violation. `--seed 7303 --seconds 420 --roles database,coordinator`, every kind but `stale_primary`, `-- --small --standbys 2` |
+| One; 6 cores | 6d40d12 | 2 | 48,553 | 136,393 | **`DURABLE`, `NO_DRIFT` and `RECOVERY`**, fixed in b351407. `--seed 7302 --seconds 60 --faults stale_primary -- --small --standbys 2` |
+| One; 6 cores | 6d40d12 | 6 | 35,884 | 92,761 | No violation. `--seed 7301 --seconds 240 --roles log -- --small --brokers 3 --edges 2 --set log:log.segment.bytes=1048576` |
+| One; 6 cores, tripled timeouts | 6d40d12 | 11 | 31,079 | 126,018 | No violation. `--seed 1250 --seconds 240 --roles database --faults kill,kill_role,pause,empty_disk,old_disk,lagging_standby` |
+| One; 10 cores, 18 nodes, data in memory | 924328c | 11 | 198,184 | 905,247 | No violation, and `verify` passed. `--seed 91 --seconds 480 -- --edges 5`. After all five edge nodes were killed, edits took up to 59 s to be served |
+| The same machine | 924328c | 5 | 49,691 | 177,210 | No violation, and `verify` passed. `--seed 92 --seconds 150 --rate 100 --read-rate 100 --giant-names 30000`, with relay, retention and build faults |
+| Separate | d9ad9b1 | 201 | 185,706 | 828,973 | Three stalls, listed below. The run had to end during the last, so only the order of its writes and reads was checked, without a violation |
+| Separate | a7022eb | 149 | 152,895 | 746,038 | `RECOVERY`, and `ISOLATION` through the same delay: reconnecting TLS clients overloaded the API, fixed in ba9fba7. All other checks and `verify` passed |
+| Separate | a7022eb | 68 | 46,816 | 311,129 | `RECOVERY`: no primary for 203 s, fixed in 43b2f4b. Only the order checks and `verify` ran, and passed |
+| Two cores; one API node, builder and broker | 50ad951 | 4 | 11,389 | 33,172 | No violation |
+
+| Stall on d9ad9b1 | Trigger | Fix in 924328c | Checked, on one machine |
+| --- | --- | --- | --- |
+| A database node cannot start: `pre-existing shared memory block is still in use` | SIGKILL hit the postmaster but not all of its backends | The node kills such backends | `ServerFailoverTest`, with a suspended backend. Not in a checker run |
+| No builder joins its group: readiness check `change-log-group` fails | All brokers restarted. Probably a race in Kafka 4.4.0: a broker that regains `__consumer_offsets` while it is still loading it never expires the dead builders | `max.poll.interval.ms` is 10 s, which bounds the wait. The race remains | With the race forced, builders joined after 308 s with Kafka's default, and after 16 and 18 s now. The original logs lack the level that would prove this cause |
+
+| Fault on d9ad9b1 | Count |
+| --- | --- |
+| Kill; pause | 34; 30 |
+| Partition; one-way partition; slow link | 31; 20; 10 |
+| Slow disk; full disk | 8; 11 |
+| Empty disk; old disk | 12; 8 |
+| Clock step of 30 s or 1 h | 12 |
+| Power loss of one machine | 21 |
+| Power loss of all brokers, all roots, all databases, everything | 4 |
+
+The runs on separate machines had one shard and no distant site, and left too little time without a fault to check `ISOLATION`. On 4cb380a, with two shards
+and two relays 100 ms away on 1.5 Mbit/s, a giant's neighbors reached every node within 2.9 s at p99.
