@@ -51,3 +51,44 @@ Letting one transaction wait for many contended domains, in name order, is the n
 
 An attempt to time the write stall of a database failover signalled Patroni and its guard, but not
 PostgreSQL, which is not their child process. It produced no valid figure.
+
+## Commit intervals
+
+On separate machines, four shards gave 2 to 5 changes in a transaction and primaries 87% busy, against 72 with one
+shard: the batch was whatever queued while four threads were busy, so more capacity made smaller batches. A primary spent
+about 2 ms on a transaction and 0.15 ms on each further change.
+
+| Option | Verdict |
+| --- | --- |
+| Fewer threads | Ties the batch to the round trip, and lost 40% of the throughput above |
+| A fixed linger after the first write | Every lone write waits. Not built |
+| A least interval between starts, 4 ms x sqrt(rate / 1,000), at most 20 ms | Chosen: a write after a gap does not wait |
+
+Two API nodes, one shard with two standbys, 100,000 Zipf zones, single runs of 10 s at a load average of 70 to 110. That
+load about doubles CPU times and itself enlarges batches, so the counts are the firmer figures.
+
+| Rate | Changes per transaction | Primary, us per change | API nodes, us per change | Mean queue time, ms |
+| --- | --- | --- | --- | --- |
+| 12,000/s, no interval (three runs) | 7.6, 16.6, 28.0 | 438, 268, not taken | 306, 219, 260 | 4.5, 17.4, 30.5 |
+| 12,000/s, interval (with TLS) | 39.0 | 216 | 207 | 27.4 |
+| 920/s, no interval (two runs) | 1.1, 1.6 | 2,482, not taken | 1,728, 2,729 | 0.8, 3.5 |
+| 920/s, interval (with TLS) | 1.7 | 1,833 | 1,540 | 2.3 |
+
+At 920/s each node sees 460/s, so the interval is 2.7 ms and the expected added delay about 1 ms. By the same arithmetic,
+`PT0.012S` would give 3.8 changes in a transaction for 4 ms; it was not measured. The default favours latency, and leaves
+the goal of 2 to 4 cores for the cluster at that rate unmet: an API node makes 6 context switches for each change there.
+
+With it, a batch may hold 2,048 names instead of 512, and a zone's next transaction starts before the last one's events
+are published. A single zone that was offered 40,000/s saved 15,400/s, and 16,900/s with the
+[shorter statements](write-statements.md), without HTTP or Kafka.
+
+One Kafka record for all of a zone's changes in a transaction was dropped unbuilt: the builder derives its read-ahead from
+the count of events, and about 70% of the changes in a Zipf batch are to distinct zones anyway.
+
+### Locks of a node that stops within a round trip
+
+`idle_in_transaction_session_timeout` runs only between round trips. A node that is paused while it sends a large
+pipeline, or before it has read a large result, keeps its locks, and larger batches widen that window. A writer that finds
+a domain locked for 200 ms now ends write sessions that have waited for their client for 1.5 s. The check and the signal
+are not atomic: a session that resumes and commits within those microseconds is ended before its standby confirms, as
+any `pg_terminate_backend` can do. Its client gets no reply.
