@@ -1,0 +1,50 @@
+# Measuring on many machines
+
+## Problem
+
+The curve on separate machines was flat at about 13,000 changes a second, and the instrument could not say why. One generator had at
+most 4,096 requests in flight, CPU time was known only for local processes, and on 300 sites only one small zone was timed, by a program
+that was not shipped and whose queries overlapped.
+
+## Several generators
+
+| Option | Verdict |
+| --- | --- |
+| A coordinator that sends work to agents | One result, but a protocol, a daemon on each machine and its failure cases |
+| Independent processes with a share and a start time | Chosen. Two options, `--generator` and `--start-at`. All generators draw from one distribution, so each one's percentiles estimate the whole, and the API nodes' counters give the total rate |
+
+Only `throughput` and `saturation` can be split: the regression check needs one writer for each name.
+
+The generator kept a history for each name, and read each back: 22 million for one generator in ten minutes. Past 500,000 it now keeps only the
+timed ones. `verify` still compares every key with the database, but a change that the database lost is then found only by the sample.
+
+## Timing every stream on every site
+
+| Option | Verdict |
+| --- | --- |
+| Poll from the generator | 300 nodes, three streams and a poll every 2 ms are millions of datagrams a second |
+| A canary whose value is its time, logged on each site | Needs synchronized clocks, and one name cannot take 30 ordered writes a second when a reply takes 50 ms |
+| Publish the schedule ahead, and collect the sites' logs | Needs clock offsets, and the generator would choose names before it knows which are busy |
+| A probe that holds a query until the answer shows the change | Chosen. One datagram each way. The checks, the clock and the statistics stay in the generator |
+
+Jitter on the return path counts as latency, so a figure can only be too high.
+
+The first probe polled every 2 ms at any age. When a cluster fell 4 s behind, the polls doubled the roots' CPU time for each change, from 295 to 661 µs.
+The interval now grows with the change's age, as it does in the generator.
+
+## What it showed on `b055e2c`
+
+TLS; round trips of 3 ms or more; 10,000 zones. Each shard had an API node of 8 cores, a builder of 4 and three database nodes of 4. Three brokers and three roots had 8 each.
+`saturation --duration 12 --timed-rate 100`, one run each; the highest step with p99 under 1 s. CPU is in µs for each change, over all nodes of a role, and includes the polls.
+
+| Shards | Changes/s | p50 / p99, ms | Changes per transaction | API | Database | Brokers | Builders | Roots | Total | Busiest database host |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | 12,300 | 183 / 508 | 72 | 134 | 244 | 119 | 67 | 295 | 870 | 69% |
+| 4 | 15,400 | 160 / 632 | 5.4 | 382 | 756 | 182 | 279 | 409 | 2,023 | 87% |
+
+So the guess in the scale-out design was right: four API nodes, each with four committers for each of four shards, commit two to five changes at a time, and the added machines
+pay for the added transactions. One shard fails differently. At 15,600 a second no machine was busy, and the queue grew behind the row lock of the most popular zone.
+That cause is inferred from the stage times, not isolated.
+
+A first run on four shards, with 1,024 connections from each of two generators to each API node, failed at 10,000 a second with p99 2.8 s; the table's run had 256 and warm nodes.
+We suspect TLS handshakes, and did not separate the two differences.
