@@ -35,7 +35,6 @@ public final class LoadDriver implements AutoCloseable {
   /** Past this many registers, only the timed changes to distinct names are kept and read back. */
   private static final int MAX_UNTIMED_HISTORIES = 500_000;
 
-  private static final int READ_BACK_WINDOW = 128;
   private static final int MAX_READ_BACK_QUERIES = 500_000;
 
   private final ChangeWriter writer;
@@ -205,7 +204,7 @@ public final class LoadDriver implements AutoCloseable {
       if (history.getSavedOrdinal() == 0 || findings.hasViolation()) {
         continue;
       }
-      waitUntilOutstandingAtMost(READ_BACK_WINDOW / requiredNodeCount);
+      waitUntilOutstandingAtMost(QuerySocket.computeWindow(settings.nodes()) / requiredNodeCount);
       outstandingCount.incrementAndGet();
       registerCount++;
       var _ =

@@ -25,6 +25,8 @@ import org.xbill.DNS.Record;
  */
 final class QuerySocket<T> implements Closeable {
   private static final int ID_COUNT = 1 << 16;
+  private static final int WINDOW_PER_NODE = 128;
+  private static final int MAX_WINDOW = 2048;
   private static final int RECEIVE_BUFFER_BYTES = 4 << 20;
 
   /** A question and its wire format, encoded once for all polls. */
@@ -73,6 +75,11 @@ final class QuerySocket<T> implements Closeable {
     channel =
         DatagramChannel.open().setOption(StandardSocketOptions.SO_RCVBUF, RECEIVE_BUFFER_BYTES);
     channel.configureBlocking(false);
+  }
+
+  /** Returns how many queries may be in flight: enough to fill the round trip to distant nodes. */
+  static int computeWindow(List<InetSocketAddress> nodes) {
+    return Math.min(MAX_WINDOW, WINDOW_PER_NODE * nodes.size());
   }
 
   void registerWith(Selector selector) throws IOException {

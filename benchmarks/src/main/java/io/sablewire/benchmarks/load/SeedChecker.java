@@ -19,8 +19,7 @@ import org.xbill.DNS.Section;
 /** Waits until seeded zones are served. */
 public final class SeedChecker {
   private static final int MAX_QUERY_COUNT = 200_000;
-  private static final int BATCH_SIZE = 128;
-  private static final long RESEND_NANOS = Duration.ofMillis(50).toNanos();
+  private static final long RESEND_NANOS = Duration.ofMillis(300).toNanos();
 
   private record Check(Register register, int nodeIndex) {}
 
@@ -46,7 +45,7 @@ public final class SeedChecker {
                       (int) (index % nodes.size()));
                 });
     try (QuerySocket<Check> socket = new QuerySocket<>(nodes)) {
-      for (Iterator<List<Check>> batches = Iterators.partition(checks.iterator(), BATCH_SIZE);
+      for (Iterator<List<Check>> batches = Iterators.partition(checks.iterator(), QuerySocket.computeWindow(nodes));
           batches.hasNext(); ) {
         waitForBatch(socket, new HashSet<>(batches.next()), timeout);
       }
