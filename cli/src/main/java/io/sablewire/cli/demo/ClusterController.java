@@ -72,7 +72,16 @@ public final class ClusterController implements AutoCloseable {
     // A pid may be stale or belong to another host, so the command line must name the node's files.
     return Optional.ofNullable(node.pid())
         .flatMap(ProcessHandle::of)
-        .filter(process -> process.info().commandLine().orElse("").contains(node.name()));
+        .filter(process -> readCommandLine(process).contains(node.name()));
+  }
+
+  /** {@link ProcessHandle.Info#commandLine} ends after 4,096 bytes, within a long class path. */
+  private static String readCommandLine(ProcessHandle process) {
+    try {
+      return Files.readString(Path.of("/proc/" + process.pid() + "/cmdline"));
+    } catch (IOException _) {
+      return ""; // The process has ended.
+    }
   }
 
   public ClusterFile readClusterFile() {
