@@ -45,7 +45,8 @@ public final class SeedChecker {
                       (int) (index % nodes.size()));
                 });
     try (QuerySocket<Check> socket = new QuerySocket<>(nodes)) {
-      for (Iterator<List<Check>> batches = Iterators.partition(checks.iterator(), QuerySocket.computeWindow(nodes));
+      for (Iterator<List<Check>> batches =
+              Iterators.partition(checks.iterator(), QuerySocket.computeWindow(nodes));
           batches.hasNext(); ) {
         waitForBatch(socket, new HashSet<>(batches.next()), timeout);
       }
