@@ -44,4 +44,13 @@ every path. It closes their connections instead of failing each write, which add
 time out after 30 s, the longest write took 2.6 s when a node was cut off from the databases, 2.4 s from only the primary, and 2.0 s from Kafka, once each.
 
 The first version missed the node that is cut off from everything, its peers included, and stalled for the whole fault. A node that
-reaches no broker and no primary now leaves without asking. RFC 2136 clients are not turned away.
+reaches no broker and no primary now leaves without asking, which took 2.1 s. RFC 2136 clients are not turned away.
+
+## Not solved
+
+A primary that only its clients have lost is not replaced: cut off from all API nodes or all builders for 8 s, it stalled changes for 9.3 and 9.2 s.
+Clients would have to request a switchover through a standby, which needs a new rule in the agent and its model.
+
+The restart of a whole role is JVM start-up, and was not shortened. At a load average of 80 to 110, from the restart until changes flowed:
+API nodes 26 s, of which 8 s are the warm-up; brokers 19 s; builders 16 s; roots 26 s. Without the warm-up a loaded API node is no sooner
+useful ([recovery](recovery.md#an-api-nodes-return)).

@@ -16,12 +16,12 @@ each figure is one run, so only differences of a second or more mean anything.
 | Fault, seconds | Before | Timeouts and disk monitor | And `controller.socket.timeout.ms`, link and quorum monitors |
 | --- | --- | --- | --- |
 | Follower's disk slow | 3.7 | 1.3 | |
-| Leader's disk slow | 5.9 | 2.1 (3 s flushes) | 3.5 |
+| Leader's disk slow | 5.9 | 2.1 (3 s flushes) | 3.5, 2.9 |
 | Disk of a leader that is also the active controller slow | | 4.5, 7.1 | 4.3, 3.5 |
 | Active controller killed | 3.1 | 2.9 | |
 | Active controller silent | 5.5 | 2.2, 3.3 | |
 | Builder killed | 2.1 | 1.3 | |
-| Leader cut off from the other brokers | | 9.2 | 2.3, 2.0 |
+| Leader cut off from the other brokers | | 9.2 | 2.3, 2.0, 2.4 |
 | Leader cut off from the API nodes | | 8.4 | 2.1 |
 | Leader cut off from the roots | | 9.1 | 2.0 |
 
