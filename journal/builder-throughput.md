@@ -30,7 +30,7 @@ That first cluster was `--small`, whose JVMs use only the C1 compiler, which was
 | Bytes | Event 250, rows and keys about 400, batch about 150 | Not measured |
 
 The least values are estimates. The builder is still several times above them, spread over libraries: Kafka's client, JDBC, gRPC and
-protobuf. On separate machines with eight shards and TLS it used 90 to 117 µs at 50,000 changes/s, where no limit was reached.
+protobuf. On separate machines with eight shards and TLS it used 90 to 117 µs at 50,000 changes/s, and 52 µs at 150,000.
 
 ## Changes
 
@@ -58,6 +58,12 @@ The first seven together, on a quiet 32-core machine (`bench steady --zones 10k 
 | Cluster's cores | 10.9, 11.3, 9.9 | 9.4, 8.1, 8.7 |
 | p50, ms | 12.0, 13.3, 11.0 | 12.6, 10.9, 11.7 |
 | p99, ms | 18.9, 22.2, 18.5 | 19.5, 18.2, 19.6 |
+
+## The length of the interval
+
+Once the API paced its commits too, intervals of 0, 3 and 8 ms were compared at 920/s: 171, 159 and 65 groups a second, and 0.53, 0.54 and
+0.46 cores for one builder, with the other roles unchanged. The load average was 130 to 155, which merges work by itself, so this does not show
+whether 3 ms still pays on a quiet machine. It does show that 8 ms saves little for 6 ms more in the queue. 3 ms stays.
 
 ## Not built
 
