@@ -64,7 +64,7 @@ Builders stream their entries to one root, which packs them all into one Kafka r
 | SOFAJRaft | 1.9 / 6; 2.0 and 2.5 / 8; 2.5 | 2.3 / 6; 2.6 | 3.2 / 8; 7.1 |
 
 Each change's own gain, at 16 × 150,000 with the delay: the buffers, 62 / 177 to 34 / 67; group commit, 34 / 67 to 27 / 55, and 20 / 36 to 10 / 30 without
-delay. With one connection the root was near its limit, so group commit gains only with several. It costs two builders about 1 ms, and 13 to 16 µs of CPU
+delay. With one connection the root was near its limit, so group commit gains only with several. It costs two builders up to 1.5 ms, and 13 to 16 µs of CPU
 per change at 150,000 a second. We had expected pipelining to save a round trip or two at low load. The extra hop took most of that.
 
 ## Failures
@@ -100,10 +100,13 @@ the stores keep their format, so nothing migrates. Promises 1 and 3 rest on what
 That leaves about 3 ms on one machine, and 10 to 15 ms at a round trip of 3 ms, on the table. Ratis fits the class path, but was no faster at high
 rates, took 11 to 30 ms at the median without delay when logging commit indexes, and used the most CPU.
 
-**Four partitions** were up to 4 ms faster than group commit at the median. They would need a position for each partition in cursors, barriers, digests,
+**Four partitions** were 1 to 4 ms faster than group commit at the median. They would need a position for each partition in cursors, barriers, digests,
 checkpoints, reads and the relay protocol, and a migration. They also only divide the serial fsyncs by four.
 
 `acks=1` was not pursued: a deposed leader keeps acknowledging, and its offsets are not positions.
+
+One run of `sablewire check` with group commit, 150 s with TLS and seven faults of roots and brokers, found no violation in 68,712 saved writes. It does not aim
+at the root that appends; `AppendFailoverTest` does.
 
 Appending directly stays, for builders without `--append-token-file`. It is slightly faster for one or two builders, and existing configurations keep working.
 
@@ -112,6 +115,7 @@ Appending directly stays, for builders without `--append-token-file`. It is slig
 - **Relays hold the cluster token.** The first version accepted appends with it, so that a compromised relay could have changed every zone. Appends now need a token of their own.
 - **No timeout moves a builder by itself.** The first draft moved after 1 s without an acknowledgement. With brokers that take longer for each append, no acknowledgement would ever
   have arrived on an open stream. Now the builder sends a barrier through the other roots, and moves only if one of them is acknowledged first.
+- A builder first sent all its small batches at once. By arithmetic, 2.3 s of a stalled log at 150,000 changes/s would then fill the root's queue. It now keeps a window of 2 MiB.
 - Requests on different connections can overtake each other. A domain is therefore in at most one request, and its later entries wait while others pass.
 
 ## The patch of the broker's index flush
@@ -127,6 +131,30 @@ It stays. Kafka's own main class against the patched one, without delay, in cons
 
 With group commit it no longer matters at scale. Beside a sweep, which is the headline's case, it still saves about 3 ms at the median and 12 ms at p99.
 The unpatched rows also stand for a slower disk, where group commit gains more: 33 to 10 ms.
+
+## In the whole cluster
+
+`bench steady --timed-rate 30 --warmup 55 --duration 20` on a default local cluster at `ee52efb`, on the same kind of machine. One run each. Cores are without the database.
+
+| | Steal | p50 / p99, ms | Edge log; change log, mean ms | Brokers' cores | All four roles |
+| --- | --- | --- | --- | --- | --- |
+| Direct appends | **2.0** | 20.7 / 41.1 | 8.0; 3.8 | 2.35 | 6.5 |
+| **Group commit** | 0 | 13.7 / 20.9 | 5.0; 2.0 | 1.76 | 5.0 |
+| And `num.replica.fetchers=1` | 0 | 13.7 / 21.4 | 5.0; 2.1 | 1.74 | 5.1 |
+| And `linger.ms=4` on the API nodes | 0 | 13.6 / 21.0 | 5.0; 4.9 | 1.47 | 4.7 |
+
+The host was contended during the first run, so **it is no baseline**, and the gain or cost of group commit in a small cluster remains unmeasured end to end.
+By the log's own figures above, it adds 1 to 1.5 ms and saves up to 0.3 cores. It turned 510 groups of builds a second into 316 appends.
+
+**The target of 4 cores for the cluster is missed.** The brokers' time follows their requests, with 24,000 context switches a second. A profile of one broker had no method above
+9%, and about as much time in the kernel as in compiled code. So only fewer requests help:
+
+- One fetcher instead of two changed nothing. We had expected it to halve the followers' fetches of the change log.
+- A linger time on the change log saves 0.3 cores and costs no visibility, because hints start the builds. It delays every reply by about 3 ms, even an isolated one, so it is not
+  the default. It can be set in the API nodes' `--kafka-config`.
+- `--append-interval-millis 5` saved about 0.4 cores for 1.5 ms.
+
+Idle timers were left alone: on `b055e2c`, the threads of the store client's monitor and failover, and the roots' heartbeats, took under 0.1 cores together.
 
 ## Site lists
 
