@@ -95,7 +95,7 @@ class OperationsPageTest {
   @Test
   void showsNoDataWithoutOperatorToken() {
     submitText("token", "wrong-token");
-    waitForText("error", "unknown or revoked");
+    waitForText("error", "unknown, expired or revoked");
     submitText("token", operator.createCustomer("customer").token());
     waitForText("error", "Only an operator token");
 
