@@ -92,3 +92,10 @@ pipeline, or before it has read a large result, keeps its locks, and larger batc
 a domain locked for 200 ms now ends write sessions that have waited for their client for 1.5 s. The check and the signal
 are not atomic: a session that resumes and commits within those microseconds is ended before its standby confirms, as
 any `pg_terminate_backend` can do. Its client gets no reply.
+
+### The hottest zone
+
+In ten minutes at 150,000/s on separate machines, only the hottest zone fell behind: offered 11,300/s, it saved 9,600/s.
+Its transaction was full at about 1,800 writes, because each counts 2.3 KB against the 4 MiB. A zone that has a transaction
+to itself may now put 8,192 names in it. That spreads the round trips and the wait for the standby over more changes, but
+not the serial work for each change, which remains the limit of one zone.

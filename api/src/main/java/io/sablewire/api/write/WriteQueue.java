@@ -31,6 +31,10 @@ import java.util.concurrent.locks.ReentrantLock;
  */
 final class WriteQueue {
   static final Cost MAX_BATCH_COST = new Cost(WriteTransaction.MAX_PREFETCH_NAMES, 4 << 20);
+
+  /** One domain commits one batch at a time, so this divided by the commit latency is its rate. */
+  static final Cost MAX_HOT_BATCH_COST = new Cost(8192, 24 << 20);
+
   private static final Cost MAX_SHARED_WRITE_COST = new Cost(512, 4 << 20);
   private static final int MIN_WRITES_PER_TURN = 32;
   private static final int HOT_FLOW_WRITES = 32;
@@ -153,7 +157,8 @@ final class WriteQueue {
       long nowNanos = System.nanoTime();
       source.idleThreadCount--;
       int sharingCount = lane == Lane.SHARED ? source.flowCount : 1;
-      long turnSize = Math.max(MIN_WRITES_PER_TURN, MAX_BATCH_COST.eventCount() / sharingCount);
+      Cost limit = lane == Lane.LOCK_WAIT ? MAX_HOT_BATCH_COST : MAX_BATCH_COST;
+      long turnSize = Math.max(MIN_WRITES_PER_TURN, limit.eventCount() / sharingCount);
       List<Slice> batch = new ArrayList<>();
       Cost cost = Cost.ZERO;
       do {
@@ -163,9 +168,14 @@ final class WriteQueue {
         do {
           writes.add(queue.writes.removeFirst());
           cost = cost.add(writes.getLast().cost);
-        } while (lane != Lane.LARGE && writes.size() < turnSize && canAddWrite(queue, cost));
+        } while (lane != Lane.LARGE
+            && !writes.getFirst().isIsolated
+            && writes.size() < turnSize
+            && canAddWrite(queue, cost, limit));
         batch.add(new Slice(queue.flow, writes));
-      } while (lane == Lane.SHARED && source.flowCount > 0 && canAddWrite(source.peekFlow(), cost));
+      } while (lane == Lane.SHARED
+          && source.flowCount > 0
+          && canAddWrite(source.peekFlow(), cost, limit));
       if (source.flowCount > 0) {
         source.hasWork.signal();
       }
@@ -193,11 +203,11 @@ final class WriteQueue {
     }
   }
 
-  private static boolean canAddWrite(FlowQueue queue, Cost batchCost) {
+  private static boolean canAddWrite(FlowQueue queue, Cost batchCost, Cost limit) {
     return !queue.writes.isEmpty()
         && !queue.writes.getFirst().isIsolated
         && queue.writes.getFirst().cost.fitsWithin(MAX_SHARED_WRITE_COST)
-        && batchCost.add(queue.writes.getFirst().cost).fitsWithin(MAX_BATCH_COST);
+        && batchCost.add(queue.writes.getFirst().cost).fitsWithin(limit);
   }
 
   /** Returns flows to the queue, with their unfinished writes at the head. */
@@ -264,7 +274,7 @@ final class WriteQueue {
     // In a shared batch, a hot flow would slow the others and hold its lock for all of their work.
     boolean isHot = queue.writes.size() >= HOT_FLOW_WRITES && !queue.hasFailed;
     Lane lane = isHot ? Lane.LOCK_WAIT : Lane.SHARED;
-    getLane(canAddWrite(queue, Cost.ZERO) ? lane : Lane.LARGE).addFlow(queue);
+    getLane(canAddWrite(queue, Cost.ZERO, MAX_BATCH_COST) ? lane : Lane.LARGE).addFlow(queue);
   }
 
   private LaneQueue getLane(Lane lane) {

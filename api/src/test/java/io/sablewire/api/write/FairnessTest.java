@@ -35,6 +35,15 @@ class FairnessTest {
     assertThat(second).map(Slice::flow).contains(new Flow("alice", -1L));
   }
 
+  @Test
+  void givesAHotZoneWithABacklogALargerBatch() throws Exception {
+    for (int i = 0; i < 20_000; i++) {
+      addWrite("alice", 1);
+    }
+    queue.releaseSlices(queue.takeBatch(Lane.SHARED), WriteQueue.Release.EXECUTED);
+    assertThat(queue.takeBatch(Lane.LOCK_WAIT).getFirst().writes()).hasSize(8192);
+  }
+
   private void addWrite(String account, long zoneId) {
     queue.addWrite(new PendingWrite(new Rebuild(new ZoneTarget(zoneId, account))));
   }
