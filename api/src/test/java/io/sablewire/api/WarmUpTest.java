@@ -27,7 +27,7 @@ class WarmUpTest {
 
   @Test
   void completesItsRoundsAndSavesNothing() throws Exception {
-    try (WriteFixture fixture = new WriteFixture(TestPostgres.openDatabase(1))) {
+    try (WriteFixture fixture = new WriteFixture(TestPostgres.openDatabase(2))) {
       WarmUp warmUp = new WarmUp(vertx, fixture.database, TIMEOUT);
       assertThat(warmUp.runRounds()).isEqualTo(WarmUp.NEW_CLUSTER_ROUND_COUNT);
 

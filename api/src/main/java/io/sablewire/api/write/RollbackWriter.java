@@ -6,6 +6,7 @@ import io.sablewire.api.write.WriteRequest.CreateZone;
 import io.sablewire.api.write.WriteRequest.PatchRRsets;
 import io.sablewire.changelog.EventCodec;
 import io.sablewire.core.model.DnsName;
+import io.sablewire.core.model.Partitions;
 import io.sablewire.core.model.Zone;
 import io.sablewire.core.model.ZoneStatus;
 import io.sablewire.zonedb.ZoneDatabase;
@@ -39,9 +40,12 @@ public final class RollbackWriter implements ZoneWriter {
     CreateZone creation =
         new CreateZone(
             domain, "warm-up", ZoneStatus.PENDING, JsonNodeFactory.instance.objectNode());
+    // The fence must see only the domain's partition. No zone has a partition's number as its id.
+    PatchRRsets placeholder =
+        new PatchRRsets(new ZoneTarget(Partitions.getPartition(domain), null), edit.patches());
     LockRequest locks =
         BatchCommitter.createLockRequest(
-            List.of(new PendingWrite(creation), new PendingWrite(edit)));
+            List.of(new PendingWrite(creation), new PendingWrite(placeholder)));
     try (WriteTransaction transaction = new WriteTransaction(database.getShard(domain))) {
       RequestExecutor requests = new RequestExecutor(transaction.lockDomains(locks, Duration.ZERO));
       Zone zone = requests.executeRequest(creation).zone();
