@@ -30,6 +30,8 @@ import java.util.concurrent.CompletionException;
 
 /** Undoes imports and zone deletions. A rollback is an import of the replaced generation. */
 public final class RollbackRoutes implements RouteGroup {
+  private static final long ABSENT_GENERATION = 0;
+
   private record PointBody(
       String zoneId,
       String account,
@@ -84,13 +86,16 @@ public final class RollbackRoutes implements RouteGroup {
         store.listPoints(zone.domain(), row.account()).stream()
             .filter(candidate -> candidate.zoneId() == zone.id() && candidate.version() == version)
             .findAny()
-            .orElseThrow(() -> createNotFoundError(zone.id(), version));
+            .orElse(null);
+    if (point == null) {
+      return replayRollback(request, row, version);
+    }
     ZoneTarget target =
         row.isDeleted()
             ? request.createZoneTarget(createSuccessor(request, row))
             : request.getZoneTarget();
     if (!store.claimPoint(point, target.zoneId())) {
-      throw createNotFoundError(zone.id(), version);
+      return replayRollback(request, row, version);
     }
     ObjectNode settings = ZoneSettings.parse(point.undoSettings()).toStoredJson();
     WriteResult result =
@@ -103,6 +108,24 @@ public final class RollbackRoutes implements RouteGroup {
       result = restoreStatus(target, zone.status(), result);
     }
     return ApiResponse.ok(ZoneBody.from(result));
+  }
+
+  /** Answers a copy of a saved rollback, which has used the point up. Otherwise throws a 404. */
+  private ApiResponse replayRollback(ApiRequest request, ZoneRow row, long version) {
+    ZoneTarget target = request.getZoneTarget();
+    if (!row.isDeleted() && target.guard().requestId() != null) {
+      WriteRequest copy =
+          new WriteRequest.SwitchGeneration(
+              target, ABSENT_GENERATION, 0, JsonNodeFactory.instance.objectNode());
+      try {
+        return ApiResponse.ok(ZoneBody.from(writer.submit(copy).join()));
+      } catch (CompletionException e) {
+        if (ProblemResponses.classifyFailure(e).getStatus() != 409) {
+          throw e;
+        }
+      }
+    }
+    throw createNotFoundError(row.zone().id(), version);
   }
 
   /**

@@ -44,6 +44,18 @@ class RollbackTest {
   }
 
   @Test
+  void answersACopyOfARollbackWithItsOriginalVersion() {
+    long mistake = importFile("www 60 A 192.0.2.1\n");
+    JsonNode restored = rollBack(mistake, "Idempotency-Key", "first").expectStatus(200);
+
+    JsonNode copy = rollBack(mistake, "Idempotency-Key", "first").expectStatus(200);
+
+    assertThat(copy.get("version")).isEqualTo(restored.get("version"));
+    rollBack(mistake, "Idempotency-Key", "second").expectProblem(404, "no rollback point");
+    assertThat(OPERATOR.getVersion(zone)).isEqualTo(restored.get("version").asLong());
+  }
+
+  @Test
   void keepsTheNewestPointsAndHidesThemFromOtherAccounts() {
     List<Long> versions = new ArrayList<>();
     for (int i = 0; i < 7; i++) {
