@@ -8,6 +8,7 @@ import io.sablewire.checker.history.Event.SyncClaim;
 import io.sablewire.checker.history.Operation.EditRecords;
 import io.sablewire.checker.history.Operation.ImportZone;
 import io.sablewire.checker.history.Operation.RebuildZone;
+import io.sablewire.checker.history.Operation.RollBackZone;
 import io.sablewire.checker.history.Promise;
 import io.sablewire.checker.model.DomainModel;
 import java.util.Comparator;
@@ -158,7 +159,10 @@ final class OrderChecks {
 
   private void recordClaimedNames(SyncClaim claim) {
     var operation = model.getWrite(claim.version()).operation();
-    if (claim.wholeZone() || operation instanceof ImportZone || operation instanceof RebuildZone) {
+    if (claim.wholeZone()
+        || operation instanceof ImportZone
+        || operation instanceof RollBackZone
+        || operation instanceof RebuildZone) {
       claimedZoneVersions.recordValue(claim.end(), claim.version());
     } else if (operation instanceof EditRecords edit) {
       edit.rrsets()

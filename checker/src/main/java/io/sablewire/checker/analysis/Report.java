@@ -18,6 +18,7 @@ import io.sablewire.checker.history.Event.Propagation;
 import io.sablewire.checker.history.Event.Violation;
 import io.sablewire.checker.history.Event.Write;
 import io.sablewire.checker.history.History;
+import io.sablewire.checker.history.Operation.RollBackZone;
 import io.sablewire.checker.history.Promise;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -115,6 +116,10 @@ public final class Report {
     eventCounts.add(event.getClass().getSimpleName() + suffix);
     if (event instanceof Count count) {
       counts.merge(count.name(), count.amount(), Long::sum);
+    } else if (event instanceof Write write
+        && write.operation() instanceof RollBackZone
+        && write.outcome() == Event.Outcome.SAVED) {
+      counts.merge("rollbacks", 1L, Long::sum);
     } else if (event instanceof Write write && write.detail().contains("\"status\":429")) {
       counts.merge("refused_as_overloaded", 1L, Long::sum);
     }

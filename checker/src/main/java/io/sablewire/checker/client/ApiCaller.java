@@ -11,6 +11,7 @@ import io.sablewire.checker.history.Operation.DeleteZone;
 import io.sablewire.checker.history.Operation.EditRecords;
 import io.sablewire.checker.history.Operation.ImportZone;
 import io.sablewire.checker.history.Operation.RebuildZone;
+import io.sablewire.checker.history.Operation.RollBackZone;
 import io.sablewire.checker.history.Operation.UpdateSettings;
 import io.sablewire.checker.history.Operation.UpdateStatus;
 import io.sablewire.checker.history.RRset;
@@ -98,6 +99,11 @@ public final class ApiCaller {
               "/" + upload.zoneId() + "/zonefile?allow_mass_deletion=true",
               formatZoneFile(upload),
               IMPORT_TIMEOUT);
+      case RollBackZone rollback ->
+          createJsonCall(
+              "POST",
+              "/" + rollback.zoneId() + "/rollback",
+              Map.of("version", rollback.undoneVersion()));
       case RebuildZone rebuild ->
           new Call("POST", "/" + rebuild.zoneId() + "/rebuild", "", TIMEOUT);
       case DeleteZone delete -> new Call("DELETE", "/" + delete.zoneId(), "", TIMEOUT);

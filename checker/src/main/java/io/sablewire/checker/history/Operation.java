@@ -37,6 +37,9 @@ public sealed interface Operation {
     }
   }
 
+  /** Restores the records from just before the import or rollback with {@code undoneVersion}. */
+  record RollBackZone(long zoneId, long undoneVersion) implements Operation {}
+
   record RebuildZone(long zoneId) implements Operation {}
 
   record DeleteZone(long zoneId) implements Operation {}
@@ -57,6 +60,7 @@ public sealed interface Operation {
           formatSignature("update_settings", update.zoneId, update.settings.keySet());
       case UpdateStatus update -> formatSignature("update_status", update.zoneId, List.of());
       case ImportZone upload -> formatSignature("import", upload.zoneId, List.of());
+      case RollBackZone rollback -> formatSignature("import", rollback.zoneId, List.of());
       case RebuildZone rebuild -> formatSignature("rebuild", rebuild.zoneId, List.of());
       case DeleteZone delete -> formatSignature("delete_zone", delete.zoneId, List.of());
     };

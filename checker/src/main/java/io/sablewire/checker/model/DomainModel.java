@@ -6,6 +6,7 @@ import io.sablewire.checker.history.Operation.DeleteZone;
 import io.sablewire.checker.history.Operation.EditRecords;
 import io.sablewire.checker.history.Operation.ImportZone;
 import io.sablewire.checker.history.Operation.RebuildZone;
+import io.sablewire.checker.history.Operation.RollBackZone;
 import io.sablewire.checker.history.Operation.UpdateSettings;
 import io.sablewire.checker.history.Operation.UpdateStatus;
 import io.sablewire.checker.history.ZoneState;
@@ -63,6 +64,8 @@ public final class DomainModel {
         getZone(upload.zoneId()).importRecords(version, upload);
         isOversized |= upload.nameCount() > SWEEP_THRESHOLD;
       }
+      case RollBackZone rollback ->
+          getZone(rollback.zoneId()).restoreRecords(version, rollback.undoneVersion() - 1);
       case RebuildZone rebuild -> getZone(rebuild.zoneId());
       case DeleteZone delete -> getZone(delete.zoneId()).deleteZone(version);
     }

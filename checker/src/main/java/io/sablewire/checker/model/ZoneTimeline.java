@@ -28,6 +28,8 @@ final class ZoneTimeline {
       new TreeMap<>(Map.of(0L, Map.of()));
   private final NavigableMap<Long, ImportZone> imports =
       new TreeMap<>(Map.of(0L, new ImportZone(0, 0, 0)));
+  // For each rollback: the version whose records it restored. It also has an entry in imports.
+  private final Map<Long, Long> restoredVersions = new HashMap<>();
   private final Map<String, NavigableMap<Long, List<RRset>>> editsByName = new HashMap<>();
 
   ZoneTimeline(long id) {
@@ -58,6 +60,11 @@ final class ZoneTimeline {
 
   void importRecords(long version, ImportZone upload) {
     imports.put(version, upload);
+  }
+
+  void restoreRecords(long version, long restoredVersion) {
+    imports.put(version, getFloorValue(imports, restoredVersion));
+    restoredVersions.put(version, restoredVersion);
   }
 
   void replaceRRset(long version, RRset replacement) {
@@ -96,9 +103,13 @@ final class ZoneTimeline {
   private List<RRset> findRRsets(String name, long version) {
     Map.Entry<Long, ImportZone> upload = requireNonNull(imports.floorEntry(version));
     Map.Entry<Long, List<RRset>> edit = getEdits(name).floorEntry(version);
-    return edit != null && edit.getKey() > upload.getKey()
-        ? edit.getValue()
-        : upload.getValue().findRRsets(name);
+    if (edit != null && edit.getKey() > upload.getKey()) {
+      return edit.getValue();
+    }
+    Long restoredVersion = restoredVersions.get(upload.getKey());
+    return restoredVersion == null
+        ? upload.getValue().findRRsets(name)
+        : findRRsets(name, restoredVersion);
   }
 
   private NavigableMap<Long, List<RRset>> getEdits(String name) {

@@ -30,6 +30,9 @@ final class Domain {
 
   volatile long firstZoneId;
 
+  /** The version of the last saved import or rollback; 0 if there is none. */
+  volatile long lastImportVersion;
+
   // The changes table cannot tell apart two unknown writes with one signature, so a signature is
   // reserved while its write runs, and for a while after an unknown outcome.
   private final Map<String, Long> reservationEnds = new ConcurrentHashMap<>();

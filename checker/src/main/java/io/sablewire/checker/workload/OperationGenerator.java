@@ -6,6 +6,7 @@ import io.sablewire.checker.history.Operation.DeleteZone;
 import io.sablewire.checker.history.Operation.EditRecords;
 import io.sablewire.checker.history.Operation.ImportZone;
 import io.sablewire.checker.history.Operation.RebuildZone;
+import io.sablewire.checker.history.Operation.RollBackZone;
 import io.sablewire.checker.history.Operation.Route;
 import io.sablewire.checker.history.Operation.UpdateSettings;
 import io.sablewire.checker.history.Operation.UpdateStatus;
@@ -77,6 +78,14 @@ public final class OperationGenerator {
           default -> RRset.createText(name, "v" + lastId.incrementAndGet());
         };
     return createEdit(zoneId, List.of(rrset));
+  }
+
+  /** Returns an import or a rollback for a domain whose only zone is never deleted. */
+  Operation createImportOrRollback(RandomGenerator random, Domain domain, int nameCount) {
+    long undoneVersion = domain.lastImportVersion;
+    return undoneVersion > 0 && random.nextInt(3) == 0
+        ? new RollBackZone(domain.firstZoneId, undoneVersion)
+        : createImport(domain.firstZoneId, nameCount);
   }
 
   ImportZone createImport(long zoneId, int nameCount) {

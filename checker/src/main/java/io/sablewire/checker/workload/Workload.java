@@ -77,6 +77,7 @@ public final class Workload {
   private final Domain giant;
   private final Domain burstDomain;
   private final Domain mediumDomain;
+  private final Domain rollbackDomain;
 
   /** What happens while the load runs. The load ends when it returns. */
   public interface Scenario {
@@ -93,6 +94,7 @@ public final class Workload {
     giant = addDomain("giant", listNames(options.giantNameCount / SAMPLED_NAME_COUNT));
     burstDomain = addDomain("burst", listNames(1));
     mediumDomain = addDomain("medium", OperationGenerator.TEXT_NAMES);
+    rollbackDomain = addDomain("rollback", listNames(1));
   }
 
   /** Creates the domains, runs the load during {@code scenario}, and records the final state. */
@@ -153,12 +155,16 @@ public final class Workload {
               writer.submitWrite(
                   mediumDomain,
                   generator.createOperationOrImport(random, mediumDomain, MEDIUM_NAME_COUNT)));
+      tasks.startPeriodicTask(
+          seeds.split(), MEDIUM_WRITE_RATE, MAX_RUNNING_READS, this::writeRollbackDomain);
       for (EdgeReader edge : clients.edges()) {
-        readers.startPeriodicTask(
-            seeds.split(),
-            MEDIUM_READ_RATE,
-            MAX_RUNNING_READS,
-            (random, _) -> observer.readRandomly(random, edge, mediumDomain, true));
+        for (Domain domain : List.of(mediumDomain, rollbackDomain)) {
+          readers.startPeriodicTask(
+              seeds.split(),
+              MEDIUM_READ_RATE,
+              MAX_RUNNING_READS,
+              (random, _) -> observer.readRandomly(random, edge, domain, true));
+        }
       }
       startLateRequests(tasks);
       if (updater != null) {
@@ -238,6 +244,15 @@ public final class Workload {
     }
   }
 
+  private void writeRollbackDomain(SplittableRandom random, long unusedTime) throws Exception {
+    Domain domain = rollbackDomain;
+    writer.submitWrite(
+        domain,
+        random.nextInt(3) == 0
+            ? generator.createImportOrRollback(random, domain, SAMPLED_NAME_COUNT)
+            : generator.createTextEdit(random, domain.firstZoneId, domain.ownerNames));
+  }
+
   private void sendBurst(SplittableRandom random, long unusedTime) throws InterruptedException {
     List<String> names = IntStream.range(0, 500).mapToObj(index -> "n" + index).toList();
     Semaphore permits = new Semaphore(128);
@@ -259,7 +274,7 @@ public final class Workload {
             giant,
             hasRewrittenGiant.getAndSet(true) && random.nextInt(4) == 0
                 ? new RebuildZone(giant.firstZoneId)
-                : generator.createImport(giant.firstZoneId, options.giantNameCount));
+                : generator.createImportOrRollback(random, giant, options.giantNameCount));
     if (version.isPresent()) {
       startedRewriteCount.incrementAndGet();
       try {

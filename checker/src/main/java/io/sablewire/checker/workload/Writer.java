@@ -11,6 +11,8 @@ import io.sablewire.checker.history.History;
 import io.sablewire.checker.history.Operation;
 import io.sablewire.checker.history.Operation.CreateZone;
 import io.sablewire.checker.history.Operation.DeleteZone;
+import io.sablewire.checker.history.Operation.ImportZone;
+import io.sablewire.checker.history.Operation.RollBackZone;
 import io.sablewire.checker.history.Operation.Route;
 import io.sablewire.checker.history.Operation.UpdateSettings;
 import io.sablewire.checker.workload.LateRequests.SavedWrite;
@@ -103,6 +105,10 @@ final class Writer {
               });
     } finally {
       recordAttempts(domain, operation, attempts, copyStart);
+    }
+    if (reply.outcome() == Outcome.SAVED
+        && (operation instanceof ImportZone || operation instanceof RollBackZone)) {
+      domain.lastImportVersion = reply.version();
     }
     if (reply.outcome() == Outcome.SAVED && attempts.getLast().hasKey()) {
       lateRequests.sampleWrite(
