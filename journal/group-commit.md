@@ -98,4 +98,8 @@ any `pg_terminate_backend` can do. Its client gets no reply.
 In ten minutes at 150,000/s on separate machines, only the hottest zone fell behind: offered 11,300/s, it saved 9,600/s.
 Its transaction was full at about 1,800 writes, because each counts 2.3 KB against the 4 MiB. A zone that has a transaction
 to itself may now put 8,192 names in it. That spreads the round trips and the wait for the standby over more changes, but
-not the serial work for each change, which remains the limit of one zone.
+not the serial work for each change, which remains the limit of one zone. Side by side on one server without a standby,
+HTTP or Kafka, one zone that was offered 60,000/s saved 25,100 and 24,500/s before, and 28,900 and 30,300/s after.
+
+The commit intervals brought a regression that the history checker found: an import whose domain was locked shared its next
+transaction with the edits behind it, which then failed with 500.

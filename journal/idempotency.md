@@ -29,3 +29,9 @@ deadline. A COMMIT that is delayed after that statement still holds the domain l
 A node cannot see how long a request waited before it was read. It dates requests to the start of its own last pause,
 which covers a stopped process but not a network that delivers late. `Sablewire-Deadline` covers both. Our clients do not
 send it: a laptop with a wrong clock could write nothing.
+
+## Checks
+
+A request without either header was sent to a stopped API node, which resumed after 16 s: it answered 503, and the zone kept
+its version. At 12,000 changes/s with version 7 keys, the lookup took 2 to 6 us of a primary's 140 to 220 us for each change.
+The index insert was not timed alone.

@@ -36,8 +36,8 @@ to 8. On separate machines, eight shards then had 52 to 73 changes in a transact
 version had 2 to 5 on four shards at 15,600/s; that includes the commit intervals.
 
 `sablewire check` with three API nodes and `--forward-rate 0` found no violation in two runs, with five pauses and a kill of
-API nodes and a pause of the primary. The first had a p99 of 7 s outside the faults' windows, which was not explained; the
-machine's load average was 100. In the second, senders left a paused owner after about 2 s. They also left an owner that
+API nodes and a pause of the primary. The first had a p99 of 7 s outside the faults' windows, at a load average of 100.
+Cold nodes are the likely cause: without faults, warm nodes that forwarded had 0.8 s, and restarted ones that did not had 3.4 s. In the second, senders left a paused owner after about 2 s. They also left an owner that
 had no fault at least once, which costs a repeat and half a second of local execution.
 
 ## The outbox
