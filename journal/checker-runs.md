@@ -59,3 +59,50 @@ Most runs on 4 or 6 cores shared them with other clusters. All kept their data i
 
 The runs on separate machines had one shard and no distant site, and left too little time without a fault to check `ISOLATION`. On 4cb380a, with two shards
 and two relays 100 ms away on 1.5 Mbit/s, a giant's neighbors reached every node within 2.9 s at p99.
+
+## After forwarding, partition moves and the failover agent
+
+### What the checker lacked
+
+| Gap | Options | Choice |
+| --- | --- | --- |
+| A retry must not take effect after a later write | Rely on retries after faults; or send copies on purpose | Copies. Faults alone give a few hundred retries a run, nearly all within seconds. Sixteen slots, each replaced half as often as the previous, give copies of every age, so they cross failovers and moves |
+| Moves | A fault kind; or a loop beside the faults | Both. One fault at a time never combines a move with a failover, and the loop also works on separate machines |
+| Forwarding starts at 1,000 writes a second on a node, and standby reads at 48 quiet domains in a group | More load; or force them with flags | Flags, and their counters in the report. The automatic choice of a standby is therefore not checked, only the reads |
+| `PromisesTest` passed with any number of faults | Assert a count for its 50 s; or run until the count is reached | `--min-faults`. On a saturated machine one fault took 50 s |
+
+The first version timed its kill from the start of `shards move`. On a busy host the JVM needed longer than that, so the delay now begins at the command's first line.
+
+### Runs
+
+One machine of 32 cores, shared with other clusters and builds, in a test network with TLS. Each had two shards with standbys, two API nodes, two builders,
+`--moves`, forced forwarding and standby reads, and `--rate 200 --burst 300 --giant-names 30000`.
+
+| Seed | Load average | Faults | Moves (killed) | Saved writes | Result |
+| --- | --- | --- | --- | --- | --- |
+| 101 | 90 to 200 | 4 kills and pauses | 5 (1) | 31,787 | `IDEMPOTENT` six times: the first finding below |
+| 102 | 50 to 135 | 14, every kind enabled; three brokers, three roots, a relay | 31 (11) | 145,353 | No violation. Its logs showed the second and third findings |
+| 103 | 20 to 70 | 26, of databases, builders and API nodes; one broker, one root, a relay | 30 (9) | 104,509, with 178 rollbacks | No violation |
+
+### Findings
+
+| Finding | Found by | Outcome |
+| --- | --- | --- |
+| A copy of a creation answers 409 once its zone is deleted, while the manual promised the original status | The new check | The refusal is deliberate and changes nothing, so the manual and the check now allow exactly the refusals for a deleted zone |
+| An import that found its domain locked shared its next transaction with the edits behind it, which got a 500. `b055e2c` has the same code | Errors in a passing run's logs: the client's retry hid it from every check | Fixed, with `WriteQueueTest` |
+| With several shards, every API node ended its warm-up in the first round, because the fence refused zone id 0 | The same logs | Fixed. `WarmUpTest` has two shards |
+| A copy of a saved rollback answered 404, which means that nothing changed | Reading, while adding rollbacks to the workload | Fixed for existing zones, with a test. Documented for the rollback of a deletion |
+
+Reading the write path, forwarding, the mover, the guard without state reads, confirmation by range, appends through a root, the failover rules and the token scopes found no lost change or wrong value.
+
+### Review of changed tests
+
+| Changed test | Verdict |
+| --- | --- |
+| `DamagedWalTest`, `DatabaseElectionTest`, `ServerFailoverTest` | As strict about data: every test still ends with all saved edits served, and every class with `verify`. Some no longer name the winner of the election, which the new rules leave open. `assertNoPromotion` forces an election, so it tests the decision and not the detection |
+| Edits after a damaged record that no standby has replayed | Now expected not to be saved, which follows from `remote_apply`, and asserted for 2 s |
+| The Python tests of the guard | Removed with the code that they tested |
+| `CompleteOwner` in the builder simulation | Weaker, as the contract is: an activation no longer waits for rebuilds or later imports. It still fails for an earlier import |
+| `FairnessTest`, 80 bursts instead of 20 | As strict: 20 now fit into one batch, which would test nothing |
+| `ZoneFileParserTest`, two TTLs | They follow documented changes of the parser |
+| `BuilderTest`, the lagging standby | As strict: builders can read only the paused standby, and the lagging reads are still asserted |
