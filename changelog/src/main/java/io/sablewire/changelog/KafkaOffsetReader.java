@@ -37,13 +37,7 @@ public final class KafkaOffsetReader implements LogOffsets.Reader, AutoCloseable
   /** Returns the partitions of the change log, whose count can grow. */
   public List<TopicPartition> listPartitions() throws InterruptedException {
     try {
-      return admin
-          .describeTopics(List.of(KafkaTopics.CHANGES))
-          .allTopicNames()
-          .get()
-          .values()
-          .stream()
-          .flatMap(topic -> topic.partitions().stream())
+      return KafkaTopics.describePartitions(admin, KafkaTopics.CHANGES).stream()
           .map(info -> new TopicPartition(KafkaTopics.CHANGES, info.partition()))
           .toList();
     } catch (ExecutionException e) {
@@ -76,8 +70,7 @@ public final class KafkaOffsetReader implements LogOffsets.Reader, AutoCloseable
   /** Returns the partitions of {@code topic} that have too few in-sync replicas for a write. */
   public List<Integer> listUnwritablePartitions(String topic) throws InterruptedException {
     try {
-      return admin.describeTopics(List.of(topic)).allTopicNames().get().values().stream()
-          .flatMap(description -> description.partitions().stream())
+      return KafkaTopics.describePartitions(admin, topic).stream()
           .filter(info -> info.isr().size() < Math.min(2, info.replicas().size()))
           .map(TopicPartitionInfo::partition)
           .toList();

@@ -3,7 +3,10 @@ package io.sablewire.runtime;
 import io.sablewire.core.model.Partitions;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ExecutionException;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.common.TopicPartitionInfo;
 import org.apache.kafka.common.config.TopicConfig;
 
 /** The Kafka topics. {@link TopicSetup} adds the durability settings that all of them share. */
@@ -52,5 +55,13 @@ public final class KafkaTopics {
             CHANGES, count, partition -> count == CHANGE_PARTITION_COUNT ? 0 : partition, Map.of());
     TopicSetup.ensureTopics(
         options, Stream.concat(Stream.of(changes), FIXED_TOPICS.stream()).toList());
+  }
+
+  /** Returns the leader and replicas of each partition of {@code topic}. */
+  public static List<TopicPartitionInfo> describePartitions(Admin admin, String topic)
+      throws ExecutionException, InterruptedException {
+    return admin.describeTopics(List.of(topic)).allTopicNames().get().values().stream()
+        .flatMap(description -> description.partitions().stream())
+        .toList();
   }
 }

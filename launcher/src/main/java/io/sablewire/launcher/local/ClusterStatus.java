@@ -86,14 +86,7 @@ public record ClusterStatus(
   private static List<TopicPartitionInfo> describePartitions(Admin admin)
       throws InterruptedException {
     try {
-      return admin
-          .describeTopics(List.of(KafkaTopics.CHANGES))
-          .allTopicNames()
-          .get()
-          .values()
-          .stream()
-          .flatMap(topic -> topic.partitions().stream())
-          .toList();
+      return KafkaTopics.describePartitions(admin, KafkaTopics.CHANGES);
     } catch (ExecutionException e) {
       return List.of();
     }

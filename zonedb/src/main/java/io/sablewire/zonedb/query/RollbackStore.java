@@ -3,13 +3,11 @@ package io.sablewire.zonedb.query;
 import com.google.common.base.Strings;
 import io.sablewire.core.model.DnsName;
 import io.sablewire.core.model.Partitions;
-import io.sablewire.zonedb.Pipeline.RowMapper;
 import io.sablewire.zonedb.ZoneDatabase;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.time.Instant;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,7 +64,8 @@ public final class RollbackStore {
 
   /** Returns the newest points of the domain's zones, of one account or of all. */
   public List<Point> listPoints(DnsName domain, @Nullable String account) throws SQLException {
-    return readRows(
+    return STATEMENTS.readPartitionRows(
+        database,
         Partitions.getPartition(domain),
         SELECT_POINTS + "AND ?::text IN ('', account) ORDER BY replaced_version DESC LIMIT ?",
         RollbackStore::readPoint,
@@ -81,7 +80,9 @@ public final class RollbackStore {
    */
   public boolean claimPoint(Point point, long zoneId) throws SQLException {
     long previousId = point.zoneId();
-    return !readRows(
+    return !STATEMENTS
+        .readPartitionRows(
+            database,
             Partitions.getPartition(zoneId),
             CLAIM_POINT,
             row -> row.getLong(1),
@@ -91,18 +92,6 @@ public final class RollbackStore {
             previousId,
             previousId)
         .isEmpty();
-  }
-
-  private <T> List<T> readRows(int partition, String sql, RowMapper<T> mapper, Object... parameters)
-      throws SQLException {
-    return database.runWithRerouting(
-        () ->
-            STATEMENTS.readFencedRows(
-                database.getShardOfPartition(partition),
-                IntStream.of(partition),
-                sql,
-                mapper,
-                parameters));
   }
 
   private static Point readPoint(ResultSet row) throws SQLException {

@@ -4,6 +4,7 @@ import io.sablewire.zonedb.Pipeline;
 import io.sablewire.zonedb.Pipeline.RowMapper;
 import io.sablewire.zonedb.SessionProfile;
 import io.sablewire.zonedb.Shard;
+import io.sablewire.zonedb.ZoneDatabase;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -39,6 +40,20 @@ record Statements(SessionProfile profile) {
           .execute(connection);
     }
     return rows;
+  }
+
+  /** Reads rows of {@code partition} from the shard that has it, and follows a move. */
+  <T> List<T> readPartitionRows(
+      ZoneDatabase database, int partition, String sql, RowMapper<T> mapper, Object... parameters)
+      throws SQLException {
+    return database.runWithRerouting(
+        () ->
+            readFencedRows(
+                database.getShardOfPartition(partition),
+                IntStream.of(partition),
+                sql,
+                mapper,
+                parameters));
   }
 
   <T> Optional<T> findRow(Shard shard, String sql, RowMapper<T> mapper, Object... parameters)

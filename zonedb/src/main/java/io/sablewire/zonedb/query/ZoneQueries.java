@@ -137,16 +137,7 @@ public final class ZoneQueries {
 
   private <T> Optional<T> findRow(
       int partition, String sql, RowMapper<T> mapper, Object... parameters) throws SQLException {
-    return database
-        .runWithRerouting(
-            () ->
-                STATEMENTS.readFencedRows(
-                    database.getShardOfPartition(partition),
-                    IntStream.of(partition),
-                    sql,
-                    mapper,
-                    parameters))
-        .stream()
+    return STATEMENTS.readPartitionRows(database, partition, sql, mapper, parameters).stream()
         .findFirst();
   }
 
