@@ -76,7 +76,7 @@ and 43 s. I expected a factor of 4 and got 1.3 to 1.5 at the long distances; the
 
 ## Second series, with TLS
 
-What changed is in `relay-tree.md`, `priority-lane.md` and `edge-apply.md`. The 300-node p99 fell from 1,551 to
+What changed is in `relay-tree.md`, `priority-batches.md` and `edge-apply.md`. The 300-node p99 fell from 1,551 to
 231 ms, but relays had 2 cores instead of 1, and that run had no burst, so the code's own share is unknown.
 
 - **TLS failed at first:** Patroni needs `idna` for HTTPS, and the failover tools relied on the build machine's copy.

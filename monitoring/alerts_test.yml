@@ -203,7 +203,7 @@ tests:
       - expr: count(ALERTS{alertname="SablewireSweepSlow", alertstate="firing"})
         eval_time: 25m
         exp_samples: []
-  - name: SweepSlow is inactive during a backlog
+  - name: SweepSlow is inactive during a split build
     interval: 1m
     input_series:
       - {series: 'sablewire_builder_delayed_domains', values: 1x30}

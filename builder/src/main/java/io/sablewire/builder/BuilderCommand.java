@@ -51,7 +51,7 @@ public final class BuilderCommand implements Callable<Integer> {
     ZoneDatabase database = node.closeOnShutdown(databaseOptions.open());
     StoreClient client = node.closeOnShutdown(storeOptions.createClient(nodeOptions));
     ChangeLogProducer producer =
-        node.closeOnShutdown(ChangeLogProducer.open(kafkaOptions, name + "-relay"));
+        node.closeOnShutdown(ChangeLogProducer.open(kafkaOptions, name + "-copier"));
     EdgeLogWriter log =
         node.closeOnShutdown(appendOptions.openWriter(client, kafkaOptions, name + "-edge-log"));
     database.awaitSchema();

@@ -52,7 +52,7 @@ final class ChangeConsumer implements Node.Task, ConsumerRebalanceListener {
   private final GroupMember member;
   private final BuilderMetrics metrics;
   private final long maxQueueBytes;
-  private final RecordRelay relay = new RecordRelay();
+  private final RecordCopier copier = new RecordCopier();
   private final PollPacer pacer = new PollPacer(System.nanoTime());
   // The offset after the last consumed record, by partition.
   private final Map<Integer, Long> consumedOffsets = new HashMap<>();
@@ -90,7 +90,7 @@ final class ChangeConsumer implements Node.Task, ConsumerRebalanceListener {
     try {
       while (true) {
         try {
-          if (relay.isFull() || scheduler.getSizeBytes() > maxQueueBytes) {
+          if (copier.isFull() || scheduler.getSizeBytes() > maxQueueBytes) {
             consumer.pause(consumer.assignment());
           } else {
             consumer.resume(consumer.paused());
@@ -149,7 +149,7 @@ final class ChangeConsumer implements Node.Task, ConsumerRebalanceListener {
             record.offset(),
             decoded.error());
         metrics.events.labelValues("unreadable").inc();
-        relay.startCopy(record, () -> producer.publishDeadLetter(record, decoded.error()));
+        copier.startCopy(record, () -> producer.publishDeadLetter(record, decoded.error()));
         continue;
       }
       int partition = Partitions.getIndex(change.domain(), scheduler.getPartitionCount());
@@ -158,7 +158,7 @@ final class ChangeConsumer implements Node.Task, ConsumerRebalanceListener {
         metrics.changeLogStage.recordSinceEpochMillis(record.timestamp());
       } else {
         metrics.events.labelValues("forwarded").inc();
-        relay.startCopy(record, () -> producer.publishChange(change, partition));
+        copier.startCopy(record, () -> producer.publishChange(change, partition));
       }
     }
     scheduler.addEvents(events);
@@ -172,7 +172,7 @@ final class ChangeConsumer implements Node.Task, ConsumerRebalanceListener {
         .forEach(
             (partition, oldest) ->
                 finished.computeIfPresent(partition, (_, offset) -> Math.min(offset, oldest)));
-    relay.limitOffsets(finished);
+    copier.limitOffsets(finished);
 
     Map<TopicPartition, OffsetAndMetadata> commits = new HashMap<>();
     Map<Integer, Long> lags = new HashMap<>();

@@ -15,8 +15,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Finds the sweeps, backlogs and failures of the owned partitions in the store. They were left by a
- * previous owner, or by a deposed builder whose batch arrived late.
+ * Finds the sweeps, split builds and failures of the owned partitions in the store. They were left
+ * by a previous owner, or by a deposed builder whose batch arrived late.
  */
 final class OpenWorkPoller implements Node.Task {
   private static final Logger LOG = LoggerFactory.getLogger(OpenWorkPoller.class);
@@ -37,7 +37,7 @@ final class OpenWorkPoller implements Node.Task {
   private record Totals(
       int delayedDomains, int failedDomains, double leastProgress, long sweptItems) {
     Totals add(DomainState state) {
-      boolean isDelayed = !state.sweeps().isEmpty() || state.backlog() != null;
+      boolean isDelayed = !state.sweeps().isEmpty() || state.splitBuild() != null;
       double progress = state.sweeps().stream().mapToDouble(Sweep::getProgress).min().orElse(1);
       return new Totals(
           delayedDomains + (isDelayed ? 1 : 0),
@@ -63,7 +63,7 @@ final class OpenWorkPoller implements Node.Task {
     this.sweepStarter = sweepStarter;
     metrics.registerGauge(
         "sablewire_builder_delayed_domains",
-        "Owned domains with an open sweep or backlog.",
+        "Owned domains with an open sweep or splitBuild.",
         gauge -> gauge.call(totals.delayedDomains()));
     metrics.registerGauge(
         "sablewire_builder_failed_domains",
@@ -104,7 +104,7 @@ final class OpenWorkPoller implements Node.Task {
       for (DomainState state : states) {
         counted = counted.add(state);
         sweepStarter.accept(state);
-        if ((state.backlog() != null || state.failure() != null)
+        if ((state.splitBuild() != null || state.failure() != null)
             && scheduler.getDomainCount() < MAX_QUEUED_DOMAINS) {
           scheduler.addOpenWork(state.domain());
         }

@@ -88,7 +88,7 @@ final class ShardQueue {
         });
   }
 
-  /** Waits for a group of builds from the bulk lane, or from the other two lanes. */
+  /** Waits for a group of builds from the bulk lane, or from the other lanes. */
   GroupSelector.Group takeGroup(boolean isBulk) throws InterruptedException {
     lock.lockInterruptibly();
     try {

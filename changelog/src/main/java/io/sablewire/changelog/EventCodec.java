@@ -25,14 +25,15 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The JSON form of a change on the change log, which the SQL function {@code update_zone_settings}
- * writes too. An event is a hint: builders take the exact scope from the {@code changes} table.
+ * writes too. An event only starts a build: builders take the exact scope from the {@code changes}
+ * table.
  */
 public final class EventCodec {
   public static final int FORMAT_VERSION = 1;
   public static final int MAX_EVENT_BYTES = 256 * 1024;
 
   /** An event lists at most this many names and types, which keeps it below the byte limit. */
-  public static final int MAX_HINT_COUNT = 128;
+  public static final int MAX_LIST_LENGTH = 128;
 
   private static final ObjectMapper MAPPER =
       new ObjectMapper(
@@ -58,12 +59,12 @@ public final class EventCodec {
       json.writeStringField("zone_id", Long.toString(change.zoneId()));
       json.writeStringField("kind", change.kind().toString());
       json.writeArrayFieldStart("name_keys");
-      for (NameKey name : limitHints(change.names())) {
+      for (NameKey name : truncateList(change.names())) {
         json.writeString(name.bytes().toHex());
       }
       json.writeEndArray();
       json.writeArrayFieldStart("types");
-      for (int type : limitHints(change.types())) {
+      for (int type : truncateList(change.types())) {
         json.writeNumber(type);
       }
       json.writeEndArray();
@@ -79,8 +80,8 @@ public final class EventCodec {
     return output.toByteArray();
   }
 
-  private static <T> List<T> limitHints(List<T> hints) {
-    return hints.subList(0, Math.min(hints.size(), MAX_HINT_COUNT));
+  private static <T> List<T> truncateList(List<T> items) {
+    return items.subList(0, Math.min(items.size(), MAX_LIST_LENGTH));
   }
 
   /**

@@ -36,7 +36,7 @@ class EventCodecTest {
     NameKey longest = parseKey(("\\000".repeat(62) + ".").repeat(4));
     Change decoded =
         EventCodec.decode(EventCodec.encode(createChange(Collections.nCopies(10_000, longest))));
-    assertThat(decoded.names()).hasSize(EventCodec.MAX_HINT_COUNT).containsOnly(longest);
+    assertThat(decoded.names()).hasSize(EventCodec.MAX_LIST_LENGTH).containsOnly(longest);
   }
 
   @Test

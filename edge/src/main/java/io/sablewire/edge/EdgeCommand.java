@@ -45,7 +45,7 @@ import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
-/** Runs an edge node: a replica of the store, a relay for other nodes, and a DNS server. */
+/** Runs an edge node: a replica of the store, a parent for other nodes, and a DNS server. */
 @Command(name = "edge", description = "Runs an edge node in the foreground.")
 public final class EdgeCommand implements Callable<Integer> {
   /** Queues 400 ms of 100,000 queries/s. A longer wait would reach resolvers' timeouts. */

@@ -11,8 +11,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
 
 /**
- * The entries that wait for a request, in a lane of small payloads and a bulk lane. Entries with
- * the same order key leave in the order of their arrival. Not thread-safe.
+ * The entries that wait for a request, in one queue for small payloads and one for bulk payloads.
+ * Entries with the same order key leave in the order of their arrival. Not thread-safe.
  */
 final class AppendQueue {
   private static final int ENTRY_OVERHEAD_BYTES = 128;
@@ -56,7 +56,7 @@ final class AppendQueue {
     }
   }
 
-  private static final class Lane {
+  private static final class EntryQueue {
     final Deque<Entry> entries = new ArrayDeque<>();
     final Multiset<Integer> orderKeys = HashMultiset.create();
     int smallEntryCount;
@@ -102,35 +102,35 @@ final class AppendQueue {
     }
   }
 
-  private final Lane smallLane = new Lane();
-  private final Lane bulkLane = new Lane();
+  private final EntryQueue smallQueue = new EntryQueue();
+  private final EntryQueue bulkQueue = new EntryQueue();
 
   CompletableFuture<Long> addEntries(List<LogEntry> contents) {
     Append append = new Append(contents.size());
     for (LogEntry content : contents) {
-      boolean isBulk = content.hasFrame() || bulkLane.orderKeys.contains(content.getOrderKey());
-      (isBulk ? bulkLane : smallLane).addEntry(new Entry(content, append));
+      boolean isBulk = content.hasFrame() || bulkQueue.orderKeys.contains(content.getOrderKey());
+      (isBulk ? bulkQueue : smallQueue).addEntry(new Entry(content, append));
     }
     return append.position;
   }
 
   long getHeapBytes() {
-    return smallLane.heapBytes + bulkLane.heapBytes;
+    return smallQueue.heapBytes + bulkQueue.heapBytes;
   }
 
   /** Returns whether a small payload waits behind bulk frames of its domain. */
   boolean hasSmallBulkEntry() {
-    return bulkLane.smallEntryCount > 0;
+    return bulkQueue.smallEntryCount > 0;
   }
 
   /** Removes small payloads of up to {@code maxBytes}, skipping those with a blocked order key. */
   List<Entry> removeSmallEntries(int maxBytes, IntPredicate isBlocked) {
-    return smallLane.removeEntries(maxBytes, isBlocked);
+    return smallQueue.removeEntries(maxBytes, isBlocked);
   }
 
   /** Like {@link #removeSmallEntries}. The first entry may exceed {@code maxBytes}. */
   List<Entry> removeBulkEntries(int maxBytes, IntPredicate isBlocked) {
-    return bulkLane.removeEntries(maxBytes, isBlocked.or(smallLane.orderKeys::contains));
+    return bulkQueue.removeEntries(maxBytes, isBlocked.or(smallQueue.orderKeys::contains));
   }
 
   List<Entry> removeAllEntries() {

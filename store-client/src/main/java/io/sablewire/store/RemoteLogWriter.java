@@ -61,7 +61,9 @@ final class RemoteLogWriter extends EdgeLogWriter {
   /** Further bulk payload waits here, where small batches can pass it. */
   private static final int BULK_WINDOW_BYTES = 4 << 20;
 
-  /** Limits what one lane has sent and the root has not acknowledged. */
+  /**
+   * Limits the small or the bulk payloads that were sent and that the root has not acknowledged.
+   */
   private static final class Window {
     final int maxBytes;
     long openBytes;

@@ -75,7 +75,7 @@ final class KafkaLogWriterTest {
   }
 
   @Test
-  void keepsTheOrderOfOneDomainAcrossLanes() {
+  void keepsTheOrderOfOneDomainAcrossPayloadSizes() {
     var _ = appendBatch("a.test", 1, 1);
     var _ = appendBatch("a.test", 2, 100);
     CompletableFuture<Long> last = appendBatch("a.test", 3, 1);

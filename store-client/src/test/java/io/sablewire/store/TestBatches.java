@@ -5,13 +5,13 @@ import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.DnsName;
 import io.sablewire.core.model.DomainVersion;
 import io.sablewire.core.plan.ScopeKind;
-import io.sablewire.core.store.Backlog;
 import io.sablewire.core.store.BuildRecord;
 import io.sablewire.core.store.DomainState;
 import io.sablewire.core.store.EdgeBatch;
 import io.sablewire.core.store.Failure;
 import io.sablewire.core.store.Mutation;
 import io.sablewire.core.store.Pass;
+import io.sablewire.core.store.SplitBuild;
 import io.sablewire.core.store.Sweep;
 import java.util.ArrayList;
 import java.util.List;
@@ -63,7 +63,7 @@ public final class TestBatches {
             List.of(19L, 20L),
             List.of(sweep),
             21,
-            new Backlog(22, 23, 24),
+            new SplitBuild(22, 23, 24),
             new Failure("fork", true));
     return new EdgeBatch(
         0,

@@ -30,7 +30,7 @@ public final class DatagramShedder implements DnsHandler {
   public void handleMessage(byte[] wire, DnsExchange exchange) {
     if (!exchange.isTcp()
         && overload.shouldRefuseDatagram(
-            exchange.getRemoteAddress().getAddress(), exchange.getBacklogNanos())) {
+            exchange.getRemoteAddress().getAddress(), exchange.getQueueLagNanos())) {
       dropCounter.inc();
       exchange.complete();
     } else {

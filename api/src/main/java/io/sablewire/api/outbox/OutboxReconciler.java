@@ -180,7 +180,7 @@ public final class OutboxReconciler {
       outbox.removeBacklog(
           List.copyOf(Sets.difference(Set.copyOf(entries), Set.copyOf(unapplied))));
       if (!unapplied.isEmpty()) {
-        List<Change> changes = outbox.readChanges(unapplied, EventCodec.MAX_HINT_COUNT);
+        List<Change> changes = outbox.readChanges(unapplied, EventCodec.MAX_LIST_LENGTH);
         publisher.publishChanges(changes);
         metrics.republishedEvents.inc(changes.size());
         // The new events lie above this offset, so a builder that has stopped never passes it.

@@ -5,7 +5,7 @@ import java.time.Duration;
 /**
  * Limits the events in progress while writes arrive faster than they finish. Overload is a delay
  * that persists although writes finish. A short burst, a failover in which nothing finishes, and a
- * backlog that is shrinking are not overload. Not thread-safe.
+ * queue that is shrinking are not overload. Not thread-safe.
  */
 final class OverloadDetector {
   static final long UNLIMITED = Long.MAX_VALUE;
@@ -23,7 +23,7 @@ final class OverloadDetector {
   private int congestedWindowCount;
 
   private long windowStartNanos;
-  private long windowStartBacklog;
+  private long windowStartPendingCount;
   private long savedEventCount;
   private long slowEventCount;
   private long fastEventCount;
@@ -46,10 +46,11 @@ final class OverloadDetector {
     hasRefused = true;
   }
 
-  /** Records a finished write. {@code backlog} is the number of events still in progress. */
-  void recordWrite(long eventCount, boolean isSaved, long startNanos, long nowNanos, long backlog) {
+  /** Records a finished write. {@code pendingCount} is the number of events still in progress. */
+  void recordWrite(
+      long eventCount, boolean isSaved, long startNanos, long nowNanos, long pendingCount) {
     if (nowNanos - windowStartNanos >= WINDOW_NANOS) {
-      closeWindow(nowNanos, backlog);
+      closeWindow(nowNanos, pendingCount);
     }
     savedEventCount += isSaved ? eventCount : 0;
     if (nowNanos - startNanos > SLOW_WRITE_NANOS) {
@@ -59,10 +60,10 @@ final class OverloadDetector {
     }
   }
 
-  private void closeWindow(long nowNanos, long backlog) {
+  private void closeWindow(long nowNanos, long pendingCount) {
     long lengthNanos = nowNanos - windowStartNanos;
     boolean hasStalled = lengthNanos > 3 * WINDOW_NANOS;
-    boolean isDraining = backlog < windowStartBacklog * 0.9;
+    boolean isDraining = pendingCount < windowStartPendingCount * 0.9;
     boolean isCongested = slowEventCount > fastEventCount && !hasStalled && !isDraining;
     congestedWindowCount = isCongested ? congestedWindowCount + 1 : 0;
     if (hasRefused || congestedWindowCount >= WINDOWS_UNTIL_LIMIT) {
@@ -74,7 +75,7 @@ final class OverloadDetector {
       eventLimit = eventLimit > 1_000_000 ? UNLIMITED : eventLimit * 3 / 2;
     }
     windowStartNanos = nowNanos;
-    windowStartBacklog = backlog;
+    windowStartPendingCount = pendingCount;
     savedEventCount = 0;
     slowEventCount = 0;
     fastEventCount = 0;

@@ -5,7 +5,7 @@ import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.sablewire.api.overload.Cost;
 import io.sablewire.api.overload.OverloadPolicy;
 import io.sablewire.api.write.WriteException.Reason;
-import io.sablewire.api.write.WriteQueue.Lane;
+import io.sablewire.api.write.WriteQueue.Pool;
 import io.sablewire.api.write.WriteRequest.DomainWrite;
 import io.sablewire.api.write.WriteRequest.ZoneWrite;
 import io.sablewire.changelog.ChangePublisher;
@@ -97,9 +97,9 @@ public final class GroupCommitWriter implements ZoneWriter, AutoCloseable {
             publisher,
             metrics,
             requestTimeout);
-    startThreads(queue, committer, Lane.SHARED, limits.threadCount());
-    startThreads(queue, committer, Lane.LOCK_WAIT, LOCK_WAIT_THREAD_COUNT);
-    startThreads(queue, committer, Lane.LARGE, LARGE_THREAD_COUNT);
+    startThreads(queue, committer, Pool.SHARED, limits.threadCount());
+    startThreads(queue, committer, Pool.LOCK_WAIT, LOCK_WAIT_THREAD_COUNT);
+    startThreads(queue, committer, Pool.LARGE, LARGE_THREAD_COUNT);
   }
 
   private Shard findShard(WriteRequest request) {
@@ -120,20 +120,20 @@ public final class GroupCommitWriter implements ZoneWriter, AutoCloseable {
     }
   }
 
-  private void startThreads(WriteQueue queue, BatchCommitter committer, Lane lane, int count) {
-    Duration lockTimeout = lane == Lane.LOCK_WAIT ? LOCK_WAIT_TIMEOUT : Duration.ZERO;
+  private void startThreads(WriteQueue queue, BatchCommitter committer, Pool pool, int count) {
+    Duration lockTimeout = pool == Pool.LOCK_WAIT ? LOCK_WAIT_TIMEOUT : Duration.ZERO;
     Runnable loop =
         () -> {
           try {
             while (true) {
-              committer.commitBatch(queue.takeBatch(lane), lockTimeout);
+              committer.commitBatch(queue.takeBatch(pool), lockTimeout);
             }
           } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
           }
         };
     for (int i = 0; i < count; i++) {
-      String name = "write-%s-%d".formatted(Labels.getLabel(lane), threads.size());
+      String name = "write-%s-%d".formatted(Labels.getLabel(pool), threads.size());
       threads.add(Thread.ofPlatform().daemon().name(name).start(loop));
     }
   }

@@ -12,7 +12,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What keeps a delayed or repeated copy of a write from undoing its client's later writes. See
+ * What keeps a late or repeated copy of a write from undoing its client's later writes. See
  * journal/idempotency.md.
  *
  * @param requestId null if the client sent no idempotency key

@@ -48,8 +48,8 @@ final class WriteQueue {
   private static final int HOT_INTERVAL_FACTOR = 3;
   private static final int MAX_RETRY_DELAY_MS = 32;
 
-  /** Each lane has its own threads, so that slow work in one cannot delay the others. */
-  enum Lane {
+  /** Each pool has its own threads, so that slow work in one cannot delay the others. */
+  enum Pool {
     /** Many flows in a transaction that skips locked domains. */
     SHARED,
     /** One hot or contended flow in a transaction that waits for the domain lock. */
@@ -82,7 +82,7 @@ final class WriteQueue {
     }
   }
 
-  private final class LaneQueue {
+  private final class PoolQueue {
     final SequencedMap<String, Deque<FlowQueue>> flowsByAccount = new LinkedHashMap<>();
     final Condition hasWork = lock.newCondition();
     int flowCount;
@@ -112,10 +112,10 @@ final class WriteQueue {
   }
 
   private final ReentrantLock lock = new ReentrantLock();
-  private final Map<Lane, LaneQueue> lanes =
-      Maps.toMap(EnumSet.allOf(Lane.class), _ -> new LaneQueue());
+  private final Map<Pool, PoolQueue> pools =
+      Maps.toMap(EnumSet.allOf(Pool.class), _ -> new PoolQueue());
 
-  // Each flow here is in exactly one lane, one batch or one timer.
+  // Each flow here is in exactly one pool, one batch or one timer.
   private final Map<Flow, FlowQueue> flows = new HashMap<>();
 
   private final long commitIntervalNanos;
@@ -142,22 +142,22 @@ final class WriteQueue {
     }
   }
 
-  /** Waits for work in {@code lane}, and for the end of the lane's interval. */
-  List<Slice> takeBatch(Lane lane) throws InterruptedException {
-    LaneQueue source = getLane(lane);
+  /** Waits for work in {@code pool}, and for the end of the pool's interval. */
+  List<Slice> takeBatch(Pool pool) throws InterruptedException {
+    PoolQueue source = getPool(pool);
     lock.lockInterruptibly();
     try {
       source.idleThreadCount++;
-      while (source.flowCount == 0 || (lane == Lane.SHARED && isIntervalAwaited)) {
+      while (source.flowCount == 0 || (pool == Pool.SHARED && isIntervalAwaited)) {
         source.hasWork.await();
       }
-      if (lane == Lane.SHARED) {
+      if (pool == Pool.SHARED) {
         awaitInterval();
       }
       long nowNanos = System.nanoTime();
       source.idleThreadCount--;
-      int sharingCount = lane == Lane.SHARED ? source.flowCount : 1;
-      Cost limit = lane == Lane.LOCK_WAIT ? MAX_HOT_BATCH_COST : MAX_BATCH_COST;
+      int sharingCount = pool == Pool.SHARED ? source.flowCount : 1;
+      Cost limit = pool == Pool.LOCK_WAIT ? MAX_HOT_BATCH_COST : MAX_BATCH_COST;
       long turnSize = Math.max(MIN_WRITES_PER_TURN, limit.eventCount() / sharingCount);
       List<Slice> batch = new ArrayList<>();
       Cost cost = Cost.ZERO;
@@ -168,18 +168,18 @@ final class WriteQueue {
         do {
           writes.add(queue.writes.removeFirst());
           cost = cost.add(writes.getLast().cost);
-        } while (lane != Lane.LARGE
+        } while (pool != Pool.LARGE
             && !writes.getFirst().isIsolated
             && writes.size() < turnSize
             && canAddWrite(queue, cost, limit));
         batch.add(new Slice(queue.flow, writes));
-      } while (lane == Lane.SHARED
+      } while (pool == Pool.SHARED
           && source.flowCount > 0
           && canAddWrite(source.peekFlow(), cost, limit));
       if (source.flowCount > 0) {
         source.hasWork.signal();
       }
-      if (lane == Lane.SHARED) {
+      if (pool == Pool.SHARED) {
         double rate = sharedRate.recordEvents(cost.eventCount(), nowNanos);
         double factor = Math.min(MAX_INTERVAL_FACTOR, Math.sqrt(rate / REFERENCE_RATE));
         boolean isFull = source.flowCount > 0;
@@ -240,7 +240,7 @@ final class WriteQueue {
 
   /** Waits for the lock if a thread is idle. A domain that stays locked is polled instead. */
   private void scheduleRetry(FlowQueue queue) {
-    LaneQueue waiting = getLane(Lane.LOCK_WAIT);
+    PoolQueue waiting = getPool(Pool.LOCK_WAIT);
     if (!queue.hasFailed && waiting.idleThreadCount > waiting.flowCount) {
       waiting.addFlow(queue);
       return;
@@ -273,11 +273,11 @@ final class WriteQueue {
     }
     // In a shared batch, a hot flow would slow the others and hold its lock for all of their work.
     boolean isHot = queue.writes.size() >= HOT_FLOW_WRITES && !queue.hasFailed;
-    Lane lane = isHot ? Lane.LOCK_WAIT : Lane.SHARED;
-    getLane(canAddWrite(queue, Cost.ZERO, MAX_BATCH_COST) ? lane : Lane.LARGE).addFlow(queue);
+    Pool pool = isHot ? Pool.LOCK_WAIT : Pool.SHARED;
+    getPool(canAddWrite(queue, Cost.ZERO, MAX_BATCH_COST) ? pool : Pool.LARGE).addFlow(queue);
   }
 
-  private LaneQueue getLane(Lane lane) {
-    return requireNonNull(lanes.get(lane));
+  private PoolQueue getPool(Pool pool) {
+    return requireNonNull(pools.get(pool));
   }
 }

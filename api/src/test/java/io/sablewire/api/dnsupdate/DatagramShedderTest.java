@@ -54,13 +54,13 @@ class DatagramShedderTest extends Ticker {
   }
 
   @Test
-  void serverReportsABacklogUntilItsSocketIsDrained() throws Exception {
+  void serverReportsQueueLagUntilItsSocketIsDrained() throws Exception {
     CompletableFuture<Boolean> allSent = new CompletableFuture<>();
-    BlockingQueue<Long> backlogs = new LinkedBlockingQueue<>();
+    BlockingQueue<Long> lags = new LinkedBlockingQueue<>();
     DnsHandler handler =
         (_, exchange) -> {
           allSent.join();
-          backlogs.add(exchange.getBacklogNanos());
+          lags.add(exchange.getQueueLagNanos());
         };
     InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     DnsServerLimits limits = new DnsServerLimits(1, 1, Duration.ofSeconds(1), 4 << 20);
@@ -73,7 +73,7 @@ class DatagramShedderTest extends Ticker {
       allSent.complete(true);
       List<Long> queued = new ArrayList<>();
       while (queued.size() < 100) {
-        queued.add(backlogs.take());
+        queued.add(lags.take());
       }
       // The first and the last read may be partial.
       assertThat(queued.subList(32, 80)).isSorted().doesNotContain(0L);
@@ -81,14 +81,14 @@ class DatagramShedderTest extends Ticker {
       // The first of these may still follow a full batch.
       for (int index = 0; index < 2; index++) {
         client.send(packet);
-        queued.add(backlogs.take());
+        queued.add(lags.take());
       }
       assertThat(queued.getLast()).isZero();
     }
   }
 
   /** Handles 99 messages of the heavy source and one of the light source, which must be parsed. */
-  private int countParsedHeavyMessages(boolean isTcp, long backlogMillis) {
+  private int countParsedHeavyMessages(boolean isTcp, long lagMillis) {
     parsedSources.clear();
     for (int index = 0; index < 100; index++) {
       InetAddress source = InetAddresses.forString(index == 50 ? LIGHT_SOURCE : HEAVY_SOURCE);
@@ -106,8 +106,8 @@ class DatagramShedderTest extends Ticker {
             }
 
             @Override
-            public long getBacklogNanos() {
-              return MILLISECONDS.toNanos(backlogMillis);
+            public long getQueueLagNanos() {
+              return MILLISECONDS.toNanos(lagMillis);
             }
           });
     }

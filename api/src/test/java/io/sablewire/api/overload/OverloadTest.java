@@ -73,7 +73,7 @@ class OverloadTest {
   }
 
   @Test
-  void admitsTheBacklogOfAFailover() {
+  void admitsTheQueuedWritesOfAFailover() {
     simulateLoad(2000, 5, 10);
     simulateLoad(4000, 5, 0);
     simulateLoad(6000, 5, 10);

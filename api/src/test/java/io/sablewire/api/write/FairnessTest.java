@@ -3,7 +3,7 @@ package io.sablewire.api.write;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sablewire.api.overload.Flow;
-import io.sablewire.api.write.WriteQueue.Lane;
+import io.sablewire.api.write.WriteQueue.Pool;
 import io.sablewire.api.write.WriteQueue.Slice;
 import io.sablewire.api.write.WriteRequest.Rebuild;
 import java.time.Duration;
@@ -14,12 +14,12 @@ class FairnessTest {
   private final WriteQueue queue = new WriteQueue(Duration.ZERO);
 
   @Test
-  void putsACustomerInTheNextBatchDespiteAProductsBacklog() throws Exception {
+  void putsACustomerInTheNextBatchDespiteAProductsQueuedWrites() throws Exception {
     for (int zoneId = 0; zoneId < 50_000; zoneId++) {
       addWrite("product", zoneId);
     }
     addWrite("customer", -1);
-    assertThat(queue.takeBatch(Lane.SHARED))
+    assertThat(queue.takeBatch(Pool.SHARED))
         .hasSize((int) WriteQueue.MAX_BATCH_COST.eventCount())
         .anyMatch(slice -> slice.flow().account().equals("customer"));
   }
@@ -30,18 +30,18 @@ class FairnessTest {
       addWrite("alice", i % 80);
     }
     addWrite("alice", -1);
-    queue.releaseSlices(queue.takeBatch(Lane.SHARED), WriteQueue.Release.EXECUTED);
-    List<Slice> second = queue.takeBatch(Lane.SHARED);
+    queue.releaseSlices(queue.takeBatch(Pool.SHARED), WriteQueue.Release.EXECUTED);
+    List<Slice> second = queue.takeBatch(Pool.SHARED);
     assertThat(second).map(Slice::flow).contains(new Flow("alice", -1L));
   }
 
   @Test
-  void givesAHotZoneWithABacklogALargerBatch() throws Exception {
+  void givesAHotZoneWithQueuedWritesALargerBatch() throws Exception {
     for (int i = 0; i < 20_000; i++) {
       addWrite("alice", 1);
     }
-    queue.releaseSlices(queue.takeBatch(Lane.SHARED), WriteQueue.Release.EXECUTED);
-    assertThat(queue.takeBatch(Lane.LOCK_WAIT).getFirst().writes()).hasSize(8192);
+    queue.releaseSlices(queue.takeBatch(Pool.SHARED), WriteQueue.Release.EXECUTED);
+    assertThat(queue.takeBatch(Pool.LOCK_WAIT).getFirst().writes()).hasSize(8192);
   }
 
   private void addWrite(String account, long zoneId) {

@@ -111,8 +111,8 @@ class RetryGuardTest {
   }
 
   @Test
-  void rollsBackATransactionThatIsDelayedPastItsDeadline() throws Exception {
-    Zone zone = fixture.createZone("delayed.test");
+  void rollsBackATransactionThatRunsPastItsDeadline() throws Exception {
+    Zone zone = fixture.createZone("past-deadline.test");
     WriteRequest deletion = new DeleteZone(createTarget(zone, RetryGuard.NONE));
     LockRequest locks = BatchCommitter.createLockRequest(List.of(new PendingWrite(deletion)));
     try (WriteTransaction transaction = new WriteTransaction(fixture.database.getShard(0))) {

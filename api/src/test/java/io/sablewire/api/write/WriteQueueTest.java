@@ -3,7 +3,7 @@ package io.sablewire.api.write;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import io.sablewire.api.write.WriteQueue.Lane;
+import io.sablewire.api.write.WriteQueue.Pool;
 import io.sablewire.api.write.WriteQueue.Slice;
 import io.sablewire.api.write.WriteRequest.Rebuild;
 import io.sablewire.api.write.WriteRequest.SwitchGeneration;
@@ -24,11 +24,11 @@ class WriteQueueTest {
         new PendingWrite(new SwitchGeneration(target, 2, 0, WriteFixture.parseJson("{}")));
     queue.addWrite(switching);
     queue.addWrite(new PendingWrite(new Rebuild(target)));
-    FutureTask<List<Slice>> retry = new FutureTask<>(() -> queue.takeBatch(Lane.LOCK_WAIT));
+    FutureTask<List<Slice>> retry = new FutureTask<>(() -> queue.takeBatch(Pool.LOCK_WAIT));
     Thread waiter = Thread.ofPlatform().daemon().start(retry);
     await().until(() -> waiter.getState() == Thread.State.WAITING);
 
-    queue.releaseSlices(queue.takeBatch(Lane.LARGE), WriteQueue.Release.SKIPPED);
+    queue.releaseSlices(queue.takeBatch(Pool.LARGE), WriteQueue.Release.SKIPPED);
 
     assertThat(retry.get()).flatMap(Slice::writes).containsExactly(switching);
   }

@@ -26,7 +26,7 @@ import java.util.random.RandomGenerator;
  * thread, like two customers, and must not write the same register.
  */
 public final class LoadDriver implements AutoCloseable {
-  /** Past this backlog a change is not sent and counts as refused. */
+  /** Past this count a change is not sent and counts as refused. */
   private static final int MAX_OUTSTANDING_CHANGES = 400_000;
 
   /** Changes are sampled so that confirming them costs a stream at most this many queries. */
@@ -118,7 +118,8 @@ public final class LoadDriver implements AutoCloseable {
   private void submitChange(
       ChangeStream stream, RegisterHistory history, long scheduledNanos, boolean isTimed) {
     if (outstandingCount.incrementAndGet() > MAX_OUTSTANDING_CHANGES) {
-      recordRefusal(stream, scheduledNanos, isTimed, "backlog exceeds " + MAX_OUTSTANDING_CHANGES);
+      recordRefusal(
+          stream, scheduledNanos, isTimed, "outstanding changes exceed " + MAX_OUTSTANDING_CHANGES);
       return;
     }
     history.appendWrite(ordinal -> sendChange(stream, history, ordinal, scheduledNanos, isTimed));

@@ -85,7 +85,7 @@ final class RegisterHistory {
     }
   }
 
-  /** Returns false if a delayed duplicate could legitimately overwrite a later write. */
+  /** Returns false if a late duplicate could legitimately overwrite a later write. */
   boolean isOrdered() {
     return ambiguousOrdinal == 0 || ambiguousOrdinal == writeCount;
   }

@@ -71,7 +71,7 @@ final class LoadDriverTest {
         LONG_TIMEOUT,
         (name, value) -> {
           edges.subList(0, 2).forEach(edge -> edge.addresses.put(name, value));
-          createDelayedExecutor(200).execute(() -> edges.getLast().addresses.put(name, value));
+          createTimerExecutor(200).execute(() -> edges.getLast().addresses.put(name, value));
           return SAVED;
         });
     Summary summary = runChanges(newNames);
@@ -86,7 +86,7 @@ final class LoadDriverTest {
     startDriver(
         LONG_TIMEOUT,
         (name, value) ->
-            SAVED.thenComposeAsync(_ -> writeToAllEdges(name, value), createDelayedExecutor(400)));
+            SAVED.thenComposeAsync(_ -> writeToAllEdges(name, value), createTimerExecutor(400)));
     // The last change is scheduled at 800 ms and cannot complete before 5 * 400 ms.
     assertThat(runChanges(_ -> Stream.of(Register.ofAddress(ZONE, 10))).maxMs())
         .isGreaterThanOrEqualTo(1200)
@@ -100,7 +100,7 @@ final class LoadDriverTest {
         LONG_TIMEOUT,
         (name, value) ->
             writeToAllEdges(name, value)
-                .thenApplyAsync(outcome -> outcome, createDelayedExecutor(1000)));
+                .thenApplyAsync(outcome -> outcome, createTimerExecutor(1000)));
     Summary visibility = runChanges(newNames);
     Summary replies =
         driver.getStreams().getFirst().getReplies().summarize(Window.since(startNanos));
@@ -114,7 +114,7 @@ final class LoadDriverTest {
         LONG_TIMEOUT,
         (name, value) ->
             writeToAllEdges(name, value)
-                .thenApplyAsync(_ -> new Outcome("503", true), createDelayedExecutor(100)));
+                .thenApplyAsync(_ -> new Outcome("503", true), createTimerExecutor(100)));
     assertThat(runChanges(newNames).p50Ms()).isInfinite();
     assertThat(findings.getCounts()).isEqualTo(Map.of(Kind.REFUSED_CHANGE, (long) CHANGE_COUNT));
   }
@@ -206,7 +206,7 @@ final class LoadDriverTest {
     return SAVED;
   }
 
-  private static Executor createDelayedExecutor(long delayMillis) {
+  private static Executor createTimerExecutor(long delayMillis) {
     return CompletableFuture.delayedExecutor(delayMillis, MILLISECONDS);
   }
 

@@ -2,18 +2,18 @@ package io.sablewire.core.build;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import io.sablewire.core.store.Backlog;
 import io.sablewire.core.store.EdgeBatch;
+import io.sablewire.core.store.SplitBuild;
 
 /**
  * Bounds on one build.
  *
  * @param maxFullRows a full build of more RRsets or edge keys becomes a sweep
- * @param maxNames changed names beyond this count go to a {@link Backlog}
- * @param stepKeys the keys that one batch of a sweep or a backlog writes
+ * @param maxNames changed names beyond this count go to a {@link SplitBuild}
+ * @param stepKeys the keys that one batch of a sweep or a split build writes
  * @param maxReadBytes the RDATA that one read may hold in memory
  * @param maxBatchBytes the budget of one batch. A build that exceeds it is repeated with fewer
- *     rows, and a sweep or a backlog writes the rest.
+ *     rows, and a sweep or a split build writes the rest.
  * @param maxPointDeletes a purge of more keys is a range delete. Many small range deletes slow
  *     reads.
  */

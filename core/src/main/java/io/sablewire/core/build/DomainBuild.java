@@ -52,7 +52,7 @@ final class DomainBuild {
             state.builtZoneIds(),
             state.sweeps(),
             state.withheldZoneId(),
-            state.backlog(),
+            state.splitBuild(),
             failure);
     return new BuildOutcome.Built(new EdgeBatch(state.batchId(), failed, List.of(), List.of()), 0);
   }
@@ -100,7 +100,7 @@ final class DomainBuild {
         && row.version().equals(state.version())
         && withheldZoneId == state.withheldZoneId()
         && Objects.equals(failure, state.failure())
-        && Objects.equals(plan.getBacklog(), state.backlog())) {
+        && Objects.equals(plan.getSplitBuild(), state.splitBuild())) {
       return new BuildOutcome.Unchanged(state);
     }
     DomainState next =
@@ -113,7 +113,7 @@ final class DomainBuild {
             row.zones().stream().map(Zone::id).sorted().toList(),
             sweeps,
             withheldZoneId,
-            plan.getBacklog(),
+            plan.getSplitBuild(),
             failure);
     // StoredValues searches unconfirmed batches by key. The sort is stable, so later writes win.
     mutations.sort(Comparator.comparing(Mutation::key));
@@ -140,7 +140,7 @@ final class DomainBuild {
     if (expected != null && !expected.equals(current)) {
       DomainValue owner = DomainValue.decode(expected);
       boolean isIncomplete =
-          plan.getBacklog() != null
+          plan.getSplitBuild() != null
               || listSweeps().stream()
                   .anyMatch(sweep -> sweep.zoneId() == owner.zoneId() && sweep.delaysActivation());
       if (isIncomplete && !owner.isSuspended()) {

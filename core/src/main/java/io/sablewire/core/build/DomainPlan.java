@@ -10,8 +10,8 @@ import io.sablewire.core.model.Zone;
 import io.sablewire.core.plan.BuildPlanner;
 import io.sablewire.core.plan.BuildScope;
 import io.sablewire.core.plan.ScopeKind;
-import io.sablewire.core.store.Backlog;
 import io.sablewire.core.store.DomainState;
+import io.sablewire.core.store.SplitBuild;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -34,7 +34,7 @@ final class DomainPlan {
   private final Map<Long, Zone> liveZones = new HashMap<>();
   private final SortedMap<Long, ZonePlan> zonePlans = new TreeMap<>();
   private final List<ZoneBuild> zoneBuilds = new ArrayList<>();
-  private @Nullable Backlog backlog;
+  private @Nullable SplitBuild splitBuild;
   private boolean isOverflowing;
   private boolean hasOnlyEdits = true;
   private int nameCount;
@@ -50,7 +50,7 @@ final class DomainPlan {
     this.state = state;
     this.row = row;
     this.history = history;
-    this.backlog = state.backlog();
+    this.splitBuild = state.splitBuild();
     row.zones().forEach(zone -> liveZones.put(zone.id(), zone));
   }
 
@@ -70,8 +70,8 @@ final class DomainPlan {
     } else if (state.keyFormatVersion() != EdgeKeys.FORMAT_VERSION) {
       rebuildAllZones("the key format changed");
     }
-    if (backlog != null && !isOverflowing) {
-      advanceBacklog(backlog);
+    if (splitBuild != null && !isOverflowing) {
+      advanceSplitBuild(splitBuild);
     }
     request.repairScopes().forEach(this::addRepair);
     reconcileZoneIds();
@@ -91,10 +91,10 @@ final class DomainPlan {
     if (!isOverflowing && nameCount + zone.countNewNames(scope) > limits.maxNames()) {
       isOverflowing = true;
       long toVersion = row.version().number();
-      backlog =
-          backlog == null
-              ? new Backlog(change.version().number() - 1, toVersion, 0)
-              : new Backlog(backlog.afterVersion(), toVersion, backlog.doneNames());
+      splitBuild =
+          splitBuild == null
+              ? new SplitBuild(change.version().number() - 1, toVersion, 0)
+              : new SplitBuild(splitBuild.afterVersion(), toVersion, splitBuild.doneNames());
     }
     if (isOverflowing) {
       scope = BuildScope.of(scope.kind());
@@ -111,8 +111,8 @@ final class DomainPlan {
             "audit");
   }
 
-  /** Adds the next names of the backlog to the build. */
-  private void advanceBacklog(Backlog open) {
+  /** Adds the next names of the split build to the build. */
+  private void advanceSplitBuild(SplitBuild open) {
     long doneVersion = open.afterVersion();
     int doneNames = open.doneNames();
     int remainingNames = limits.stepKeys();
@@ -136,15 +136,15 @@ final class DomainPlan {
         doneNames = 0;
       }
     }
-    backlog =
+    splitBuild =
         doneVersion == open.toVersion()
             ? null
-            : new Backlog(doneVersion, open.toVersion(), doneNames);
+            : new SplitBuild(doneVersion, open.toVersion(), doneNames);
   }
 
-  /** Also ends the backlog, whose changes may be gone or belong to an abandoned history. */
+  /** Also ends the split build, whose changes may be gone or belong to an abandoned history. */
   private void rebuildAllZones(String reason) {
-    backlog = null;
+    splitBuild = null;
     liveZones.keySet().forEach(zoneId -> getZonePlan(zoneId).widenToUnlistedNames(reason));
   }
 
@@ -158,7 +158,7 @@ final class DomainPlan {
       if (!builtZoneIds.contains(zoneId)) {
         getZonePlan(zoneId)
             .widenScope(BuildScope.of(ScopeKind.FULL), "the zone is not in the store");
-      } else if ((backlog == null) != (state.backlog() == null)) {
+      } else if ((splitBuild == null) != (state.splitBuild() == null)) {
         getZonePlan(zoneId).widenScope(BuildScope.of(ScopeKind.NAMES_AND_METADATA), "backlog");
       }
     }
@@ -203,7 +203,7 @@ final class DomainPlan {
     return zoneBuilds;
   }
 
-  @Nullable Backlog getBacklog() {
-    return backlog;
+  @Nullable SplitBuild getSplitBuild() {
+    return splitBuild;
   }
 }

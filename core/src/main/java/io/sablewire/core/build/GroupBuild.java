@@ -307,7 +307,8 @@ final class GroupBuild {
     }
     List<ZoneTask> probed =
         listZones(zone -> zone.needsMetadata() && zone.getSweep() == null).stream()
-            .filter(task -> requireNonNull(builds.get(task.index())).getPlan().getBacklog() == null)
+            .filter(
+                task -> requireNonNull(builds.get(task.index())).getPlan().getSplitBuild() == null)
             .toList();
     if (!probed.isEmpty()) {
       List<ZoneTraits> traits =

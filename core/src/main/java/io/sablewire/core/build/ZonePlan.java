@@ -99,7 +99,8 @@ final class ZonePlan {
     List<Mutation> current = new ArrayList<>(range.mutations().size());
     for (Mutation mutation : range.mutations()) {
       if (changedKeys.contains(mutation.key())) {
-        // The edit may wait in a backlog, and the cursor must not pass a name that is not written.
+        // The edit may wait in a split build, and the cursor must not pass a name that is not
+        // written.
         names.add(EdgeKeys.decodeName(mutation.key()));
       } else {
         current.add(mutation);

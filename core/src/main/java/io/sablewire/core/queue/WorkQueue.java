@@ -57,7 +57,7 @@ public final class WorkQueue {
   // Batches that another batch's confirmation showed to be accepted, until their own arrives.
   private final Set<Long> acceptedBatchIds = new HashSet<>();
   private final Map<Lane, SequencedSet<QueueEntry>> readyEntries = new EnumMap<>(Lane.class);
-  private final PriorityQueue<QueueEntry> delayedEntries =
+  private final PriorityQueue<QueueEntry> backoffEntries =
       new PriorityQueue<>(
           (a, b) -> Long.signum(requireNonNull(a.retryAtNanos) - requireNonNull(b.retryAtNanos)));
   // The oldest unfinished offset of each entry that has one, by partition.
@@ -131,7 +131,8 @@ public final class WorkQueue {
   }
 
   /**
-   * Queues a build for a backlog or a failure that the store lists, unless the domain has an entry.
+   * Queues a build for a split build or a failure that the store lists, unless the domain has an
+   * entry.
    */
   public void addOpenWork(DnsName domain, int partition) {
     if (!entries.containsKey(domain)) {
@@ -191,7 +192,7 @@ public final class WorkQueue {
   /** Returns whether {@link #startBuilds} would return a task. */
   public boolean isReady(Lane lane) {
     while (computeRetryDelayNanos() == 0) {
-      QueueEntry entry = delayedEntries.remove();
+      QueueEntry entry = backoffEntries.remove();
       entry.retryAtNanos = null;
       updateEntry(entry);
     }
@@ -202,9 +203,9 @@ public final class WorkQueue {
     return getReadyEntries(lane).size();
   }
 
-  /** Returns the time until the next delayed entry is due, or {@link Long#MAX_VALUE}. */
+  /** Returns the time until the next backoff ends, or {@link Long#MAX_VALUE}. */
   long computeRetryDelayNanos() {
-    QueueEntry entry = delayedEntries.peek();
+    QueueEntry entry = backoffEntries.peek();
     return entry == null
         ? Long.MAX_VALUE
         : Math.max(0, requireNonNull(entry.retryAtNanos) - nanoClock.getAsLong());
@@ -324,7 +325,7 @@ public final class WorkQueue {
       finishedHints.removeFirst();
     }
     boolean isBlocked = state.failure() != null && !state.failure().equals(entry.sweepFailure);
-    if (isBlocked || state.backlog() != null) {
+    if (isBlocked || state.splitBuild() != null) {
       Work followUp = new Work(nanoClock.getAsLong());
       if (isBlocked) {
         followUp.repairScopes.putAll(work.repairScopes);
@@ -346,10 +347,10 @@ public final class WorkQueue {
 
   private void delayEntry(QueueEntry entry, Duration retryDelay) {
     if (entry.retryAtNanos != null) {
-      delayedEntries.remove(entry);
+      backoffEntries.remove(entry);
     }
     entry.retryAtNanos = nanoClock.getAsLong() + retryDelay.toNanos();
-    delayedEntries.add(entry);
+    backoffEntries.add(entry);
   }
 
   /** Restores the invariants of the ready sets, the entry map and the size after a change. */
@@ -418,7 +419,7 @@ public final class WorkQueue {
       entry.markRemoved();
       updateEntry(entry);
     }
-    delayedEntries.removeIf(entry -> entry.getState() == QueueEntry.State.REMOVED);
+    backoffEntries.removeIf(entry -> entry.getState() == QueueEntry.State.REMOVED);
     return removed;
   }
 

@@ -28,7 +28,7 @@ public record DomainState(
     List<Long> builtZoneIds,
     List<Sweep> sweeps,
     long withheldZoneId,
-    @Nullable Backlog backlog,
+    @Nullable SplitBuild splitBuild,
     @Nullable Failure failure) {
   public DomainState {
     builtZoneIds = List.copyOf(builtZoneIds);
@@ -52,7 +52,7 @@ public record DomainState(
 
   /** Returns whether the owner of the domain's partition must continue work without an event. */
   public boolean hasOpenWork() {
-    return !sweeps.isEmpty() || backlog != null || failure != null;
+    return !sweeps.isEmpty() || splitBuild != null || failure != null;
   }
 
   public Optional<Sweep> findSweep(long zoneId) {
@@ -64,7 +64,7 @@ public record DomainState(
     if (failure != null) {
       return BuildState.FAILED;
     }
-    if (backlog != null || findSweep(zoneId).isPresent()) {
+    if (splitBuild != null || findSweep(zoneId).isPresent()) {
       return BuildState.DELAYED;
     }
     return version.number() < zoneVersion ? BuildState.PENDING : BuildState.IN_SYNC;
@@ -87,7 +87,9 @@ public record DomainState(
 
   private boolean isDeferred(Change change) {
     long number = change.version().number();
-    if (backlog != null && number > backlog.afterVersion() && number <= backlog.toVersion()) {
+    if (splitBuild != null
+        && number > splitBuild.afterVersion()
+        && number <= splitBuild.toVersion()) {
       return true;
     }
     Sweep sweep = findSweep(change.zoneId()).orElse(null);

@@ -4,7 +4,7 @@ package io.sablewire.core.simulation;
 enum Fault {
   /** Events are duplicated, reordered, or dropped until the outbox publishes them again. */
   UNRELIABLE_EVENTS,
-  /** Limits so low that full builds become sweeps and edits become backlogs. */
+  /** Limits so low that full builds become sweeps and edits become split builds. */
   LOW_LIMITS,
   LAGGING_STANDBYS,
   LAGGING_ROOTS,

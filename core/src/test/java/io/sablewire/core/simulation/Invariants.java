@@ -65,7 +65,7 @@ final class Invariants {
     check(state.sequence() == previous.sequence() + 1, "GaplessSequence", "%s", state);
     checkHistory(previous, image);
     NavigableMap<Bytes, Bytes> keys = selectKeys(after, batch.domain());
-    if (state.sweeps().isEmpty() && state.backlog() == null) {
+    if (state.sweeps().isEmpty() && state.splitBuild() == null) {
       checkExact(image, keys, _ -> true);
       exactVersions.put(image.domain, image.version.number());
       mixedDomains.remove(image.domain);
@@ -128,7 +128,7 @@ final class Invariants {
         key -> {
           long zoneId = EdgeKeys.ALL_ZONE_KEYS.contains(key) ? EdgeKeys.decodeZoneId(key) : 0;
           return image.zones.containsKey(zoneId)
-              && (state.backlog() != null || state.findSweep(zoneId).isPresent());
+              && (state.splitBuild() != null || state.findSweep(zoneId).isPresent());
         };
     checkExact(image, keys, key -> EdgeKeys.ALL_ZONE_KEYS.contains(key) && !isOpen.test(key));
     List<DomainImage> history = image.listHistory();

@@ -28,15 +28,15 @@ class RandomHistoryTest {
   void leavesTheBytesOfAFullRebuildAfterEveryBuild() {
     Multiset<String> counts = checkPlanner(BuildPlanner.TARGETED);
     assertThat(counts.count("accepted batch")).isGreaterThan(10 * HISTORY_COUNT);
-    assertThat(counts).doesNotContain("sweep", "backlog", "rejected batch");
+    assertThat(counts).doesNotContain("sweep", "split build", "rejected batch");
   }
 
   @Test
-  void movesNamesOnlyForwardThroughSweepsAndBacklogs() {
+  void movesNamesOnlyForwardThroughSweepsAndSplitBuilds() {
     Multiset<String> counts =
         runHistories(Simulation.Options.withFaults(Fault.UNRELIABLE_EVENTS, Fault.LOW_LIMITS));
     assertThat(counts.elementSet())
-        .contains("sweep", "extended sweep", "backlog", "withheld owner");
+        .contains("sweep", "extended sweep", "split build", "withheld owner");
   }
 
   /** Every rule but the two that already have the narrowest scope. */

@@ -28,7 +28,7 @@ final class ScopeOracle {
 
   /**
    * Returns whether {@code build} has the documented scope of its changes, and one of them as its
-   * reason. This holds only without sweeps, backlogs, repairs and lost history.
+   * reason. This holds only without sweeps, split builds, repairs and lost history.
    */
   static boolean isReportedAsDocumented(BuildRecord build, DomainImage image) {
     List<Change> changes =

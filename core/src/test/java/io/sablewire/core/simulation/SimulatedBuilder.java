@@ -200,7 +200,7 @@ final class SimulatedBuilder {
 
   private void pollOpenWork() {
     DomainState state = readState(simulation.chooseDomain(), barrierPosition);
-    if (state.backlog() != null || state.failure() != null) {
+    if (state.splitBuild() != null || state.failure() != null) {
       queue.addOpenWork(state.domain(), PARTITION);
     }
     if (!state.sweeps().isEmpty() && (state.failure() == null || !state.failure().isFork())) {

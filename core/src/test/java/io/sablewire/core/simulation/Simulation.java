@@ -273,7 +273,7 @@ final class Simulation {
     state
         .sweeps()
         .forEach(sweep -> countSituation(sweep.nextPass() == null ? "sweep" : "extended sweep"));
-    counts.add("backlog", state.backlog() == null ? 0 : 1);
+    counts.add("split build", state.splitBuild() == null ? 0 : 1);
     counts.add("withheld owner", state.withheldZoneId() == 0 ? 0 : 1);
     if (state.failure() != null) {
       failedDomains.add(state.domain());

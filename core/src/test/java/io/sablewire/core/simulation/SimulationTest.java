@@ -50,7 +50,7 @@ class SimulationTest {
               "NeedsIsolation",
               "audit finding",
               "audit of a changing domain",
-              "backlog",
+              "split build",
               "extended sweep",
               "flagged failure",
               "flagged fork",

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The small accepted batches of recent positions, which a lagging child gets ahead of the frames
- * (journal/priority-lane.md). Anything omitted only waits for its frame. Thread-safe.
+ * (journal/priority-batches.md). Anything omitted only waits for its frame. Thread-safe.
  */
 public final class PriorityLog {
   private static final int MAX_BATCH_WRITES = 64;

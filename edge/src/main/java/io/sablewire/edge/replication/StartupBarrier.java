@@ -22,7 +22,10 @@ final class StartupBarrier {
   /** After the barrier, a node that lags waits at most this long to become current. */
   private static final Duration MAX_LAG_WAIT = Duration.ofSeconds(30);
 
-  /** After a long catch-up the node must stay current this long, so that no backlog is left. */
+  /**
+   * After a long catch-up the node must stay current this long, so that no frames are still queued
+   * for it.
+   */
   static final Duration CURRENT_TIME_AFTER_REPLAY = Duration.ofMillis(500);
 
   /** After a checkpoint it is also still compiling code and compacting. */

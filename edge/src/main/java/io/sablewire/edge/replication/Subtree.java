@@ -229,12 +229,12 @@ public final class Subtree {
       } else if (!watcher.isReportScheduled) {
         watcher.isReportScheduled = true;
         var _ =
-            timer.schedule(() -> publishDelayedChange(watcher), delayNanos, TimeUnit.NANOSECONDS);
+            timer.schedule(() -> publishScheduledChange(watcher), delayNanos, TimeUnit.NANOSECONDS);
       }
     }
   }
 
-  private synchronized void publishDelayedChange(Watcher watcher) {
+  private synchronized void publishScheduledChange(Watcher watcher) {
     watcher.isReportScheduled = false;
     publishChange();
   }

@@ -9,11 +9,11 @@ import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.DnsName;
 import io.sablewire.core.model.DomainVersion;
 import io.sablewire.core.model.Partitions;
-import io.sablewire.core.store.Backlog;
 import io.sablewire.core.store.BatchGuard;
 import io.sablewire.core.store.DomainState;
 import io.sablewire.core.store.EdgeBatch;
 import io.sablewire.core.store.Mutation;
+import io.sablewire.core.store.SplitBuild;
 import io.sablewire.store.format.Frames;
 import io.sablewire.store.format.StoreCodec;
 import io.sablewire.store.proto.LogFormat.Batch;
@@ -179,7 +179,7 @@ final class GuardShortcutTest {
             List.of(),
             List.of(),
             0,
-            hasOpenWork ? new Backlog(1, 2, 0) : null,
+            hasOpenWork ? new SplitBuild(1, 2, 0) : null,
             null);
     Mutation put =
         new Mutation.Put(

@@ -12,7 +12,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 final class SendWindowTest {
   private static final int FRAME_BYTES = 50_000;
 
-  /** Simulates 30 s of an unlimited backlog, with a report every 100 ms. */
+  /** Simulates 30 s with unlimited frames to send, with a report every 100 ms. */
   @ParameterizedTest
   @CsvSource({"1250, 4", "1250, 250", "12500, 20", "12500, 250"})
   void fillsALinkWithAShortQueue(int bytesPerMilli, int roundTripMillis) {

@@ -19,7 +19,7 @@ public interface DnsExchange {
    * Returns for how long the UDP socket's receive queue has not been empty, which bounds this
    * request's wait in it. Valid only during the handler's call.
    */
-  default long getBacklogNanos() {
+  default long getQueueLagNanos() {
     return 0;
   }
 

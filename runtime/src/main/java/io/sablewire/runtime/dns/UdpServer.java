@@ -25,7 +25,7 @@ final class UdpServer implements AutoCloseable {
   private static final int MAX_BATCHED_REPLY_BYTES = 4096;
 
   private static final int DATAGRAMS_PER_READ = 16;
-  private static final long NO_BACKLOG = Long.MIN_VALUE;
+  private static final long NO_LAG = Long.MIN_VALUE;
 
   private final NativeUdpSocket socket;
   private final DnsHandler handler;
@@ -34,7 +34,7 @@ final class UdpServer implements AutoCloseable {
   private final ReadWriteLock descriptorLock = new ReentrantReadWriteLock();
   private volatile boolean isClosed;
   // When the first of the consecutive full reads ended.
-  private volatile long backlogStartNanos = NO_BACKLOG;
+  private volatile long lagStartNanos = NO_LAG;
 
   UdpServer(InetSocketAddress address, DnsServerLimits limits, DnsHandler handler)
       throws IOException {
@@ -58,12 +58,12 @@ final class UdpServer implements AutoCloseable {
           new DatagramBatch(socket, arena, DATAGRAMS_PER_READ, MAX_BATCHED_REPLY_BYTES);
       boolean isFull = false;
       while (!isClosed) {
-        // The read after a full one must not block, so that it ends the backlog.
+        // The read after a full one must not block, so that it ends the lag.
         int count = requests.receiveDatagrams(!isFull);
         long readNanos = System.nanoTime();
         isFull = count == DATAGRAMS_PER_READ;
-        if (isFull == (backlogStartNanos == NO_BACKLOG)) {
-          backlogStartNanos = isFull ? readNanos : NO_BACKLOG;
+        if (isFull == (lagStartNanos == NO_LAG)) {
+          lagStartNanos = isFull ? readNanos : NO_LAG;
         }
         serveBatch(requests, count, replies);
         Duration interval = scheduler.recordRead(count, readNanos);
@@ -140,9 +140,9 @@ final class UdpServer implements AutoCloseable {
     }
 
     @Override
-    public long getBacklogNanos() {
-      long startNanos = backlogStartNanos;
-      return startNanos == NO_BACKLOG ? 0 : System.nanoTime() - startNanos;
+    public long getQueueLagNanos() {
+      long startNanos = lagStartNanos;
+      return startNanos == NO_LAG ? 0 : System.nanoTime() - startNanos;
     }
 
     @Override

@@ -15,7 +15,7 @@ import java.util.List;
 import java.util.zip.CRC32C;
 
 /**
- * The envelope of an edge-log record, in Kafka and on relay streams.
+ * The envelope of an edge-log record, in Kafka and on replication streams.
  *
  * <pre>
  * CRC-32C of the rest (4), format version (1), is compressed (1), payload length (4), payload

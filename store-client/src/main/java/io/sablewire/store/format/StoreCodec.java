@@ -9,19 +9,19 @@ import io.sablewire.core.model.DnsName;
 import io.sablewire.core.model.DomainVersion;
 import io.sablewire.core.model.NameKey;
 import io.sablewire.core.plan.ScopeKind;
-import io.sablewire.core.store.Backlog;
 import io.sablewire.core.store.BuildRecord;
 import io.sablewire.core.store.DomainState;
 import io.sablewire.core.store.EdgeBatch;
 import io.sablewire.core.store.Failure;
 import io.sablewire.core.store.Mutation;
 import io.sablewire.core.store.Pass;
+import io.sablewire.core.store.SplitBuild;
 import io.sablewire.core.store.Sweep;
 import io.sablewire.store.proto.LogFormat.Batch;
 import io.sablewire.store.proto.LogFormat.Build;
 import io.sablewire.store.proto.LogFormat.BuildFailure;
 import io.sablewire.store.proto.LogFormat.LogRecord;
-import io.sablewire.store.proto.LogFormat.OpenBacklog;
+import io.sablewire.store.proto.LogFormat.OpenSplitBuild;
 import io.sablewire.store.proto.LogFormat.OpenSweep;
 import io.sablewire.store.proto.LogFormat.State;
 import io.sablewire.store.proto.LogFormat.SweepPass;
@@ -127,12 +127,12 @@ public final class StoreCodec {
             .addAllBuiltZoneIds(state.builtZoneIds())
             .setWithheldZoneId(state.withheldZoneId());
     state.sweeps().forEach(sweep -> message.addSweeps(encodeSweep(sweep)));
-    if (state.backlog() != null) {
-      message.setBacklog(
-          OpenBacklog.newBuilder()
-              .setAfterVersion(state.backlog().afterVersion())
-              .setToVersion(state.backlog().toVersion())
-              .setDoneNames(state.backlog().doneNames()));
+    if (state.splitBuild() != null) {
+      message.setSplitBuild(
+          OpenSplitBuild.newBuilder()
+              .setAfterVersion(state.splitBuild().afterVersion())
+              .setToVersion(state.splitBuild().toVersion())
+              .setDoneNames(state.splitBuild().doneNames()));
     }
     if (state.failure() != null) {
       message.setFailure(
@@ -153,11 +153,11 @@ public final class StoreCodec {
         state.getBuiltZoneIdsList(),
         Lists.transform(state.getSweepsList(), StoreCodec::decodeSweep),
         state.getWithheldZoneId(),
-        state.hasBacklog()
-            ? new Backlog(
-                state.getBacklog().getAfterVersion(),
-                state.getBacklog().getToVersion(),
-                state.getBacklog().getDoneNames())
+        state.hasSplitBuild()
+            ? new SplitBuild(
+                state.getSplitBuild().getAfterVersion(),
+                state.getSplitBuild().getToVersion(),
+                state.getSplitBuild().getDoneNames())
             : null,
         state.hasFailure()
             ? new Failure(state.getFailure().getReason(), state.getFailure().getIsFork())

@@ -10,13 +10,13 @@ import io.sablewire.core.model.DnsName;
 import io.sablewire.core.model.DomainVersion;
 import io.sablewire.core.model.NameRecords;
 import io.sablewire.core.plan.ScopeKind;
-import io.sablewire.core.store.Backlog;
 import io.sablewire.core.store.BuildRecord;
 import io.sablewire.core.store.DomainState;
 import io.sablewire.core.store.EdgeBatch;
 import io.sablewire.core.store.Failure;
 import io.sablewire.core.store.Mutation;
 import io.sablewire.core.store.Pass;
+import io.sablewire.core.store.SplitBuild;
 import io.sablewire.core.store.Sweep;
 import io.sablewire.runtime.KafkaTopics;
 import io.sablewire.store.StoreClient;
@@ -93,7 +93,7 @@ final class FormatTest {
             Collections.nCopies(100, -1L),
             Collections.nCopies(100, new Sweep(-1, -1, -1, key, pass, pass, -1, build)),
             -1,
-            new Backlog(-1, -1, Integer.MAX_VALUE),
+            new SplitBuild(-1, -1, Integer.MAX_VALUE),
             new Failure(reason, true));
     List<Mutation> puts =
         Collections.nCopies(100, new Mutation.Put(key, Bytes.wrap(new byte[300_000])));

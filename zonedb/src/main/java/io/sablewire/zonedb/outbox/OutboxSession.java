@@ -240,8 +240,11 @@ public final class OutboxSession implements AutoCloseable {
         toLongs(entries, LoggedEntry::logOffset));
   }
 
-  /** Reads the changes that {@code entries} name, each with its first {@code maxHints} hints. */
-  public List<Change> readChanges(List<Entry> entries, int maxHints) throws SQLException {
+  /**
+   * Reads the changes that {@code entries} name, each with its first {@code maxListLength} names
+   * and types.
+   */
+  public List<Change> readChanges(List<Entry> entries, int maxListLength) throws SQLException {
     return queryRows(
         """
         SELECT domain, version, history_token, previous_token, zone_id, kind, setting_names,
@@ -249,8 +252,8 @@ public final class OutboxSession implements AutoCloseable {
         FROM unnest(?::text[], ?::bigint[]) AS entry(domain, version) JOIN changes USING (domain, version)
         """,
         row -> Rows.readChange(row, DnsName.parse(row.getString("domain"))),
-        maxHints,
-        maxHints,
+        maxListLength,
+        maxListLength,
         toTexts(entries, Entry::domain),
         toLongs(entries, Entry::version));
   }

@@ -1,4 +1,4 @@
-# A slow site: pacing or a second lane
+# A slow site: pacing or priority batches
 
 ## Problem
 

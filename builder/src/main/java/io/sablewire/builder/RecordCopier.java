@@ -12,7 +12,7 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
  * Records that are being copied to their own partition or to the dead-letter topic. Their offsets
  * stay uncommitted until the copy is acknowledged. Used by the consumer thread alone.
  */
-final class RecordRelay {
+final class RecordCopier {
   private static final long MAX_PENDING_BYTES = 16 << 20;
   private static final int RECORD_OVERHEAD_BYTES = 512;
 

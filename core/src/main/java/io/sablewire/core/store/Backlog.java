@@ -1,9 +1,0 @@
-package io.sablewire.core.store;
-
-/**
- * The names that changed in versions ({@code afterVersion}, {@code toVersion}] are not all written
- * yet.
- *
- * @param doneNames how many names of the change after {@code afterVersion} are written
- */
-public record Backlog(long afterVersion, long toVersion, int doneNames) {}
