@@ -698,8 +698,12 @@ components:
     Build:
       type: object
       additionalProperties: false
-      required: [scope, reason, from_version, to_version, event_count, rows_read, keys_written, changed_at]
+      required: [scope, reason, from_version, to_version, event_count, rows_read, keys_written, changed_at, built_at]
       properties:
+        built_at:
+          type: [string, "null"]
+          format: date-time
+          description: When the builder finished the build's last batch; null for a build of release 0.1.0
         changed_at:
           type: [string, "null"]
           format: date-time

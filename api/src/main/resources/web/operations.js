@@ -22,7 +22,7 @@
  * @typedef {{zones: Zone[], next_cursor: string | null}} ZonePage
  * @typedef {{scope: string, reason: string, from_version: number, to_version: number,
  *   event_count: number, rows_read: number, keys_written: number,
- *   changed_at: string | null}} Build
+ *   changed_at: string | null, built_at: string | null}} Build
  * @typedef {Node | string} Content
  */
 
@@ -233,13 +233,17 @@ async function loadFlaggedZones() {
 async function loadBuildTable(zoneId, title) {
   /** @type {{builds: Build[]}} */
   const { builds } = await fetchJson(`/v1/zones/${zoneId}/builds?limit=${MAX_ROWS}`);
-  const headers = ["Scope", "Reason", "Versions", "Events", "Rows read", "Keys written", "Changed"];
+  const counts = ["Events", "Rows read", "Keys written"];
+  const headers = ["Scope", "Reason", "Versions", ...counts, "Built", "After last change"];
   const rows = builds.map((build) => [
     build.scope,
     build.reason,
     `${build.from_version} → ${build.to_version}`,
     ...[build.event_count, build.rows_read, build.keys_written].map(formatNumber),
-    build.changed_at === null ? "–" : new Date(build.changed_at).toLocaleString(),
+    build.built_at === null ? "–" : new Date(build.built_at).toLocaleString(),
+    build.built_at === null || build.changed_at === null
+      ? "–"
+      : `${formatNumber(Math.max(0, Date.parse(build.built_at) - Date.parse(build.changed_at)))} ms`,
   ]);
   const table = createTable(headers, rows, "No retained build.");
   return createElement("div", "", createElement("h3", "", title), table);

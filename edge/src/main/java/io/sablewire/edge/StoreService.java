@@ -25,6 +25,7 @@ import io.sablewire.store.proto.StoreRpc.ForgetSiteRequest;
 import io.sablewire.store.proto.StoreRpc.ListBuildsReply;
 import io.sablewire.store.proto.StoreRpc.ListBuildsRequest;
 import io.sablewire.store.proto.StoreRpc.ListOpenWorkRequest;
+import io.sablewire.store.proto.StoreRpc.ListStatesRequest;
 import io.sablewire.store.proto.StoreRpc.ReadReply;
 import io.sablewire.store.proto.StoreRpc.ReadRequest;
 import io.sablewire.store.proto.StoreRpc.Report;
@@ -86,6 +87,23 @@ final class StoreService extends StoreImplBase {
               .addAllStates(snapshot.listOpenWork(request.getPartitionsList(), after, maxCount))
               .build();
         });
+  }
+
+  @Override
+  public void listStates(ListStatesRequest request, StreamObserver<ReadReply> responses) {
+    sendRead(
+        responses,
+        request.getMinPosition(),
+        scanExecutor,
+        snapshot ->
+            createReply(snapshot)
+                .addAllStates(
+                    snapshot.listStates(
+                        request.hasAfterDomain()
+                            ? StoreCodec.decodeDomain(request.getAfterDomain())
+                            : null,
+                        checkCount(request.getMaxCount())))
+                .build());
   }
 
   @Override

@@ -36,7 +36,9 @@ public abstract sealed class EdgeLogWriter implements AutoCloseable
       return appendBarrier();
     }
     List<LogEntry> entries = new ArrayList<>(batches.size());
-    batches.forEach(batch -> encodeBatch(batch, entries));
+    // One value for all batches, so that the compression of a frame removes its copies.
+    long builtAtMillis = System.currentTimeMillis();
+    batches.forEach(batch -> encodeBatch(batch, builtAtMillis, entries));
     return appendEntries(entries);
   }
 
@@ -69,8 +71,8 @@ public abstract sealed class EdgeLogWriter implements AutoCloseable
     return LogEntry.newBuilder().setPayload(record.toByteString()).build();
   }
 
-  private static void encodeBatch(EdgeBatch batch, List<LogEntry> entries) {
-    byte[] payload = StoreCodec.encodeRecord(batch);
+  private static void encodeBatch(EdgeBatch batch, long builtAtMillis, List<LogEntry> entries) {
+    byte[] payload = StoreCodec.encodeRecord(batch, builtAtMillis);
     checkArgument(
         payload.length <= EdgeBatch.MAX_BYTES,
         "Batch of domain=%s has %s bytes, above maxBatchBytes=%s",

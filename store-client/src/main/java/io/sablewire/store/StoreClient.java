@@ -12,15 +12,19 @@ import io.sablewire.core.keys.KeyValue;
 import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.DnsName;
 import io.sablewire.core.store.BuildRecord;
+import io.sablewire.core.store.DomainState;
 import io.sablewire.runtime.Token;
 import io.sablewire.store.format.StoreCodec;
+import io.sablewire.store.proto.LogFormat.Build;
 import io.sablewire.store.proto.StoreRpc.AwaitVersionRequest;
 import io.sablewire.store.proto.StoreRpc.ListBuildsRequest;
 import io.sablewire.store.proto.StoreRpc.ListOpenWorkRequest;
+import io.sablewire.store.proto.StoreRpc.ListStatesRequest;
 import io.sablewire.store.proto.StoreRpc.ReadReply;
 import io.sablewire.store.proto.StoreRpc.ReadRequest;
 import io.sablewire.store.proto.StoreRpc.Site;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -104,8 +108,24 @@ public final class StoreClient implements StoreReader, AutoCloseable {
         .thenApply(StoreClient::decodeResult);
   }
 
+  /** Lists the states of all domains. {@code after} is the last domain of the previous page. */
+  public List<DomainState> listStates(long minPosition, @Nullable DnsName after, int maxCount) {
+    ListStatesRequest.Builder request =
+        ListStatesRequest.newBuilder().setMinPosition(minPosition).setMaxCount(maxCount);
+    if (after != null) {
+      request.setAfterDomain(StoreCodec.encodeDomain(after));
+    }
+    CompletableFuture<ReadReply> reply =
+        FailoverCall.startCall(
+            monitor, true, READ_TIMEOUT, stub -> stub.listStates(request.build()));
+    return decodeResult(getResult(reply)).states();
+  }
+
+  /** A build, and the time of its last batch unless release 0.1.0 wrote that. */
+  public record TimedBuild(BuildRecord build, @Nullable Instant builtAt) {}
+
   /** Lists a zone's retained builds, newest first. */
-  public CompletableFuture<List<BuildRecord>> listBuilds(
+  public CompletableFuture<List<TimedBuild>> listBuilds(
       long minPosition, long zoneId, int maxCount) {
     ListBuildsRequest request =
         ListBuildsRequest.newBuilder()
@@ -114,7 +134,14 @@ public final class StoreClient implements StoreReader, AutoCloseable {
             .setMaxCount(maxCount)
             .build();
     return FailoverCall.startCall(monitor, false, READ_TIMEOUT, stub -> stub.listBuilds(request))
-        .thenApply(reply -> reply.getBuildsList().stream().map(StoreCodec::decodeBuild).toList());
+        .thenApply(
+            reply -> reply.getBuildsList().stream().map(StoreClient::decodeTimedBuild).toList());
+  }
+
+  private static TimedBuild decodeTimedBuild(Build build) {
+    long millis = build.getBuiltAtMillis();
+    return new TimedBuild(
+        StoreCodec.decodeBuild(build), millis == 0 ? null : Instant.ofEpochMilli(millis));
   }
 
   /**

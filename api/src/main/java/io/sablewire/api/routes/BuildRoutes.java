@@ -38,7 +38,8 @@ public final class BuildRoutes implements RouteGroup {
 
   private record BuildBody(
       @JsonUnwrapped @JsonIgnoreProperties({"zone_id", "sequence"}) BuildRecord build,
-      @Nullable String changedAt) {}
+      @Nullable String changedAt,
+      @Nullable String builtAt) {}
 
   private record BuildsBody(List<BuildBody> builds) {}
 
@@ -92,15 +93,19 @@ public final class BuildRoutes implements RouteGroup {
 
   private ApiResponse listBuilds(ApiRequest request) throws SQLException {
     Zone zone = ZoneAccess.readZoneOrTombstone(zones, request).zone();
-    List<BuildRecord> builds = store.listBuilds(0, zone.id(), request.getLimit()).join();
+    List<StoreClient.TimedBuild> builds = store.listBuilds(0, zone.id(), request.getLimit()).join();
     Map<Long, Instant> times =
-        zones.readChangeTimes(zone.domain(), Lists.transform(builds, BuildRecord::toVersion));
+        zones.readChangeTimes(
+            zone.domain(), Lists.transform(builds, timed -> timed.build().toVersion()));
     return ApiResponse.ok(
         new BuildsBody(
             builds.stream()
                 .map(
-                    build ->
-                        new BuildBody(build, Objects.toString(times.get(build.toVersion()), null)))
+                    timed ->
+                        new BuildBody(
+                            timed.build(),
+                            Objects.toString(times.get(timed.build().toVersion()), null),
+                            Objects.toString(timed.builtAt(), null)))
                 .toList()));
   }
 

@@ -171,6 +171,7 @@ public final class ZonesCommand {
                 .printer()
                 .printRows(
                     session.client().listBuilds(session.findZoneId(zone)).join().valueStream(),
+                    "built_at",
                     "from_version",
                     "to_version",
                     "scope",

@@ -124,7 +124,7 @@ final class BatchGroup {
     }
     recent.recordState(entry.domainHash(), batch.state(), entry.position());
     acceptedStates.put(batch.domain(), new PositionedState(batch.state(), entry.position()));
-    addWrites(batch, hadOpenWork);
+    addWrites(batch, hadOpenWork, entry.message().getBuiltAtMillis());
     return true;
   }
 
@@ -145,7 +145,7 @@ final class BatchGroup {
     return null;
   }
 
-  private void addWrites(EdgeBatch batch, boolean hadOpenWork) {
+  private void addWrites(EdgeBatch batch, boolean hadOpenWork, long builtAtMillis) {
     for (Mutation mutation : batch.mutations()) {
       if (QueryCache.isAffectedBy(mutation)) {
         cachedKeyMutations.add(mutation);
@@ -173,7 +173,7 @@ final class BatchGroup {
         writes.addPut(
             replica.builds,
             ReplicaKeys.getBuildKey(build.zoneId(), build.sequence()),
-            StoreCodec.encodeBuild(build).toByteArray());
+            StoreCodec.encodeBuild(build).setBuiltAtMillis(builtAtMillis).build().toByteArray());
       }
     }
   }

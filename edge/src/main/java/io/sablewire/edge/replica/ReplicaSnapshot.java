@@ -193,6 +193,17 @@ public final class ReplicaSnapshot implements DnsSnapshot {
     return states;
   }
 
+  /** Lists all states after {@code after}, in key order. */
+  public List<State> listStates(@Nullable DnsName after, int maxCount) {
+    KeyRange all = ReplicaKeys.getPrefixRange(ReplicaKeys.STATE_PREFIX);
+    List<State> states = new ArrayList<>();
+    scanRange(
+        null,
+        after == null ? all : new KeyRange(ReplicaKeys.getStateKey(after).getSuccessor(), all.to()),
+        (_, value) -> states.add(parseValue(State.parser(), value)) && states.size() < maxCount);
+    return states;
+  }
+
   /** Lists a zone's builds, newest first. */
   public List<Build> listBuilds(long zoneId, int maxCount) {
     List<Build> builds = new ArrayList<>();

@@ -47,13 +47,19 @@ public final class StoreCodec {
     return new DnsName(new NameKey(decodeBytes(domain)));
   }
 
-  /** Returns an encoded {@link LogRecord} that holds only {@code batch}. */
+  /** Encodes {@code batch} without a build time. */
   public static byte[] encodeRecord(EdgeBatch batch) {
+    return encodeRecord(batch, 0);
+  }
+
+  /** Returns an encoded {@link LogRecord} that holds only {@code batch}. */
+  public static byte[] encodeRecord(EdgeBatch batch, long builtAtMillis) {
     checkBatch(batch);
     Batch.Builder message =
         Batch.newBuilder()
             .setParentBatchId(batch.parentBatchId())
             .setReadPosition(batch.readPosition())
+            .setBuiltAtMillis(builtAtMillis)
             .setState(encodeState(batch.state()));
     batch.mutations().forEach(mutation -> message.addWrites(encodeMutation(mutation)));
     batch.builds().forEach(build -> message.addBuilds(encodeBuild(build)));
@@ -205,7 +211,7 @@ public final class StoreCodec {
         pass.getFirstVersion(), decodeBytes(pass.getEnd()), !pass.getAllowsActivation());
   }
 
-  public static Build encodeBuild(BuildRecord build) {
+  public static Build.Builder encodeBuild(BuildRecord build) {
     return Build.newBuilder()
         .setZoneId(build.zoneId())
         .setSequence(build.sequence())
@@ -215,8 +221,7 @@ public final class StoreCodec {
         .setToVersion(build.toVersion())
         .setEventCount(build.eventCount())
         .setRowsRead(build.rowsRead())
-        .setKeysWritten(build.keysWritten())
-        .build();
+        .setKeysWritten(build.keysWritten());
   }
 
   public static BuildRecord decodeBuild(Build build) {

@@ -119,7 +119,8 @@ class OperationsPageTest {
     waitForText("flagged-zones", "None");
     submitText("zone-query", zone.name());
     waitForText(
-        "builds", "<img/src=x>.test. .*\n.*\nnames edit_records 1 → 2 1 1 1 \\d+/\\d+/\\d+");
+        "builds",
+        "<img/src=x>.test. .*\n.*\nnames edit_records 1 → 2 1 1 1 \\d+/\\d+/\\d+.* [\\d,]+ ms");
     assertThat(browser.findElements(By.tagName("img"))).isEmpty();
     assertThat(browser.manage().logs().get(LogType.BROWSER).getAll()).isEmpty();
 
