@@ -1,5 +1,7 @@
 package io.sablewire.builder;
 
+import static io.sablewire.runtime.Counters.registerCounter;
+
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -75,12 +77,7 @@ public final class BuilderMetrics {
   }
 
   public Counter createCounter(String name, String help, String... labelNames) {
-    return Counter.builder()
-        .name(name)
-        .help(help)
-        .labelNames(labelNames)
-        .withoutExemplars()
-        .register(registry);
+    return registerCounter(registry, name, help, labelNames);
   }
 
   public void registerGauge(

@@ -63,7 +63,7 @@ final class OpenWorkPoller implements Node.Task {
     this.sweepStarter = sweepStarter;
     metrics.registerGauge(
         "sablewire_builder_delayed_domains",
-        "Owned domains with an open sweep or splitBuild.",
+        "Owned domains with an open sweep or split build.",
         gauge -> gauge.call(totals.delayedDomains()));
     metrics.registerGauge(
         "sablewire_builder_failed_domains",

@@ -1,5 +1,7 @@
 package io.sablewire.api.dnsupdate;
 
+import static io.sablewire.runtime.Counters.registerCounter;
+
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.sablewire.api.overload.OverloadPolicy;
@@ -20,10 +22,10 @@ public final class DatagramShedder implements DnsHandler {
     this.delegate = delegate;
     this.overload = overload;
     dropCounter =
-        Counter.builder()
-            .name("sablewire_dns_update_drops_total")
-            .help("Datagrams that the overloaded RFC 2136 listener dropped unparsed")
-            .register(metrics);
+        registerCounter(
+            metrics,
+            "sablewire_dns_update_drops_total",
+            "Datagrams that the overloaded RFC 2136 listener dropped unparsed");
   }
 
   @Override

@@ -1,5 +1,7 @@
 package io.sablewire.api.dnsupdate;
 
+import static io.sablewire.runtime.Counters.registerCounter;
+
 import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.RateLimiter;
 import io.prometheus.metrics.core.metrics.Counter;
@@ -40,11 +42,11 @@ public final class DnsUpdateHandler implements DnsHandler {
     this.authenticator = authenticator;
     this.operations = operations;
     errorCounter =
-        Counter.builder()
-            .name("sablewire_dns_update_errors_total")
-            .help("Requests to the RFC 2136 listener that failed, by response code")
-            .labelNames("rcode")
-            .register(metrics);
+        registerCounter(
+            metrics,
+            "sablewire_dns_update_errors_total",
+            "Requests to the RFC 2136 listener that failed, by response code",
+            "rcode");
   }
 
   @Override

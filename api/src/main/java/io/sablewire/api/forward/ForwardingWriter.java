@@ -1,5 +1,6 @@
 package io.sablewire.api.forward;
 
+import static io.sablewire.runtime.Counters.registerCounter;
 import static java.util.Objects.requireNonNullElseGet;
 
 import com.google.common.net.HostAndPort;
@@ -64,22 +65,17 @@ final class ForwardingWriter implements ZoneWriter {
     routing = createRouting(database.getPartitionMap(), peers);
     database.addMapListener(map -> routing = createRouting(map, peers));
     forwardedWrites =
-        registerCounter(metrics, "forwarded", "Writes sent to their partition's owner");
+        registerCounter(
+            metrics, "sablewire_write_forwarded_total", "Writes sent to their partition's owner");
     repeatedWrites =
         registerCounter(
-            metrics, "forward_failures", "Forwarded writes that this node then executed itself");
+            metrics,
+            "sablewire_write_forward_failures_total",
+            "Forwarded writes that this node then executed itself");
   }
 
   private static Routing createRouting(PartitionMap map, Peers peers) {
     return new Routing(map, new PartitionOwners(map, peers.addresses().size()));
-  }
-
-  private static Counter registerCounter(PrometheusRegistry metrics, String name, String help) {
-    return Counter.builder()
-        .name("sablewire_write_" + name + "_total")
-        .help(help)
-        .withoutExemplars()
-        .register(metrics);
   }
 
   @Override

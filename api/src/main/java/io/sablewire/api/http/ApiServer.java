@@ -1,5 +1,7 @@
 package io.sablewire.api.http;
 
+import static io.sablewire.runtime.Counters.registerCounter;
+
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.sablewire.api.auth.Authenticator;
@@ -52,12 +54,8 @@ public final class ApiServer implements AutoCloseable {
       Authenticator authenticator,
       List<RouteGroup> groups) {
     responseCounter =
-        Counter.builder()
-            .name("sablewire_api_responses_total")
-            .help("HTTP responses by status code")
-            .labelNames("status")
-            .withoutExemplars()
-            .register(metrics);
+        registerCounter(
+            metrics, "sablewire_api_responses_total", "HTTP responses by status code", "status");
     router = Router.router(vertx);
     BlockingExecutor executor = new BlockingExecutor("request", MAX_BLOCKING_REQUESTS);
     RouteTable routes =

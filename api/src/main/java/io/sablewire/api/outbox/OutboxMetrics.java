@@ -1,5 +1,7 @@
 package io.sablewire.api.outbox;
 
+import static io.sablewire.runtime.Counters.registerCounter;
+
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.Gauge;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -13,15 +15,15 @@ public final class OutboxMetrics {
 
   public OutboxMetrics(PrometheusRegistry registry) {
     checkedDomains =
-        Counter.builder()
-            .name("sablewire_outbox_checked_total")
-            .help("Domain versions compared with the edge store")
-            .register(registry);
+        registerCounter(
+            registry,
+            "sablewire_outbox_checked_total",
+            "Domain versions compared with the edge store");
     republishedEvents =
-        Counter.builder()
-            .name("sablewire_outbox_republished_total")
-            .help("Events published for changes that the edge store had not applied")
-            .register(registry);
+        registerCounter(
+            registry,
+            "sablewire_outbox_republished_total",
+            "Events published for changes that the edge store had not applied");
     backlogDomains =
         Gauge.builder()
             .name("sablewire_outbox_backlog_domains")

@@ -1,5 +1,7 @@
 package io.sablewire.api.overload;
 
+import static io.sablewire.runtime.Counters.registerCounter;
+
 import com.google.common.base.Ticker;
 import io.netty.channel.Channel;
 import io.prometheus.metrics.core.metrics.Counter;
@@ -65,12 +67,11 @@ public final class OverloadPolicy {
     backlog = new BacklogLimiter(ticker);
     datagramFilters = ThreadLocal.withInitial(() -> new SenderFilter<>(ticker.read()));
     refusals =
-        Counter.builder()
-            .name("sablewire_overload_refusals_total")
-            .help("Connections, requests and writes that were refused, by the overloaded stage")
-            .labelNames("bottleneck")
-            .withoutExemplars()
-            .register(metrics);
+        registerCounter(
+            metrics,
+            "sablewire_overload_refusals_total",
+            "Connections, requests and writes that were refused, by the overloaded stage",
+            "bottleneck");
     for (Bottleneck bottleneck : Bottleneck.values()) {
       refusals.initLabelValues(Labels.getLabel(bottleneck));
     }

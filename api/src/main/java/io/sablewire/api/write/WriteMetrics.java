@@ -1,5 +1,7 @@
 package io.sablewire.api.write;
 
+import static io.sablewire.runtime.Counters.registerCounter;
+
 import io.prometheus.metrics.core.datapoints.CounterDataPoint;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -37,19 +39,18 @@ final class WriteMetrics {
     commit = stages.getStage("commit");
     publish = stages.getStage("publish");
     total = stages.getStage("total");
-    writes = defineCounter("requests", "Write requests").labelNames("outcome").register(registry);
+    writes =
+        registerCounter(registry, "sablewire_write_requests_total", "Write requests", "outcome");
     successes = writes.labelValues("ok");
-    transactions = defineCounter("transactions", "Group commits").register(registry);
-    changes = defineCounter("changes", "Changes in group commits").register(registry);
-    skips = defineCounter("lock_skips", "Deferrals of a locked domain").register(registry);
-    retries = defineCounter("retries", "Transactions that a fault aborted").register(registry);
-  }
-
-  private static Counter.Builder defineCounter(String name, String help) {
-    return Counter.builder()
-        .name("sablewire_write_" + name + "_total")
-        .help(help)
-        .withoutExemplars();
+    transactions = registerCounter(registry, "sablewire_write_transactions_total", "Group commits");
+    changes =
+        registerCounter(registry, "sablewire_write_changes_total", "Changes in group commits");
+    skips =
+        registerCounter(
+            registry, "sablewire_write_lock_skips_total", "Deferrals of a locked domain");
+    retries =
+        registerCounter(
+            registry, "sablewire_write_retries_total", "Transactions that a fault aborted");
   }
 
   void recordOutcome(@Nullable Throwable error) {

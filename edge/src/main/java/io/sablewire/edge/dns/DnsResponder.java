@@ -1,5 +1,7 @@
 package io.sablewire.edge.dns;
 
+import static io.sablewire.runtime.Counters.registerCounter;
+
 import com.google.common.util.concurrent.RateLimiter;
 import io.prometheus.metrics.core.datapoints.CounterDataPoint;
 import io.prometheus.metrics.core.metrics.Counter;
@@ -32,12 +34,8 @@ public final class DnsResponder implements DnsHandler {
   public DnsResponder(DnsStore store, PrometheusRegistry metrics) {
     this.store = store;
     responses =
-        Counter.builder()
-            .name("sablewire_dns_responses_total")
-            .help("DNS responses by response code")
-            .labelNames("rcode")
-            .withoutExemplars()
-            .register(metrics);
+        registerCounter(
+            metrics, "sablewire_dns_responses_total", "DNS responses by response code", "rcode");
     // A rate misses the first increase of a series that did not exist before it.
     responses.initLabelValues(Rcode.string(Rcode.NOERROR));
     responses.initLabelValues(Rcode.string(Rcode.SERVFAIL));

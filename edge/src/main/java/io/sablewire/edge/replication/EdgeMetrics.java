@@ -1,5 +1,7 @@
 package io.sablewire.edge.replication;
 
+import static io.sablewire.runtime.Counters.registerCounter;
+
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -42,12 +44,7 @@ public final class EdgeMetrics {
   }
 
   private Counter addCounter(String name, String help, String... labelNames) {
-    return Counter.builder()
-        .name("sablewire_edge_" + name + "_total")
-        .help(help)
-        .labelNames(labelNames)
-        .withoutExemplars()
-        .register(registry);
+    return registerCounter(registry, "sablewire_edge_" + name + "_total", help, labelNames);
   }
 
   void addGauge(String name, String help, DoubleSupplier value) {
