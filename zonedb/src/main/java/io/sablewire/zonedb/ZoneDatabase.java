@@ -2,7 +2,6 @@ package io.sablewire.zonedb;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import com.google.common.util.concurrent.Uninterruptibles;
 import io.sablewire.core.model.DnsName;
 import io.sablewire.core.model.PartitionMap;
 import io.sablewire.core.model.Partitions;
@@ -15,12 +14,6 @@ import java.util.function.Consumer;
 /** All shards of the database. Call {@link #migrateSchema} or {@link #awaitSchema} before use. */
 public final class ZoneDatabase implements AutoCloseable {
   private static final Duration REROUTE_TIMEOUT = Duration.ofSeconds(5);
-
-  /** Looks up its shards, and has no effect if their fence refuses it. */
-  @FunctionalInterface
-  public interface Operation<T, E extends Exception> {
-    T run() throws E;
-  }
 
   private final ShardDirectory directory;
 
@@ -107,20 +100,11 @@ public final class ZoneDatabase implements AutoCloseable {
 
   /**
    * Runs {@code operation} again, for up to 5 seconds, while it finds that a partition has moved.
+   * It must look up its shards, and have no effect if their fence refuses it.
    */
-  public <T, E extends Exception> T runWithRerouting(Operation<T, E> operation) throws E {
-    long deadline = System.nanoTime() + REROUTE_TIMEOUT.toNanos();
-    Backoff backoff = new Backoff(Duration.ofMillis(4), Duration.ofMillis(100));
-    while (true) {
-      try {
-        return operation.run();
-      } catch (Exception e) {
-        if (!SqlErrors.isPartitionMoved(e) || System.nanoTime() - deadline > 0) {
-          throw e;
-        }
-        Uninterruptibles.sleepUninterruptibly(backoff.computeNextDelay());
-      }
-    }
+  public <T, E extends Exception> T runWithRerouting(Backoff.Operation<T, E> operation) throws E {
+    return new Backoff(Duration.ofMillis(4), Duration.ofMillis(100))
+        .runWithRetries(REROUTE_TIMEOUT, SqlErrors::isPartitionMoved, operation);
   }
 
   @Override

@@ -1,7 +1,6 @@
 package io.sablewire.api.zonefile;
 
 import com.google.common.collect.AbstractIterator;
-import com.google.common.util.concurrent.Uninterruptibles;
 import io.sablewire.api.routes.ZoneAccess;
 import io.sablewire.core.build.ZoneSnapshot;
 import io.sablewire.core.build.ZoneSnapshot.DomainRow;
@@ -64,18 +63,8 @@ record LiveZoneReader(ZoneDatabase database, DnsName domain, long zoneId, long m
 
   /** Retries during a failover or a partition move, as the load does. */
   private Page readPageWithRetries(KeyRange range) {
-    long deadline = System.nanoTime() + RETRY_TIMEOUT.toNanos();
-    Backoff backoff = new Backoff(Duration.ofMillis(50), Duration.ofSeconds(1));
-    while (true) {
-      try {
-        return readPage(range);
-      } catch (SnapshotException e) {
-        if (System.nanoTime() - deadline > 0) {
-          throw e;
-        }
-        Uninterruptibles.sleepUninterruptibly(backoff.computeNextDelay());
-      }
-    }
+    return new Backoff(Duration.ofMillis(50), Duration.ofSeconds(1))
+        .runWithRetries(RETRY_TIMEOUT, SnapshotException.class::isInstance, () -> readPage(range));
   }
 
   private Page readPage(KeyRange range) {

@@ -2,7 +2,6 @@ package io.sablewire.api.zonefile;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.util.concurrent.Uninterruptibles;
 import io.sablewire.api.http.ApiException;
 import io.sablewire.api.write.WriteException;
 import io.sablewire.api.write.WriteRequest;
@@ -24,7 +23,6 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletionException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -120,20 +118,13 @@ final class ZoneImporter implements AutoCloseable {
 
   /** Waits out a short overload, because a refusal would discard the whole upload. */
   private WriteResult submitSwitch(WriteRequest request) {
-    long deadline = System.nanoTime() + OVERLOAD_TIMEOUT.toNanos();
-    Backoff backoff = new Backoff(Duration.ofMillis(50), Duration.ofSeconds(1));
-    while (true) {
-      try {
-        return writer.submit(request).join();
-      } catch (CompletionException e) {
-        if (!(e.getCause() instanceof WriteException refusal)
-            || refusal.getReason() != WriteException.Reason.OVERLOADED
-            || System.nanoTime() - deadline > 0) {
-          throw e;
-        }
-        Uninterruptibles.sleepUninterruptibly(backoff.computeNextDelay());
-      }
-    }
+    return new Backoff(Duration.ofMillis(50), Duration.ofSeconds(1))
+        .runWithRetries(
+            OVERLOAD_TIMEOUT,
+            error ->
+                error.getCause() instanceof WriteException refusal
+                    && refusal.getReason() == WriteException.Reason.OVERLOADED,
+            () -> writer.submit(request).join());
   }
 
   private static Result createResult(
