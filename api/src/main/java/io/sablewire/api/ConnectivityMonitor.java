@@ -5,6 +5,7 @@ import io.sablewire.api.http.ApiServer;
 import io.sablewire.runtime.Node;
 import io.sablewire.runtime.NodeOptions;
 import io.sablewire.runtime.Timeouts;
+import io.sablewire.runtime.TlsFiles;
 import io.sablewire.zonedb.Shard;
 import io.sablewire.zonedb.ZoneDatabase;
 import io.vertx.core.Future;
@@ -13,7 +14,6 @@ import io.vertx.core.http.HttpClientOptions;
 import io.vertx.core.http.HttpClientRequest;
 import io.vertx.core.http.HttpResponseExpectation;
 import io.vertx.core.http.RequestOptions;
-import io.vertx.core.net.PemTrustOptions;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -62,7 +62,7 @@ final class ConnectivityMonitor {
         new HttpClientOptions().setConnectTimeout((int) PEER_TIMEOUT.toMillis());
     options
         .getTlsFiles()
-        .map(tls -> new PemTrustOptions().addCertPath(tls.certificateAuthority().toString()))
+        .map(TlsFiles::createTrustOptions)
         .ifPresent(trust -> clientOptions.setSsl(true).setTrustOptions(trust));
     HttpClient client = node.getVertx().createHttpClient(clientOptions);
     if (apiNodes.size() > 1) {
@@ -73,19 +73,19 @@ final class ConnectivityMonitor {
   private void watchConnectivity(HttpClient client, List<HostAndPort> apiNodes)
       throws InterruptedException {
     // Two checks in a row, because a peer may just be first to find a new primary.
-    for (boolean wasAlone = false; ; ) {
+    for (boolean wasCutOff = false; ; ) {
       Thread.sleep(CHECK_INTERVAL);
       Optional<String> missing = findMissingDependency();
-      boolean isAlone = missing.isPresent() && (isIsolated() || isAnyConnected(client, apiNodes));
-      if (isAlone && wasAlone && !server.isRefusing()) {
+      boolean isCutOff = missing.isPresent() && (isIsolated() || isAnyConnected(client, apiNodes));
+      if (isCutOff && wasCutOff && !server.isRefusing()) {
         String reason = "This API node cannot reach %s; use another one".formatted(missing.get());
         LOG.warn("Refusing clients: {}", reason);
         server.refuseClients(reason);
-      } else if (!isAlone && server.isRefusing()) {
+      } else if (!isCutOff && server.isRefusing()) {
         LOG.info("Accepting clients again");
         server.acceptClients();
       }
-      wasAlone = isAlone;
+      wasCutOff = isCutOff;
     }
   }
 
@@ -116,13 +116,13 @@ final class ConnectivityMonitor {
 
   /** This node is in the list too, and answers that it is not. */
   private static boolean isAnyConnected(HttpClient client, List<HostAndPort> apiNodes) {
-    return Future.any(apiNodes.stream().map(address -> askNode(client, address)).toList())
+    return Future.any(apiNodes.stream().map(address -> probeNode(client, address)).toList())
         .map(true)
         .otherwise(false)
         .await();
   }
 
-  private static Future<?> askNode(HttpClient client, HostAndPort address) {
+  private static Future<?> probeNode(HttpClient client, HostAndPort address) {
     return client
         .request(
             new RequestOptions()

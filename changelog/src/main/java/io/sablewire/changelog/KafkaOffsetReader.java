@@ -71,7 +71,8 @@ public final class KafkaOffsetReader implements LogOffsets.Reader, AutoCloseable
   public List<Integer> listUnwritablePartitions(String topic) throws InterruptedException {
     try {
       return KafkaTopics.describePartitions(admin, topic).stream()
-          .filter(info -> info.isr().size() < Math.min(2, info.replicas().size()))
+          .filter(
+              info -> info.isr().size() < KafkaTopics.computeMinInSyncCount(info.replicas().size()))
           .map(TopicPartitionInfo::partition)
           .toList();
     } catch (ExecutionException e) {

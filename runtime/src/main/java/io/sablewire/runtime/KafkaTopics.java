@@ -57,6 +57,11 @@ public final class KafkaTopics {
         options, Stream.concat(Stream.of(changes), FIXED_TOPICS.stream()).toList());
   }
 
+  /** Returns how many in-sync replicas a write needs. */
+  public static int computeMinInSyncCount(int replicaCount) {
+    return Math.min(2, replicaCount);
+  }
+
   /** Returns the leader and replicas of each partition of {@code topic}. */
   public static List<TopicPartitionInfo> describePartitions(Admin admin, String topic)
       throws ExecutionException, InterruptedException {

@@ -1,5 +1,6 @@
 package io.sablewire.runtime;
 
+import io.vertx.core.net.PemTrustOptions;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -12,5 +13,10 @@ public record TlsFiles(Path certificate, Path privateKey, Path certificateAuthor
         throw new UsageException("Cannot read TLS file %s", file);
       }
     }
+  }
+
+  /** Returns the options with which a Vert.x client trusts the certificate authority. */
+  public PemTrustOptions createTrustOptions() {
+    return new PemTrustOptions().addCertPath(certificateAuthority.toString());
   }
 }

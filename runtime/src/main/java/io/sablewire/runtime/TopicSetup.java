@@ -225,7 +225,7 @@ final class TopicSetup {
     if (corrections.isEmpty()) {
       return true;
     }
-    int minInSyncCount = TopicSpec.computeMinInSyncCount(replicaCount);
+    int minInSyncCount = KafkaTopics.computeMinInSyncCount(replicaCount);
     if (corrections.containsKey(TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG)
         && actual.partitions().stream().anyMatch(info -> info.isr().size() < minInSyncCount)) {
       LOG.warn("Waiting for {} in-sync replicas of topic={}", minInSyncCount, topic.name());

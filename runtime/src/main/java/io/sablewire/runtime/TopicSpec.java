@@ -30,10 +30,6 @@ record TopicSpec(
   private static final Set<String> LOWER_BOUNDS =
       Set.of(TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG, TopicConfig.MAX_MESSAGE_BYTES_CONFIG);
 
-  static int computeMinInSyncCount(int replicaCount) {
-    return Math.min(2, replicaCount);
-  }
-
   /** In a cluster of more than three brokers Kafka assigns replicas, because it knows the racks. */
   NewTopic defineTopic(List<Integer> brokerIds) {
     int replicaCount = Math.min(MAX_REPLICA_COUNT, brokerIds.size());
@@ -71,7 +67,7 @@ record TopicSpec(
     Map<String, String> config = new TreeMap<>();
     config.put(
         TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG,
-        String.valueOf(computeMinInSyncCount(replicaCount)));
+        String.valueOf(KafkaTopics.computeMinInSyncCount(replicaCount)));
     config.put(TopicConfig.UNCLEAN_LEADER_ELECTION_ENABLE_CONFIG, "false");
     config.put(TopicConfig.CLEANUP_POLICY_CONFIG, TopicConfig.CLEANUP_POLICY_DELETE);
     config.put(TopicConfig.MAX_MESSAGE_BYTES_CONFIG, String.valueOf(KafkaTopics.MAX_RECORD_BYTES));

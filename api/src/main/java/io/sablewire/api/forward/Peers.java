@@ -12,7 +12,6 @@ import io.vertx.core.http.WebSocketClient;
 import io.vertx.core.http.WebSocketClientOptions;
 import io.vertx.core.http.WebSocketConnectOptions;
 import io.vertx.core.net.OpenSSLEngineOptions;
-import io.vertx.core.net.PemTrustOptions;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -43,10 +42,7 @@ record Peers(
             .setClosingTimeout(1)
             .setConnectTimeout((int) PeerChannel.STALL_TIMEOUT.toMillis());
     if (tls.isPresent()) {
-      options
-          .setSsl(true)
-          .setTrustOptions(
-              new PemTrustOptions().addCertPath(tls.get().certificateAuthority().toString()));
+      options.setSsl(true).setTrustOptions(tls.get().createTrustOptions());
       if (OpenSSLEngineOptions.isAvailable()) {
         options.setSslEngineOptions(new OpenSSLEngineOptions());
       }

@@ -4,7 +4,6 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Comparators;
-import com.google.common.collect.ContiguousSet;
 import com.google.common.collect.Lists;
 import io.sablewire.core.build.StoreReader;
 import io.sablewire.core.model.Change;
@@ -93,7 +92,7 @@ public final class StatusReader {
           store
               .listOpenWork(
                   0,
-                  ContiguousSet.closedOpen(0, Partitions.COUNT),
+                  Partitions.ALL,
                   domains.isEmpty() ? null : domains.getLast(),
                   Math.min(maxCount, StoreClient.MAX_LIST_COUNT))
               .join()

@@ -2,7 +2,6 @@ package io.sablewire.cli.commands;
 
 import io.sablewire.cli.client.ApiClient;
 import io.sablewire.cli.client.ApiRequest;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -26,12 +25,7 @@ public abstract sealed class CredentialsCommand {
     int createToken(
         @Mixin SessionOptions options,
         @Parameters(paramLabel = "ACCOUNT") String account,
-        @Option(
-                names = "--description",
-                paramLabel = "TEXT",
-                defaultValue = "",
-                description = "What the token is for.")
-            String description,
+        @Mixin DescriptionOption description,
         @Option(names = "--read-only", description = "Allows only GET requests.")
             boolean isReadOnly,
         @Option(
@@ -47,15 +41,12 @@ public abstract sealed class CredentialsCommand {
                     "When the token expires, such as 2030-01-31T12:00:00Z. Default: never.")
             @Nullable String expiresAt) {
       Map<String, Object> body =
-          new HashMap<>(
-              new Fields()
-                  .addField("description", description)
-                  .addField("expires_at", expiresAt)
-                  .toMap());
-      body.put("read_only", isReadOnly);
-      if (zoneIds != null) {
-        body.put("zone_ids", zoneIds);
-      }
+          new Fields<>()
+              .addField("description", description.text)
+              .addField("expires_at", expiresAt)
+              .addField("read_only", isReadOnly)
+              .addField("zone_ids", zoneIds)
+              .toMap();
       return submitCredential(options, account, body);
     }
   }
@@ -73,14 +64,18 @@ public abstract sealed class CredentialsCommand {
     int createKey(
         @Mixin SessionOptions options,
         @Parameters(paramLabel = "ACCOUNT") String account,
-        @Option(
-                names = "--description",
-                paramLabel = "TEXT",
-                defaultValue = "",
-                description = "What the key is for.")
-            String description) {
-      return submitCredential(options, account, Map.of("description", description));
+        @Mixin DescriptionOption description) {
+      return submitCredential(options, account, Map.of("description", description.text));
     }
+  }
+
+  static final class DescriptionOption {
+    @Option(
+        names = "--description",
+        paramLabel = "TEXT",
+        defaultValue = "",
+        description = "What the credential is for.")
+    String text = "";
   }
 
   private static final String CREATE_DESCRIPTION =

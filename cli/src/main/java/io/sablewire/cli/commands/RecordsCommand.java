@@ -30,7 +30,7 @@ public final class RecordsCommand {
         session -> {
           ZoneReference zone = session.findZone(reference);
           Fields query =
-              new Fields()
+              new Fields<String>()
                   .addField("name", name == null ? null : zone.qualifyName(name))
                   .addField("type", type)
                   .addField("limit", "1000");

@@ -80,8 +80,8 @@ final class ZoneFileCommands {
                 return input.read(buffer, offset, length);
               }
             };
-        Fields query =
-            new Fields()
+        Fields<String> query =
+            new Fields<String>()
                 .addField("apex", importsApex ? "import" : null)
                 .addField("dry_run", isDryRun ? "true" : null)
                 .addField("allow_mass_deletion", allowsMassDeletion ? "true" : null);

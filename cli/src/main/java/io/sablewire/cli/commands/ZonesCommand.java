@@ -3,7 +3,6 @@ package io.sablewire.cli.commands;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sablewire.cli.client.ApiRequest;
 import io.sablewire.runtime.UsageException;
-import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -42,7 +41,7 @@ public final class ZonesCommand {
               description = "in_sync, pending, delayed or failed.")
           @Nullable String buildState) {
     Map<String, String> query =
-        new Fields()
+        new Fields<String>()
             .addField("name", name)
             .addField("account", account)
             .addField("build_state", buildState)
@@ -80,13 +79,12 @@ public final class ZonesCommand {
       @Option(names = "--allow-takeover", description = TAKEOVER_DESCRIPTION)
           boolean allowsTakeover) {
     Map<String, Object> fields =
-        new HashMap<>(
-            new Fields()
-                .addField("name", name)
-                .addField("account", account)
-                .addField("status", status)
-                .toMap());
-    fields.put("allow_takeover", allowsTakeover);
+        new Fields<>()
+            .addField("name", name)
+            .addField("account", account)
+            .addField("status", status)
+            .addField("allow_takeover", allowsTakeover)
+            .toMap();
     return options.runSession(
         session -> {
           JsonNode zone = session.client().createZone(fields).join();

@@ -1,6 +1,5 @@
 package io.sablewire.zonedb.query;
 
-import com.google.common.collect.ContiguousSet;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Multimap;
 import com.google.common.collect.Multimaps;
@@ -26,7 +25,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -81,7 +79,7 @@ public final class ZoneQueries {
             + "WHERE NOT deleted AND id > ? AND id & 255 = ANY (?::int[]) %s ORDER BY id LIMIT ?";
     List<ZoneRow> rows =
         readPartitions(
-            ContiguousSet.closedOpen(0, Partitions.COUNT),
+            Partitions.ALL,
             (shard, partitions) ->
                 account == null
                     ? readZoneRows(shard, partitions, sql.formatted(""), afterId, partitions, limit)
@@ -146,7 +144,7 @@ public final class ZoneQueries {
   }
 
   /** Reads each partition from exactly one shard, even during a move. Returns rows in id order. */
-  private List<ZoneRow> readPartitions(Set<Integer> partitions, ShardReader reader)
+  private List<ZoneRow> readPartitions(Collection<Integer> partitions, ShardReader reader)
       throws SQLException {
     return database.runWithRerouting(
         () -> {
