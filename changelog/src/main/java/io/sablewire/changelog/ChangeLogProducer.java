@@ -77,11 +77,6 @@ public final class ChangeLogProducer implements ChangePublisher, AutoCloseable {
     return partitionCount;
   }
 
-  /** Appends one event to its domain's partition, by the last known partition count. */
-  public CompletableFuture<Void> publishChange(Change change) {
-    return publishChanges(List.of(change)).getFirst();
-  }
-
   /** Appends one event to {@code partition}. */
   public CompletableFuture<Void> publishChange(Change change, int partition) {
     return sendRecord(

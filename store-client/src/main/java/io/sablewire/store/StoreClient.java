@@ -85,10 +85,6 @@ public final class StoreClient implements StoreReader, AutoCloseable {
         reply.getPosition());
   }
 
-  public CompletableFuture<Result> readAsync(Query query) {
-    return sendRead(query).thenApply(StoreClient::decodeResult);
-  }
-
   /**
    * Lists the states with open work in the logical {@code partitions}, ordered by partition and
    * then by name. {@code after} is the last domain of the previous page.

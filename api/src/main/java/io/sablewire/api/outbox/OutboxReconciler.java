@@ -124,10 +124,6 @@ public final class OutboxReconciler {
       this.outbox = outbox;
     }
 
-    void runPass() throws SQLException, InterruptedException {
-      runPass(false);
-    }
-
     void runPass(boolean preempts) throws SQLException, InterruptedException {
       offsets = null;
       TransactionSet scanned =

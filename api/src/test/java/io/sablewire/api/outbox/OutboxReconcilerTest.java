@@ -123,8 +123,8 @@ class OutboxReconcilerTest {
     insertChanges(300);
     endOffset = 1000;
     try (Session session = createReconciler(Duration.ZERO, NEVER).openSession()) {
-      session.runPass();
-      session.runPass();
+      session.runPass(false);
+      session.runPass(false);
     }
     assertThat(republished).hasSize(OutboxReconciler.OVERDUE_EVENTS_PER_PASS);
   }
@@ -174,7 +174,7 @@ class OutboxReconcilerTest {
 
   private static void runPasses(Session session) throws Exception {
     for (int i = 0; i < 3; i++) {
-      session.runPass();
+      session.runPass(false);
     }
   }
 
@@ -184,7 +184,7 @@ class OutboxReconcilerTest {
         .pollInSameThread()
         .until(
             () -> {
-              session.runPass();
+              session.runPass(false);
               return condition.call();
             });
   }

@@ -66,10 +66,10 @@ public final class EdgeMetrics {
     batches.labelValues("accepted").inc(applied.acceptedCount());
   }
 
-  void recordFrame(AppliedCommit frame, long startNanos) {
+  void recordCommit(AppliedCommit applied, long startNanos) {
     applyTime.recordSince(startNanos);
-    recordAcceptedBatches(frame);
-    batches.labelValues("rejected").inc(frame.rejectedCount());
-    batches.labelValues("malformed").inc(frame.malformedCount());
+    recordAcceptedBatches(applied);
+    batches.labelValues("rejected").inc(applied.rejectedCount());
+    batches.labelValues("malformed").inc(applied.malformedCount());
   }
 }

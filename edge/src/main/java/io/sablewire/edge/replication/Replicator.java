@@ -89,7 +89,7 @@ public final class Replicator {
       // Frames are committed, so children get them before this node has applied them.
       frameCache.appendFrames(cursor.position(), poll.frames());
       applyStartNanos = System.nanoTime();
-      store.applyFrames(poll.frames(), this::handleAppliedFrame);
+      store.applyFrames(poll.frames(), this::handleAppliedCommit);
       backoff.reset();
     }
     if (barrier != null && barrier.checkReady(store.getCursor().position(), status.isLagging())) {
@@ -105,9 +105,9 @@ public final class Replicator {
     barrier = new StartupBarrier(minCurrentTime, upstream::appendBarrier, System::nanoTime);
   }
 
-  private void handleAppliedFrame(AppliedCommit applied) {
+  private void handleAppliedCommit(AppliedCommit applied) {
     subtree.publishChange();
-    metrics.recordFrame(applied, applyStartNanos);
+    metrics.recordCommit(applied, applyStartNanos);
     Multimaps.asMap(applied.acceptedBatches()).forEach(priorityLog::recordBatches);
     applyStartNanos = System.nanoTime();
     status.recordBuilds(applied.newBuilds());

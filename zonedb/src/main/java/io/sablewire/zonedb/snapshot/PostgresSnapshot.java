@@ -232,12 +232,10 @@ public final class PostgresSnapshot implements ZoneSnapshot {
     return importedRowCounts.getOrDefault(generation, 0L);
   }
 
-  /** Lists domains whose text form is above {@code afterName}, in the order of that form. */
-  public List<ListedDomain> listDomains(String afterName, int maxCount) {
-    return listDomains(afterName, maxCount, Partitions.ALL);
-  }
-
-  /** Lists only the domains of the logical {@code partitions}. */
+  /**
+   * Lists domains whose text form is above {@code afterName}, in the order of that form. It lists
+   * only those of the logical {@code partitions}.
+   */
   public List<ListedDomain> listDomains(String afterName, int maxCount, List<Integer> partitions) {
     return queryRows(
         SnapshotSql.LIST_DOMAINS,

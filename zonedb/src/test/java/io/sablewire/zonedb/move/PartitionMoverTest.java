@@ -243,7 +243,7 @@ class PartitionMoverTest {
     assertThat(new GenerationCleaner(shard, Duration.ofDays(1)).cleanBatch()).isZero();
     SnapshotSource snapshots = new SnapshotSource("test", 1, Duration.ofMinutes(1));
     try (PostgresSnapshot snapshot = snapshots.openOnPrimary(shard)) {
-      assertThat(snapshot.listDomains("", 10)).isEmpty();
+      assertThat(snapshot.listDomains("", 10, Partitions.ALL)).isEmpty();
       assertThat(snapshot.listZoneIds(0, 10)).isEmpty();
       DnsName domain =
           IntStream.iterate(0, i -> i + 1)

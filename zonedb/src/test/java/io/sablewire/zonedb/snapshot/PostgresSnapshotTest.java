@@ -17,6 +17,7 @@ import io.sablewire.core.model.DnsName;
 import io.sablewire.core.model.DomainVersion;
 import io.sablewire.core.model.NameKey;
 import io.sablewire.core.model.NameRecords;
+import io.sablewire.core.model.Partitions;
 import io.sablewire.core.model.RRset;
 import io.sablewire.core.model.Zone;
 import io.sablewire.core.model.ZoneTraits;
@@ -95,9 +96,9 @@ class PostgresSnapshotTest {
           .containsExactly(parseName("a"), NameKey.APEX);
       assertThat(snapshot.estimateRowCount(120)).isEqualTo(9);
       assertThat(snapshot.findZoneDomains(List.of(10L, 99L))).isEqualTo(Map.of(10L, domain));
-      assertThat(snapshot.listDomains("a.test.", 1))
+      assertThat(snapshot.listDomains("a.test.", 1, Partitions.ALL))
           .containsExactly(new PostgresSnapshot.ListedDomain(DnsName.parse("b.test"), 1));
-      assertThat(snapshot.sampleDomains(9)).isEqualTo(snapshot.listDomains("", 9));
+      assertThat(snapshot.sampleDomains(9)).isEqualTo(snapshot.listDomains("", 9, Partitions.ALL));
       assertThat(snapshot.listZoneIds(0, 9)).containsExactly(11L, 12L);
       assertThat(snapshot.findAbsentDomains(List.of(domain, DnsName.ROOT)))
           .containsExactly(DnsName.ROOT);
@@ -171,7 +172,8 @@ class PostgresSnapshotTest {
       assertThatThrownBy(() -> snapshot.readNames(expectedQueries, 20))
           .isInstanceOf(ReadLimitException.class);
       // A statement in this transaction now fails.
-      assertThatThrownBy(() -> snapshot.listDomains("", -1)).isInstanceOf(SnapshotException.class);
+      assertThatThrownBy(() -> snapshot.listDomains("", -1, Partitions.ALL))
+          .isInstanceOf(SnapshotException.class);
 
       assertThat(snapshot.readNames(expectedQueries, 999)).containsExactly(List.of(wildcard));
       assertThat(snapshot.probeTraits(List.of(500L)))
@@ -256,7 +258,7 @@ class PostgresSnapshotTest {
           .until(
               () -> {
                 try (PostgresSnapshot snapshot = SOURCE.openOnStandby(replicatedShard).get()) {
-                  return snapshot.listDomains("", 9).size() == 1;
+                  return snapshot.listDomains("", 9, Partitions.ALL).size() == 1;
                 }
               });
       String replayedPosition = "0/1";
@@ -264,12 +266,12 @@ class PostgresSnapshotTest {
       executeSql(replicatedShard, "INSERT INTO domains VALUES ('b.', 0)");
       try (PostgresSnapshot snapshot =
           SOURCE.openAtOrAfter(replicatedShard, SOURCE.readWalPosition(replicatedShard))) {
-        assertThat(snapshot.listDomains("", 9)).hasSize(2);
+        assertThat(snapshot.listDomains("", 9, Partitions.ALL)).hasSize(2);
       }
       try (PostgresSnapshot snapshot = SOURCE.openAtOrAfter(replicatedShard, replayedPosition)) {
         assertThat(snapshot.isPrimary()).isFalse();
         standby.crash();
-        assertThatThrownBy(() -> snapshot.listDomains("", 9))
+        assertThatThrownBy(() -> snapshot.listDomains("", 9, Partitions.ALL))
             .isInstanceOfSatisfying(
                 SnapshotException.class, e -> assertThat(e.isTransient()).isTrue());
       }
