@@ -1,5 +1,6 @@
 package io.sablewire.api.http;
 
+import static io.sablewire.api.TestTickers.createTicker;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -75,13 +76,7 @@ class ApiServerTlsTest {
   void closesNewConnectionsOnlyWhileTheEventLoopLags() {
     AtomicLong stepNanos = new AtomicLong(Duration.ofSeconds(1).toNanos());
     AtomicLong nowNanos = new AtomicLong();
-    Ticker ticker =
-        new Ticker() {
-          @Override
-          public long read() {
-            return nowNanos.addAndGet(stepNanos.get());
-          }
-        };
+    Ticker ticker = createTicker(() -> nowNanos.addAndGet(stepNanos.get()));
     Vertx vertx = Vertx.vertx();
     try {
       HttpServerOptions options =

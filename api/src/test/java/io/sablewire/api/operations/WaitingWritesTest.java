@@ -1,21 +1,15 @@
 package io.sablewire.api.operations;
 
+import static io.sablewire.api.TestTickers.createTicker;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.base.Ticker;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
 class WaitingWritesTest {
   private long seconds;
   private final WaitingWrites writes =
-      new WaitingWrites(
-          new Ticker() {
-            @Override
-            public long read() {
-              return Duration.ofSeconds(seconds).toNanos();
-            }
-          });
+      new WaitingWrites(createTicker(() -> Duration.ofSeconds(seconds).toNanos()));
 
   @Test
   void countsTheWaitAcrossFailedAttemptsUntilAWriteIsSaved() {

@@ -1,9 +1,9 @@
 package io.sablewire.api.overload;
 
+import static io.sablewire.api.TestTickers.createTicker;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.base.Ticker;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import java.util.ArrayDeque;
@@ -21,14 +21,7 @@ class BacklogLimiterTest {
   private long maxDelayNanos;
   private long appliedCount;
   private int batchSteps = 1;
-  private final BacklogLimiter limiter =
-      new BacklogLimiter(
-          new Ticker() {
-            @Override
-            public long read() {
-              return nowNanos;
-            }
-          });
+  private final BacklogLimiter limiter = new BacklogLimiter(createTicker(() -> nowNanos));
 
   @Test
   void boundsTheDelayAndRefusesOnlyTheAccountThatCausesIt() {

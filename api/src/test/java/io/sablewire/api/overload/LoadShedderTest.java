@@ -1,9 +1,9 @@
 package io.sablewire.api.overload;
 
+import static io.sablewire.api.TestTickers.createTicker;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.base.Ticker;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -13,15 +13,7 @@ import org.junit.jupiter.api.Test;
 class LoadShedderTest {
   private final List<Runnable> tasks = new ArrayList<>();
   private long nowNanos;
-  private final LoadShedder shedder =
-      new LoadShedder(
-          tasks::add,
-          new Ticker() {
-            @Override
-            public long read() {
-              return nowNanos;
-            }
-          });
+  private final LoadShedder shedder = new LoadShedder(tasks::add, createTicker(() -> nowNanos));
 
   @Test
   void refusesNothingAfterOnePause() {

@@ -1,5 +1,6 @@
 package io.sablewire.api.overload;
 
+import static io.sablewire.api.TestTickers.createTicker;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -22,14 +23,7 @@ class OverloadTest {
   private long maxLatencyNanos;
   private int savedCount;
   private final AdmissionControl admission =
-      new AdmissionControl(
-          new Cost(150_000, 1 << 30),
-          new Ticker() {
-            @Override
-            public long read() {
-              return nowNanos;
-            }
-          });
+      new AdmissionControl(new Cost(150_000, 1 << 30), createTicker(() -> nowNanos));
 
   @Test
   void limitsBytesAndLeavesCapacityForOtherAccounts() {

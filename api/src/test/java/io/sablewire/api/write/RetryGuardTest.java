@@ -1,11 +1,11 @@
 package io.sablewire.api.write;
 
+import static io.sablewire.api.TestTickers.createTicker;
 import static io.sablewire.api.write.WriteFixture.createAddress;
 import static io.sablewire.api.write.WriteFixture.parseJson;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.google.common.base.Ticker;
 import io.sablewire.api.write.WriteException.Reason;
 import io.sablewire.api.write.WriteRequest.CreateZone;
 import io.sablewire.api.write.WriteRequest.DeleteZone;
@@ -128,14 +128,7 @@ class RetryGuardTest {
   @Test
   void datesRequestsAfterAPauseToItsStart() {
     AtomicLong tickCount = new AtomicLong();
-    ArrivalClock clock =
-        new ArrivalClock(
-            new Ticker() {
-              @Override
-              public long read() {
-                return tickCount.get() * 1_000_000_000 / 4;
-              }
-            });
+    ArrivalClock clock = new ArrivalClock(createTicker(() -> tickCount.get() * 1_000_000_000 / 4));
     tickCount.set(1);
     clock.recordTick();
     tickCount.set(100);
