@@ -107,7 +107,7 @@ public final class ApiCommand implements Callable<Integer> {
     UnaryOperator<ZoneWriter> addDefaults = defaultSettings.createDecorator();
     TokenHash operatorTokenHash = nodeOptions.getOperatorTokenHash();
     StoreClient store = node.closeOnShutdown(storeOptions.createClient(nodeOptions));
-    ZoneDatabase database = node.closeOnShutdown(databaseOptions.open());
+    ZoneDatabase database = node.closeOnShutdown(databaseOptions.open("api"));
     database.migrateSchema();
     node.startThread("move-cleaner", new AbandonedMoveCleaner(database)::runCleanup);
     OverloadPolicy overload = new OverloadPolicy(Ticker.systemTicker(), node.getMetrics());

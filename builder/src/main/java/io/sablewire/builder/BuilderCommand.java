@@ -48,7 +48,7 @@ public final class BuilderCommand implements Callable<Integer> {
 
   private void startBuilder(Node node) throws InterruptedException {
     String name = nodeOptions.getName();
-    ZoneDatabase database = node.closeOnShutdown(databaseOptions.open());
+    ZoneDatabase database = node.closeOnShutdown(databaseOptions.open("builder"));
     StoreClient client = node.closeOnShutdown(storeOptions.createClient(nodeOptions));
     ChangeLogProducer producer =
         node.closeOnShutdown(ChangeLogProducer.open(kafkaOptions, name + "-copier"));

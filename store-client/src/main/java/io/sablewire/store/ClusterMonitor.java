@@ -4,6 +4,7 @@ import com.google.common.base.Stopwatch;
 import com.google.common.base.Ticker;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.net.HostAndPort;
+import io.grpc.Channel;
 import io.grpc.StatusRuntimeException;
 import io.sablewire.runtime.Timeouts;
 import io.sablewire.store.proto.StoreGrpc;
@@ -17,6 +18,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -267,6 +269,13 @@ public final class ClusterMonitor implements AutoCloseable {
       }
       preferredIndex = (preferredIndex + 1) % roots.size();
       return roots.get(preferredIndex);
+    }
+  }
+
+  /** Returns the channel of a root that is responsive and current. The caller must not close it. */
+  public Optional<Channel> findHealthyChannel() {
+    synchronized (lock) {
+      return roots.stream().filter(this::isHealthy).findFirst().map(root -> root.channel);
     }
   }
 

@@ -1,6 +1,7 @@
 package io.sablewire.systemtests;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import io.sablewire.failover.rules.Run;
 import io.sablewire.systemtests.harness.EditLoad;
@@ -12,12 +13,12 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 
-/** Drops packets between database nodes, all of which still reach etcd and the clients. */
+/** Drops packets of a primary that still reaches etcd. */
 @ExtendWith(InTestNetwork.class)
 class DatabasePartitionTest {
   @Test
-  void replacesPrimaryOnlyWhenCutOffFromBothStandbys() throws Exception {
-    try (TestCluster cluster = TestCluster.start("--small", "--tls", "--standbys=2");
+  void replacesPrimaryOnlyWhenCutOffFromBothStandbysOrAWholeRole() throws Exception {
+    try (TestCluster cluster = TestCluster.start("--small", "--tls", "--standbys=2", "--apis=2");
         EditLoad load = new EditLoad(cluster.readFile())) {
       TestPartitions partitions = new TestPartitions(cluster);
       TestShard shard = new TestShard(cluster);
@@ -28,15 +29,22 @@ class DatabasePartitionTest {
       partitions.cutLinks(firstPrimary, List.of(standby));
       shard.waitForState(state -> !state.standbys().containsKey(standby));
       load.waitForMoreSavedEdits();
+      partitions.healLinks();
+      shard.waitForReplicatedPrimary();
+      partitions.cutLinks(firstPrimary, List.of("api-1"));
+      await().atMost(TestCluster.TIMEOUT).until(() -> !cluster.isNodeReady("api-1"));
+      load.waitForMoreSavedEdits();
       assertThat(shard.readState().primary()).isEqualTo(run);
       partitions.healLinks();
 
-      for (String direction : List.of("both", "outgoing", "incoming")) {
+      for (String fault : List.of("both", "outgoing", "incoming", "apis", "builders")) {
         String primary = shard.waitForReplicatedPrimary();
         List<String> standbys = shard.listOtherDatabases(primary);
-        switch (direction) {
+        switch (fault) {
           case "outgoing" -> partitions.dropPackets(List.of(primary), standbys);
           case "incoming" -> partitions.dropPackets(standbys, List.of(primary));
+          case "apis" -> partitions.cutLinks(primary, List.of("api-1", "api-2"));
+          case "builders" -> partitions.cutLinks(primary, List.of("builder-1"));
           default -> partitions.cutLinks(primary, standbys);
         }
         shard.waitForState(state -> !state.primary().node().equals(primary));

@@ -12,8 +12,8 @@ public final class DatabaseOptions {
       description = "A libpq URL that lists all servers of a shard. Repeat it in shard order.")
   private List<String> urls;
 
-  /** Starts to connect, without waiting. */
-  public ZoneDatabase open() {
-    return ZoneDatabase.open(urls);
+  /** Starts to connect, without waiting, as a node of {@code role}. */
+  public ZoneDatabase open(String role) {
+    return ZoneDatabase.open(urls, role);
   }
 }

@@ -12,6 +12,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.PGProperty;
 import org.postgresql.ds.PGSimpleDataSource;
@@ -41,7 +42,8 @@ final class Server implements AutoCloseable {
           WHEN NOT current_setting('fsync')::bool THEN 'fsync=off'
           WHEN NOT current_setting('full_page_writes')::bool THEN 'full_page_writes=off'
           WHEN ? AND NOT pg_is_in_recovery() AND current_setting('synchronous_standby_names') = ''
-            THEN 'synchronous_standby_names is empty although the URL lists several servers' END
+            THEN 'synchronous_standby_names is empty although the URL lists several servers' END,
+        set_config('application_name', ?, false)
       """;
 
   /** SQLSTATE object_not_in_prerequisite_state. */
@@ -61,6 +63,7 @@ final class Server implements AutoCloseable {
 
   private final DatabaseUrl url;
   private final HostAndPort address;
+  private final Supplier<String> sessionName;
   private final Thread prober;
   private final SocketGroup probeSockets = new SocketGroup();
   private volatile @Nullable Role role;
@@ -70,9 +73,16 @@ final class Server implements AutoCloseable {
 
   /**
    * Creates a server whose probe thread calls {@code listener} when its role changes, and probes
-   * less often while {@code isShardStable} is true.
+   * less often while {@code isShardStable} is true. Each probe sets its session's name to {@code
+   * sessionName}.
    */
-  Server(DatabaseUrl url, HostAndPort address, Runnable listener, BooleanSupplier isShardStable) {
+  Server(
+      DatabaseUrl url,
+      HostAndPort address,
+      Runnable listener,
+      BooleanSupplier isShardStable,
+      Supplier<String> sessionName) {
+    this.sessionName = sessionName;
     this.url = url;
     this.address = address;
     prober =
@@ -152,6 +162,7 @@ final class Server implements AutoCloseable {
             PreparedStatement statement = connection.prepareStatement(PROBE_QUERY)) {
           statement.setBoolean(1, url.servers().size() > 1);
           while (!isClosed) {
+            statement.setString(2, sessionName.get());
             try (ResultSet row = statement.executeQuery()) {
               row.next();
               hasAnswered = true;

@@ -1,5 +1,6 @@
 package io.sablewire.zonedb;
 
+import io.sablewire.runtime.ReachabilityReports;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.SQLTransientConnectionException;
@@ -23,6 +24,7 @@ public final class Shard implements AutoCloseable {
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(10);
 
   private final int index;
+  private final @Nullable String nodeRole;
   private final Runnable staleMapListener;
   private final List<Server> servers;
   private final AtomicInteger standbyCounter = new AtomicInteger();
@@ -33,12 +35,15 @@ public final class Shard implements AutoCloseable {
   private volatile List<ServerPools> standbys = List.of();
   private volatile boolean isClosed;
 
-  Shard(int index, DatabaseUrl url, Runnable staleMapListener) {
+  Shard(int index, DatabaseUrl url, @Nullable String nodeRole, Runnable staleMapListener) {
+    this.nodeRole = nodeRole;
     this.staleMapListener = staleMapListener;
     this.index = index;
     servers =
         url.servers().stream()
-            .map(host -> new Server(url, host, this::updateRoles, this::isStable))
+            .map(
+                host ->
+                    new Server(url, host, this::updateRoles, this::isStable, this::formatReport))
             .toList();
     servers.forEach(Server::startProbing);
   }
@@ -129,6 +134,14 @@ public final class Shard implements AutoCloseable {
   private SQLException createUnavailableException(@Nullable SQLException cause) {
     return new SQLTransientConnectionException(
         "No connection to database shard=%d: %s".formatted(index, servers), "08001", cause);
+  }
+
+  private String formatReport() {
+    return nodeRole == null
+        ? ReachabilityReports.PREFIX.strip()
+        : ReachabilityReports.formatReport(
+            nodeRole,
+            servers.stream().filter(Server::isUnreachable).map(Server::getAddress).toList());
   }
 
   private boolean isStable() {

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -23,6 +24,7 @@ final class ShardDirectory implements AutoCloseable {
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
 
   // Guarded by this.
+  private final @Nullable String nodeRole;
   private final List<DatabaseUrl> urls = new ArrayList<>();
   private final List<Thread> threads = new ArrayList<>();
   private final List<Consumer<Shard>> shardListeners = new ArrayList<>();
@@ -34,7 +36,8 @@ final class ShardDirectory implements AutoCloseable {
   private volatile PartitionMap map;
 
   /** Assumes the map of a new deployment until it has read a shard. */
-  ShardDirectory(List<DatabaseUrl> configuredUrls) {
+  ShardDirectory(List<DatabaseUrl> configuredUrls, @Nullable String nodeRole) {
+    this.nodeRole = nodeRole;
     map = PartitionMap.createInitial(configuredUrls.size());
     synchronized (this) {
       configuredUrls.forEach(this::openShard);
@@ -98,7 +101,7 @@ final class ShardDirectory implements AutoCloseable {
 
   private void openShard(DatabaseUrl url) {
     Semaphore requests = new Semaphore(0);
-    Shard shard = new Shard(shards.size(), url, requests::release);
+    Shard shard = new Shard(shards.size(), url, nodeRole, requests::release);
     urls.add(url);
     // Listeners first: whoever sees the shard in the list can rely on their state for it.
     shardListeners.forEach(listener -> listener.accept(shard));

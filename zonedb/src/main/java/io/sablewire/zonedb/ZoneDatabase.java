@@ -10,6 +10,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** All shards of the database. Call {@link #migrateSchema} or {@link #awaitSchema} before use. */
 public final class ZoneDatabase implements AutoCloseable {
@@ -26,12 +27,18 @@ public final class ZoneDatabase implements AutoCloseable {
    * after the first start may be left out: they are reached with the first URL's parameters.
    */
   public static ZoneDatabase open(List<String> urls) {
+    return open(urls, null);
+  }
+
+  /** A primary is replaced if no node of one {@code nodeRole} reaches it. Tools have no role. */
+  static ZoneDatabase open(List<String> urls, @Nullable String nodeRole) {
     checkArgument(
         !urls.isEmpty() && urls.size() <= Partitions.COUNT,
         "Expected 1 to %s database URLs but got %s",
         Partitions.COUNT,
         urls.size());
-    return new ZoneDatabase(new ShardDirectory(urls.stream().map(DatabaseUrl::parse).toList()));
+    return new ZoneDatabase(
+        new ShardDirectory(urls.stream().map(DatabaseUrl::parse).toList(), nodeRole));
   }
 
   /**

@@ -2,10 +2,12 @@ package io.sablewire.edge.replication;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.net.HostAndPort;
 import io.sablewire.edge.replica.LogCursor;
 import io.sablewire.runtime.KafkaOptions;
 import io.sablewire.runtime.KafkaTopics;
+import io.sablewire.runtime.Timeouts;
 import io.sablewire.store.ClusterMonitor;
 import io.sablewire.store.EdgeLogWriter;
 import io.sablewire.store.format.Frames;
@@ -29,13 +31,22 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The upstream of a root: the edge-log topic, and its peers for checkpoints. */
+/**
+ * The upstream of a root: the edge-log topic, and its peers for checkpoints. While Kafka delivers
+ * records to a peer but not to this root, it reads them there (journal/partial-partitions.md).
+ */
 public final class KafkaUpstream implements Upstream {
   private static final Logger LOG = LoggerFactory.getLogger(KafkaUpstream.class);
   private static final TopicPartition PARTITION = new TopicPartition(KafkaTopics.EDGE_LOG, 0);
   private static final byte[] EMPTY_FRAME = Frames.encodeFrame(new byte[0]);
   private static final Duration OFFSET_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
+
+  /** A root reads a peer once that has been ahead, and Kafka silent, for this long. */
+  private static final Duration STALL_TIMEOUT = Timeouts.scaleMillis(300);
+
+  /** Children leave a root that has read its peers this long. A broker's failover is shorter. */
+  private static final Duration CUT_OFF_TIMEOUT = Timeouts.scaleMillis(5000);
 
   /** An empty node prefers a checkpoint to replaying more records than this. */
   static final long MAX_REPLAY_RECORDS = 20_000;
@@ -48,6 +59,10 @@ public final class KafkaUpstream implements Upstream {
   private final EdgeMetrics metrics;
   // The cursor after the last returned frame; null if the consumer must seek.
   private @Nullable LogCursor deliveredCursor;
+  // Consecutive polls without a frame. Unlike a timer, this does not count a slow apply or a pause.
+  private long emptyPollCount;
+  // Runs while the frames come from peers.
+  private final Stopwatch peerReadTime = Stopwatch.createUnstarted();
 
   public KafkaUpstream(
       KafkaOptions kafka,
@@ -70,7 +85,11 @@ public final class KafkaUpstream implements Upstream {
   @Override
   public Poll poll(LogCursor cursor) throws InterruptedException {
     status.lagTracker.recordHead(peers.getHeadPosition());
+    status.isCutOffFromKafka = peerReadTime.elapsed().compareTo(CUT_OFF_TIMEOUT) > 0;
     try {
+      if (peerReadTime.isRunning() || tryStartPeerReads(cursor)) {
+        return pollPeers(cursor);
+      }
       if (!cursor.equals(deliveredCursor)) {
         Poll outcome = seekToCursor(cursor);
         if (outcome != null) {
@@ -83,6 +102,48 @@ public final class KafkaUpstream implements Upstream {
     } catch (KafkaException e) {
       return retryLater("Cannot read the edge log: " + e.getMessage());
     }
+  }
+
+  private boolean tryStartPeerReads(LogCursor cursor) {
+    if (emptyPollCount++ < STALL_TIMEOUT.toMillis() / POLL_TIMEOUT.toMillis()
+        || status.lagTracker.getLag(cursor.position()).compareTo(STALL_TIMEOUT) < 0
+        || !status.store.isReady()
+        || readPeerFrames(cursor).isEmpty()) {
+      return false;
+    }
+    LOG.warn("Kafka delivers nothing after position={}; reading other roots", cursor.position());
+    peerReadTime.start();
+    seekToLastRecord(cursor);
+    return true;
+  }
+
+  /** Reads a peer, and returns to Kafka as soon as the consumer gets any record. */
+  private Poll pollPeers(LogCursor cursor) {
+    List<byte[]> frames = readPeerFrames(cursor);
+    if (!consumer.poll(frames.isEmpty() ? POLL_TIMEOUT : Duration.ZERO).isEmpty()) {
+      LOG.info("Reading Kafka again after {}", peerReadTime);
+      peerReadTime.reset();
+      emptyPollCount = 0;
+      LogCursor end = cursor;
+      for (byte[] frame : frames) {
+        end = end.advance(frame);
+      }
+      seekToLastRecord(end);
+    }
+    return new Poll(frames, null);
+  }
+
+  private List<byte[]> readPeerFrames(LogCursor cursor) {
+    return peers
+        .findHealthyChannel()
+        .map(peer -> PeerFrames.readFrames(peer, cursor))
+        .orElse(List.of());
+  }
+
+  /** Unlike {@link #seekToCursor}, this does not wait for Kafka. */
+  private void seekToLastRecord(LogCursor cursor) {
+    consumer.seek(PARTITION, cursor.position() - 1);
+    deliveredCursor = cursor;
   }
 
   /** Positions the consumer, or returns the outcome of the poll if the log cannot continue. */
@@ -149,6 +210,7 @@ public final class KafkaUpstream implements Upstream {
     }
     deliveredCursor = cursor;
     if (!frames.isEmpty()) {
+      emptyPollCount = 0;
       status.lagTracker.recordHead(cursor.position() + consumer.currentLag(PARTITION).orElse(0));
     }
     return new Poll(frames, null);
@@ -164,6 +226,7 @@ public final class KafkaUpstream implements Upstream {
   private Poll retryLater(String problem) throws InterruptedException {
     LOG.warn("{}", problem);
     deliveredCursor = null;
+    peerReadTime.reset();
     Thread.sleep(RETRY_DELAY);
     return Poll.EMPTY;
   }

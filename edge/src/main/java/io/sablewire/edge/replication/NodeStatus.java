@@ -32,6 +32,9 @@ public final class NodeStatus {
   /** The latest digest that this node computed. */
   volatile Digest digest = Digest.getDefaultInstance();
 
+  /** Whether this root has lost Kafka, so that it cannot append its descendants' barriers. */
+  volatile boolean isCutOffFromKafka;
+
   private final HostAndPort address;
   private final boolean isRoot;
   private final CpuMeter cpuMeter;
@@ -124,7 +127,8 @@ public final class NodeStatus {
   private boolean isDegraded() {
     Heartbeat heartbeat = parentHeartbeat;
     long forwardedPosition = Math.max(getPosition(), receiptTracker.getHeadPosition());
-    return (heartbeat != null && heartbeat.getIsDegraded())
+    return isCutOffFromKafka
+        || (heartbeat != null && heartbeat.getIsDegraded())
         || getLag(forwardedPosition).compareTo(DEGRADED_TIMEOUT) > 0;
   }
 

@@ -15,6 +15,8 @@ import io.sablewire.store.proto.ReplicationRpc.CheckpointRequest;
 import io.sablewire.store.proto.ReplicationRpc.ChildMessage;
 import io.sablewire.store.proto.ReplicationRpc.FileChunk;
 import io.sablewire.store.proto.ReplicationRpc.FileRequest;
+import io.sablewire.store.proto.ReplicationRpc.FramesReply;
+import io.sablewire.store.proto.ReplicationRpc.FramesRequest;
 import io.sablewire.store.proto.ReplicationRpc.Heartbeat;
 import io.sablewire.store.proto.ReplicationRpc.ParentMessage;
 import io.sablewire.store.proto.ReplicationRpc.ProbeReply;
@@ -100,6 +102,15 @@ public final class ReplicationService extends ReplicationImplBase {
   @Override
   public StreamObserver<ChildMessage> replicate(StreamObserver<ParentMessage> responses) {
     return new ChildStream(new ServerStream<>(responses), status, subtree, frames, priorityLog);
+  }
+
+  @Override
+  public void readFrames(FramesRequest request, StreamObserver<FramesReply> responses) {
+    Calls.sendReply(
+        responses,
+        () ->
+            CompletableFuture.supplyAsync(
+                () -> PeerFrames.createReply(frames, request), Thread::startVirtualThread));
   }
 
   @Override

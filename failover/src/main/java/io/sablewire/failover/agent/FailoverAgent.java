@@ -242,7 +242,10 @@ public final class FailoverAgent {
     if (server != null && server.getLog().pollAheadOfSource()) {
       probe.requestSegmentSwitch();
     }
-    return probe.judgeHealth(server == null ? null : server.findMessageAge(primary), disk.isFast());
+    return probe.judgeHealth(
+        server == null ? null : server.findMessageAge(primary),
+        disk.isFast(),
+        server != null && server.areClientsCutOff(primary));
   }
 
   private void executeAction(Action action, ShardState state, Observation local)

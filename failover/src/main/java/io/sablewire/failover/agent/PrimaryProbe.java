@@ -30,6 +30,9 @@ final class PrimaryProbe {
   /** If a degraded primary is not replaced within a transition, it serves until this has passed. */
   private static final Duration DEGRADED_RETRY_INTERVAL = Timeouts.scaleMillis(30_000);
 
+  /** After the primary's return, clients may report it as unreachable for this long. */
+  private static final Duration CLIENT_RECONNECT_TIME = Timeouts.scaleMillis(3000);
+
   private static final String CANNOT_CONNECT_NOW = "57P03";
   private static final String PROBE_QUERY =
       "SELECT current_setting('%s', true), pg_is_in_recovery(), pg_try_advisory_xact_lock_shared(%d)"
@@ -51,6 +54,8 @@ final class PrimaryProbe {
   private Answer answer = Answer.NONE; // This and the times are guarded by this.
   private long answerNanos;
   private long changeNanos;
+  private long responsiveNanos; // Since then, every answer was the same and on time.
+  private long healthyNanos;
   private volatile boolean isSwitchRequested;
   private volatile boolean isClosed;
 
@@ -68,7 +73,8 @@ final class PrimaryProbe {
   }
 
   /** {@code messageAge} is that of the primary's last replication message, if it is connected. */
-  synchronized PrimaryHealth judgeHealth(@Nullable Duration messageAge, boolean isOwnDiskFast) {
+  synchronized PrimaryHealth judgeHealth(
+      @Nullable Duration messageAge, boolean isOwnDiskFast, boolean areClientsCutOff) {
     boolean isTransitionOver = clock.hasElapsed(changeNanos, TRANSITION_TIMEOUT);
     boolean isStreaming = messageAge != null && messageAge.compareTo(SILENCE_TIMEOUT) < 0;
     boolean hasFailed =
@@ -85,9 +91,13 @@ final class PrimaryProbe {
         || clock.hasElapsed(answerNanos, LATE_TIMEOUT)) {
       return PrimaryHealth.UNKNOWN;
     }
-    long degradedNanos = (clock.read() - changeNanos) % DEGRADED_RETRY_INTERVAL.toNanos();
-    return answer == Answer.DEGRADED
-            && isOwnDiskFast
+    boolean isCutOff = areClientsCutOff && clock.hasElapsed(responsiveNanos, CLIENT_RECONNECT_TIME);
+    if (answer != Answer.DEGRADED && !isCutOff) {
+      healthyNanos = clock.read();
+    }
+    long degradedNanos =
+        (clock.read() - Math.max(changeNanos, healthyNanos)) % DEGRADED_RETRY_INTERVAL.toNanos();
+    return (isCutOff || (answer == Answer.DEGRADED && isOwnDiskFast))
             && degradedNanos < TRANSITION_TIMEOUT.toNanos()
         ? PrimaryHealth.DEGRADED
         : PrimaryHealth.HEALTHY;
@@ -151,6 +161,9 @@ final class PrimaryProbe {
   }
 
   private synchronized void recordAnswer(Answer next) {
+    if (next != answer || clock.hasElapsed(answerNanos, SILENCE_TIMEOUT)) {
+      responsiveNanos = clock.read();
+    }
     answerNanos = clock.read();
     if (next != answer) {
       answer = next;

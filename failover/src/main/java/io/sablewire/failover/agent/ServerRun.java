@@ -1,18 +1,21 @@
 package io.sablewire.failover.agent;
 
 import com.google.common.base.Stopwatch;
+import com.google.common.net.HostAndPort;
 import io.sablewire.failover.rules.History;
 import io.sablewire.failover.rules.History.Position;
 import io.sablewire.failover.rules.Observation;
 import io.sablewire.failover.rules.Observation.Server;
 import io.sablewire.failover.rules.Run;
 import io.sablewire.failover.rules.ShardState;
+import io.sablewire.runtime.ReachabilityReports;
 import io.sablewire.runtime.Timeouts;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -34,6 +37,14 @@ final class ServerRun {
       FROM pg_stat_get_wal_receiver()
       """;
 
+  /** The session of a node that has lost power stays open, so only recent probes count. */
+  private static final String REPORTS_QUERY =
+      """
+      SELECT application_name FROM pg_stat_activity
+      WHERE starts_with(application_name, '%s') AND state_change > now() - interval '%d ms'
+      """
+          .formatted(ReachabilityReports.PREFIX, Timeouts.scaleMillis(2000).toMillis());
+
   private record Progress(long replayedLsn, long messageAgeMillis) {}
 
   private final AgentConfig config;
@@ -54,6 +65,7 @@ final class ServerRun {
   private Progress progress = new Progress(0, -1);
   private int attemptCountAtProgress;
   private boolean isStuck;
+  private List<String> clientReports = List.of();
   private @Nullable History promotedHistory;
   private boolean isPromotionComplete;
 
@@ -104,6 +116,15 @@ final class ServerRun {
         : null;
   }
 
+  /**
+   * Returns whether all API nodes, or all builders, that probe this standby have lost {@code
+   * other}.
+   */
+  boolean areClientsCutOff(Run other) {
+    return ReachabilityReports.isAnyRoleCutOff(
+        clientReports, HostAndPort.fromString(other.address()));
+  }
+
   Server observeServer(ShardState state, boolean isDiskDegraded) throws IOException {
     try {
       if (!log.isConsistent()) {
@@ -133,6 +154,7 @@ final class ServerRun {
       hasOpened = true;
     }
     trackProgress(next);
+    clientReports = session.queryRows(REPORTS_QUERY, row -> row.getString(1));
     if (source != null) {
       // A standby with a source has no slots.
       return new Observation.Streaming(run, acceptsClients, Map.of(), source, next.replayedLsn());

@@ -73,7 +73,10 @@ public record Observation(
   /** The result of probing the run that the record names as the primary. */
   public enum PrimaryHealth {
     HEALTHY,
-    /** It answers, but its disk is slow or full while this node's is not. */
+    /**
+     * It answers, but its disk is slow or full while this node's is not, or its clients are cut off
+     * from it.
+     */
     DEGRADED,
     UNKNOWN,
     FAILED
