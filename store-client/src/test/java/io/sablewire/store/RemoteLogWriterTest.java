@@ -31,6 +31,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -64,7 +65,10 @@ final class RemoteLogWriterTest {
     final Server server;
     final List<String> receivedEntries = new CopyOnWriteArrayList<>();
     volatile boolean isSilent;
-    volatile boolean isRefusing;
+
+    /** A stream fails when this entry arrives on it. */
+    volatile String refusedEntry;
+
     private final List<Runnable> heldReplies = new ArrayList<>();
     private boolean isStalled;
 
@@ -111,11 +115,20 @@ final class RemoteLogWriterTest {
     @Override
     public StreamObserver<AppendRequest> append(StreamObserver<AppendReply> responses) {
       ((ServerCallStreamObserver<AppendReply>) responses).setOnCancelHandler(() -> {});
-      if (isRefusing) {
-        responses.onError(Status.UNAVAILABLE.withDescription("queue is full").asException());
-        return createObserver(_ -> {});
-      }
-      return createObserver(request -> handleRequest(request, responses));
+      AtomicBoolean isFailed = new AtomicBoolean();
+      return createObserver(
+          request -> {
+            if (isFailed.get()) {
+              return;
+            }
+            if (request.getEntriesList().stream()
+                .anyMatch(entry -> describeEntry(entry).equals(refusedEntry))) {
+              isFailed.set(true);
+              responses.onError(Status.UNAVAILABLE.withDescription("queue is full").asException());
+            } else {
+              handleRequest(request, responses);
+            }
+          });
     }
 
     private synchronized void handleRequest(
@@ -231,13 +244,13 @@ final class RemoteLogWriterTest {
 
   @Test
   void failsWithTheLastErrorAfterTheTimeoutAndRecovers() {
-    roots.forEach(root -> root.isRefusing = true);
+    roots.forEach(root -> root.refusedEntry = "a.test./1");
     EdgeLogWriter writer = openWriter(Duration.ofSeconds(2));
     assertThatThrownBy(appendBatch(writer, "a.test", 1, 1)::join)
         .hasCauseInstanceOf(StoreUnavailableException.class)
         .hasMessageContaining("queue is full");
 
-    roots.forEach(root -> root.isRefusing = false);
+    // If the writer kept resending the expired entry, every new stream would fail.
     assertThat(appendBatch(writer, "b.test", 1, 1).join()).isPositive();
     assertThat(roots.stream().flatMap(root -> root.listBatches().stream()))
         .containsOnly("b.test./1");
