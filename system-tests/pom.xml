@@ -61,6 +61,8 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
+          <!-- Classes share a cluster, so they run in parallel within one JVM. -->
+          <forkCount>1</forkCount>
           <systemPropertyVariables>
             <sablewire.home>${project.basedir}/..</sablewire.home>
           </systemPropertyVariables>
