@@ -37,6 +37,9 @@ final class BenchmarkTest {
         List.of("edits", "settings", "neighbor_edits", "giant_edits", "giant_settings")) {
       assertThat(report.at("/latencies/" + stream + "/count").asInt()).as(stream).isPositive();
     }
+    assertThat(report.at("/samples/giant_edits"))
+        .hasSize(report.at("/latencies/giant_edits/count").asInt());
+    assertThat(report.at("/node_latencies/0/count").asInt()).isPositive();
     assertThat(report.at("/latencies/burst/count").asInt()).isEqualTo(200);
     assertThat(report.at("/timelines/edits")).isNotEmpty();
     assertThat(report.at("/nodes/builder-1/peak_rss_bytes").asLong()).isPositive();

@@ -47,8 +47,7 @@ public final class LatencySeries {
       if (sorted.length == 0) {
         return Double.NaN;
       }
-      long latency = sorted[(int) Math.ceilDiv(sorted.length * perMille, 1000) - 1];
-      return latency == INFINITE ? Double.POSITIVE_INFINITY : latency / 1e6;
+      return toMillis(sorted[(int) Math.ceilDiv(sorted.length * perMille, 1000) - 1]);
     }
   }
 
@@ -92,6 +91,21 @@ public final class LatencySeries {
       }
     }
     return seconds.stream().map(second -> Summary.compute(second.build())).toList();
+  }
+
+  /** Returns each sample of {@code window} as its seconds since the start and its milliseconds. */
+  public synchronized List<double[]> listSamples(Window window) {
+    ImmutableLongArray times = scheduledTimes.build();
+    ImmutableLongArray values = latencies.build();
+    return IntStream.range(0, times.length())
+        .filter(i -> window.contains(times.get(i)))
+        .mapToObj(
+            i -> new double[] {(times.get(i) - window.startNanos()) / 1e9, toMillis(values.get(i))})
+        .toList();
+  }
+
+  private static double toMillis(long latencyNanos) {
+    return latencyNanos == INFINITE ? Double.POSITIVE_INFINITY : latencyNanos / 1e6;
   }
 
   /** Counts the finite samples that ended in {@code window}, whenever they were scheduled. */

@@ -242,6 +242,11 @@ public final class LoadDriver implements AutoCloseable {
     return outstandingCount.get();
   }
 
+  /** Returns the latencies of all timed changes on each node, by node index. */
+  public List<LatencySeries> getNodeVisibilities() {
+    return tracker.getNodeVisibilities();
+  }
+
   public long getQueryCount() {
     return tracker.getQueryCount();
   }

@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
@@ -73,6 +74,7 @@ final class VisibilityTracker implements AutoCloseable {
   private final QuerySocket<Watch> socket;
   private final NodeMonitor<Watch> monitor;
   private final int nodeCount;
+  private final List<LatencySeries> nodeVisibilities;
   private final boolean hasRemoteNodes;
   // Bounded by the driver's limit on outstanding changes.
   private final Queue<Watch> newWatches = new ConcurrentLinkedQueue<>();
@@ -89,6 +91,7 @@ final class VisibilityTracker implements AutoCloseable {
     socket = new QuerySocket<>(settings.nodes(), settings.probePort());
     monitor = new NodeMonitor<>(settings, findings, socket);
     nodeCount = settings.nodes().size();
+    nodeVisibilities = settings.nodes().stream().map(_ -> new LatencySeries()).toList();
     hasRemoteNodes =
         settings.probePort() != 0
             || settings.nodes().stream().anyMatch(node -> !node.getAddress().isLoopbackAddress());
@@ -107,6 +110,10 @@ final class VisibilityTracker implements AutoCloseable {
     newWatches.add(watch);
     LockSupport.unpark(thread);
     return watch.latencyNanos;
+  }
+
+  List<LatencySeries> getNodeVisibilities() {
+    return nodeVisibilities;
   }
 
   long getQueryCount() {
@@ -227,6 +234,9 @@ final class VisibilityTracker implements AutoCloseable {
         settings.subtractsNetworkDelay() ? roundTripNanos : hasRemoteNodes ? roundTripNanos / 2 : 0;
     watch.visibleNanos = Math.max(watch.visibleNanos, receivedNanos - delayNanos);
     watch.confirmedNodes.set(nodeIndex);
+    nodeVisibilities
+        .get(nodeIndex)
+        .addSample(watch.startNanos, receivedNanos - delayNanos - watch.startNanos);
     if (!completeIfVisible(watch) && !hasRemoteNodes && watch.confirmedNodes.cardinality() == 1) {
       queryUnconfirmedNodes(watch);
     }

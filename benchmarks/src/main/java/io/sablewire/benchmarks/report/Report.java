@@ -40,7 +40,10 @@ public final class Report {
   }
 
   public Summary addLatency(String name, LatencySeries series, Window window) {
-    Summary summary = series.summarize(window);
+    return addLatency(name, series.summarize(window));
+  }
+
+  public Summary addLatency(String name, Summary summary) {
     if (summary.count() > 0) {
       latencies.put(name, summary);
     }

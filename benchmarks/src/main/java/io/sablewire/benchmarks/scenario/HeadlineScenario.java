@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -97,6 +98,13 @@ final class HeadlineScenario {
     run.report.addLatency("all, during the burst", all, burstWindow);
     run.report.addLatency("all, during the upload", all, uploadWindow);
     run.report.addLatency("burst", burst.getVisibility(), window);
+    run.reportNodes(driver, window);
+    run.report.addDetail(
+        "samples",
+        headlineStreams.stream()
+            .collect(
+                Collectors.toMap(
+                    ChangeStream::getName, stream -> stream.getVisibility().listSamples(window))));
     List<Summary> summaries =
         headlineStreams.stream().map(stream -> stream.getVisibility().summarize(window)).toList();
     run.report.addResult(

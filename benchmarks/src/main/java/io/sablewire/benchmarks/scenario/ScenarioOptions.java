@@ -102,6 +102,12 @@ public final class ScenarioOptions {
   int probePort;
 
   @Option(
+      names = "--joining-nodes",
+      description =
+          "The load starts without this many edge nodes at the end of cluster.json. Each is timed from its first answer.")
+  int joiningNodeCount;
+
+  @Option(
       names = "--victims",
       split = ",",
       paramLabel = "ROLE|NODE",
