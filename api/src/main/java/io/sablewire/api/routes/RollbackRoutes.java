@@ -8,6 +8,7 @@ import io.sablewire.api.http.ApiResponse;
 import io.sablewire.api.http.ProblemResponses;
 import io.sablewire.api.http.RouteGroup;
 import io.sablewire.api.http.Routes;
+import io.sablewire.api.write.RetryGuard;
 import io.sablewire.api.write.WriteRequest;
 import io.sablewire.api.write.WriteResult;
 import io.sablewire.api.write.ZoneTarget;
@@ -133,6 +134,9 @@ public final class RollbackRoutes implements RouteGroup {
    */
   private long createSuccessor(ApiRequest request, ZoneRow deleted) {
     request.getPrincipal().requireAllZones("restore a deleted zone");
+    ZoneTarget target = request.getZoneTarget();
+    // A tombstone never changes, so this check needs no lock.
+    target.checkIfMatch(deleted.zoneVersion());
     Zone zone = deleted.zone();
     return writer
         .submit(
@@ -140,7 +144,9 @@ public final class RollbackRoutes implements RouteGroup {
                 zone.domain(),
                 deleted.account(),
                 ZoneStatus.PENDING,
-                zone.settings().toStoredJson()))
+                zone.settings().toStoredJson(),
+                false,
+                new RetryGuard(null, target.guard().deadlineEpochMillis())))
         .join()
         .zone()
         .id();

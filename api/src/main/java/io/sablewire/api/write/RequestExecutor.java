@@ -212,12 +212,7 @@ final class RequestExecutor {
       throw new WriteException(
           Reason.NOT_FOUND, "Zone %d does not exist".formatted(target.zoneId()));
     }
-    if (target.ifMatchVersion() != null && row.version() > target.ifMatchVersion()) {
-      throw new WriteException(
-          Reason.PRECONDITION_FAILED,
-          "Zone %d changed at version %d, after version %d"
-              .formatted(target.zoneId(), row.version(), target.ifMatchVersion()));
-    }
+    target.checkIfMatch(row.version());
     return row;
   }
 

@@ -37,4 +37,14 @@ public record ZoneTarget(
   boolean canAccess(ZoneRow row) {
     return !row.isDeleted() && (account == null || account.equals(row.account()));
   }
+
+  /** Throws if the zone's last change, {@code zoneVersion}, is after {@code ifMatchVersion}. */
+  public void checkIfMatch(long zoneVersion) {
+    if (ifMatchVersion != null && zoneVersion > ifMatchVersion) {
+      throw new WriteException(
+          WriteException.Reason.PRECONDITION_FAILED,
+          "Zone %d changed at version %d, after version %d"
+              .formatted(zoneId, zoneVersion, ifMatchVersion));
+    }
+  }
 }

@@ -112,6 +112,17 @@ class RollbackTest {
         .isEqualTo("pending");
   }
 
+  @Test
+  void createsNoZoneForAnExpiredOrStaleRollbackOfADeletion() {
+    long deletion = customer.send("DELETE", zone.getPath(), "").body().get("version").asLong();
+
+    rollBack(deletion, "Sablewire-Deadline", "1000").expectProblem(503, "deadline");
+    rollBack(deletion, "If-Match", Long.toString(deletion - 1)).expectStatus(412);
+
+    assertThat(customer.get("/v1/zones").body().get("zones")).isEmpty();
+    rollBack(deletion, "If-Match", Long.toString(deletion)).expectStatus(200);
+  }
+
   private long importFile(String text) {
     return customer
         .send("PUT", zone.getPath() + "/zonefile?apex=import&allow_mass_deletion=true", text)
