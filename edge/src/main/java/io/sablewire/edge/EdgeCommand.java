@@ -109,7 +109,10 @@ public final class EdgeCommand implements Callable<Integer> {
     services.add(
         new ReplicationService(status, subtree, frames, priorityLog, upstream, checkpoints));
     Server server =
-        transport.startServer(options.storeAddress, nodeOptions.getTlsFiles(), services);
+        transport.startServer(
+            options.storeAddress,
+            nodeOptions.getTlsFiles().map(tls -> tls.readKeyManagers(node.getVertx())),
+            services);
     CheckpointInstaller installer =
         new CheckpointInstaller(directory.resolve("download"), store, transport);
     node.startThread("heartbeat", subtree::runHeartbeats);

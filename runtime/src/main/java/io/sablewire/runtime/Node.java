@@ -12,7 +12,6 @@ import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.net.JdkSSLEngineOptions;
 import io.vertx.core.net.OpenSSLEngineOptions;
-import io.vertx.core.net.PemKeyCertOptions;
 import io.vertx.ext.web.Router;
 import io.vertx.ext.web.RoutingContext;
 import java.io.ByteArrayOutputStream;
@@ -112,6 +111,10 @@ public final class Node implements AutoCloseable {
     return isStopping;
   }
 
+  public boolean isReady() {
+    return readinessChecks.values().stream().allMatch(BooleanSupplier::getAsBoolean);
+  }
+
   /** Makes /ready answer 503 while {@code check}, which must not block, returns false. */
   public void addReadinessCheck(String name, BooleanSupplier check) {
     readinessChecks.put(name, check);
@@ -163,10 +166,7 @@ public final class Node implements AutoCloseable {
                         OpenSSLEngineOptions.isAvailable()
                             ? new OpenSSLEngineOptions()
                             : new JdkSSLEngineOptions())
-                    .setKeyCertOptions(
-                        new PemKeyCertOptions()
-                            .setCertPath(tls.certificate().toString())
-                            .setKeyPath(tls.privateKey().toString())));
+                    .setKeyCertOptions(tls.createKeyOptions()));
     return serverOptions;
   }
 

@@ -22,6 +22,7 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.sablewire.core.store.EdgeBatch;
 import io.sablewire.runtime.NodeOptions;
@@ -34,6 +35,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
@@ -129,7 +131,7 @@ public final class StoreTransport {
    * loop and must not wait.
    */
   public Server startServer(
-      HostAndPort address, Optional<TlsFiles> tls, List<BindableService> services)
+      HostAndPort address, Optional<KeyManagerFactory> tls, List<BindableService> services)
       throws IOException {
     NettyServerBuilder builder =
         NettyServerBuilder.forAddress(new InetSocketAddress(address.getHost(), address.getPort()))
@@ -146,10 +148,7 @@ public final class StoreTransport {
             .intercept(
                 new TokenCheck(AUTHORIZATION, token, "The token in --cluster-token-file is wrong"));
     if (tls.isPresent()) {
-      builder.sslContext(
-          GrpcSslContexts.forServer(
-                  tls.get().certificate().toFile(), tls.get().privateKey().toFile())
-              .build());
+      builder.sslContext(GrpcSslContexts.configure(SslContextBuilder.forServer(tls.get())).build());
     }
     services.forEach(builder::addService);
     return builder.build().start();

@@ -12,9 +12,11 @@ import io.sablewire.runtime.Token;
 import io.sablewire.store.proto.StoreGrpc;
 import io.sablewire.store.proto.StoreRpc.ReadReply;
 import io.sablewire.store.proto.StoreRpc.ReadRequest;
+import io.vertx.core.Vertx;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLHandshakeException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -68,9 +70,11 @@ final class StoreTransportTest {
             responses.onCompleted();
           }
         };
+    Vertx vertx = Vertx.vertx();
+    KeyManagerFactory keys = serverFiles.readKeyManagers(vertx);
+    vertx.close().await();
     Server server =
-        transport.startServer(
-            HostAndPort.fromParts(HOST, 0), Optional.of(serverFiles), List.of(service));
+        transport.startServer(HostAndPort.fromParts(HOST, 0), Optional.of(keys), List.of(service));
     ManagedChannel channel = transport.openChannel(HostAndPort.fromParts(HOST, server.getPort()));
     try {
       return StoreGrpc.newBlockingStub(channel)

@@ -55,7 +55,7 @@ public final class ForwardOptions {
       Node node, NodeOptions options, ZoneDatabase database, GroupCommitWriter localWriter)
       throws SQLException, InterruptedException {
     Token token = awaitToken(new AccountStore(database));
-    new ForwardServer(localWriter, token).registerRoute(node.getAdminRouter());
+    new ForwardServer(localWriter, token, node::isReady).registerRoute(node.getAdminRouter());
     if (addresses.size() < 2) {
       return localWriter;
     }

@@ -12,12 +12,16 @@ import io.vertx.core.http.ServerWebSocket;
 import io.vertx.ext.web.Router;
 import io.vertx.ext.web.RoutingContext;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Executes the writes that other API nodes forward. It never forwards them again. */
-record ForwardServer(ZoneWriter writer, Token token) {
+/**
+ * Executes the writes that other API nodes forward. It never forwards them again. Unless {@code
+ * isNodeReady}, it closes their connections, so that they repeat their pending writes themselves.
+ */
+record ForwardServer(ZoneWriter writer, Token token, BooleanSupplier isNodeReady) {
   private static final Logger LOG = LoggerFactory.getLogger(ForwardServer.class);
 
   /** The outcomes of one transaction are known within this time. */
@@ -42,20 +46,25 @@ record ForwardServer(ZoneWriter writer, Token token) {
     socket.closeHandler(_ -> isClosed.set(true));
     socket.exceptionHandler(error -> LOG.debug("A forwarding connection failed", error));
     socket.binaryMessageHandler(
-        message ->
-            MessageBatcher.readEntries(
-                message,
-                input -> {
-                  long sequence = input.readLong();
-                  var _ =
-                      writer
-                          .submit(ForwardCodec.readRequest(input, isClosed::get))
-                          .whenComplete(
-                              (result, error) ->
-                                  replies.addEntry(
-                                      output ->
-                                          writeReply(output.writeLong(sequence), result, error)));
-                }));
+        message -> {
+          if (!isNodeReady.getAsBoolean()) {
+            socket.close();
+            return;
+          }
+          MessageBatcher.readEntries(
+              message,
+              input -> {
+                long sequence = input.readLong();
+                var _ =
+                    writer
+                        .submit(ForwardCodec.readRequest(input, isClosed::get))
+                        .whenComplete(
+                            (result, error) ->
+                                replies.addEntry(
+                                    output ->
+                                        writeReply(output.writeLong(sequence), result, error)));
+              });
+        });
   }
 
   private static void writeReply(

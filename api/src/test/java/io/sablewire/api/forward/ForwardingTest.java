@@ -41,6 +41,7 @@ class ForwardingTest {
   private final Vertx vertx = Vertx.vertx();
   private final BlockingQueue<WriteRequest> heldRequests = new LinkedBlockingQueue<>();
   private volatile boolean isOwnerStalled;
+  private volatile boolean isOwnerReady = true;
   private WriteFixture entry;
   private WriteFixture owner;
   private HttpServer server;
@@ -53,7 +54,7 @@ class ForwardingTest {
     owner = new WriteFixture(entry.database);
     Token token = new Token(new AccountStore(entry.database).readApiToken());
     Router router = Router.router(vertx);
-    new ForwardServer(this::submitToOwner, token).registerRoute(router);
+    new ForwardServer(this::submitToOwner, token, () -> isOwnerReady).registerRoute(router);
     server = vertx.createHttpServer().requestHandler(router).listen(0, "127.0.0.1").await();
     Peers peers = createPeers(token);
     writer = new ForwardingWriter(entry.writer, entry.database, peers, 0, new PrometheusRegistry());
@@ -122,6 +123,13 @@ class ForwardingTest {
     assertThat(heldRequests.poll(60, SECONDS)).isNotNull();
     server.close().await();
     assertThat(reply.get(60, SECONDS).getVersion()).isEqualTo(2);
+  }
+
+  @Test
+  void savesAWriteItselfWhileTheOwnerIsNotReady() throws Exception {
+    isOwnerReady = false;
+    assertThat(execute(createEdit(zone, "www", 1)).getVersion()).isEqualTo(2);
+    assertThat(owner.events).isEmpty();
   }
 
   @Test
