@@ -35,6 +35,7 @@ public final class FrameCache implements AutoCloseable {
   // The write lock guards opening and closing only.
   private final ReadWriteLock databaseLock = new ReentrantReadWriteLock();
   private @Nullable RocksDB database;
+  private boolean isDiskFull;
   // The fields below are guarded by this.
   private final NavigableMap<Long, byte[]> recentFrames = new TreeMap<>();
   private long recentBytes;
@@ -77,7 +78,7 @@ public final class FrameCache implements AutoCloseable {
     }
   }
 
-  /** Publishes and stores the frames that follow {@code position}. */
+  /** Publishes and stores the frames that follow {@code position}. A full disk leaves a gap. */
   public void appendFrames(long position, List<byte[]> frames) {
     publishFrames(position, frames);
     try (WriteBatch writes = new WriteBatch()) {
@@ -85,8 +86,16 @@ public final class FrameCache implements AutoCloseable {
         writes.put(Longs.toByteArray(position + i + 1), frames.get(i));
       }
       requireNonNull(database).write(settings.frameWrite, writes);
+      isDiskFull = false;
     } catch (RocksDBException e) {
-      throw handleFailure(e);
+      ReplicaException failure = handleFailure(e);
+      if (failure.getKind() != ReplicaException.Kind.DISK_FULL) {
+        throw failure;
+      }
+      if (!isDiskFull) {
+        LOG.error("Keeping only the newest frames, in memory: {}", failure.getMessage());
+      }
+      isDiskFull = true;
     }
     evictFrames(position + frames.size());
   }

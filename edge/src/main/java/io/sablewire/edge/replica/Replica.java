@@ -48,6 +48,8 @@ public final class Replica implements AutoCloseable {
 
   private static final long BUSY_WRITE_COUNT = 200_000;
 
+  private static final long MIN_FLUSH_SPACE_BYTES = 64 << 20;
+
   final RocksDB database;
   final ColumnFamilyHandle builds;
 
@@ -57,6 +59,7 @@ public final class Replica implements AutoCloseable {
   final RocksSettings settings;
   final RecentBatches recentBatches;
 
+  private final Path directory;
   private final List<ColumnFamilyHandle> handles = new ArrayList<>();
   // One party for each snapshot that is not released, and one for close().
   private final Phaser openSnapshots = new Phaser(1);
@@ -69,6 +72,7 @@ public final class Replica implements AutoCloseable {
 
   /** Opens or creates the replica in {@code directory}. */
   public Replica(Path directory, RocksSettings settings) {
+    this.directory = directory;
     this.settings = settings;
     if (!Files.exists(directory.resolve("CURRENT"))) {
       Directories.deleteDirectory(directory);
@@ -184,7 +188,10 @@ public final class Replica implements AutoCloseable {
         > (isBusy ? BUSY_FLUSH_PERIOD : FLUSH_PERIOD).toNanos()) {
       lastFlushSequenceNumber = current.getSequenceNumber();
       lastFlushNanos = System.nanoTime();
-      flushMemtables(false);
+      // A flush that fails stops all writes, although the memtables still have room.
+      if (directory.toFile().getUsableSpace() > MIN_FLUSH_SPACE_BYTES) {
+        flushMemtables(false);
+      }
     }
   }
 

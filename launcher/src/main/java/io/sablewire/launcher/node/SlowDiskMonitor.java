@@ -55,7 +55,10 @@ public final class SlowDiskMonitor {
     new ProgressWatch(
             () -> lastFastProbeNanos,
             SLOW_DURATION,
-            () -> Thread.sleep(handover.moveLeaderships() ? HANDOVER_INTERVAL : SLOW_DURATION))
+            () -> {
+              LOG.warn("No flush took less than {} for {}", MAX_FLUSH_TIME, SLOW_DURATION);
+              Thread.sleep(handover.moveLeaderships() ? HANDOVER_INTERVAL : SLOW_DURATION);
+            })
         .startThread("slow-disk-monitor");
   }
 
@@ -65,7 +68,8 @@ public final class SlowDiskMonitor {
         long startNanos = System.nanoTime();
         try (FileChannel channel = FileChannel.open(probeFile, CREATE, WRITE)) {
           channel.write(ByteBuffer.allocate(Long.BYTES).putLong(0, startNanos));
-          channel.force(false);
+          // With the metadata, as in an append. The data alone is one or two disk operations.
+          channel.force(true);
           if (System.nanoTime() - startNanos < MAX_FLUSH_TIME.toNanos()) {
             lastFastProbeNanos = System.nanoTime();
           }
