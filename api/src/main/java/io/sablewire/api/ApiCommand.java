@@ -156,7 +156,8 @@ public final class ApiCommand implements Callable<Integer> {
             new ExplainRoutes(addDefaults.apply(writer), zones),
             new AccountRoutes(accounts, authenticator, revocations, zones),
             new OperationsRoutes(nodeOptions.getName(), writer, lagReader, database, store));
-    new WarmUp(node.getVertx(), database, warmUpTimeout).runRounds();
+    PeerProbe peers = new PeerProbe(node, nodeOptions, forwardOptions.getAddresses());
+    new WarmUp(node.getVertx(), database, warmUpTimeout).runRounds(peers::areAllPeersDown);
     ApiServer server =
         node.closeOnShutdown(
             new ApiServer(
@@ -167,7 +168,7 @@ public final class ApiCommand implements Callable<Integer> {
                 authenticator,
                 groups));
     new ConnectivityMonitor(database, kafkaOptions.startLinkMonitor(node), server)
-        .start(node, nodeOptions, forwardOptions.getAddresses());
+        .start(node, peers);
     if (dnsUpdateAddress != null) {
       DnsOperations operations = new DnsOperations(writer, zones, zoneFiles.getSpooler());
       node.closeOnShutdown(

@@ -1,21 +1,11 @@
 package io.sablewire.api;
 
-import com.google.common.net.HostAndPort;
 import io.sablewire.api.http.ApiServer;
 import io.sablewire.runtime.Node;
-import io.sablewire.runtime.NodeOptions;
 import io.sablewire.runtime.Timeouts;
-import io.sablewire.runtime.TlsFiles;
 import io.sablewire.zonedb.Shard;
 import io.sablewire.zonedb.ZoneDatabase;
-import io.vertx.core.Future;
-import io.vertx.core.http.HttpClient;
-import io.vertx.core.http.HttpClientOptions;
-import io.vertx.core.http.HttpClientRequest;
-import io.vertx.core.http.HttpResponseExpectation;
-import io.vertx.core.http.RequestOptions;
 import java.time.Duration;
-import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
@@ -30,7 +20,6 @@ final class ConnectivityMonitor {
   private static final Logger LOG = LoggerFactory.getLogger(ConnectivityMonitor.class);
   private static final String PATH = "/connected";
   private static final Duration CHECK_INTERVAL = Timeouts.scaleMillis(200);
-  private static final Duration PEER_TIMEOUT = Timeouts.scaleMillis(1000);
 
   /** Nodes notice a shared outage up to a probe interval apart, so these two limits differ. */
   private static final Duration MAX_CONNECTED_SILENCE = Timeouts.scaleMillis(700);
@@ -47,8 +36,7 @@ final class ConnectivityMonitor {
     this.server = server;
   }
 
-  /** {@code apiNodes} are the admin addresses of all API nodes. */
-  void start(Node node, NodeOptions options, List<HostAndPort> apiNodes) {
+  void start(Node node, PeerProbe peers) {
     node.getAdminRouter()
         .get(PATH)
         .handler(
@@ -58,25 +46,17 @@ final class ConnectivityMonitor {
                     .setStatusCode(isConnected() && !node.isStopping() ? 200 : 503)
                     .end());
     node.addReadinessCheck("connected", () -> !server.isRefusing());
-    HttpClientOptions clientOptions =
-        new HttpClientOptions().setConnectTimeout((int) PEER_TIMEOUT.toMillis());
-    options
-        .getTlsFiles()
-        .map(TlsFiles::createTrustOptions)
-        .ifPresent(trust -> clientOptions.setSsl(true).setTrustOptions(trust));
-    HttpClient client = node.getVertx().createHttpClient(clientOptions);
-    if (apiNodes.size() > 1) {
-      node.startThread("connectivity", () -> watchConnectivity(client, apiNodes));
+    if (peers.hasPeers()) {
+      node.startThread("connectivity", () -> watchConnectivity(peers));
     }
   }
 
-  private void watchConnectivity(HttpClient client, List<HostAndPort> apiNodes)
-      throws InterruptedException {
+  private void watchConnectivity(PeerProbe peers) throws InterruptedException {
     // Two checks in a row, because a peer may just be first to find a new primary.
     for (boolean wasCutOff = false; ; ) {
       Thread.sleep(CHECK_INTERVAL);
       Optional<String> missing = findMissingDependency();
-      boolean isCutOff = missing.isPresent() && (isIsolated() || isAnyConnected(client, apiNodes));
+      boolean isCutOff = missing.isPresent() && (isIsolated() || peers.isAnyOk(PATH));
       if (isCutOff && wasCutOff && !server.isRefusing()) {
         String reason = "This API node cannot reach %s; use another one".formatted(missing.get());
         LOG.warn("Refusing clients: {}", reason);
@@ -112,25 +92,5 @@ final class ConnectivityMonitor {
       }
     }
     return isKafkaReachable.getAsBoolean() ? Optional.empty() : Optional.of("Kafka");
-  }
-
-  /** This node is in the list too, and answers that it is not. */
-  private static boolean isAnyConnected(HttpClient client, List<HostAndPort> apiNodes) {
-    return Future.any(apiNodes.stream().map(address -> probeNode(client, address)).toList())
-        .map(true)
-        .otherwise(false)
-        .await();
-  }
-
-  private static Future<?> probeNode(HttpClient client, HostAndPort address) {
-    return client
-        .request(
-            new RequestOptions()
-                .setHost(address.getHost())
-                .setPort(address.getPort())
-                .setURI(PATH)
-                .setTimeout(PEER_TIMEOUT.toMillis()))
-        .compose(HttpClientRequest::send)
-        .expecting(HttpResponseExpectation.SC_OK);
   }
 }

@@ -26,6 +26,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,10 +44,16 @@ record WarmUp(Vertx vertx, ZoneDatabase database, Duration timeout) {
   /** A new cluster should start quickly, and this passes the JIT's first threshold. */
   static final int NEW_CLUSTER_ROUND_COUNT = 75;
 
+  /** Loads the classes and opens the connections. */
+  static final int OUTAGE_ROUND_COUNT = 5;
+
   private static final int EDITS_PER_ROUND = 4;
 
-  /** Returns the number of completed rounds. */
-  int runRounds() {
+  /**
+   * Returns the number of completed rounds. While {@code isOutage}, no other node serves the
+   * clients of existing zones, so each round would only prolong their wait.
+   */
+  int runRounds(BooleanSupplier isOutage) {
     Stopwatch stopwatch = Stopwatch.createStarted();
     ZoneQueries zones = new ZoneQueries(database);
     Token token = Token.generate();
@@ -58,7 +65,9 @@ record WarmUp(Vertx vertx, ZoneDatabase database, Duration timeout) {
         return 0;
       }
       int roundLimit =
-          zones.listZones(null, 0, 1).isEmpty() ? NEW_CLUSTER_ROUND_COUNT : MAX_ROUND_COUNT;
+          zones.listZones(null, 0, 1).isEmpty()
+              ? NEW_CLUSTER_ROUND_COUNT
+              : isOutage.getAsBoolean() ? OUTAGE_ROUND_COUNT : MAX_ROUND_COUNT;
       try (ApiServer server = startServer(token, zones)) {
         for (;
             roundCount < roundLimit && stopwatch.elapsed().compareTo(timeout) < 0;

@@ -29,12 +29,14 @@ class WarmUpTest {
   void completesItsRoundsAndSavesNothing() throws Exception {
     try (WriteFixture fixture = new WriteFixture(TestPostgres.openDatabase(2))) {
       WarmUp warmUp = new WarmUp(vertx, fixture.database, TIMEOUT);
-      assertThat(warmUp.runRounds()).isEqualTo(WarmUp.NEW_CLUSTER_ROUND_COUNT);
+      assertThat(warmUp.runRounds(() -> true)).isEqualTo(WarmUp.NEW_CLUSTER_ROUND_COUNT);
 
       Zone zone = fixture.createZone("shop.test");
-      assertThat(warmUp.runRounds()).isEqualTo(WarmUp.MAX_ROUND_COUNT);
+      assertThat(warmUp.runRounds(() -> true)).isEqualTo(WarmUp.OUTAGE_ROUND_COUNT);
+      assertThat(warmUp.runRounds(() -> false)).isEqualTo(WarmUp.MAX_ROUND_COUNT);
       assertThat(fixture.queryTexts(zone, COUNT_ROWS)).containsExactly("1 1 1 0");
-      assertThat(new WarmUp(vertx, fixture.database, Duration.ZERO).runRounds()).isZero();
+      assertThat(new WarmUp(vertx, fixture.database, Duration.ZERO).runRounds(() -> false))
+          .isZero();
     }
   }
 }
