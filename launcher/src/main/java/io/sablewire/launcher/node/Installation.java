@@ -7,6 +7,7 @@ import com.google.common.base.Suppliers;
 import io.sablewire.runtime.UsageException;
 import java.io.File;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Supplier;
@@ -56,8 +57,16 @@ public final class Installation {
             "--enable-native-access=ALL-UNNAMED",
             "--sun-misc-unsafe-memory-access=allow",
             "-XX:+ExitOnOutOfMemoryError"),
+        listClassArchiveOptions(),
         options,
         List.of("-cp", classPath, mainClass));
+  }
+
+  /** Passes on the class archive that {@code bin/sablewire} gave this process, if any. */
+  private static List<String> listClassArchiveOptions() {
+    return ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
+        .filter(option -> option.matches("-XX:(SharedArchiveFile=.*|\\+VerifySharedSpaces)"))
+        .toList();
   }
 
   /** Returns the files and directories that a Java command must be able to read. */
