@@ -4,9 +4,11 @@ import static io.sablewire.systemtests.builder.BuilderFixture.awaitCondition;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.net.HostAndPort;
+import io.sablewire.cli.SablewireCommand;
 import io.sablewire.launcher.local.ClusterFile;
 import io.sablewire.launcher.node.Commands;
 import io.sablewire.launcher.node.Installation;
+import io.sablewire.runtime.Timeouts;
 import io.sablewire.systemtests.harness.BlackholeProxy;
 import io.sablewire.systemtests.harness.EditLoad;
 import io.sablewire.systemtests.harness.TestCluster;
@@ -43,8 +45,14 @@ class BuilderHandoverTest {
                 + databaseUrl.replace(
                     databaseAddress.toString(), databaseProxy.getAddress().toString()),
             "--store-addresses=" + storeProxy.getAddress());
+    // Both builders need the same timeouts to notice a shared outage at the same time.
+    int timeoutFactor = cluster.getContext("builder-2").computeTimeoutFactor();
+    List<String> java =
+        Installation.createJavaCommand(
+            List.of("-D" + Timeouts.FACTOR_PROPERTY + "=" + timeoutFactor),
+            SablewireCommand.class.getName());
     proxiedBuilder =
-        new ProcessBuilder(Commands.concatenate(Installation.createSablewireCommand(), arguments))
+        new ProcessBuilder(Commands.concatenate(java, arguments))
             .redirectErrorStream(true)
             .redirectOutput(cluster.getContext("builder-2").getLogFile().toFile())
             .start();
