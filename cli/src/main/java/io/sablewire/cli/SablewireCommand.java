@@ -3,6 +3,8 @@ package io.sablewire.cli;
 import io.sablewire.api.ApiCommand;
 import io.sablewire.builder.BuilderCommand;
 import io.sablewire.checker.CheckCommand;
+import io.sablewire.cli.backup.BackupCommand;
+import io.sablewire.cli.backup.RestoreCommand;
 import io.sablewire.cli.commands.AcceptHistoryCommand;
 import io.sablewire.cli.commands.AccountsCommand;
 import io.sablewire.cli.commands.CompletionCommand;
@@ -29,6 +31,8 @@ import picocli.CommandLine.Command;
       DeployCommand.class,
       VerifyCommand.class,
       ShardsCommand.class,
+      BackupCommand.class,
+      RestoreCommand.class,
       ApiCommand.class,
       BuilderCommand.class,
       EdgeCommand.class,

@@ -82,11 +82,17 @@ class ReleaseTest {
     assertThat(dns.sendQuery("deleted.test", Type.MX).join().getRcode()).isEqualTo(Rcode.REFUSED);
     cluster.assertVerified();
 
+    runRelease("backup", data + "/backup");
     runRelease("local", "up", "--shards=2");
     runRelease("shards", "add");
     runRelease("shards", "move", "0-255", "--to=1");
     runRelease("records", "set", "release.test", "moved", "A", "192.0.2.4", "--wait");
     cluster.assertVerified();
+
+    // The backup has the release's generation ids, which are valid only on shard 0.
+    runRelease("restore", data + "/backup", "--yes");
+    assertThat(resolveRecords(dns, "moved.release.test", Type.A)).isEmpty();
+    assertThat(resolveRecords(dns, "www.release.test", Type.A)).containsExactly("120 192.0.2.1");
   }
 
   private void replaceClusterData(Path data) throws Exception {

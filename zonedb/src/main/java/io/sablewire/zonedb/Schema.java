@@ -53,7 +53,7 @@ final class Schema {
           // Checked first, so that a wrong configuration leaves no mark on an empty database.
           findMissingShards();
           List<Shard> shards = directory.getShards();
-          UUID deploymentId = UUID.randomUUID();
+          UUID deploymentId = findDeploymentId(shards).orElseGet(UUID::randomUUID);
           for (Shard shard : shards) {
             runFlyway(shard);
             registerSettings(shard);
@@ -80,13 +80,28 @@ final class Schema {
     directory.loadMap();
   }
 
+  /** Shard 0 may be the empty one, after it has lost its data. */
+  private static Optional<UUID> findDeploymentId(List<Shard> shards) throws SQLException {
+    for (Shard shard : shards) {
+      Identity identity = readIdentity(shard);
+      if (identity != null) {
+        return Optional.of(identity.deploymentId());
+      }
+    }
+    return Optional.empty();
+  }
+
   /** Gives each shard a map and every address. A new shard has its map before others know of it. */
   private void registerMaps(List<Shard> shards) throws SQLException {
-    PartitionMap map =
-        PartitionMap.createInitial(requireNonNull(readIdentity(shards.getFirst())).shardCount());
+    List<PartitionMap> maps = new ArrayList<>();
     for (Shard shard : shards) {
-      map = map.merge(findMap(shard).map(StoredMap::map).orElse(map), _ -> true);
+      findMap(shard).ifPresent(found -> maps.add(found.map()));
     }
+    int initialShardCount = requireNonNull(readIdentity(shards.getFirst())).shardCount();
+    PartitionMap map =
+        maps.stream()
+            .reduce((first, second) -> first.merge(second, _ -> true))
+            .orElseGet(() -> PartitionMap.createInitial(initialShardCount));
     StoredMap stored = new StoredMap(map, directory.listAddresses().subList(0, shards.size()));
     for (Shard shard : shards.reversed()) {
       try (Connection connection = shard.getPrimaryConnection()) {

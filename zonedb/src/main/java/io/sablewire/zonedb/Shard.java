@@ -25,6 +25,7 @@ public final class Shard implements AutoCloseable {
 
   private final int index;
   private final @Nullable String nodeRole;
+  private final DatabaseUrl url;
   private final Runnable staleMapListener;
   private final List<Server> servers;
   private final AtomicInteger standbyCounter = new AtomicInteger();
@@ -39,6 +40,7 @@ public final class Shard implements AutoCloseable {
     this.nodeRole = nodeRole;
     this.staleMapListener = staleMapListener;
     this.index = index;
+    this.url = url;
     servers =
         url.servers().stream()
             .map(
@@ -50,6 +52,10 @@ public final class Shard implements AutoCloseable {
 
   public int getIndex() {
     return index;
+  }
+
+  public DatabaseUrl getUrl() {
+    return url;
   }
 
   /** Makes this node read this shard's partition map soon. Does not block. */

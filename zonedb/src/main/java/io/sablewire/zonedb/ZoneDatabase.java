@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /** All shards of the database. Call {@link #migrateSchema} or {@link #awaitSchema} before use. */
 public final class ZoneDatabase implements AutoCloseable {
+  private static final Duration PRIMARY_TIMEOUT = Duration.ofSeconds(60);
   private static final Duration REROUTE_TIMEOUT = Duration.ofSeconds(5);
 
   private final ShardDirectory directory;
@@ -61,6 +62,21 @@ public final class ZoneDatabase implements AutoCloseable {
    */
   public void loadPartitionMap() throws SQLException {
     new Schema(directory).checkMigration();
+  }
+
+  /** Outlasts a failover, and fails for a shard that stays down. */
+  public void awaitPrimaries() throws SQLException {
+    long deadline = System.nanoTime() + PRIMARY_TIMEOUT.toNanos();
+    for (int index = 0; index < getShards().size(); ) {
+      try {
+        getShards().get(index).getPrimaryConnection().close();
+        index++;
+      } catch (SQLException e) {
+        if (!SqlErrors.isTransient(e) || System.nanoTime() - deadline > 0) {
+          throw e;
+        }
+      }
+    }
   }
 
   /** Returns the shards that are known now, in index order. Shards are never removed. */

@@ -9,12 +9,14 @@ import io.sablewire.runtime.KafkaOptions;
 import io.sablewire.runtime.KafkaTopics;
 import io.sablewire.zonedb.query.Credential;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Properties;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
 import org.apache.kafka.clients.CommonClientConfigs;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -46,23 +48,13 @@ public final class RevocationLog {
 
   /** Reads the log until the thread is interrupted. */
   public void followLog() throws InterruptedException {
-    Properties properties = kafka.createConsumerProperties("revocations");
-    properties.put(ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG, FETCH_WAIT_MILLIS);
-    properties.put(CommonClientConfigs.REQUEST_TIMEOUT_MS_CONFIG, 2 * FETCH_WAIT_MILLIS);
     Backoff backoff = new Backoff(Duration.ofMillis(100), Duration.ofSeconds(5));
     while (true) {
-      try (KafkaConsumer<byte[], byte[]> consumer = new KafkaConsumer<>(properties)) {
-        consumer.assign(List.of(PARTITION));
-        consumer.seekToBeginning(List.of(PARTITION));
-        long endOffset =
-            consumer.endOffsets(List.of(PARTITION)).getOrDefault(PARTITION, Long.MAX_VALUE);
+      try (KafkaConsumer<byte[], byte[]> consumer = createConsumer()) {
+        readToEnd(consumer);
+        loaded.countDown();
         while (true) {
-          if (consumer.position(PARTITION) >= endOffset) {
-            loaded.countDown();
-          }
-          consumer
-              .poll(Duration.ofMillis(FETCH_WAIT_MILLIS))
-              .forEach(record -> revokedKeys.add(new String(record.key(), UTF_8)));
+          pollKeys(consumer);
         }
       } catch (InterruptException _) {
         throw new InterruptedException();
@@ -73,19 +65,63 @@ public final class RevocationLog {
     }
   }
 
+  /** Reads the log once, and returns the keys for {@link #appendKeys}. */
+  public Set<String> readKeys() {
+    try (KafkaConsumer<byte[], byte[]> consumer = createConsumer()) {
+      readToEnd(consumer);
+      return Set.copyOf(revokedKeys);
+    }
+  }
+
+  private KafkaConsumer<byte[], byte[]> createConsumer() {
+    Properties properties = kafka.createConsumerProperties("revocations");
+    properties.put(ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG, FETCH_WAIT_MILLIS);
+    properties.put(CommonClientConfigs.REQUEST_TIMEOUT_MS_CONFIG, 2 * FETCH_WAIT_MILLIS);
+    return new KafkaConsumer<>(properties);
+  }
+
+  private void readToEnd(KafkaConsumer<byte[], byte[]> consumer) {
+    consumer.assign(List.of(PARTITION));
+    consumer.seekToBeginning(List.of(PARTITION));
+    // Unlike poll, endOffsets times out while Kafka is unavailable.
+    while (consumer.position(PARTITION)
+        < consumer.endOffsets(List.of(PARTITION)).getOrDefault(PARTITION, Long.MAX_VALUE)) {
+      pollKeys(consumer);
+    }
+  }
+
+  private void pollKeys(KafkaConsumer<byte[], byte[]> consumer) {
+    consumer
+        .poll(Duration.ofMillis(FETCH_WAIT_MILLIS))
+        .forEach(record -> revokedKeys.add(new String(record.key(), UTF_8)));
+  }
+
+  /** Returns when Kafka has acknowledged all {@code keys}. */
+  public void appendKeys(Set<String> keys) throws ExecutionException, InterruptedException {
+    // Revocations are too rare to keep a producer and its thread.
+    try (KafkaProducer<byte[], byte[]> producer =
+        new KafkaProducer<>(kafka.createProducerProperties("revocations"))) {
+      List<Future<?>> acknowledgements = new ArrayList<>();
+      for (String key : keys) {
+        // A null value would be a tombstone, which compaction removes.
+        acknowledgements.add(
+            producer.send(
+                new ProducerRecord<>(
+                    PARTITION.topic(), PARTITION.partition(), key.getBytes(UTF_8), new byte[0])));
+      }
+      for (Future<?> acknowledgement : acknowledgements) {
+        acknowledgement.get();
+      }
+    }
+    revokedKeys.addAll(keys);
+  }
+
   /** Returns when Kafka has acknowledged the revocation, or answers 503. */
   public void appendRevocation(String account, Credential.Kind kind, String id)
       throws InterruptedException {
     String key = formatKey(account, kind, id);
-    // Revocations are too rare to keep a producer and its thread.
-    try (KafkaProducer<byte[], byte[]> producer =
-        new KafkaProducer<>(kafka.createProducerProperties("revocations"))) {
-      // A null value would be a tombstone, which compaction removes.
-      producer
-          .send(
-              new ProducerRecord<>(
-                  PARTITION.topic(), PARTITION.partition(), key.getBytes(UTF_8), new byte[0]))
-          .get();
+    try {
+      appendKeys(Set.of(key));
     } catch (ExecutionException | KafkaException e) {
       LOG.warn("Cannot append the revocation of credential={}: {}", key, e.toString());
       throw new ApiException(
@@ -93,7 +129,6 @@ public final class RevocationLog {
           "Credential id=%s is revoked, but Kafka is unavailable, so a restore from backup would undo that; repeat the request"
               .formatted(id));
     }
-    revokedKeys.add(key);
   }
 
   /** Blocks until this node has read the log once, or answers 503. */

@@ -5,14 +5,12 @@ import io.sablewire.launcher.local.ClusterFile;
 import io.sablewire.launcher.local.DirectoryOption;
 import io.sablewire.launcher.node.JsonFiles;
 import io.sablewire.runtime.UsageException;
-import io.sablewire.zonedb.SqlErrors;
 import io.sablewire.zonedb.ZoneDatabase;
 import io.sablewire.zonedb.move.Move;
 import io.sablewire.zonedb.move.PartitionMover;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.sql.SQLException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import picocli.CommandLine.Command;
@@ -25,7 +23,6 @@ import picocli.CommandLine.Spec;
 /** {@code sablewire shards}. It connects to the database directly. */
 @Command(name = "shards", description = "Adds database shards and moves partitions between them.")
 public final class ShardsCommand {
-  private static final Duration PRIMARY_TIMEOUT = Duration.ofSeconds(60);
 
   @Spec CommandSpec spec;
 
@@ -161,30 +158,15 @@ public final class ShardsCommand {
   private static void runOnDatabase(DatabaseSelection selection, DatabaseAction action)
       throws InterruptedException {
     try (ZoneDatabase database = selection.openDatabase()) {
-      awaitPrimaries(database);
+      database.awaitPrimaries();
       action.run(database);
     } catch (SQLException | IOException | IllegalArgumentException | IllegalStateException e) {
       throw new UsageException("%s", String.valueOf(e.getMessage()));
     }
   }
 
-  /** Outlasts a failover, and fails for a shard that stays down. */
-  private static void awaitPrimaries(ZoneDatabase database) throws SQLException {
-    long deadline = System.nanoTime() + PRIMARY_TIMEOUT.toNanos();
-    for (int index = 0; index < database.getShards().size(); ) {
-      try {
-        database.getShards().get(index).getPrimaryConnection().close();
-        index++;
-      } catch (SQLException e) {
-        if (!SqlErrors.isTransient(e) || System.nanoTime() - deadline > 0) {
-          throw e;
-        }
-      }
-    }
-  }
-
   private void printMap(ZoneDatabase database, boolean isJson) throws SQLException, IOException {
-    awaitPrimaries(database);
+    database.awaitPrimaries();
     database.loadPartitionMap();
     PartitionMap map = database.getPartitionMap();
     List<Move> moves = PartitionMover.listMoves(database);

@@ -136,11 +136,14 @@ public final class Verifier {
     }
   }
 
+  public static StoreTransport createTransport(ClusterFile cluster) {
+    return new StoreTransport(
+        new Token(cluster.clusterToken()),
+        cluster.tlsCa() == null ? null : Path.of(cluster.tlsCa()));
+  }
+
   private static Map<String, StoreClient> connectToNodes(ClusterFile cluster) {
-    StoreTransport transport =
-        new StoreTransport(
-            new Token(cluster.clusterToken()),
-            cluster.tlsCa() == null ? null : Path.of(cluster.tlsCa()));
+    StoreTransport transport = createTransport(cluster);
     Map<String, HostAndPort> addresses = new TreeMap<>();
     for (ClusterFile.NodeEntry node : cluster.findNodes(Role.EDGE)) {
       if (node.storeAddress() == null) {

@@ -124,6 +124,9 @@ final class ChangeCapture {
       Connection transaction, MovedTable table, Duration lockTimeout, String sql)
       throws SQLException {
     try (Statement statement = transaction.createStatement()) {
+      // Otherwise each attempt would block the writers behind a backup's table locks.
+      statement.execute(
+          "SELECT pg_advisory_xact_lock(%d)".formatted(MovedTable.ALTERATION_LOCK_KEY));
       statement.execute(
           "LOCK TABLE %s IN SHARE UPDATE EXCLUSIVE MODE; SET LOCAL lock_timeout = %d; %s"
               .formatted(table.name(), lockTimeout.toMillis(), sql));

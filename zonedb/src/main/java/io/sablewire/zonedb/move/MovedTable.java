@@ -14,7 +14,10 @@ import java.util.Set;
 import java.util.function.UnaryOperator;
 
 /** A table whose rows belong to logical partitions. Its columns are read from the catalog. */
-record MovedTable(String name, List<String> keyColumns, List<String> columns) {
+public record MovedTable(String name, List<String> keyColumns, List<String> columns) {
+  /** The advisory lock that backups share, and that a move takes before it alters a table. */
+  public static final long ALTERATION_LOCK_KEY = 0x5AB1E_BAC0FFL;
+
   private static final String GENERATION_PARTITION = "abs(get_global_generation(generation)) & 255";
 
   /** Each table of the schema must be here or in {@link #SHARD_TABLES}, or no move starts. */
@@ -42,7 +45,7 @@ record MovedTable(String name, List<String> keyColumns, List<String> columns) {
           "setting_formats",
           "shard_identity");
 
-  private static final String CAPTURE_PREFIX = "captured_";
+  public static final String CAPTURE_PREFIX = "captured_";
 
   /** Transaction ids are local to a cluster, so the target assigns that column's default. */
   private static final String READ_CATALOG =
@@ -64,7 +67,7 @@ record MovedTable(String name, List<String> keyColumns, List<String> columns) {
    *
    * @throws UsageException if the schema has a table that is not classified
    */
-  static List<MovedTable> readTables(Connection connection) throws SQLException {
+  public static List<MovedTable> readTables(Connection connection) throws SQLException {
     List<MovedTable> tables =
         Pipeline.queryRows(connection, READ_CATALOG, MovedTable::readRow, CAPTURE_PREFIX);
     Set<String> unknown =
@@ -93,7 +96,7 @@ record MovedTable(String name, List<String> keyColumns, List<String> columns) {
   }
 
   /** Returns the condition that a row is in one of {@code partitions}. */
-  String formatPartitionFilter(List<Integer> partitions) {
+  public String formatPartitionFilter(List<Integer> partitions) {
     return "(%s)::int = ANY ('{%s}'::int[])"
         .formatted(
             PARTITION_EXPRESSIONS.get(name),
@@ -108,7 +111,7 @@ record MovedTable(String name, List<String> keyColumns, List<String> columns) {
         .formatted(keyTable, name, formatKeys(), joinColumns(keyColumns, key -> "listed." + key));
   }
 
-  String formatKeys() {
+  public String formatKeys() {
     return String.join(", ", keyColumns);
   }
 
@@ -119,7 +122,7 @@ record MovedTable(String name, List<String> keyColumns, List<String> columns) {
         column -> column.equals("generation") ? "get_global_generation(generation)" : column);
   }
 
-  private static String joinColumns(List<String> selected, UnaryOperator<String> formatter) {
+  public static String joinColumns(List<String> selected, UnaryOperator<String> formatter) {
     return selected.stream().map(formatter).collect(joining(", "));
   }
 }

@@ -1,0 +1,161 @@
+package io.sablewire.cli.backup;
+
+import com.google.common.collect.Sets;
+import io.sablewire.api.auth.RevocationLog;
+import io.sablewire.cli.backup.BackupDirectory.Manifest;
+import io.sablewire.core.model.DnsName;
+import io.sablewire.core.store.DomainState;
+import io.sablewire.runtime.UsageException;
+import io.sablewire.store.StoreClient;
+import io.sablewire.zonedb.Shard;
+import io.sablewire.zonedb.ZoneDatabase;
+import io.sablewire.zonedb.backup.DumpTools;
+import io.sablewire.zonedb.backup.ShardRestore;
+import io.sablewire.zonedb.move.PartitionMover;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.atomic.LongAdder;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** The {@code restore} command. */
+@Command(
+    name = "restore",
+    description =
+        "Gives a running deployment the content of a backup, and waits until the edge nodes serve it.",
+    exitCodeListHeading = "Exit codes:%n",
+    exitCodeList = {
+      "0:Every reachable edge node serves the backup.",
+      "2:The restore was refused or failed.",
+      "3:The database is restored, but the builds have stopped making progress."
+    })
+public final class RestoreCommand implements Callable<Integer> {
+  private static final int STATE_PAGE_SIZE = 4096;
+
+  @Spec CommandSpec spec;
+  @Mixin DeploymentOptions deployment;
+
+  @Parameters(paramLabel = "BACKUP_DIRECTORY", description = "The output of 'sablewire backup'.")
+  Path backupDirectory;
+
+  @Option(
+      names = "--yes",
+      description = "Confirm that the backup replaces existing zones, tokens and keys.")
+  boolean isConfirmed;
+
+  @Option(
+      names = "--shard",
+      split = ",",
+      paramLabel = "N",
+      description = "Restore only the partitions that these shards now have. Default: all.")
+  Set<Integer> shardIndexes = Set.of();
+
+  @Override
+  public Integer call() throws InterruptedException {
+    Manifest manifest;
+    try {
+      manifest = new BackupDirectory(backupDirectory).readVerifiedManifest();
+    } catch (IOException e) {
+      throw new UsageException("Cannot read the backup: %s", e);
+    }
+    getOutput()
+        .printf(
+            "The backup of %s is intact and has %d zones%n",
+            manifest.createdAt(), manifest.countZones());
+    try (StoreClient store = deployment.createStoreClient()) {
+      return deployment.runOnDatabase(
+          "Each shard is either unchanged or restored in full. Repeat the restore.",
+          database -> restoreDatabase(database, store, manifest));
+    }
+  }
+
+  private int restoreDatabase(ZoneDatabase database, StoreClient store, Manifest manifest)
+      throws SQLException, ExecutionException, InterruptedException {
+    requireConfirmation(!store.listStates(0, null, 1).isEmpty());
+    database.migrateSchema();
+    checkShards(database);
+    List<ShardRestore> restores = new ArrayList<>();
+    try {
+      for (Shard shard : database.getShards()) {
+        if (shardIndexes.isEmpty() || shardIndexes.contains(shard.getIndex())) {
+          restores.add(new ShardRestore(shard));
+          requireConfirmation(restores.getLast().hasData());
+        }
+      }
+      restoreShards(restores, store, manifest);
+      return new RestoreMonitor(restores, store, getOutput()).awaitBuilds() ? 0 : 3;
+    } finally {
+      for (ShardRestore restore : restores) {
+        restore.close();
+      }
+    }
+  }
+
+  private void requireConfirmation(boolean hasData) {
+    if (hasData && !isConfirmed) {
+      throw new UsageException(
+          "The deployment has data. A restore deletes the zones, records, tokens and keys that the backup lacks; confirm with --yes");
+    }
+  }
+
+  private void checkShards(ZoneDatabase database) throws SQLException {
+    int shardCount = database.getShards().size();
+    if (shardIndexes.stream().anyMatch(index -> index < 0 || index >= shardCount)) {
+      throw new UsageException("--shard=%s must be 0 to %d", shardIndexes, shardCount - 1);
+    }
+    List<Integer> outdated = PartitionMover.listOutdatedShards(database);
+    if (!outdated.isEmpty()) {
+      throw new UsageException(
+          "shards=%s have an outdated map; see 'sablewire shards status'", outdated);
+    }
+  }
+
+  private void restoreShards(List<ShardRestore> restores, StoreClient store, Manifest manifest)
+      throws ExecutionException, InterruptedException {
+    RevocationLog revocations = new RevocationLog(deployment.createKafkaOptions());
+    Set<String> missingRevocations =
+        Sets.difference(manifest.revocations(), revocations.readKeys());
+    getOutput().println("Loading the backup and comparing it with the deployment");
+    DumpTools tools = DeploymentOptions.locateTools();
+    ParallelTasks.runAll(
+        restores, restore -> restore.stageDumps(manifest.shards(), tools, backupDirectory));
+    stageEdgeVersions(restores, store);
+
+    getOutput().println("Replacing the domains that differ; writes wait meanwhile");
+    LongAdder domainCount = new LongAdder();
+    ParallelTasks.runAll(restores, restore -> domainCount.add(restore.replaceDomains()));
+    // Before the commit, which brings back the rows of those credentials.
+    revocations.appendKeys(missingRevocations);
+    ParallelTasks.runAll(restores, ShardRestore::commit);
+    getOutput().printf("The database is restored: %d domains differed%n", domainCount.sum());
+  }
+
+  private static void stageEdgeVersions(List<ShardRestore> restores, StoreClient store)
+      throws ExecutionException, InterruptedException {
+    DnsName lastDomain = null;
+    while (true) {
+      List<DomainState> page =
+          store.listStates(store.getHeadPosition(), lastDomain, STATE_PAGE_SIZE);
+      if (page.isEmpty()) {
+        return;
+      }
+      ParallelTasks.runAll(restores, restore -> restore.stageEdgeVersions(page));
+      lastDomain = page.getLast().domain();
+    }
+  }
+
+  private PrintWriter getOutput() {
+    return spec.commandLine().getOut();
+  }
+}

@@ -1,0 +1,128 @@
+package io.sablewire.zonedb.backup;
+
+/**
+ * The statements of a {@link ShardRestore}. The temporary tables {@code staged_*} hold the backup's
+ * rows, and {@code edge_versions} the version of each domain in the edge store.
+ */
+final class RestoreSql {
+  /**
+   * Finds rows that were changed or deleted without a new version. The live shard may have further
+   * record ids, which a listing assigns.
+   */
+  static final String FIND_ALTERED_DOMAINS =
+      """
+      CREATE TEMPORARY TABLE altered_domains AS
+      SELECT domain AS name FROM staged_zones
+      WHERE NOT deleted AND generation IN (
+        SELECT generation FROM differing_rrsets UNION SELECT generation FROM differing_name_segments)
+      UNION SELECT domain FROM staged_zones JOIN differing_zones USING (id)
+      UNION SELECT domain FROM zones JOIN differing_zones USING (id)
+      UNION SELECT domain FROM staged_zones WHERE NOT deleted AND id IN (
+        SELECT zone_id FROM (TABLE staged_record_ids EXCEPT TABLE record_ids) AS missing);
+      ANALYZE altered_domains
+      """;
+
+  /** Blocks writers, in the order in which they take their locks. Readers continue. */
+  static final String LOCK_TABLES =
+      """
+      LOCK TABLE partition_move, domains, detached_generations, zones, rrsets, name_segments,
+        record_ids IN EXCLUSIVE MODE
+      """;
+
+  /**
+   * A domain keeps the backup's version if neither the shard nor the edge has another. Otherwise it
+   * skips a number above all of them. That gap makes a builder compare every name and discard
+   * earlier scans, from whichever version the edge has reached by then.
+   */
+  static final String SELECT_DOMAINS =
+      """
+      CREATE TEMPORARY TABLE restored_domains AS
+      SELECT name, partition, keeps_version, edge_token,
+        CASE WHEN keeps_version THEN max_version ELSE max_version + 2 END AS version,
+        CASE WHEN keeps_version THEN staged_token
+          ELSE hashtextextended(gen_random_uuid()::text, 0) | 1 END AS history_token
+      FROM (
+        SELECT name, partition, greatest(staged.version, live.version, edge.version) AS max_version,
+          coalesce(staged.history_token, 0) AS staged_token,
+          coalesce(live.history_token, 0) AS live_token,
+          coalesce(edge.history_token, 0) AS edge_token
+        FROM staged_domains AS staged
+        FULL JOIN domains AS live USING (name, partition)
+        FULL JOIN edge_versions AS edge USING (name, partition)) AS known
+      LEFT JOIN altered_domains AS altered USING (name),
+      LATERAL (SELECT live_token = 0 AND edge_token IN (0, staged_token)) AS rule(keeps_version)
+      WHERE partition = ANY ((SELECT get_owned_partitions())::int[]) AND (live_token <> staged_token
+        OR edge_token NOT IN (0, staged_token) OR altered.name IS NOT NULL);
+      ANALYZE restored_domains
+      """;
+
+  /** Not TRUNCATE, after which a builder's older snapshot would see empty tables. */
+  static final String DELETE_ROWS =
+      """
+      DELETE FROM staged_zones WHERE NOT EXISTS (SELECT FROM restored_domains WHERE name = domain);
+      ANALYZE staged_zones;
+      CREATE TEMPORARY TABLE replaced AS
+        SELECT id AS zone_id, generation FROM zones JOIN restored_domains ON name = domain
+        UNION SELECT id, generation FROM staged_zones;
+      ANALYZE replaced;
+      WITH deleted AS (
+        DELETE FROM detached_generations WHERE zone_id IN (SELECT zone_id FROM replaced)
+        RETURNING zone_id, generation)
+      INSERT INTO replaced TABLE deleted;
+      INSERT INTO replaced SELECT zone_id, generation FROM staged_detached_generations
+        WHERE zone_id IN (SELECT id FROM staged_zones);
+      DELETE FROM rrsets WHERE generation IN (SELECT generation FROM replaced);
+      DELETE FROM name_segments WHERE generation IN (SELECT generation FROM replaced);
+      DELETE FROM record_ids WHERE zone_id IN (SELECT zone_id FROM replaced);
+      DELETE FROM zones WHERE id IN (SELECT id FROM staged_zones);
+      UPDATE zones SET deleted = true, version = restored.version
+        FROM restored_domains AS restored WHERE name = domain AND NOT deleted
+      """;
+
+  /** Leaves out the imports that were in progress, and the generations that awaited deletion. */
+  static final String INSERT_ROWS =
+      """
+      UPDATE staged_zones SET version = restored.version
+        FROM restored_domains AS restored WHERE name = domain AND NOT keeps_version AND NOT deleted;
+      INSERT INTO zones TABLE staged_zones;
+      CREATE TEMPORARY TABLE retained AS
+        SELECT id AS zone_id, generation FROM staged_zones WHERE NOT deleted;
+      WITH inserted AS (
+        INSERT INTO detached_generations SELECT * FROM staged_detached_generations
+        WHERE replaced_at IS NOT NULL AND zone_id IN (SELECT id FROM staged_zones)
+        RETURNING zone_id, generation)
+      INSERT INTO retained TABLE inserted;
+      ANALYZE retained;
+      INSERT INTO rrsets
+        SELECT * FROM staged_rrsets WHERE generation IN (SELECT generation FROM retained);
+      INSERT INTO name_segments
+        SELECT * FROM staged_name_segments WHERE generation IN (SELECT generation FROM retained);
+      INSERT INTO record_ids
+        SELECT * FROM staged_record_ids WHERE zone_id IN (SELECT zone_id FROM retained)
+      """;
+
+  /** The outbox publishes these changes. A move reads a change's partition from its zone id. */
+  static final String APPEND_CHANGES =
+      """
+      INSERT INTO domains (name, partition, version, history_token, accepted_token)
+        SELECT name, partition, version, history_token, edge_token FROM restored_domains
+        ON CONFLICT (name) DO UPDATE SET version = excluded.version,
+          history_token = excluded.history_token, accepted_token = excluded.accepted_token;
+      INSERT INTO changes (domain, version, history_token, previous_token, zone_id, kind)
+        SELECT DISTINCT ON (name) name, restored.version, history_token, 0,
+          coalesce(id, partition), 'rebuild'
+        FROM restored_domains AS restored LEFT JOIN zones ON domain = name AND NOT deleted
+        ORDER BY name, status = 'active' DESC
+        ON CONFLICT DO NOTHING
+      """;
+
+  /** Later accounts stay, because API nodes assume that none is ever deleted. */
+  static final String REPLACE_CREDENTIALS =
+      """
+      INSERT INTO accounts TABLE staged_accounts ON CONFLICT DO NOTHING;
+      DELETE FROM credentials;
+      INSERT INTO credentials TABLE staged_credentials
+      """;
+
+  private RestoreSql() {}
+}

@@ -1,0 +1,24 @@
+package io.sablewire.zonedb.backup;
+
+import io.sablewire.zonedb.Pipeline;
+import java.sql.Connection;
+import java.sql.SQLException;
+
+/** The data format of a shard, and the number of migrations that it has had. */
+public record SchemaVersion(int formatVersion, int migrationCount) {
+  static SchemaVersion read(Connection connection) throws SQLException {
+    return Pipeline.queryRows(
+            connection,
+            """
+            SELECT format_version, (SELECT count(*) FROM flyway_schema_history WHERE type = 'SQL')
+            FROM shard_identity
+            """,
+            row -> new SchemaVersion(row.getInt(1), row.getInt(2)))
+        .getFirst();
+  }
+
+  /** Within one format, an older program's rows are valid in a newer schema. */
+  boolean canLoad(SchemaVersion dumped) {
+    return dumped.formatVersion == formatVersion && dumped.migrationCount <= migrationCount;
+  }
+}

@@ -1,0 +1,225 @@
+package io.sablewire.zonedb.backup;
+
+import io.sablewire.core.model.DnsName;
+import io.sablewire.core.model.Partitions;
+import io.sablewire.core.store.DomainState;
+import io.sablewire.runtime.UsageException;
+import io.sablewire.zonedb.Pipeline;
+import io.sablewire.zonedb.Shard;
+import io.sablewire.zonedb.StoredMap;
+import io.sablewire.zonedb.move.Move;
+import io.sablewire.zonedb.move.MovedTable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/**
+ * Gives the partitions of one live shard their content in a backup. The backup is staged in
+ * temporary tables, and one transaction then replaces the domains that differ, as a new version.
+ * Call the public methods in the order of their declaration. See journal/backup.md.
+ */
+public final class ShardRestore implements AutoCloseable {
+  private static final int PAGE_SIZE = 2048;
+
+  private final Shard shard;
+  private final Connection connection;
+  private final List<Integer> partitions;
+  private String transactionId = "0";
+
+  public ShardRestore(Shard shard) throws SQLException {
+    this.shard = shard;
+    connection = shard.getPrimaryConnection(DatabaseDump.PROFILE);
+    partitions = readStablePartitions();
+  }
+
+  public boolean hasData() throws SQLException {
+    return queryValue(
+        Boolean.class, "SELECT EXISTS (SELECT FROM zones) OR EXISTS (SELECT FROM credentials)");
+  }
+
+  /** Loads this shard's partitions from whichever dumps have them. */
+  public void stageDumps(List<ShardDump> dumps, DumpTools tools, Path directory)
+      throws IOException, SQLException {
+    SchemaVersion schemaVersion = SchemaVersion.read(connection);
+    List<MovedTable> tables =
+        MovedTable.readTables(connection).stream()
+            .filter(table -> !table.name().equals("changes"))
+            .toList();
+    for (MovedTable table : tables) {
+      createStagingTable(table.name());
+      createDifferenceView(table);
+    }
+    for (ShardDump dump : dumps) {
+      if (!schemaVersion.canLoad(dump.schemaVersion())) {
+        throw new UsageException(
+            "The backup has %s, but shard=%d has %s: restore it with the release that wrote it",
+            dump.schemaVersion(), shard.getIndex(), schemaVersion);
+      }
+      Path file = directory.resolve(dump.formatFileName());
+      List<Integer> common = dump.partitions().stream().filter(partitions::contains).toList();
+      if (!common.isEmpty()) {
+        stagePartitions(tools, file, tables, common);
+      }
+      if (dump.shardIndex() == 0 && shard.getIndex() == 0) {
+        for (String table : List.of("accounts", "credentials")) {
+          createStagingTable(table);
+          tools.loadTable(connection, file, table, "staged_" + table, "true");
+        }
+      }
+    }
+    for (MovedTable table : tables) {
+      executeSql("ANALYZE staged_" + table.name());
+    }
+    executeSql(RestoreSql.FIND_ALTERED_DOMAINS);
+    executeSql("CREATE TEMPORARY TABLE edge_versions (LIKE domains INCLUDING DEFAULTS)");
+  }
+
+  /** Records the versions of those {@code states} that belong to this shard. */
+  public void stageEdgeVersions(List<DomainState> states) throws SQLException {
+    Set<Integer> owned = Set.copyOf(partitions);
+    List<DomainState> rows =
+        states.stream()
+            .filter(state -> owned.contains(Partitions.getPartition(state.domain())))
+            .toList();
+    new Pipeline()
+        .addCommand(
+            """
+            INSERT INTO edge_versions (name, partition, version, history_token)
+            SELECT * FROM unnest(?::text[], ?::int[], ?::bigint[], ?::bigint[])
+            """,
+            Pipeline.toTexts(rows, DomainState::domain),
+            Pipeline.toInts(rows, state -> Partitions.getPartition(state.domain())),
+            Pipeline.toLongs(rows, state -> state.version().number()),
+            Pipeline.toLongs(rows, state -> state.version().historyToken()))
+        .execute(connection);
+  }
+
+  /** Blocks the shard's writers until {@link #commit}. Returns the number of replaced domains. */
+  public long replaceDomains() throws SQLException {
+    executeSql("ANALYZE edge_versions");
+    connection.setAutoCommit(false);
+    executeSql(RestoreSql.LOCK_TABLES);
+    if (!readStablePartitions().equals(partitions)) {
+      throw new UsageException(
+          "Partitions of shard=%d moved meanwhile; repeat the restore", shard.getIndex());
+    }
+    executeSql(RestoreSql.SELECT_DOMAINS);
+    executeSql(RestoreSql.DELETE_ROWS);
+    executeSql(RestoreSql.INSERT_ROWS);
+    executeSql(RestoreSql.APPEND_CHANGES);
+    if (shard.getIndex() == 0) {
+      executeSql(RestoreSql.REPLACE_CREDENTIALS);
+    }
+    transactionId = queryValue(String.class, "SELECT pg_current_xact_id()::text");
+    return queryValue(Long.class, "SELECT count(*) FROM restored_domains");
+  }
+
+  /** Commits, and frees the staged rows. */
+  public void commit() throws SQLException {
+    connection.commit();
+    connection.setAutoCommit(true);
+    executeSql("DISCARD TEMPORARY");
+  }
+
+  /** Visits the versions of the replaced domains in pages, on any later primary too. */
+  public void visitVersions(Consumer<Map<DnsName, Long>> visitor) throws SQLException {
+    try (Connection reader = shard.getPrimaryConnection();
+        PreparedStatement statement =
+            reader.prepareStatement(
+                "SELECT domain, version FROM changes WHERE transaction_id = ?::xid8")) {
+      reader.setAutoCommit(false);
+      statement.setFetchSize(PAGE_SIZE);
+      statement.setString(1, transactionId);
+      Map<DnsName, Long> page = new HashMap<>();
+      try (ResultSet rows = statement.executeQuery()) {
+        while (rows.next()) {
+          page.put(DnsName.parse(rows.getString(1)), rows.getLong(2));
+          if (page.size() == PAGE_SIZE) {
+            visitor.accept(page);
+            page.clear();
+          }
+        }
+      }
+      visitor.accept(page);
+    }
+  }
+
+  /** Ends the session, which rolls back what is not committed. */
+  @Override
+  public void close() throws SQLException {
+    connection.abort(Runnable::run);
+  }
+
+  private List<Integer> readStablePartitions() throws SQLException {
+    Optional<Move> move = Move.find(connection);
+    if (move.isPresent()) {
+      throw new UsageException(
+          "Cannot restore during the move of %s: run 'shards resume' or 'shards abort'",
+          move.get());
+    }
+    return StoredMap.read(connection).map().listPartitions(shard.getIndex());
+  }
+
+  private void createStagingTable(String table) throws SQLException {
+    executeSql("CREATE TEMPORARY TABLE staged_%s (LIKE %1$s INCLUDING DEFAULTS)".formatted(table));
+  }
+
+  /** The view lists the keys whose live and staged rows differ. */
+  private void createDifferenceView(MovedTable table) throws SQLException {
+    executeSql(
+        """
+        CREATE TEMPORARY VIEW differing_%1$s AS
+        SELECT %2$s FROM %1$s AS live FULL JOIN staged_%1$s AS staged USING (%2$s)
+        WHERE (%3$s) IS DISTINCT FROM (%4$s)
+        """
+            .formatted(
+                table.name(),
+                table.formatKeys(),
+                MovedTable.joinColumns(table.columns(), column -> "live." + column),
+                MovedTable.joinColumns(table.columns(), column -> "staged." + column)));
+  }
+
+  private void stagePartitions(
+      DumpTools tools, Path file, List<MovedTable> tables, List<Integer> selected)
+      throws IOException, SQLException {
+    // Hides the shard's own table, so that get_global_generation resolves the dump's legacy ids.
+    String legacyTable = "pg_temp.legacy_generations";
+    executeSql(
+        "CREATE TABLE %s (LIKE public.legacy_generations INCLUDING ALL)".formatted(legacyTable));
+    tools.loadTable(connection, file, "legacy_generations", legacyTable, "true");
+    for (MovedTable table : tables) {
+      String staged = "staged_" + table.name();
+      tools.loadTable(
+          connection, file, table.name(), staged, table.formatPartitionFilter(selected));
+      if (table.columns().contains("generation")) {
+        executeSql(
+            """
+            UPDATE %s AS staged SET generation = replacement
+            FROM %s AS legacy WHERE legacy.generation = staged.generation
+            """
+                .formatted(staged, legacyTable));
+      }
+    }
+    executeSql("DROP TABLE " + legacyTable);
+  }
+
+  private <T> T queryValue(Class<T> type, String sql) throws SQLException {
+    return Pipeline.queryRows(connection, sql, row -> row.getObject(1, type)).getFirst();
+  }
+
+  private void executeSql(String statements) throws SQLException {
+    try (Statement statement = connection.createStatement()) {
+      statement.execute(statements);
+    }
+  }
+}
