@@ -37,10 +37,11 @@ public final class KafkaBroker {
   private KafkaBroker() {}
 
   /**
-   * Takes the properties file and the directory of the topics. If the broker has peers on other
-   * hosts, the cluster's directory and the node's name follow.
+   * Takes the properties file and the directory of the topics. If the broker has peers, the
+   * cluster's directory and the node's name follow.
    */
-  public static void main(String[] arguments) throws IOException, IllegalAccessException {
+  public static void main(String[] arguments)
+      throws IOException, IllegalAccessException, InterruptedException {
     deferIndexFlushes();
     Thread.ofPlatform()
         .name("segment-truncator")
@@ -50,8 +51,11 @@ public final class KafkaBroker {
       ClusterLayout layout = ClusterLayout.read(Path.of(arguments[2]));
       NodeContext context =
           new NodeContext(layout, layout.findNode(arguments[3]), Path.of(arguments[2]));
-      new SlowDiskMonitor(context).startThreads();
-      new QuorumMonitor(context.node().findPort("client")).startThread();
+      new EmptyBrokerGuard(context).waitForOtherLeaders();
+      if (layout.hasSeveralHosts()) {
+        new SlowDiskMonitor(context).startThreads();
+        new QuorumMonitor(context.node().findPort("client")).startThread();
+      }
     }
     kafka.Kafka.main(new String[] {arguments[0]});
   }

@@ -61,15 +61,18 @@ public record KafkaDriver(NodeContext context) implements RoleDriver {
       // and it replaces its previous voter entry only after it has caught up (KIP-853).
       PrivateFiles.deleteRecursively(getMetadataDirectory());
     }
-    if (!Files.exists(getMetadataDirectory().resolve("meta.properties"))
-        || !Files.exists(getTopicDirectory().resolve("meta.properties"))) {
+    boolean isEmpty = !Files.exists(getTopicDirectory().resolve("meta.properties"));
+    if (isEmpty && !isBootstrap) {
+      new EmptyBrokerGuard(context).markEmpty();
+    }
+    if (isEmpty || !Files.exists(getMetadataDirectory().resolve("meta.properties"))) {
       formatStorage(configFile, isBootstrap);
     }
     List<String> command =
         Commands.concatenate(
             context.createJavaCommand(KafkaBroker.class.getName(), 1024),
             List.of(configFile.toString(), getTopicDirectory().toString()));
-    return context.layout().hasSeveralHosts() && findControllers().size() > 1
+    return findControllers().size() > 1
         ? Commands.concatenate(
             command, List.of(context.clusterDirectory().toString(), context.node().name()))
         : command;
