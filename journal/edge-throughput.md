@@ -47,6 +47,20 @@ against the apply path of `9371dae`.
 
 That store is small and the run short, so it has little compaction. 30M zones were not measured.
 
+## Larger commits on a root that lags
+
+In ten minutes at 100,000 changes/s on separate machines, one of three roots fell 7 s behind, twice, for about 45 s each time. RocksDB logged no stall.
+That machine had the most steal of the three, and its replication thread had run for 311 s of the 427 s that its commits took. A commit of 64 KiB waits for several other
+threads, and under steal each wake-up waits for the host. So the cap made wake-up latency the limit of the rate. That cause is inferred.
+
+A commit now takes a quarter of the queued frames, from 64 to 512 KiB, and a root fetches up to 4 MiB. Relays poll 256 KiB and are unchanged.
+`bench apply --root --zones 10000 --edits 3000000 --frame-edits 200`, three pairs side by side at a load average of 40 to 65:
+
+| `--poll-kilobytes` | Edits/s | CPU per edit, µs |
+| --- | --- | --- |
+| 256: commits of 64 KiB | 149,000, 151,000, 179,000 | 19.2, 20.6, 20.2 |
+| 4096 | 199,000, 217,000, 273,000 | 15.7, 16.8, 16.1 |
+
 ## The guard without a read
 
 | Option | Verdict |

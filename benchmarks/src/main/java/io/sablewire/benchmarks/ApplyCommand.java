@@ -52,7 +52,6 @@ import picocli.CommandLine.Spec;
 final class ApplyCommand implements Callable<Integer> {
   private static final int SEED_FRAME_ZONES = 100;
   private static final int MAX_SEEDED_NAMES = 64;
-  private static final int POLL_BYTES = 256 << 10;
 
   /** How many edits enter the log between a builder's read and its own batch. */
   private static final int EDITS_IN_FLIGHT = 3000;
@@ -68,14 +67,24 @@ final class ApplyCommand implements Callable<Integer> {
   @Option(names = "--frame-edits", description = "Edits in one frame. Default: ${DEFAULT-VALUE}.")
   private int frameEditCount = 100;
 
+  @Option(
+      names = "--poll-kilobytes",
+      description =
+          "Frames that the store gets at once; 4096 on a root that lags. Default: ${DEFAULT-VALUE}.")
+  private int pollKilobytes = 256;
+
   @Option(names = "--root", description = "Store the build history, as a root does.")
   private boolean isRoot;
 
   @Override
   public Integer call() throws IOException {
-    if (zoneCount < 1 || editCount < 1 || frameEditCount < 1 || frameEditCount > 2000) {
+    if (zoneCount < 1
+        || pollKilobytes < 1
+        || editCount < 1
+        || frameEditCount < 1
+        || frameEditCount > 2000) {
       throw new UsageException(
-          "--zones and --edits must be positive, and --frame-edits in 1..2000");
+          "--zones, --edits and --poll-kilobytes must be positive, and --frame-edits in 1..2000");
     }
     Dataset dataset = new Dataset(1, zoneCount);
     Path directory = Files.createTempDirectory("sablewire-apply-");
@@ -101,7 +110,8 @@ final class ApplyCommand implements Callable<Integer> {
     LongAdder acceptedCount = new LongAdder();
     long startCpuNanos = system.getProcessCpuTime();
     long startNanos = System.nanoTime();
-    for (List<byte[]> poll : Lists.partition(frames, (int) Math.ceil(POLL_BYTES / frameBytes))) {
+    for (List<byte[]> poll :
+        Lists.partition(frames, (int) Math.ceil(1024.0 * pollKilobytes / frameBytes))) {
       store.applyFrames(poll, applied -> acceptedCount.add(applied.acceptedCount()));
     }
     double seconds = (System.nanoTime() - startNanos) / 1e9;

@@ -35,8 +35,13 @@ import org.slf4j.LoggerFactory;
 final class PreparedCommit implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(PreparedCommit.class);
 
-  /** Bounds how long a frame waits for later ones: about 800 edits, or 4 ms. */
-  private static final int MAX_COMBINED_FRAME_BYTES = 64 << 10;
+  /** Bounds how long a frame of a short queue waits for later ones: about 800 edits, or 4 ms. */
+  private static final int MIN_BYTE_LIMIT = 64 << 10;
+
+  /** A node that lags commits more at once, so that slow thread wake-ups do not limit its rate. */
+  private static final int MAX_BYTE_LIMIT = 512 << 10;
+
+  private static final int COMMITS_PER_QUEUE = 4;
 
   private static final int MIN_BATCHES_PER_GROUP = 48;
 
@@ -70,11 +75,13 @@ final class PreparedCommit implements AutoCloseable {
       ReplicaSnapshot snapshot, @Nullable PreparedCommit previous, List<byte[]> frames) {
     checkFormatVersion(frames.getFirst());
     List<BatchGroup.Entry> entries = new ArrayList<>();
+    long queuedBytes = frames.stream().mapToLong(frame -> frame.length).sum();
+    int byteLimit = Math.clamp(queuedBytes / COMMITS_PER_QUEUE, MIN_BYTE_LIMIT, MAX_BYTE_LIMIT);
     long byteCount = 0;
     for (byte[] frame : frames) {
       byteCount += frame.length;
       if (frameCount > 0
-          && (byteCount > MAX_COMBINED_FRAME_BYTES
+          && (byteCount > byteLimit
               || !holdsOnlyBatches(record)
               || Frames.getFormatVersion(frame) != Frames.FORMAT_VERSION)) {
         break;

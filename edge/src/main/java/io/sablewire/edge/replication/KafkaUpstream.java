@@ -39,6 +39,7 @@ public final class KafkaUpstream implements Upstream {
   private static final Logger LOG = LoggerFactory.getLogger(KafkaUpstream.class);
   private static final TopicPartition PARTITION = new TopicPartition(KafkaTopics.EDGE_LOG, 0);
   private static final byte[] EMPTY_FRAME = Frames.encodeFrame(new byte[0]);
+  private static final int MAX_FETCH_BYTES = 4 << 20;
   private static final Duration OFFSET_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
 
@@ -78,6 +79,7 @@ public final class KafkaUpstream implements Upstream {
     this.metrics = metrics;
     Properties properties = kafka.createConsumerProperties(status.name);
     properties.put(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "none");
+    properties.putIfAbsent(ConsumerConfig.MAX_PARTITION_FETCH_BYTES_CONFIG, MAX_FETCH_BYTES);
     consumer = new KafkaConsumer<>(properties);
     consumer.assign(List.of(PARTITION));
   }
