@@ -48,3 +48,37 @@ That cause is inferred from the stage times, not isolated.
 
 A first run on four shards, with 1,024 connections from each of two generators to each API node, failed at 10,000 a second with p99 2.8 s; the table's run had 256 and warm nodes.
 We suspect TLS handshakes, and did not separate the two differences.
+
+## The curve after the redesign
+
+The same layout and method, with up to four generators of 8 cores. Each cell is p50 / p99 in ms of one step of 10 or 12 s, in one run.
+
+| Offered changes/s | 4 shards, `a007d62` | 8 shards, `dd3f2f3` | 1 shard, `c8a9e15` | 2 shards | 4 shards | 8 shards |
+| --- | --- | --- | --- | --- | --- | --- |
+| 24,400 | | | 200 / 490 | | | |
+| 38,100 or 40,000 | | | 331 / 593 | 147 / 333 | | |
+| 47,700 or 50,000 | 169 / 313 | | **502 / 950** | **204 / 460** | | |
+| 59,600 or 62,500 | 209 / 428 | 84 / 146 | 3,515 / 11,388 | 392 / 3,425 | 109 / 195 | |
+| 78,100 | **260 / 865** | 99 / 169 | | | **147 / 324** | |
+| 97,700 | Failed | 132 / 292 | | | 248 / 4,472 | |
+| 122,100 | | 154 / 333 | | | | 210 / 1,589 |
+| 152,600 | | **205 / 555** | | | | 180 / refusals |
+
+The four `c8a9e15` columns ran on other machines, with brokers of 4 cores. Their steal time was 4 to 66% of the time that they ran, about 25% at the median.
+It was not recorded for the first two columns, so we cannot say whether the hosts or the code explain the difference on eight shards.
+
+- We expected one shard to reach a quarter of four. It reaches 60%: its transactions grow with the load, from 124 changes at 10,000/s to 527, and it forwards nothing.
+  The ratio of eight shards to one therefore fell as the work on a single shard succeeded.
+- On two shards the busiest database host was at 87%. On four and eight the median stays low while the write queue's p99 is 2 s, which is one zone's queue. The
+  most popular zone gets 7.5% of the changes, and its transactions are serial (group-commit.md).
+- When the owner of that zone falls behind, senders fill their window of 16,384 writes and repeat them locally, which adds lock conflicts. Past the limit the saved rate falls.
+- A generator stalled for 1 to 2 s when it first touched its memory. `-Xms4g -XX:+AlwaysPreTouch` ended that.
+
+## Ten minutes
+
+A step of 12 s hides a slow drift and a rare stall. `verify` found no difference after any of these runs.
+
+| Commit | Shards | Offered | Saved | p50 / p99, ms | Cause |
+| --- | --- | --- | --- | --- | --- |
+| `d11d15e` | 8 | 150,000 | 148,300 | 212 / infinite | 1.1% refused. The hottest zone's transactions were full; they now hold 8,192 names |
+| `c8a9e15` | 8 | 100,000 | 99,900 | 140 / 6,213 | One root fell behind twice (edge-throughput.md). The replies' p99 was 394 ms. 0.03% were refused in one stall, whose cause was not found |
