@@ -81,17 +81,32 @@ final class EdgeStoreTest {
 
   @Test
   void guardsAFrameAgainstItsUncommittedPredecessor() {
-    // Two frames of this size exceed one commit.
+    // In a short queue, two frames of this size exceed one commit.
     List<byte[]> frames = new ArrayList<>();
     for (long batchId : List.of(1, 2, 2, 3, 1, 4)) {
-      frames.add(
-          Frames.encodeFrame(
-              StoreCodec.encodeRecord(createBatch("a.test", batchId, createPuts(1, 80, 500)))));
+      frames.add(encodeLargeFrame(batchId));
     }
     frames.addAll(encodeSpanningBatch("b.test", 1));
     List<Integer> acceptedCounts = new ArrayList<>();
-    store.applyFrames(frames, applied -> acceptedCounts.add(applied.acceptedCount()));
+    for (List<byte[]> queue : List.of(frames.subList(0, 5), frames.subList(5, frames.size()))) {
+      store.applyFrames(queue, applied -> acceptedCounts.add(applied.acceptedCount()));
+    }
     assertThat(acceptedCounts).containsExactly(1, 1, 0, 1, 0, 1, 0, 0, 1);
+  }
+
+  @Test
+  void commitsMoreFramesOfALongQueueTogether() {
+    List<byte[]> frames =
+        LongStream.rangeClosed(1, 60).mapToObj(id -> encodeLargeFrame(id)).toList();
+    List<Integer> acceptedCounts = new ArrayList<>();
+    store.applyFrames(frames, applied -> acceptedCounts.add(applied.acceptedCount()));
+    assertThat(acceptedCounts).startsWith(12).endsWith(1);
+    assertThat(acceptedCounts.stream().mapToInt(count -> count).sum()).isEqualTo(60);
+  }
+
+  private byte[] encodeLargeFrame(long batchId) {
+    return Frames.encodeFrame(
+        StoreCodec.encodeRecord(createBatch("a.test", batchId, createPuts(1, 80, 500))));
   }
 
   @Test
