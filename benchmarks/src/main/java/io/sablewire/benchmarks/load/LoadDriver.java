@@ -70,9 +70,10 @@ public final class LoadDriver implements AutoCloseable {
 
   /** Starts {@code changeCount} changes, evenly spaced over one second. */
   public ChangeStream startBurst(String name, int changeCount, Workload workload) {
+    double timedRate = settings.probePort() == 0 ? changeCount : settings.maxTimedRate();
     return startStream(
         name,
-        new Arrivals(changeCount, changeCount, Duration.ZERO, limitTimedRate(changeCount)),
+        new Arrivals(changeCount, changeCount, Duration.ZERO, limitTimedRate(timedRate)),
         workload);
   }
 

@@ -39,6 +39,11 @@ final class VisibilityTracker implements AutoCloseable {
    */
   private static final long RESEND_NANOS = Duration.ofMillis(50).toNanos();
 
+  /**
+   * Requests to a probe become rarer with a change's age, or they would keep a slow site behind.
+   */
+  private static final int AGE_PER_REQUEST = 4;
+
   private static final long LOOP_PARK_NANOS = 50_000;
   private static final long IDLE_PARK_NANOS = 200_000;
   private static final int MAX_POLLS_PER_ITERATION = 32;
@@ -177,7 +182,8 @@ final class VisibilityTracker implements AutoCloseable {
       queryCount = queryUnconfirmedNodes(watch);
     }
     if (settings.probePort() != 0) {
-      watch.nextPollNanos = nowNanos + SiteProbe.REQUEST_INTERVAL.toNanos();
+      watch.nextPollNanos =
+          nowNanos + Math.max(SiteProbe.REQUEST_INTERVAL.toNanos(), ageNanos / AGE_PER_REQUEST);
       pollQueue.add(watch);
       return;
     }
