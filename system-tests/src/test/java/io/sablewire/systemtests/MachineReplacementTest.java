@@ -2,6 +2,7 @@ package io.sablewire.systemtests;
 
 import io.sablewire.launcher.node.ClusterLayout;
 import io.sablewire.launcher.node.NodeGroup;
+import io.sablewire.launcher.node.Role;
 import io.sablewire.systemtests.harness.CommandResult;
 import io.sablewire.systemtests.harness.EditLoad;
 import io.sablewire.systemtests.harness.TestCluster;
@@ -12,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** A generated deployment with TLS, in which loopback addresses stand in for the machines. */
@@ -20,6 +22,19 @@ class MachineReplacementTest {
 
   private final TestCluster workspace = TestCluster.create();
   private final Map<String, NodeGroup> nodesByHost = new HashMap<>();
+
+  @BeforeEach
+  void startNodes() throws Exception {
+    List<String> servers = List.of("127.0.0.2", "127.0.0.3", "127.0.0.4");
+    generateDeployment(servers);
+    for (String host : servers) {
+      openNodes(host).startAll(true);
+    }
+    for (String host : servers) {
+      openNodes(host).waitUntilAllReady();
+    }
+    restartHost(CLIENT_HOST);
+  }
 
   @AfterEach
   void killNodes() throws Exception {
@@ -31,16 +46,6 @@ class MachineReplacementTest {
 
   @Test
   void replacesDatabaseBrokerAndCoordinatorAtANewAddress() throws Exception {
-    List<String> servers = List.of("127.0.0.2", "127.0.0.3", "127.0.0.4");
-    generateDeployment(servers);
-    for (String host : servers) {
-      openNodes(host).startAll(true);
-    }
-    for (String host : servers) {
-      openNodes(host).waitUntilAllReady();
-    }
-    restartHost(CLIENT_HOST);
-
     try (EditLoad load = new EditLoad(workspace.readFile())) {
       nodesByHost.remove("127.0.0.2").killAll();
       load.waitForMoreSavedEdits();
@@ -54,6 +59,30 @@ class MachineReplacementTest {
       load.waitForMoreSavedEdits();
       restartHost("127.0.0.3");
       openNodes("127.0.0.4").killAll();
+      load.waitForMoreSavedEdits();
+      load.assertSavedEditsVisible();
+    }
+    workspace.assertVerified();
+  }
+
+  @Test
+  void replacesAMachineThatStaysAwayAfterAllWereKilled() throws Exception {
+    try (EditLoad load = new EditLoad(workspace.readFile())) {
+      NodeGroup all =
+          new NodeGroup(
+              nodesByHost.values().stream().flatMap(nodes -> nodes.processes().stream()).toList());
+      all.applyInParallel(process -> process.sendSignal("STOP"));
+      all.killAll();
+      for (String host : List.of(CLIENT_HOST, "127.0.0.2", "127.0.0.3")) {
+        openNodes(host).startAll(false);
+      }
+      for (String host : List.of("127.0.0.2", "127.0.0.3")) {
+        openNodes(host).selectRoles(role -> role != Role.DATABASE).waitUntilAllReady();
+      }
+
+      generateDeployment(List.of("127.0.0.2", "127.0.0.3", "127.0.0.5"), "--replace=127.0.0.4");
+      restartHost("127.0.0.5");
+      restartHost(CLIENT_HOST);
       load.waitForMoreSavedEdits();
       load.assertSavedEditsVisible();
     }
