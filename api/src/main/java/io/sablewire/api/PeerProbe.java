@@ -13,7 +13,7 @@ import io.vertx.core.http.HttpResponseExpectation;
 import io.vertx.core.http.RequestOptions;
 import java.time.Duration;
 import java.util.List;
-import java.util.stream.Stream;
+import java.util.stream.IntStream;
 
 /** Asks the admin endpoints of all API nodes, including this one. */
 final class PeerProbe {
@@ -39,7 +39,7 @@ final class PeerProbe {
 
   /** Asks twice, because the first handshake of a starting process can exceed the timeout. */
   boolean areAllPeersDown() {
-    return hasPeers() && Stream.of("/ready", "/ready").noneMatch(this::isAnyOk);
+    return hasPeers() && IntStream.range(0, 2).noneMatch(_ -> isAnyOk("/ready"));
   }
 
   /** Returns whether any node answers {@code path} with status 200. */

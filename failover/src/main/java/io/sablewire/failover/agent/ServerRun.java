@@ -41,7 +41,8 @@ final class ServerRun {
   private static final String REPORTS_QUERY =
       """
       SELECT application_name FROM pg_stat_activity
-      WHERE starts_with(application_name, '%s') AND state_change > now() - interval '%d ms'
+      WHERE usename = current_user AND starts_with(application_name, '%s')
+        AND state_change > now() - interval '%d ms'
       """
           .formatted(ReachabilityReports.PREFIX, Timeouts.scaleMillis(2000).toMillis());
 
