@@ -2,6 +2,7 @@ package io.sablewire.systemtests;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Stopwatch;
 import io.sablewire.systemtests.harness.EditLoad;
 import io.sablewire.systemtests.harness.InTestNetwork;
 import io.sablewire.systemtests.harness.TestCluster;
@@ -13,6 +14,8 @@ import org.junit.jupiter.api.extension.ExtendWith;
 /** The root through which builders append to the edge log fails. Any one root must suffice. */
 @ExtendWith(InTestNetwork.class)
 class AppendFailoverTest {
+  private static final String PROBE_MESSAGE = "another root appended sooner";
+
   private interface Fault {
     void inject() throws Exception;
   }
@@ -21,12 +24,16 @@ class AppendFailoverTest {
   void appendsThroughTheOtherRoot() throws Exception {
     try (TestCluster cluster = TestCluster.start("--small", "--tls", "--edges=2")) {
       TestPartitions partitions = new TestPartitions(cluster);
-      // Each root fails in turn, so one of the cuts hits the root that appends.
-      assertEditsReach(cluster, "edge-2", () -> partitions.cutLinks("edge-1", List.of("log-1")));
-      partitions.healLinks();
-      assertEditsReach(cluster, "edge-1", () -> partitions.cutLinks("edge-2", List.of("log-1")));
-      partitions.healLinks();
-      assertThat(cluster.readLog("builder-1")).contains("another root appended sooner");
+      // A root's short stall also moves the appends, so both cuts can miss the root that appends.
+      Stopwatch stopwatch = Stopwatch.createStarted();
+      do {
+        assertEditsReach(cluster, "edge-2", () -> partitions.cutLinks("edge-1", List.of("log-1")));
+        partitions.healLinks();
+        assertEditsReach(cluster, "edge-1", () -> partitions.cutLinks("edge-2", List.of("log-1")));
+        partitions.healLinks();
+      } while (!cluster.readLog("builder-1").contains(PROBE_MESSAGE)
+          && stopwatch.elapsed().compareTo(TestCluster.TIMEOUT) < 0);
+      assertThat(cluster.readLog("builder-1")).contains(PROBE_MESSAGE);
 
       assertEditsReach(cluster, "edge-2", () -> cluster.pauseNode("edge-1"));
       cluster.resumeNode("edge-1");
