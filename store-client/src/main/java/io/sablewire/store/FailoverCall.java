@@ -56,6 +56,10 @@ final class FailoverCall<R> {
         new ScheduledThreadPoolExecutor(
             1, Thread.ofPlatform().name("store-failover").daemon().factory());
     timer.setRemoveOnCancelPolicy(true);
+    // A task that becomes the head of the queue wakes the thread. This one is always due earlier.
+    var _ =
+        timer.scheduleWithFixedDelay(
+            () -> {}, 0, HEALTH_CHECK_PERIOD_MILLIS, TimeUnit.MILLISECONDS);
     return timer;
   }
 

@@ -18,6 +18,9 @@ public final class WriteOptions {
           "Up to this many changes a second, each is also sent to builders directly; 0 for none (default: ${DEFAULT-VALUE}).")
   int hintsPerSecond = 2000;
 
+  // PT0.012S saves a third of a cluster's CPU time at 920 changes a second. It is not the default
+  // because it adds 3 ms at p50 and 5 ms at p99: set it where cores matter more
+  // (journal/steady-cpu.md).
   @Option(
       names = "--commit-interval",
       paramLabel = "DURATION",

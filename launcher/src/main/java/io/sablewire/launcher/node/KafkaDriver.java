@@ -208,7 +208,8 @@ public record KafkaDriver(NodeContext context) implements RoleDriver {
     properties.put("replica.socket.receive.buffer.bytes", -1);
     boolean needsFewThreads = context.layout().small() || context.isOversubscribed();
     properties.put("num.replica.fetchers", needsFewThreads ? 1 : 2);
-    if (needsFewThreads) {
+    // Fewer threads wake less often (journal/steady-cpu.md).
+    if (needsFewThreads || !context.layout().hasSeveralHosts()) {
       properties.put("num.network.threads", 1);
       properties.put("num.io.threads", 3);
       properties.put("group.coordinator.threads", 1);
