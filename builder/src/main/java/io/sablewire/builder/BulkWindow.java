@@ -25,7 +25,10 @@ final class BulkWindow {
    */
   private static final Duration TARGET_CONFIRMATION_TIME = Duration.ofMillis(25);
 
-  private static final int PAUSE_FACTOR = 4;
+  private static final int MIN_PAUSE_FACTOR = 4;
+
+  /** No edit passes an atomic batch on a root, so the factor grows with the batch's size. */
+  private static final double PAUSE_FACTOR_PER_STEP = 3;
 
   private final int stepKeys;
   private final int permitCount;
@@ -73,9 +76,10 @@ final class BulkWindow {
     };
   }
 
-  static long computePauseNanos(int keyCount, Duration confirmationTime) {
+  long computePauseNanos(int keyCount, Duration confirmationTime) {
+    double factor = Math.max(MIN_PAUSE_FACTOR, PAUSE_FACTOR_PER_STEP * keyCount / stepKeys);
     return Math.clamp(
-        PAUSE_FACTOR * confirmationTime.minus(TARGET_CONFIRMATION_TIME).toNanos(),
+        (long) (factor * confirmationTime.minus(TARGET_CONFIRMATION_TIME).toNanos()),
         0,
         TimeUnit.SECONDS.toNanos(keyCount) / SweepPacer.MIN_KEYS_PER_SECOND);
   }

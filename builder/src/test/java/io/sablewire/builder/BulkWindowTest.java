@@ -46,10 +46,12 @@ class BulkWindowTest {
 
   @Test
   void pausesOnlyAfterSlowConfirmationAndKeepsMinimumRate() {
-    assertThat(BulkWindow.computePauseNanos(10_000, Duration.ofMillis(20))).isZero();
-    assertThat(Duration.ofNanos(BulkWindow.computePauseNanos(10_000, Duration.ofMillis(55))))
+    assertThat(window.computePauseNanos(10_000, Duration.ofMillis(20))).isZero();
+    assertThat(Duration.ofNanos(window.computePauseNanos(4096, Duration.ofMillis(55))))
         .hasMillis(120);
-    assertThat(Duration.ofNanos(BulkWindow.computePauseNanos(10_000, Duration.ofMinutes(1))))
+    assertThat(Duration.ofNanos(window.computePauseNanos(4 * 4096, Duration.ofMillis(55))))
+        .hasMillis(360);
+    assertThat(Duration.ofNanos(window.computePauseNanos(10_000, Duration.ofMinutes(1))))
         .hasSeconds(1);
   }
 
