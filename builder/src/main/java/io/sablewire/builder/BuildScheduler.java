@@ -108,6 +108,11 @@ public final class BuildScheduler {
     return addWork(domain, true, (queue, partition) -> queue.addRange(domain, partition, range));
   }
 
+  /** See {@link WorkQueue#getSweepStepKeys}. */
+  public int getSweepStepKeys(DnsName domain) {
+    return queues.get(routes.getShardIndex(domain)).call(WorkQueue::getSweepStepKeys);
+  }
+
   public void addSweepFailure(DnsName domain, String reason) {
     runIfOwned(domain, (queue, partition) -> queue.addSweepFailure(domain, partition, reason));
   }

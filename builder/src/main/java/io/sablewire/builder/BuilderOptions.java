@@ -44,7 +44,8 @@ final class BuilderOptions {
   @Option(
       names = "--sweep-range",
       paramLabel = "RRSETS",
-      description = "RRsets in one batch of a sweep. Default: ${DEFAULT-VALUE}.")
+      description =
+          "RRsets in one batch of a sweep; half as many while events arrive. Default: ${DEFAULT-VALUE}.")
   int sweepRangeRows = BuildLimits.DEFAULT.stepKeys();
 
   @Option(

@@ -23,7 +23,6 @@ final class SweepReader {
   private final SnapshotSource snapshots;
   private final RangeScanner scanner;
   private final ExecutorService pool;
-  private final int rangeRows;
   private final LatencyHistogram.Stage scanStage;
 
   SweepReader(
@@ -31,14 +30,13 @@ final class SweepReader {
       SnapshotSource snapshots,
       StoreReader store,
       ExecutorService pool,
-      int rangeRows,
+      int maxRangeRows,
       LatencyHistogram.Stage scanStage) {
     this.database = database;
     this.snapshots = snapshots;
     // The slack keeps a range whole when it has a few more keys than the split estimated.
-    this.scanner = new RangeScanner(store, rangeRows + rangeRows / 4);
+    this.scanner = new RangeScanner(store, maxRangeRows + maxRangeRows / 4);
     this.pool = pool;
-    this.rangeRows = rangeRows;
     this.scanStage = scanStage;
   }
 
@@ -50,11 +48,16 @@ final class SweepReader {
   }
 
   /**
-   * Cuts up to {@code count} ranges from the start of {@code names}. Any cut is correct; even ones
-   * are fast.
+   * Cuts up to {@code count} ranges of {@code rangeRows} from the start of {@code names}. Any cut
+   * is correct; even ones are fast.
    */
   List<KeyRange> splitRange(
-      DnsName domain, long generation, KeyRange names, int count, boolean readsPrimary) {
+      DnsName domain,
+      long generation,
+      KeyRange names,
+      int count,
+      int rangeRows,
+      boolean readsPrimary) {
     List<KeyRange> ranges = new ArrayList<>();
     try (ZoneSnapshot snapshot = openSnapshot(domain, readsPrimary)) {
       for (Bytes from = names.from();

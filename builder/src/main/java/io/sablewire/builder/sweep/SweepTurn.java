@@ -96,10 +96,17 @@ final class SweepTurn {
       while (scans.size() < context.parallelScans()
           && (!unscanned.isEmpty() || unsplit.contains(unsplit.from()))) {
         if (unscanned.isEmpty()) {
+          int rangeRows = context.scheduler().getSweepStepKeys(domain);
           unscanned.addAll(
               context
                   .reader()
-                  .splitRange(domain, generation, unsplit, context.parallelScans(), readsPrimary));
+                  .splitRange(
+                      domain,
+                      generation,
+                      unsplit,
+                      context.parallelScans(),
+                      rangeRows,
+                      readsPrimary));
           unsplit = new KeyRange(unscanned.getLast().to(), unsplit.to());
         }
         scans.addLast(startScan(unscanned.removeFirst()));

@@ -216,6 +216,11 @@ public final class WorkQueue {
     return sweepWindow.getMaxBatches();
   }
 
+  /** Returns how many keys a batch of a sweep should now have. */
+  public int getSweepStepKeys() {
+    return sweepWindow.limitStepKeys(stepKeys);
+  }
+
   /** Starts a bounded group of builds from {@code lanes}, in order. An isolated build is alone. */
   public List<BuildTask> startBuilds(Lane... lanes) {
     List<BuildTask> tasks = new ArrayList<>();
@@ -226,7 +231,7 @@ public final class WorkQueue {
         if (entry.attempt.isIsolated() && !tasks.isEmpty()) {
           break;
         }
-        Work work = entry.startWork(stepKeys);
+        Work work = entry.startWork(getSweepStepKeys());
         tasks.add(new BuildTask(entry, work));
         weight += entry.attempt.isIsolated() ? MAX_GROUP_WEIGHT : work.getWeight();
         updateEntry(entry);

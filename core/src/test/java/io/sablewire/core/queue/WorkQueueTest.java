@@ -167,8 +167,11 @@ class WorkQueueTest {
     addEdit(1);
     completeBuild(startBuild(Lane.EDITS), 1);
     assertThat(completeRangeBuilds(100)).isEqualTo(SweepWindow.MAX_BATCHES_BESIDE_EVENTS);
+    assertThat(queue.getSweepStepKeys())
+        .isEqualTo(BuildLimits.DEFAULT.stepKeys() / SweepWindow.STEP_DIVISOR_BESIDE_EVENTS);
 
     nanos.addAndGet(SweepWindow.IDLE_DELAY.toNanos());
+    assertThat(queue.getSweepStepKeys()).isEqualTo(BuildLimits.DEFAULT.stepKeys());
     addRanges(1);
     assertThat(completeRangeBuilds(200))
         .isEqualTo(SweepWindow.MAX_BATCHES_WHEN_IDLE - SweepWindow.MAX_BATCHES_BESIDE_EVENTS);
