@@ -1,5 +1,7 @@
 package io.sablewire.launcher.node;
 
+import com.google.common.collect.Maps;
+import io.sablewire.launcher.node.LogEndReader.LogEnd;
 import io.sablewire.runtime.Backoff;
 import io.sablewire.runtime.LeaderElection;
 import java.io.IOException;
@@ -10,16 +12,14 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Properties;
 import java.util.TreeMap;
 import java.util.concurrent.ExecutionException;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.LogDirDescription;
-import org.apache.kafka.clients.admin.ReplicaInfo;
 import org.apache.kafka.common.ElectionType;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Node;
-import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.TopicPartitionInfo;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -51,29 +51,31 @@ record EmptyBrokerGuard(NodeContext context) {
   }
 
   private boolean isSafeToRegister() throws InterruptedException {
-    try (Admin admin =
-        Admin.create(
-            KafkaDriver.createClientOptions(context, context.layout().findNodes(Role.LOG))
-                .createAdminProperties("empty-broker"))) {
-      return replaceLeaderships(admin);
-    } catch (ExecutionException | KafkaException e) {
+    Properties properties =
+        KafkaDriver.createClientOptions(context, context.layout().findNodes(Role.LOG))
+            .createAdminProperties("empty-broker");
+    try (Admin admin = Admin.create(properties);
+        LogEndReader reader = new LogEndReader(properties)) {
+      return replaceLeaderships(admin, reader);
+    } catch (ExecutionException | IOException | KafkaException e) {
       LOG.warn("This broker has no data, and waits for the others: {}", e.toString());
       return false;
     }
   }
 
   /**
-   * Elects the largest other replica of each partition that waits for this broker: every
+   * Elects the most advanced other replica of each partition that waits for this broker: every
    * acknowledged record is on one of them. Returns true if no partition waits.
    */
-  private boolean replaceLeaderships(Admin admin) throws ExecutionException, InterruptedException {
+  private boolean replaceLeaderships(Admin admin, LogEndReader reader)
+      throws IOException, ExecutionException, InterruptedException {
     int ownId = context.node().number();
-    List<Integer> liveIds = admin.describeCluster().nodes().get().stream().map(Node::id).toList();
-    if (liveIds.contains(ownId)) {
+    Map<Integer, Node> liveBrokers =
+        Maps.uniqueIndex(admin.describeCluster().nodes().get(), Node::id);
+    if (liveBrokers.containsKey(ownId)) {
       // Until the previous process is fenced, it can still become a leader.
       return false;
     }
-    var directories = admin.describeLogDirs(liveIds).descriptions();
     LeaderElection election = new LeaderElection(admin);
     for (var entry : election.describePartitions().entrySet()) {
       TopicPartitionInfo info = entry.getValue();
@@ -86,40 +88,31 @@ record EmptyBrokerGuard(NodeContext context) {
               .noneMatch(node -> node.id() == ownId)) {
         continue;
       }
-      if (!liveIds.containsAll(otherIds)) {
+      if (!liveBrokers.keySet().containsAll(otherIds)) {
         LOG.warn(
             "This broker has lost partition={}, and waits for brokers={}",
             entry.getKey(),
             otherIds);
         return false;
       }
-      Map<Integer, Long> sizes = new TreeMap<>();
+      Map<Integer, LogEnd> ends = new TreeMap<>();
       for (int id : otherIds) {
-        sizes.put(
-            id, findSizeBytes(Objects.requireNonNull(directories.get(id)).get(), entry.getKey()));
+        ends.put(
+            id, reader.readLogEnd(Objects.requireNonNull(liveBrokers.get(id)), entry.getKey()));
       }
       LOG.warn(
-          "This broker has lost partition={}; electing the largest of sizes={}",
+          "This broker has lost partition={}; electing the largest of ends={}",
           entry.getKey(),
-          sizes);
+          ends);
       election.addCandidate(
           entry.getKey(),
           info,
-          Collections.max(sizes.entrySet(), Map.Entry.comparingByValue()).getKey());
+          Collections.max(ends.entrySet(), Map.Entry.comparingByValue(LogEnd.ORDER)).getKey());
     }
     if (election.getCandidateCount() == 0) {
       return true;
     }
     election.electCandidates(ElectionType.UNCLEAN);
     return false;
-  }
-
-  private static long findSizeBytes(
-      Map<String, LogDirDescription> directories, TopicPartition partition) {
-    return directories.values().stream()
-        .map(directory -> directory.replicaInfos().get(partition))
-        .filter(Objects::nonNull)
-        .mapToLong(ReplicaInfo::size)
-        .sum();
   }
 }
