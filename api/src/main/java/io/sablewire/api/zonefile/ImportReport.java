@@ -24,6 +24,8 @@ final class ImportReport {
   static final int MAX_WARNING_COUNT = 100;
   static final int MAX_GENERATED_RECORD_COUNT = 10_000_000;
 
+  private static final String CLOUDFLARE_PLACEHOLDER_SUFFIX = "your\\@nameserver.";
+
   /** An apex SOA, NS or DS record that was not imported. */
   record SkippedRecord(long line, String name, String type, String data, String reason) {}
 
@@ -105,6 +107,12 @@ final class ImportReport {
     }
     List<String> texts = records.stream().map(r -> RdataCodec.format(type, r.getRdata())).toList();
     if (importsApex && type != Type.DS) {
+      if (type == Type.NS && texts.getFirst().endsWith(CLOUDFLARE_PLACEHOLDER_SUFFIX)) {
+        throw new ZoneFileException(
+            records.getFirst().getLine(),
+            "The nameserver %s is Cloudflare's placeholder; replace it, or omit ?apex=import"
+                .formatted(texts.getFirst()));
+      }
       ObjectNode patch =
           type == Type.SOA
               ? convertSoa(rrset.ttl(), texts.getFirst())

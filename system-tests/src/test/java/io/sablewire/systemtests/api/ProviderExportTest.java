@@ -75,6 +75,15 @@ class ProviderExportTest {
   }
 
   @Test
+  void refusesPlaceholderNameserverOnlyAsSetting() throws Exception {
+    String file = "@ 60 NS REPLACE&ME$WITH^YOUR@NAMESERVER.\n@ 60 A 192.0.2.1";
+    OPERATOR
+        .send("PUT", zone.getPath() + "/zonefile?apex=import", file)
+        .expectProblem(422, "line 1: The nameserver");
+    OPERATOR.send("PUT", zone.getPath() + "/zonefile", file).expectStatus(200);
+  }
+
+  @Test
   void refusesAnotherDomainsSoaAndProxiedRecords() throws Exception {
     String record = "\nwww.%s. 60 A 192.0.2.1".formatted(zone.name());
     for (String soa :
