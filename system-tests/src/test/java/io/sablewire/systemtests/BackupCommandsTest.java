@@ -39,7 +39,8 @@ class BackupCommandsTest {
   @TempDir private Path backup;
 
   @AutoClose
-  private final TestCluster cluster = TestCluster.start("--small", "--tls", "--shards=2");
+  private final TestCluster cluster =
+      TestCluster.start("--small", "--tls", "--shards=2", "--set=api:packed-import-records=1000");
 
   @AutoClose private final TestCluster newCluster = TestCluster.create();
   @AutoClose private final ApiClient api = cluster.createApiClient();
@@ -80,7 +81,6 @@ class BackupCommandsTest {
     assertThat(listStatusCodes(cluster, keptToken, revokedToken, laterToken))
         .containsExactly(200, 401, 401);
 
-    // This backup has the row of revokedToken, which the restore brought back.
     cluster.runSablewire("backup", backup + "/second").requireOutput();
     restoreEmptiedShard();
     assertRestored(cluster, expectedRecords);
@@ -88,6 +88,8 @@ class BackupCommandsTest {
     cluster.killAll();
     restoreIntoNewCluster();
     assertRestored(newCluster, expectedRecords);
+    // The first backup has revokedToken, and the second has carried its revocation here.
+    newCluster.runSablewire("restore", backup + "/first", "--yes").requireOutput();
     assertThat(listStatusCodes(newCluster, keptToken, revokedToken)).containsExactly(200, 401);
     newCluster.runSablewire("zones", "rollback", "large.test", "--wait").requireOutput();
     assertThat(resolveAddresses(newCluster, "host1.large.test")).isEmpty();

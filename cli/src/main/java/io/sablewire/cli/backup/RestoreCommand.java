@@ -124,19 +124,19 @@ public final class RestoreCommand implements Callable<Integer> {
   private void restoreShards(List<ShardRestore> restores, StoreClient store, Manifest manifest)
       throws ExecutionException, InterruptedException {
     RevocationLog revocations = new RevocationLog(deployment.createKafkaOptions());
-    Set<String> missingRevocations =
-        Sets.difference(manifest.revocations(), revocations.readKeys());
+    Set<String> liveRevocations = revocations.readKeys();
+    Set<String> allRevocations = Sets.union(liveRevocations, manifest.revocations());
     getOutput().println("Loading the backup and comparing it with the deployment");
     DumpTools tools = DeploymentOptions.locateTools();
     ParallelTasks.runAll(
         restores, restore -> restore.stageDumps(manifest.shards(), tools, backupDirectory));
     stageEdgeVersions(restores, store);
+    revocations.appendKeys(Sets.difference(manifest.revocations(), liveRevocations));
 
     getOutput().println("Replacing the domains that differ; writes wait meanwhile");
     LongAdder domainCount = new LongAdder();
-    ParallelTasks.runAll(restores, restore -> domainCount.add(restore.replaceDomains()));
-    // Before the commit, which brings back the rows of those credentials.
-    revocations.appendKeys(missingRevocations);
+    ParallelTasks.runAll(
+        restores, restore -> domainCount.add(restore.replaceDomains(allRevocations)));
     ParallelTasks.runAll(restores, ShardRestore::commit);
     getOutput().printf("The database is restored: %d domains differed%n", domainCount.sum());
   }

@@ -116,6 +116,13 @@ final class RestoreSql {
         ON CONFLICT DO NOTHING
       """;
 
+  /** Such a row would become valid if Kafka lost its topic. */
+  static final String OMIT_REVOKED_CREDENTIALS =
+      """
+      DELETE FROM staged_credentials
+      WHERE concat_ws('/', account, kind, id) IN (SELECT unnest(?::text[]))
+      """;
+
   /** Later accounts stay, because API nodes assume that none is ever deleted. */
   static final String REPLACE_CREDENTIALS =
       """

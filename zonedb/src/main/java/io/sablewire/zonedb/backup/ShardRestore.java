@@ -104,8 +104,12 @@ public final class ShardRestore implements AutoCloseable {
         .execute(connection);
   }
 
-  /** Blocks the shard's writers until {@link #commit}. Returns the number of replaced domains. */
-  public long replaceDomains() throws SQLException {
+  /**
+   * Blocks the shard's writers until {@link #commit}. Returns the number of replaced domains.
+   *
+   * @param revocations ACCOUNT/KIND/ID of each credential that must not return
+   */
+  public long replaceDomains(Set<String> revocations) throws SQLException {
     executeSql("ANALYZE edge_versions");
     connection.setAutoCommit(false);
     executeSql(RestoreSql.LOCK_TABLES);
@@ -118,6 +122,10 @@ public final class ShardRestore implements AutoCloseable {
     executeSql(RestoreSql.INSERT_ROWS);
     executeSql(RestoreSql.APPEND_CHANGES);
     if (shard.getIndex() == 0) {
+      new Pipeline()
+          .addCommand(
+              RestoreSql.OMIT_REVOKED_CREDENTIALS, Pipeline.toTexts(revocations, key -> key))
+          .execute(connection);
       executeSql(RestoreSql.REPLACE_CREDENTIALS);
     }
     transactionId = queryValue(String.class, "SELECT pg_current_xact_id()::text");
