@@ -59,7 +59,8 @@ Six backups were taken under edits and imports, five of them during a move. Four
 one of 52 imports got a 503, none of 19,200 SOA answers moved backward, and `verify` found no difference. The first attempt at this test never
 reached a restore: its move at `--rate 2` was still copying after five minutes of back-to-back imports.
 
-`Schema` gave an emptied shard 0 a new deployment id and an initial map. It now takes both from the surviving shards.
+`Schema` gave an emptied shard 0 a new deployment id and an initial map. It now takes both from the surviving shards. A review found
+that this alone let an API node with a mistyped URL adopt an empty database, so only a restore may create a shard that has partitions.
 
 ## Not done
 

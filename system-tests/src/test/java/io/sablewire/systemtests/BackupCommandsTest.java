@@ -113,10 +113,11 @@ class BackupCommandsTest {
         api.createZone(Map.of("name", "pending.test", "account", "acme")).join().get("id").asText();
     api.waitUntilInSync(pendingId, 1, TIMEOUT);
     long servedVersion = setAddress("edited.test", "192.0.2.3");
-    cluster.killNode("api-1");
-    cluster.killNode("builder-1");
-    runSql("DROP SCHEMA public CASCADE; CREATE SCHEMA public");
-    cluster.startAll();
+    String serverUrl =
+        cluster.readFile().databaseUrls().getFirst().replace("/sablewire?", "/postgres?");
+    TestDatabases.runSql(serverUrl, "DROP DATABASE sablewire WITH (FORCE)");
+    TestDatabases.runSql(serverUrl, "CREATE DATABASE sablewire");
+    assertRefused("shard=0 is empty", "shards", "add");
     cluster.runSablewire("restore", backup + "/second", "--shard=0", "--yes").requireOutput();
     assertThat(getVersion("edited.test")).isGreaterThan(servedVersion);
   }

@@ -47,12 +47,15 @@ final class Schema {
     this.directory = directory;
   }
 
-  void migrate() throws InterruptedException {
+  void migrate(boolean acceptsLostShards) throws InterruptedException {
     retryUntilAvailable(
         () -> {
           // Checked first, so that a wrong configuration leaves no mark on an empty database.
           findMissingShards();
           List<Shard> shards = directory.getShards();
+          if (!acceptsLostShards) {
+            refuseLostShards(shards);
+          }
           UUID deploymentId = findDeploymentId(shards).orElseGet(UUID::randomUUID);
           for (Shard shard : shards) {
             runFlyway(shard);
@@ -80,6 +83,28 @@ final class Schema {
     directory.loadMap();
   }
 
+  private static void refuseLostShards(List<Shard> shards) throws SQLException {
+    // Read first: a concurrent first start stores every identity before any map.
+    Optional<PartitionMap> map = findMergedMap(shards);
+    for (Shard shard : shards) {
+      checkState(
+          map.isEmpty()
+              || map.get().listPartitions(shard.getIndex()).isEmpty()
+              || readIdentity(shard) != null,
+          "Database shard=%s is empty, but the other shards assign partitions to it: correct its"
+              + " --database-url, or run 'sablewire restore --shard'",
+          shard.getIndex());
+    }
+  }
+
+  private static Optional<PartitionMap> findMergedMap(List<Shard> shards) throws SQLException {
+    List<PartitionMap> maps = new ArrayList<>();
+    for (Shard shard : shards) {
+      findMap(shard).ifPresent(found -> maps.add(found.map()));
+    }
+    return maps.stream().reduce((first, second) -> first.merge(second, _ -> true));
+  }
+
   /** Shard 0 may be the empty one, after it has lost its data. */
   private static Optional<UUID> findDeploymentId(List<Shard> shards) throws SQLException {
     for (Shard shard : shards) {
@@ -93,15 +118,9 @@ final class Schema {
 
   /** Gives each shard a map and every address. A new shard has its map before others know of it. */
   private void registerMaps(List<Shard> shards) throws SQLException {
-    List<PartitionMap> maps = new ArrayList<>();
-    for (Shard shard : shards) {
-      findMap(shard).ifPresent(found -> maps.add(found.map()));
-    }
     int initialShardCount = requireNonNull(readIdentity(shards.getFirst())).shardCount();
     PartitionMap map =
-        maps.stream()
-            .reduce((first, second) -> first.merge(second, _ -> true))
-            .orElseGet(() -> PartitionMap.createInitial(initialShardCount));
+        findMergedMap(shards).orElseGet(() -> PartitionMap.createInitial(initialShardCount));
     StoredMap stored = new StoredMap(map, directory.listAddresses().subList(0, shards.size()));
     for (Shard shard : shards.reversed()) {
       try (Connection connection = shard.getPrimaryConnection()) {

@@ -49,7 +49,12 @@ public final class ZoneDatabase implements AutoCloseable {
    * @throws IllegalStateException if the shards' order or format differs from the stored one
    */
   public void migrateSchema() throws InterruptedException {
-    new Schema(directory).migrate();
+    new Schema(directory).migrate(false);
+  }
+
+  /** Like {@link #migrateSchema}, but an empty database may replace a shard that has partitions. */
+  public void migrateSchemaForRestore() throws InterruptedException {
+    new Schema(directory).migrate(true);
   }
 
   /** Waits until an API node has created the schema, and checks it as {@link #migrateSchema}. */

@@ -83,7 +83,7 @@ public final class RestoreCommand implements Callable<Integer> {
   private int restoreDatabase(ZoneDatabase database, StoreClient store, Manifest manifest)
       throws SQLException, ExecutionException, InterruptedException {
     requireConfirmation(!store.listStates(0, null, 1).isEmpty());
-    database.migrateSchema();
+    database.migrateSchemaForRestore();
     checkShards(database);
     List<ShardRestore> restores = new ArrayList<>();
     try {
