@@ -112,6 +112,9 @@ class BackupCommandsTest {
     String pendingId =
         api.createZone(Map.of("name", "pending.test", "account", "acme")).join().get("id").asText();
     api.waitUntilInSync(pendingId, 1, TIMEOUT);
+    // Its keys must return after a range delete.
+    String largeId = zoneIds.get("large.test");
+    api.waitUntilInSync(largeId, api.deleteZone(largeId).join(), TIMEOUT);
     long servedVersion = setAddress("edited.test", "192.0.2.3");
     String serverUrl =
         cluster.readFile().databaseUrls().getFirst().replace("/sablewire?", "/postgres?");
