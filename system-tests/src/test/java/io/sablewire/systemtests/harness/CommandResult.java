@@ -15,8 +15,11 @@ public record CommandResult(int exitCode, String output, String errors) {
   /** Runs the command line of {@code bin/sablewire}, from the classes under test. */
   public static CommandResult runSablewire(String... arguments)
       throws IOException, InterruptedException {
+    // Linux divides CPU time among sessions. Each node has its own, and all tests share this one.
     return runProgram(
-        Commands.concatenate(Installation.createSablewireCommand(), List.of(arguments)), "");
+        Commands.concatenate(
+            List.of("setsid", "--wait"), Installation.createSablewireCommand(), List.of(arguments)),
+        "");
   }
 
   public static CommandResult runProgram(List<String> command, String input)
