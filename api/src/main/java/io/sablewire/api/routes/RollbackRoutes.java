@@ -129,9 +129,7 @@ public final class RollbackRoutes implements RouteGroup {
     throw createNotFoundError(row.zone().id(), version);
   }
 
-  /**
-   * Builders rely on a deleted zone's id never returning, so its records get a new, pending zone.
-   */
+  /** The write path never revives a deleted zone, so its records get a new, pending zone. */
   private long createSuccessor(ApiRequest request, ZoneRow deleted) {
     request.getPrincipal().requireAllZones("restore a deleted zone");
     ZoneTarget target = request.getZoneTarget();
