@@ -46,11 +46,10 @@ time out after 30 s, the longest write took 2.6 s when a node was cut off from t
 The first version missed the node that is cut off from everything, its peers included, and stalled for the whole fault. A node that
 reaches no broker and no primary now leaves without asking, which took 2.1 s. RFC 2136 clients are not turned away.
 
-## Not solved
+## Left for later
 
-A primary that only its clients have lost is not replaced: cut off from all API nodes or all builders for 8 s, it stalled changes for 9.3 and 9.2 s.
-Clients would have to request a switchover through a standby, which needs a new rule in the agent and its model.
+Until [a later change](partial-partitions.md), a primary that only its clients had lost was not replaced: cut off from all API nodes or all builders for 8 s, it stalled changes for 9.3 and 9.2 s.
 
-The restart of a whole role is JVM start-up, and was not shortened. At a load average of 80 to 110, from the restart until changes flowed:
+The restart of a whole role is JVM start-up, and was [shortened later](recovery.md#a-whole-roles-restart). At a load average of 80 to 110, from the restart until changes flowed:
 API nodes 26 s, of which 8 s are the warm-up; brokers 19 s; builders 16 s; roots 26 s. Without the warm-up a loaded API node is no sooner
 useful ([recovery](recovery.md#an-api-nodes-return)).

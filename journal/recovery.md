@@ -64,9 +64,37 @@ CPU time of an edge node from its start until it is ready, with C1, on two cores
 | One CDS archive for all roles, 14,850 list entries | 2.1 and 2.3 s | 19 s and 120 MiB for each build |
 | JDK 25's AOT cache, trained on the same start | 1.9 s | 16 s for each role and build |
 
-Neither was adopted. Both need a training run against a running cluster for each build, and a class
+Neither was adopted at first. Both need a training run against a running cluster for each build, and a class
 path of jars only. They shorten the time in which a node serves nothing, which its peers cover.
 The AOT cache's method profiles were not measured under load.
+
+## A whole role's restart
+
+When all nodes of a role lose power, no peer covers: on separate machines that cost 16 to 26 s. With `-Xlog:class+load`, a node
+loaded classes from its first second to its last, and C2 used about as much CPU time as the main thread. Three items stood out:
+the API's warm-up of up to 8 s, 700 classes of Bouncy Castle with which Netty read an edge node's key, and a broker's wait of 1 s for its old session to expire.
+
+Seconds from SIGKILL until edits were served again, in a TLS cluster of the test network with eight clients. The versions alternated, at a load average of 52 to 84 on 32 cores.
+
+| Killed | Before | Short warm-up; no Bouncy Castle | And a class archive |
+| --- | --- | --- | --- |
+| One root | 5.1, 5.0 | 4.9, 4.5 | 3.7, 3.6 |
+| All roots | 8.0, 6.2 | 6.3, 5.4 | 5.0, 5.0 |
+| All API nodes | 8.6, 11.2 | 5.8, 6.0 | 4.5, 4.5 |
+| All builders | 4.5, 4.5 | 4.6, 4.6 | 3.9, 3.9 |
+| All brokers | 6.7, 7.8 | 7.0, 7.4 | 6.7, 7.4 |
+
+The warm-up affects only API nodes, and Bouncy Castle only edge nodes. Pinned to one core, the archive cut the CPU time until a node was ready from 6.2 to 3.1 s
+for a root and from 13.9 to 10.8 s for a broker, once each. It was not measured on separate machines.
+
+**The short warm-up has a cost.** On separate machines at 500 writes a second, the API nodes listened after 15 s instead of 21, but then timed
+requests out, and the slowest write took 33 s instead of 27. That is one run each. We kept it, because the gap in saved writes is shorter and a lightly loaded cluster only gains.
+
+| Not built | Why |
+| --- | --- |
+| Each node writes its own archive after its first start | 15 s of CPU time and a flush of 140 MB, beside a serving broker. It is a step of packaging instead |
+| C1 only | It halved the CPU time of a start, but stays in effect under load |
+| More frequent checkpoints | A shard replayed 1.4 GB at 95 MB/s. Halving that adds full-page writes at every peak |
 
 ## A paused broker
 
