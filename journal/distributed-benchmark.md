@@ -76,9 +76,17 @@ It was not recorded for the first two columns, so we cannot say whether the host
 
 ## Ten minutes
 
-A step of 12 s hides a slow drift and a rare stall. `verify` found no difference after any of these runs.
+A step of 12 s hides a slow drift and a rare stall. `verify` found no difference after the first two runs; after the third it was stopped early.
 
 | Commit | Shards | Offered | Saved | p50 / p99, ms | Cause |
 | --- | --- | --- | --- | --- | --- |
 | `d11d15e` | 8 | 150,000 | 148,300 | 212 / infinite | 1.1% refused. The hottest zone's transactions were full; they now hold 8,192 names |
 | `c8a9e15` | 8 | 100,000 | 99,900 | 140 / 6,213 | One root fell behind twice (edge-throughput.md). The replies' p99 was 394 ms. 0.03% were refused in one stall, whose cause was not found |
+| `cc7bbe0` | 4 | 62,000 | 62,000 | 230 / 1,453 | None refused. The replies' p99 was 748 ms, with the busiest database host at 77%. One root's steal time was 1.75 times its run time; the roots' fetch p99 was 281 ms, against 5,277 before the larger commits |
+
+We used four shards for the third run to save machine time, and that left too little margin. Eight shards at that rate, or at 100,000 with the larger commits, were not run.
+
+## Faults at 10,000 changes a second
+
+`docs/capacity.md` has the figures. The script that should have selected the primary matched all three database nodes, so a single primary's failure is not measured at this rate.
+After all three had been paused for 8 s, the shard elected a primary 1.5 s after they resumed, and the queued writes needed 8 s more.
