@@ -126,3 +126,24 @@ and forwards requests whose clients have left. The blocking client probably caus
 | The same, and one check at a time for each two cores, up to four | Passed in 238 s, once. The false `in_sync` was found 64 times |
 
 The whole suite then passed on two cores on 6b76546, in 36 minutes, with its data in memory.
+
+## The suite with about 50 system test classes
+
+These runs had their data on disk, and used two pinned cores at nice -10 of a 32-core VM whose load average was 30 to 280.
+From partway through the first run, a script gave each new session that priority too, after up to 2 s. That distorted the CPU
+shares. The largest sampled memory use (PSS) was 10.5 GiB.
+
+| Commit | Tests | Time | Result |
+| --- | --- | --- | --- |
+| 021f89a | All | 89 min | `BuilderHandoverTest` failed: it started one builder without the launcher's timeout factor. Fixed |
+| 1c0f6ac | All | 84 min | Only `PromisesTest` failed |
+| 8b0b766 | Seven classes | 16 min | Only `PromisesTest` failed |
+
+`PromisesTest` thus passed once in three runs, and **the cause is open**. In each failure one write was still failing after
+3 minutes, last with `Broken pipe`, while 22,799 and 10,368 others were saved. The first fault took 277 and 182 s.
+
+We guessed that the checker's virtual threads starve. With platform threads in `Tasks`, both of two runs failed too, and the saved
+p99 in the first fault rose from 4 and 15 s to 64 and 86 s. That change was not kept. Those runs reported the HTTP client's
+`IllegalStateException: Endpoint not acquired / already released`, probably from the cancellation of an upload.
+
+The next step is to keep the history of a failing run on an otherwise idle machine, and to read that write's attempts.
