@@ -22,3 +22,19 @@ so the time is fixed cost and not queueing.
 
 On commit `6f306cf`, one run of the first command gave p50 19.3 ms, p99 31.4 ms and p99.9 37.3 ms. It was made on another
 machine of the same kind, not in alternation with the baseline.
+
+## Comparison points
+
+| Commit | What it is |
+| --- | --- |
+| `8c13c8a` | The baseline |
+| `b055e2c` | Release 0.1.0 |
+| `c195475` | The second comparison point: the end of the work on the failover agent |
+
+`bench headline --zones 20k --records 6M`, in three alternating rounds on one such machine, each commit with its own generator. `verify` was clean in all nine runs.
+
+| Commit | Headline p99, ms | p99.9, ms | Edits to the giant, p50, ms | Rewrite, s | Steal |
+| --- | --- | --- | --- | --- | --- |
+| `8c13c8a` | 295, 166, 94 | 407, 256, 156 | 61, 32, 32 | 26, 21, 21 | Not reported |
+| `b055e2c` | 82, 57, 49 | 115, 78, 68 | 32, 24, 24 | 17, 13, 13 | 1.9, 0.3, 0.2 |
+| `cc7bbe0` | 58, 38, 58 | 85, 64, 82 | 26, 22, 23 | 26, 22, 23 | 1.0, 0.0, 0.2 |
