@@ -29,7 +29,7 @@ machine of the same kind, not in alternation with the baseline.
 | --- | --- |
 | `8c13c8a` | The baseline |
 | `b055e2c` | Release 0.1.0 |
-| `c195475` | The second comparison point: the end of the work on the failover agent |
+| `c195475` | The second comparison point: the last of the fixes for lost changes, wrong values and stalls |
 
 `bench headline --zones 20k --records 6M`, in three alternating rounds on one such machine, each commit with its own generator. `verify` was clean in all nine runs.
 
@@ -38,3 +38,6 @@ machine of the same kind, not in alternation with the baseline.
 | `8c13c8a` | 295, 166, 94 | 407, 256, 156 | 61, 32, 32 | 26, 21, 21 | Not reported |
 | `b055e2c` | 82, 57, 49 | 115, 78, 68 | 32, 24, 24 | 17, 13, 13 | 1.9, 0.3, 0.2 |
 | `cc7bbe0` | 58, 38, 58 | 85, 64, 82 | 26, 22, 23 | 26, 22, 23 | 1.0, 0.0, 0.2 |
+
+With `--up=--tls`, one run each and no steal, the p99 was 69 ms on `c195475` and 40 ms on `cc7bbe0`. `verify` was clean in both. It was also clean
+for `c195475` with 3M records on a machine that other work shared, where the p99 was 7.6 s.

@@ -38,3 +38,9 @@ A quarter would gain 2 to 3 ms more, but a rewrite of 60M records would take six
 
 **The goal is missed.** On this machine the steady load alone has a p99 of 22 to 25 ms. The giant's changes take 5 ms longer than their neighbors' at the median, and 10 ms at p99. From
 the design, not from a measurement: two API nodes share its row lock, and a domain is in one append at a time, so an edit waits for the append of the sweep's previous batch.
+
+## At full size
+
+On `cc7bbe0`, 60M records and 1M zones gave a p99 of 49 ms, and the rewrite took 240 s, where [earlier runs](release-figures.md) had 58 to 79 ms and 101 to 123 s. During the upload the p99 was
+450 ms, against 65 to 86 ms before. The run had a steal of 0.8, and we did not establish whether the host or the product caused that. The burst's own p99 was 409 and 436 ms in the two runs that
+switched options, which is also unexplained; on `cc7bbe0` it was 68 to 191 ms.

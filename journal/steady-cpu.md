@@ -40,3 +40,6 @@ in turn to the first row's cluster, after a headline run.
 
 **The target is missed.** The bottleneck is the fixed cost of one transaction in three replicated logs, with each thread woken on an idle virtual CPU.
 We had expected idle polling, compilation and collection to explain the gap. They are about a sixth of the total.
+
+On `cc7bbe0` and another machine of this kind, the defaults used 6.65 cores. Machines differed by more than the kept changes gain, so that is no measure of them.
+Even `--commit-interval PT0.024S`, with 7.2 changes in a transaction, used 4.62, at a median of 22.5 ms.
