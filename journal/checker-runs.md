@@ -106,3 +106,16 @@ Reading the write path, forwarding, the mover, the guard without state reads, co
 | `FairnessTest`, 80 bursts instead of 20 | As strict: 20 now fit into one batch, which would test nothing |
 | `ZoneFileParserTest`, two TTLs | They follow documented changes of the parser |
 | `BuilderTest`, the lagging standby | As strict: builders can read only the paused standby, and the lagging reads are still asserted |
+| `ZoneDatabaseTest` | Weaker, as the contract is: a node may list fewer or more shards than exist, because shards can be added. A wrong order, a missing first shard, a shard inserted in the middle and a foreign shard are still refused |
+| `ZoneFileTransferTest` | Stricter: it now finds an orphaned row of any generation, not only of the expected one. It sets `--rollback-retention` to zero; `RollbackTest` covers retention |
+| `TopicSpecTest` | Both tests of `KafkaTopicsTest` with the same assertions, and a third |
+| `OperationsPageTest` | Stricter: one message has new wording, a build must show its times, and three stalls are new |
+| `SlowStartTest` | The rules of a cooperative rebalance moved unchanged to `SimulatedGroup`. The test of `needsRebalance` was removed with that method |
+| `StateReadCombinerTest`, `WriteBatchEncoderTest` | Removed with their classes |
+| `DatabasePartitionTest` | Stricter: two more partitions must replace the primary, and one more must not |
+| `WarmUpTest`, `ForwardingTest`, `MachineReplacementTest`, `ReleaseTest`, `RollbackTest`, `WorkQueueTest` | Cases were added and none removed |
+| `EdgeStoreTest`, frames in two queues | As strict: both refused frames still follow an uncommitted predecessor |
+| `BulkWindowTest` | Follows the longer pause after a large batch, still with exact values |
+| `RemoteLogWriterTest` | As strict: the same assertions, and a resent expired entry now blocks the recovery |
+| `AppendFailoverTest`, repeated cuts | As strict: it repeats only until a cut has hit the appending root, and every cut must deliver all edits |
+| `BuilderHandoverTest`, `StoreTransportTest`, `CommandResult` | Only the setup changed |
