@@ -5,7 +5,7 @@
 ## Up to b055e2c, with Patroni
 
 The database's failover lost acknowledged writes, or kept unacknowledged ones, in the [staged fault sequences](../docs/failover.md#tests). Each is now fixed and has a test.
-No other run has found a lost write or a wrong answer. **No recent run of 200 faults on separate machines has passed
+No other run has found a lost write or a wrong answer. **No run of 200 faults on separate machines in this period passed
 `RECOVERY`**: each left the cluster unable to write or build for minutes. The fixes for the last run's three stalls,
 in 924328c, and all later changes to the failover were checked on one machine only, so without a network partition.
 
@@ -94,6 +94,42 @@ One machine of 32 cores, shared with other clusters and builds, in a test networ
 | A copy of a saved rollback answered 404, which means that nothing changed | Reading, while adding rollbacks to the workload | Fixed for existing zones, with a test. Documented for the rollback of a deletion |
 
 Reading the write path, forwarding, the mover, the guard without state reads, confirmation by range, appends through a root, the failover rules and the token scopes found no lost change or wrong value.
+
+### Runs on separate machines
+
+All four had the layout and flags of the [current result](../docs/guarantees.md#results), with the checker on a 19th VM of 4 cores, and a fresh deployment.
+A loop restarted processes that exited; only brokers with a full disk did. A fault's window ended 2 s after it was undone and its restarted nodes were ready.
+The 58 random faults of the second run shared one window.
+
+| Commit | Faults | Moves (killed) | Saved writes | `ISOLATION` p99, ms (edits) | Result |
+| --- | --- | --- | --- | --- | --- |
+| c8a9e15 | 75 of every kind | 29 (9) | 564,417 | 2,531 (1,883) | No violation; `verify` passed |
+| 179a176 | 26 long or combined, then 58 random ones 5 s apart | 34 (13) | 620,972 | 563 (3,838) | The same |
+| 7fd1f4a | 16, aimed at the fixes below | 22 (4) | 274,012 | 1,732 (2,234) | The same |
+| 8b0b766 | 212, shuffled with seed 1 before the run: 70 of databases, 38 of brokers with etcd, 37 of roots, 28 of API nodes, 28 of builders, 11 of relays | 48 (14) | 1,298,611 | 863 (3,419) | The same. It was the only attempt |
+
+In the first and the last run, the fault log was still empty when the analysis began. That analysis counted every outage as time without a fault, and reported `ISOLATION`
+(23.6 and 21.4 s) and nothing else. The table has the result of `--analyze` on the same history with the log. Write the log before the stop file.
+
+The neighbors can all be on one shard, and then show no gap while the other is down for 30 s. The slowest saves therefore come from the `Write` events of all domains.
+Each is attributed to the last fault before its first attempt, so the 6.7 s of a partial partition is the end of the preceding pause's stall.
+
+| Finding | Before | After |
+| --- | --- | --- |
+| A root that has lost all brokers serves old data | The whole fault | 0.7 s, with ae465a4 |
+| An edge node with a full disk serves old data | The whole fault, and up to 4 s more | 0.5 s, with fb1bf10; up to 3.2 s in the last run |
+| The edge log's leader at 20 IOPS hands over late | 8.1 and 4.3 s | 3.6 s, with fb1bf10. Slow brokers still delayed saves by 5.4 and 8.4 s in the last run |
+| Writes are forwarded to an API node that has lost a shard | 6.9 s | 0.4 s, with ffc6cf4 |
+| Both API nodes lose power, and then warm up for 8 s | Slowest neighbor 26.9 s | No gain from 0bed99d: 30.1 and 26.9 s. The nodes started 6 s sooner in the first case, but served slowly |
+| By reading: 7fd1f4a chose an emptied broker's successor by replica size, which after retention says nothing about the log's end | Could lose acknowledged records | f22a16f compares epochs and offsets. The last run emptied a broker after a power loss of all, but that needed no such election, so only the older code has elected on separate machines |
+
+| Open finding | Evidence |
+| --- | --- |
+| A standby crashes when it follows a timeline that forked within a record at a segment's end | Both standbys had received up to the boundary 0/B2400000. The new timeline began at 0/B23FF950, but the other standby requested it from 0/B2400000. It logged `there is no contrecord flag at 0/B23FF950` and `PANIC: could not open file "pg_wal/000000080000000000000591"`, the new timeline's first segment. Its restart had 1.8 GB to replay, so the shard waited 13 s for the old primary's copy. It occurred three times, twice after a full disk. **Wrong guess:** the first cost 1.7 s, just after a restartpoint, and was dismissed as harmless |
+| A one-way partition of an API node blocks writes beyond its 8 s | The primary ended one session by `idle-in-transaction timeout` after 1.6 s. Writes resumed 14.5 s after the cut, when it logged `unexpected EOF on client connection with an open transaction` for another. That this session held the locks is an inference |
+| A builder that paused 7 s after all brokers were ready kept its partitions | The other builder got them after 7 s instead of 1.2 s. The cause is unknown |
+| Moves slow down as the run continues | 128 partitions took about 20 s at first and up to 143 s after 40 minutes; `changes` was the largest table. The checker allows 180 s, so a longer run at this rate will probably fail `RECOVERY` |
+| Log noise | An import on a full disk logs `Unexpected failure of a request`. While a shard is down, Guava's caches write stack traces that are not JSON |
 
 ### Review of changed tests
 
