@@ -125,7 +125,7 @@ Each is attributed to the last fault before its first attempt, so the 6.7 s of a
 
 | Open finding | Evidence |
 | --- | --- |
-| A standby crashes when it follows a timeline that forked within a record at a segment's end | Both standbys had received up to the boundary 0/B2400000. The new timeline began at 0/B23FF950, but the other standby requested it from 0/B2400000. It logged `there is no contrecord flag at 0/B23FF950` and `PANIC: could not open file "pg_wal/000000080000000000000591"`, the new timeline's first segment. Its restart had 1.8 GB to replay, so the shard waited 13 s for the old primary's copy. It occurred three times, twice after a full disk. **Wrong guess:** the first cost 1.7 s, just after a restartpoint, and was dismissed as harmless |
+| A standby crashes when it follows a timeline that forked within a record at a segment's end | Both standbys had received up to the boundary 0/B2400000. The new timeline began at 0/B23FF950, but the other standby requested it from 0/B2400000. It logged `there is no contrecord flag at 0/B23FF950` and `PANIC: could not open file "pg_wal/000000080000000000000591"`, the new timeline's first segment. Its restart had 1.8 GB to replay, so the shard waited 13 s for the old primary's copy. It occurred three times, twice after a full disk. **Wrong guess:** the first cost 1.7 s, with little WAL to replay, and was dismissed as harmless |
 | A one-way partition of an API node blocks writes beyond its 8 s | The primary ended one session by `idle-in-transaction timeout` after 1.6 s. Writes resumed 14.5 s after the cut, when it logged `unexpected EOF on client connection with an open transaction` for another. That this session held the locks is an inference |
 | A builder that paused 7 s after all brokers were ready kept its partitions | The other builder got them after 7 s instead of 1.2 s. The cause is unknown |
 | Moves slow down as the run continues | 128 partitions took about 20 s at first and up to 143 s after 40 minutes; `changes` was the largest table. The checker allows 180 s, so a longer run at this rate will probably fail `RECOVERY` |
