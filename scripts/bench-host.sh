@@ -49,7 +49,13 @@ case $action in
     "$sablewire" deploy stop --dir "$directory"
     ;;
   signal)
-    list_node_pids | xargs -r kill -s "$1"
+    for pid in $(list_node_pids); do
+      # A process may end after the listing, for example with its parent.
+      if ! error=$(kill -s "$1" "$pid" 2>&1) && [[ -d /proc/$pid ]]; then
+        echo "$error" >&2
+        exit 1
+      fi
+    done
     ;;
   cut)
     nft add table inet sablewire

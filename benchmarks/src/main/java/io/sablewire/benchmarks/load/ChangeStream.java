@@ -2,6 +2,9 @@ package io.sablewire.benchmarks.load;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.random.RandomGenerator;
@@ -17,6 +20,7 @@ public final class ChangeStream {
   private final LatencySeries visibility = new LatencySeries();
   private final LatencySeries replies = new LatencySeries();
   private final LatencySeries sendDelays = new LatencySeries();
+  private final Queue<Visibility> nodeVisibilities = new ConcurrentLinkedQueue<>();
   private final AtomicLong remainingReplyCount;
   private final Thread thread;
   private volatile double rate;
@@ -58,9 +62,6 @@ public final class ChangeStream {
         return;
       }
       boolean isTimed = index % (long) Math.ceil(rate / arrivals.maxTimedRate()) == 0;
-      if (isTimed) {
-        sendDelays.addSample(scheduledNanos, System.nanoTime() - scheduledNanos);
-      }
       submitter.submitChange(this, scheduledNanos, isTimed);
       double rampFraction =
           Math.clamp((scheduledNanos - startNanos + 1.0) / arrivals.rampUp().toNanos(), 0.1, 1);
@@ -103,12 +104,24 @@ public final class ChangeStream {
     return visibility;
   }
 
+  void addNodeVisibility(Visibility change) {
+    nodeVisibilities.add(change);
+  }
+
+  /** Returns the timed changes since {@link LoadDriver#retainNodeVisibilities}. */
+  public List<Visibility> listNodeVisibilities() {
+    return List.copyOf(nodeVisibilities);
+  }
+
   /** Returns the latencies from the scheduled send time to the reply. */
   public LatencySeries getReplies() {
     return replies;
   }
 
-  /** Returns how late the generator itself sent each change. The other latencies include this. */
+  /**
+   * Returns how late the generator itself sent each timed change, including its wait for an earlier
+   * write to the register. The other latencies include this.
+   */
   public LatencySeries getSendDelays() {
     return sendDelays;
   }

@@ -30,12 +30,14 @@ public enum Field {
   /** A TXT record that the first write creates and the second deletes. */
   CHALLENGE(Type.TXT, "\"v%d\""),
   /** The SOA refresh time of a zone that the first write creates and the second deletes. */
-  ZONE(Type.SOA, Setting.SOA_REFRESH);
+  ZONE(Type.SOA, Setting.SOA_REFRESH),
+  /** A setting whose writes do not wait for each other. Any may take effect last. */
+  SOA_MINIMUM(Type.SOA, Setting.SOA_MINIMUM);
 
   /** The value of a deleted record or zone. */
   public static final long ABSENT = Long.MIN_VALUE / 2;
 
-  public static final List<Field> SETTINGS = List.of(MIN_TTL, SOA_REFRESH, SOA_RETRY, SOA_EXPIRE);
+  static final List<Field> SETTINGS = List.of(MIN_TTL, SOA_REFRESH, SOA_RETRY, SOA_EXPIRE);
   static final List<Field> RECORD_TYPES = List.of(TXT, MX, SRV, CNAME, CAA, HTTPS);
 
   private static final Pattern VALUE_IN_RDATA = Pattern.compile("v([0-9]{1,18})");
@@ -76,6 +78,10 @@ public enum Field {
     return Objects.requireNonNull(rdataFormat).replace("%d", Long.toString(value));
   }
 
+  boolean hasConcurrentWrites() {
+    return this == SOA_MINIMUM;
+  }
+
   boolean isTransient() {
     return this == CHALLENGE || this == ZONE;
   }
@@ -89,6 +95,7 @@ public enum Field {
       case SOA_REFRESH, ZONE -> ((SOARecord) answer).getRefresh();
       case SOA_RETRY -> ((SOARecord) answer).getRetry();
       case SOA_EXPIRE -> ((SOARecord) answer).getExpire();
+      case SOA_MINIMUM -> ((SOARecord) answer).getMinimum();
       case TXT, MX, SRV, CNAME, CAA, HTTPS, CHALLENGE -> {
         Matcher matcher = VALUE_IN_RDATA.matcher(answer.rdataToString());
         yield matcher.find() ? Long.parseLong(matcher.group(1)) : 0;

@@ -1,10 +1,11 @@
 package io.sablewire.benchmarks.load;
 
 import com.google.common.primitives.ImmutableLongArray;
-import java.util.ArrayList;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /** Exact latency samples, each with its scheduled send time. Thread-safe. */
 public final class LatencySeries {
@@ -24,7 +25,7 @@ public final class LatencySeries {
       return (endNanos - startNanos) / 1e9;
     }
 
-    boolean contains(long timeNanos) {
+    public boolean contains(long timeNanos) {
       return timeNanos - startNanos >= 0 && timeNanos - endNanos < 0;
     }
   }
@@ -67,40 +68,49 @@ public final class LatencySeries {
     return merged;
   }
 
-  public synchronized Summary summarize(Window window) {
-    ImmutableLongArray times = scheduledTimes.build();
-    return Summary.compute(
-        IntStream.range(0, times.length())
-            .filter(i -> window.contains(times.get(i)))
-            .mapToLong(latencies.build()::get));
-  }
+  private record Sample(long scheduledNanos, long latencyNanos) {}
 
-  /** Returns one summary for each second of {@code window}, by scheduled send time. */
-  public synchronized List<Summary> summarizeSeconds(Window window) {
-    List<LongStream.Builder> seconds = new ArrayList<>();
-    while (seconds.size() < window.getSeconds()) {
-      seconds.add(LongStream.builder());
-    }
-    ImmutableLongArray times = scheduledTimes.build();
-    ImmutableLongArray values = latencies.build();
-    for (int i = 0; i < times.length(); i++) {
-      if (window.contains(times.get(i))) {
-        seconds
-            .get((int) ((times.get(i) - window.startNanos()) / 1_000_000_000))
-            .add(values.get(i));
-      }
-    }
-    return seconds.stream().map(second -> Summary.compute(second.build())).toList();
-  }
-
-  /** Returns each sample of {@code window} as its seconds since the start and its milliseconds. */
-  public synchronized List<double[]> listSamples(Window window) {
+  private synchronized Stream<Sample> streamSamples() {
     ImmutableLongArray times = scheduledTimes.build();
     ImmutableLongArray values = latencies.build();
     return IntStream.range(0, times.length())
-        .filter(i -> window.contains(times.get(i)))
-        .mapToObj(
-            i -> new double[] {(times.get(i) - window.startNanos()) / 1e9, toMillis(values.get(i))})
+        .mapToObj(i -> new Sample(times.get(i), values.get(i)));
+  }
+
+  private Stream<Sample> streamSamples(Window window) {
+    return streamSamples().filter(sample -> window.contains(sample.scheduledNanos()));
+  }
+
+  public Summary summarize(Window window) {
+    return Summary.compute(streamSamples(window).mapToLong(Sample::latencyNanos));
+  }
+
+  /** Returns one summary for each {@code interval} of {@code window}, by scheduled send time. */
+  public List<Summary> summarizeIntervals(Window window, Duration interval) {
+    List<LongStream.Builder> intervals =
+        Stream.generate(LongStream::builder)
+            .limit(Math.ceilDiv(window.endNanos() - window.startNanos(), interval.toNanos()))
+            .toList();
+    streamSamples(window)
+        .forEach(
+            sample ->
+                intervals
+                    .get(
+                        (int)
+                            ((sample.scheduledNanos() - window.startNanos()) / interval.toNanos()))
+                    .add(sample.latencyNanos()));
+    return intervals.stream().map(values -> Summary.compute(values.build())).toList();
+  }
+
+  /** Returns each sample of {@code window} as its seconds since the start and its milliseconds. */
+  public List<double[]> listSamples(Window window) {
+    return streamSamples(window)
+        .map(
+            sample ->
+                new double[] {
+                  (sample.scheduledNanos() - window.startNanos()) / 1e9,
+                  toMillis(sample.latencyNanos())
+                })
         .toList();
   }
 
@@ -109,20 +119,18 @@ public final class LatencySeries {
   }
 
   /** Counts the finite samples that ended in {@code window}, whenever they were scheduled. */
-  public synchronized long countCompletions(Window window) {
+  public long countCompletions(Window window) {
     return streamEndTimes().filter(window::contains).count();
   }
 
   /** Returns the time at which the last finite sample ended, or {@code defaultNanos} if later. */
-  public synchronized long getLastEndNanos(long defaultNanos) {
+  public long getLastEndNanos(long defaultNanos) {
     return streamEndTimes().reduce(defaultNanos, Math::max);
   }
 
   private LongStream streamEndTimes() {
-    ImmutableLongArray times = scheduledTimes.build();
-    ImmutableLongArray values = latencies.build();
-    return IntStream.range(0, times.length())
-        .filter(i -> values.get(i) != INFINITE)
-        .mapToLong(i -> times.get(i) + values.get(i));
+    return streamSamples()
+        .filter(sample -> sample.latencyNanos() != INFINITE)
+        .mapToLong(sample -> sample.scheduledNanos() + sample.latencyNanos());
   }
 }

@@ -20,6 +20,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
 /**
  * Runs change streams through one writer and one tracker. Two drivers share no connection or
@@ -46,6 +47,7 @@ public final class LoadDriver implements AutoCloseable {
   private final Map<Register, RegisterHistory> histories = new ConcurrentHashMap<>(1 << 20);
   private final List<ChangeStream> streams = new ArrayList<>();
   private final AtomicInteger outstandingCount = new AtomicInteger();
+  private volatile boolean retainsNodeVisibilities;
 
   /** Takes ownership of {@code writer}. */
   public LoadDriver(ChangeWriter writer, ProbeSettings settings, Findings findings, long seed)
@@ -102,9 +104,10 @@ public final class LoadDriver implements AutoCloseable {
       return new RegisterHistory(
           workload.selectRegisters(random).findFirst().orElseThrow(), runNonce);
     }
+    Stream<Register> registers =
+        isTimed ? workload.selectRegisters(random) : workload.selectUntimedRegisters(random);
     RegisterHistory first = null;
-    for (Iterator<Register> candidates = workload.selectRegisters(random).iterator();
-        candidates.hasNext(); ) {
+    for (Iterator<Register> candidates = registers.iterator(); candidates.hasNext(); ) {
       RegisterHistory history =
           histories.computeIfAbsent(
               candidates.next(), register -> new RegisterHistory(register, runNonce));
@@ -132,14 +135,17 @@ public final class LoadDriver implements AutoCloseable {
       int ordinal,
       long scheduledNanos,
       boolean isTimed) {
+    if (isTimed) {
+      stream.getSendDelays().addSample(scheduledNanos, System.nanoTime() - scheduledNanos);
+    }
     CompletableFuture<Outcome> reply =
         writer
             .writeValue(history.register, history.getValue(ordinal))
             .exceptionally(failure -> new Outcome(failure.toString(), true));
-    Supplier<CompletableFuture<Long>> watcher =
+    Supplier<CompletableFuture<Visibility>> watcher =
         () -> tracker.watchChange(history, ordinal, scheduledNanos, settings.nodes().size());
     // A change can be visible before its reply, but it counts only if that reply says it is saved.
-    Optional<CompletableFuture<Long>> visibility =
+    Optional<CompletableFuture<Visibility>> visibility =
         isTimed ? Optional.of(watcher.get()) : Optional.empty();
     return reply.thenAccept(
         outcome -> {
@@ -153,7 +159,7 @@ public final class LoadDriver implements AutoCloseable {
           boolean isLastReply =
               stream.recordReply(scheduledNanos, System.nanoTime() - scheduledNanos);
           if (isTimed || isLastReply) {
-            recordVisibility(stream, history, scheduledNanos, visibility.orElseGet(watcher));
+            recordVisibility(stream, history, visibility.orElseGet(watcher));
           } else {
             outstandingCount.decrementAndGet();
           }
@@ -165,25 +171,29 @@ public final class LoadDriver implements AutoCloseable {
     findings.add(Kind.REFUSED_CHANGE, description);
     stream.recordReply(scheduledNanos, LatencySeries.INFINITE);
     if (isTimed) {
-      stream.getVisibility().addSample(scheduledNanos, LatencySeries.INFINITE);
+      addSample(stream, Visibility.ofRefusal(scheduledNanos, settings.nodes().size()));
     }
     outstandingCount.decrementAndGet();
   }
 
   private void recordVisibility(
-      ChangeStream stream,
-      RegisterHistory history,
-      long scheduledNanos,
-      CompletableFuture<Long> visibility) {
+      ChangeStream stream, RegisterHistory history, CompletableFuture<Visibility> visibility) {
     var _ =
         visibility.thenAccept(
-            latencyNanos -> {
-              if (latencyNanos == LatencySeries.INFINITE) {
+            change -> {
+              if (change.getLatencyNanos() == LatencySeries.INFINITE) {
                 findings.add(Kind.VISIBILITY_TIMEOUT, history.register.toString());
               }
-              stream.getVisibility().addSample(scheduledNanos, latencyNanos);
+              addSample(stream, change);
               outstandingCount.decrementAndGet();
             });
+  }
+
+  private void addSample(ChangeStream stream, Visibility change) {
+    stream.getVisibility().addSample(change.scheduledNanos(), change.getLatencyNanos());
+    if (retainsNodeVisibilities) {
+      stream.addNodeVisibility(change);
+    }
   }
 
   /** Stops all streams and waits until each change is visible, refused or timed out. */
@@ -217,8 +227,8 @@ public final class LoadDriver implements AutoCloseable {
                   System.nanoTime(),
                   requiredNodeCount)
               .thenAccept(
-                  latencyNanos -> {
-                    if (latencyNanos == LatencySeries.INFINITE) {
+                  change -> {
+                    if (change.getLatencyNanos() == LatencySeries.INFINITE) {
                       findings.add(Kind.LOST_CHANGE, history.register.toString());
                     }
                     outstandingCount.decrementAndGet();
@@ -243,9 +253,9 @@ public final class LoadDriver implements AutoCloseable {
     return outstandingCount.get();
   }
 
-  /** Returns the latencies of all timed changes on each node, by node index. */
-  public List<LatencySeries> getNodeVisibilities() {
-    return tracker.getNodeVisibilities();
+  /** Makes the streams keep the latency of each timed change on each node. */
+  public void retainNodeVisibilities() {
+    retainsNodeVisibilities = true;
   }
 
   public long getQueryCount() {

@@ -27,7 +27,9 @@ public record Register(SeededZone zone, Field field, long nameIndex) {
 
   /** Returns whether the register has a value before its first write. */
   boolean isSeeded() {
-    return field == Field.ADDRESS ? nameIndex < zone.recordCount() : Field.SETTINGS.contains(field);
+    return field == Field.ADDRESS
+        ? nameIndex < zone.recordCount()
+        : field.getSetting() != null && !field.isTransient();
   }
 
   @Override

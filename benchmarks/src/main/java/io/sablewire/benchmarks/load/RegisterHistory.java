@@ -69,11 +69,13 @@ final class RegisterHistory {
     return lastWrite.isDone() && ambiguousOrdinal == 0;
   }
 
-  /** Calls {@code sender} with the next ordinal once the previous write has completed. */
+  /** Calls {@code sender} with the next ordinal once the previous ordered write has completed. */
   synchronized void appendWrite(IntFunction<CompletableFuture<?>> sender) {
     int ordinal = writeCount + 1;
     writeCount = ordinal;
-    lastWrite = lastWrite.handle((_, _) -> ordinal).thenCompose(sender::apply);
+    CompletableFuture<?> predecessor =
+        register.field().hasConcurrentWrites() ? NO_WRITE : lastWrite;
+    lastWrite = predecessor.handle((_, _) -> ordinal).thenCompose(sender::apply);
   }
 
   void recordOutcome(int ordinal, ChangeWriter.Outcome outcome) {
@@ -85,9 +87,10 @@ final class RegisterHistory {
     }
   }
 
-  /** Returns false if a late duplicate could legitimately overwrite a later write. */
+  /** Returns false if a write or its late duplicate could legitimately overwrite a later one. */
   boolean isOrdered() {
-    return ambiguousOrdinal == 0 || ambiguousOrdinal == writeCount;
+    return !register.field().hasConcurrentWrites()
+        && (ambiguousOrdinal == 0 || ambiguousOrdinal == writeCount);
   }
 
   /**

@@ -1,15 +1,16 @@
 package io.sablewire.benchmarks.load;
 
+import com.google.common.primitives.ImmutableLongArray;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.sablewire.benchmarks.load.Findings.Kind;
 import io.sablewire.benchmarks.load.QuerySocket.Query;
 import io.sablewire.benchmarks.load.QuerySocket.SentQuery;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
@@ -54,23 +55,29 @@ final class VisibilityTracker implements AutoCloseable {
     final int ordinal;
     final long startNanos;
     final int requiredNodeCount;
-    final CompletableFuture<Long> latencyNanos = new CompletableFuture<>();
+    final CompletableFuture<Visibility> visibility = new CompletableFuture<>();
     final Query query;
     final BitSet confirmedNodes = new BitSet();
     // The send time of the poll that each node has not answered.
     final Map<Integer, Long> unansweredPolls = new HashMap<>();
-    long visibleNanos;
+    final long[] nodeLatencyNanos;
     long nextPollNanos = System.nanoTime();
     int nextNodeIndex;
     boolean isComplete;
 
-    Watch(RegisterHistory history, int ordinal, long startNanos, int requiredNodeCount) {
+    Watch(
+        RegisterHistory history,
+        int ordinal,
+        long startNanos,
+        int requiredNodeCount,
+        int nodeCount) {
       this.history = history;
       this.ordinal = ordinal;
       this.startNanos = startNanos;
       this.requiredNodeCount = requiredNodeCount;
       query = Query.create(history.register);
-      visibleNanos = startNanos;
+      nodeLatencyNanos = new long[nodeCount];
+      Arrays.fill(nodeLatencyNanos, Visibility.NOT_ANSWERING);
     }
   }
 
@@ -79,7 +86,6 @@ final class VisibilityTracker implements AutoCloseable {
   private final QuerySocket<Watch> socket;
   private final NodeMonitor<Watch> monitor;
   private final int nodeCount;
-  private final List<LatencySeries> nodeVisibilities;
   private final boolean hasRemoteNodes;
   // Bounded by the driver's limit on outstanding changes.
   private final Queue<Watch> newWatches = new ConcurrentLinkedQueue<>();
@@ -96,7 +102,6 @@ final class VisibilityTracker implements AutoCloseable {
     socket = new QuerySocket<>(settings.nodes(), settings.probePort());
     monitor = new NodeMonitor<>(settings, findings, socket);
     nodeCount = settings.nodes().size();
-    nodeVisibilities = settings.nodes().stream().map(_ -> new LatencySeries()).toList();
     hasRemoteNodes =
         settings.probePort() != 0
             || settings.nodes().stream().anyMatch(node -> !node.getAddress().isLoopbackAddress());
@@ -105,20 +110,16 @@ final class VisibilityTracker implements AutoCloseable {
   }
 
   /**
-   * Returns the nanoseconds from {@code startNanos} until {@code requiredNodeCount} nodes, or all
-   * that answer, serve {@code ordinal} or a later one; or {@link LatencySeries#INFINITE}.
-   * Cancelling the future stops the polling. Thread-safe.
+   * Returns the latencies from {@code startNanos} once {@code requiredNodeCount} nodes, or all that
+   * answer, serve {@code ordinal} or a later one, or after the visibility timeout. Cancelling the
+   * future stops the polling. Thread-safe.
    */
-  CompletableFuture<Long> watchChange(
+  CompletableFuture<Visibility> watchChange(
       RegisterHistory history, int ordinal, long startNanos, int requiredNodeCount) {
-    Watch watch = new Watch(history, ordinal, startNanos, requiredNodeCount);
+    Watch watch = new Watch(history, ordinal, startNanos, requiredNodeCount, nodeCount);
     newWatches.add(watch);
     LockSupport.unpark(thread);
-    return watch.latencyNanos;
-  }
-
-  List<LatencySeries> getNodeVisibilities() {
-    return nodeVisibilities;
+    return watch.visibility;
   }
 
   long getQueryCount() {
@@ -169,8 +170,13 @@ final class VisibilityTracker implements AutoCloseable {
       return;
     }
     long ageNanos = nowNanos - watch.startNanos;
-    if (watch.latencyNanos.isCancelled() || ageNanos > settings.visibilityTimeout().toNanos()) {
-      completeWatch(watch, LatencySeries.INFINITE);
+    if (watch.visibility.isCancelled() || ageNanos > settings.visibilityTimeout().toNanos()) {
+      for (int i = 0; i < nodeCount; i++) {
+        if (isAwaited(watch, i)) {
+          watch.nodeLatencyNanos[i] = LatencySeries.INFINITE;
+        }
+      }
+      completeWatch(watch);
       return;
     }
     int queryCount = 1;
@@ -196,10 +202,14 @@ final class VisibilityTracker implements AutoCloseable {
     pollQueue.add(watch);
   }
 
+  private boolean isAwaited(Watch watch, int nodeIndex) {
+    return !watch.confirmedNodes.get(nodeIndex) && !monitor.isSilent(nodeIndex);
+  }
+
   private int queryUnconfirmedNodes(Watch watch) throws IOException {
     int queryCount = 0;
     for (int i = 0; i < nodeCount; i++) {
-      if (!watch.confirmedNodes.get(i) && !monitor.isSilent(i)) {
+      if (isAwaited(watch, i)) {
         sendPoll(watch, i);
         queryCount++;
       }
@@ -238,11 +248,8 @@ final class VisibilityTracker implements AutoCloseable {
     // The node answered at least a one-way delay ago. The change took another to reach it.
     long delayNanos =
         settings.subtractsNetworkDelay() ? roundTripNanos : hasRemoteNodes ? roundTripNanos / 2 : 0;
-    watch.visibleNanos = Math.max(watch.visibleNanos, receivedNanos - delayNanos);
+    watch.nodeLatencyNanos[nodeIndex] = Math.max(0, receivedNanos - delayNanos - watch.startNanos);
     watch.confirmedNodes.set(nodeIndex);
-    nodeVisibilities
-        .get(nodeIndex)
-        .addSample(watch.startNanos, receivedNanos - delayNanos - watch.startNanos);
     if (!completeIfVisible(watch) && !hasRemoteNodes && watch.confirmedNodes.cardinality() == 1) {
       queryUnconfirmedNodes(watch);
     }
@@ -255,14 +262,15 @@ final class VisibilityTracker implements AutoCloseable {
         || confirmedCount < Math.min(watch.requiredNodeCount, nodeCount - excludedCount)) {
       return false;
     }
-    completeWatch(watch, watch.visibleNanos - watch.startNanos);
+    completeWatch(watch);
     return true;
   }
 
-  private void completeWatch(Watch watch, long latencyNanos) {
+  private void completeWatch(Watch watch) {
     watch.isComplete = true;
     pendingCount--;
-    watch.latencyNanos.complete(latencyNanos);
+    watch.visibility.complete(
+        new Visibility(watch.startNanos, ImmutableLongArray.copyOf(watch.nodeLatencyNanos)));
   }
 
   @Override

@@ -19,6 +19,11 @@ public interface Workload {
    */
   Stream<Register> selectRegisters(RandomGenerator random);
 
+  /** Returns the registers for a change that is not timed. */
+  default Stream<Register> selectUntimedRegisters(RandomGenerator random) {
+    return selectRegisters(random);
+  }
+
   /** Returns whether no register is selected twice, so that the driver may discard its history. */
   default boolean hasDistinctRegisters() {
     return false;
@@ -85,6 +90,25 @@ public interface Workload {
       boolean isDeletion = createdCount.get() - deletedCount.get() > liveCount;
       return Stream.of(
           registers.apply((isDeletion ? deletedCount : createdCount).getAndIncrement()));
+    };
+  }
+
+  /**
+   * Flips settings of one zone. It has only four ordered registers, so those are reserved for timed
+   * changes, which would otherwise queue behind untimed ones when replies are slow.
+   */
+  static Workload flipSettingsOfZone(SeededZone zone) {
+    Workload timedWorkload = flipSettings(_ -> zone);
+    return new Workload() {
+      @Override
+      public Stream<Register> selectRegisters(RandomGenerator random) {
+        return timedWorkload.selectRegisters(random);
+      }
+
+      @Override
+      public Stream<Register> selectUntimedRegisters(RandomGenerator random) {
+        return Stream.of(Register.ofSetting(zone, Field.SOA_MINIMUM));
+      }
     };
   }
 

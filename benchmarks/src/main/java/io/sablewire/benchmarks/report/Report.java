@@ -10,6 +10,8 @@ import io.sablewire.benchmarks.load.LatencySeries.Window;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -25,6 +27,7 @@ public final class Report {
   private final Map<String, Double> events = new LinkedHashMap<>();
   private final Map<String, Object> details = new LinkedHashMap<>();
   private final Map<String, Number> results = new LinkedHashMap<>();
+  private final List<String> lines = new ArrayList<>();
 
   public Report(Map<String, Object> parameters) {
     this.parameters = parameters;
@@ -52,7 +55,7 @@ public final class Report {
 
   /** Adds per-second percentiles, for the JSON file only. */
   public void addTimeline(String name, LatencySeries series, Window window) {
-    timelines.put(name, series.summarizeSeconds(window));
+    timelines.put(name, series.summarizeIntervals(window, Duration.ofSeconds(1)));
   }
 
   /** Marks a time on the timelines, for the JSON file only. */
@@ -65,8 +68,14 @@ public final class Report {
     details.put(name, value);
   }
 
+  /** Adds a line before the latency table, for the text summary only. */
+  void addLine(String line) {
+    lines.add(line);
+  }
+
   /** Prints the summary. Its last line starts with RESULT, or with NO RESULT after a violation. */
   public void printSummary(PrintWriter output, Findings findings) {
+    lines.forEach(output::println);
     if (!latencies.isEmpty()) {
       output.printf(
           "%-28s %8s %5s %8s %8s %8s %8s%n",

@@ -26,7 +26,6 @@ import java.io.PrintWriter;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -91,9 +90,6 @@ public final class BenchRun implements AutoCloseable {
 
   void waitUntilDatasetServed() throws IOException {
     List<InetSocketAddress> nodes = target.getDnsAddresses();
-    if (options.joiningNodeCount < 0 || options.joiningNodeCount >= nodes.size()) {
-      throw new UsageException("--joining-nodes must be from 0 to %d", nodes.size() - 1);
-    }
     SeedChecker.waitUntilServed(
         dataset::getZone,
         dataset.zoneCount(),
@@ -185,23 +181,6 @@ public final class BenchRun implements AutoCloseable {
     report.addLatency(
         "(generator delay)", mergeSeries(streams, ChangeStream::getSendDelays), window);
     return summary;
-  }
-
-  /** Reports the latency of all streams on each node, and ranks the nodes by their p99. */
-  void reportNodes(LoadDriver driver, Window window) {
-    List<Summary> summaries =
-        driver.getNodeVisibilities().stream().map(series -> series.summarize(window)).toList();
-    report.addDetail("node_latencies", summaries);
-    List<Summary> ranking =
-        summaries.stream()
-            .filter(summary -> summary.count() > 0)
-            .sorted(Comparator.comparingDouble(Summary::p99Ms))
-            .toList();
-    if (!ranking.isEmpty()) {
-      report.addLatency("all, on the fastest node", ranking.getFirst());
-      report.addLatency("all, on the median node", ranking.get(ranking.size() / 2));
-      report.addLatency("all, on the slowest node", ranking.getLast());
-    }
   }
 
   static LatencySeries mergeSeries(

@@ -122,7 +122,7 @@ final class GiantScenarios {
     zones.forEach(
         (name, zone) ->
             driver.startStream(
-                name, run.options.getRate(FLIP_RATE), Workload.flipSettings(_ -> zone)));
+                name, run.options.getRate(FLIP_RATE), Workload.flipSettingsOfZone(zone)));
     run.waitForWarmup();
     run.startMeasurement();
     Thread.sleep(run.options.getDuration(30));

@@ -8,8 +8,10 @@ import io.sablewire.benchmarks.load.LatencySeries.Summary;
 import io.sablewire.benchmarks.load.LatencySeries.Window;
 import io.sablewire.benchmarks.load.LoadDriver;
 import io.sablewire.benchmarks.load.Workload;
+import io.sablewire.benchmarks.report.SiteBreakdown;
 import io.sablewire.benchmarks.system.SablewireTarget;
 import io.sablewire.benchmarks.system.Target.AcceptedImport;
+import io.sablewire.launcher.local.ClusterFile;
 import io.sablewire.runtime.UsageException;
 import java.io.IOException;
 import java.time.Duration;
@@ -48,6 +50,7 @@ final class HeadlineScenario {
     double factor =
         (double) run.options.getRate(LoadScenarios.STEADY_RATE) / LoadScenarios.STEADY_RATE;
     LoadDriver driver = run.createDriver();
+    driver.retainNodeVisibilities();
     driver.startStream("edits", 600 * factor, Workload.editRecords(run.dataset::sampleZone));
     driver.startStream(
         "settings", 90 * factor, run.createSettingsWorkload(run.dataset::sampleZone));
@@ -63,7 +66,7 @@ final class HeadlineScenario {
                             (int) Randomness.sampleZipf(random, neighborIndexes.length)]))));
     if (run.target.supportsSettings()) {
       headlineStreams.add(
-          driver.startStream("giant_settings", 30 * factor, Workload.flipSettings(_ -> giant)));
+          driver.startStream("giant_settings", 30 * factor, Workload.flipSettingsOfZone(giant)));
     }
     LoadDriver burstDriver = run.createDriver();
     Workload burstWorkload = Workload.createRecords(_ -> burstZone);
@@ -98,7 +101,17 @@ final class HeadlineScenario {
     run.report.addLatency("all, during the burst", all, burstWindow);
     run.report.addLatency("all, during the upload", all, uploadWindow);
     run.report.addLatency("burst", burst.getVisibility(), window);
-    run.reportNodes(driver, window);
+    SiteBreakdown breakdown = new SiteBreakdown(run.report, window);
+    breakdown.reportNodes(driver.getStreams(), run.target.getDnsAddresses().size());
+    if (run.target instanceof SablewireTarget sablewire) {
+      ClusterFile cluster = sablewire.getController().readClusterFile();
+      breakdown.reportTimeline(headlineStreams, cluster);
+      breakdown.reportLastSites(headlineStreams, cluster);
+    }
+    headlineStreams.forEach(
+        stream ->
+            run.report.addLatency(
+                "(reply, " + stream.getName() + ")", stream.getReplies(), window));
     run.report.addDetail(
         "samples",
         headlineStreams.stream()

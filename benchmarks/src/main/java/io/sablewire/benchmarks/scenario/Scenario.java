@@ -28,6 +28,10 @@ public enum Scenario {
     if (run.options.generator.count() > 1 && this != THROUGHPUT && this != SATURATION) {
       throw new UsageException("--generator applies only to throughput and saturation");
     }
+    int nodeCount = run.target.getDnsAddresses().size();
+    if (run.options.joiningNodeCount < 0 || run.options.joiningNodeCount >= nodeCount) {
+      throw new UsageException("--joining-nodes must be from 0 to %d", nodeCount - 1);
+    }
     switch (this) {
       case SEED -> run.seedDataset();
       case STEADY -> LoadScenarios.runSteady(run);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sablewire.benchmarks.load.LatencySeries.Summary;
 import io.sablewire.benchmarks.load.LatencySeries.Window;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
 final class LatencySeriesTest {
@@ -22,7 +23,9 @@ final class LatencySeriesTest {
 
     assertThat(series.summarize(window))
         .isEqualTo(new Summary(1000, 1, 500, 990, 999, Double.POSITIVE_INFINITY));
-    assertThat(series.summarizeSeconds(window)).extracting(Summary::count).containsExactly(999, 1);
+    assertThat(series.summarizeIntervals(window, Duration.ofSeconds(1)))
+        .extracting(Summary::count)
+        .containsExactly(999, 1);
     assertThat(series.countCompletions(new Window(SECOND + SECOND / 2, 3 * SECOND))).isEqualTo(500);
   }
 }

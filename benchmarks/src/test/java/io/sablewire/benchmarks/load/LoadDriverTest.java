@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -74,7 +75,11 @@ final class LoadDriverTest {
           createTimerExecutor(200).execute(() -> edges.getLast().addresses.put(name, value));
           return SAVED;
         });
+    driver.retainNodeVisibilities();
     Summary summary = runChanges(newNames);
+    assertThat(driver.getStreams().getFirst().listNodeVisibilities())
+        .hasSize(CHANGE_COUNT)
+        .allMatch(change -> change.nodeLatencyNanos().get(2) >= MILLISECONDS.toNanos(200));
     assertThat(summary.count()).isEqualTo(CHANGE_COUNT);
     assertThat(summary.p50Ms()).isGreaterThanOrEqualTo(200).isFinite();
     assertThat(driver.readBackRegisters()).isEqualTo(CHANGE_COUNT);
@@ -92,6 +97,20 @@ final class LoadDriverTest {
         .isGreaterThanOrEqualTo(1200)
         .isFinite();
     assertThat(findings.hasViolation()).isFalse();
+  }
+
+  @Test
+  void sendsUntimedFlipsWithoutWaitingForReplies() throws IOException, InterruptedException {
+    // At twice the timed rate, every second change is untimed. No reply ever arrives.
+    CountDownLatch sentChanges = new CountDownLatch(5 * Field.SETTINGS.size());
+    startDriver(
+        LONG_TIMEOUT,
+        (_, _) -> {
+          sentChanges.countDown();
+          return new CompletableFuture<>();
+        });
+    driver.startStream("flips", 500, Workload.flipSettingsOfZone(ZONE));
+    assertThat(sentChanges.await(LONG_TIMEOUT.toMillis(), MILLISECONDS)).isTrue();
   }
 
   @Test
