@@ -92,6 +92,28 @@ that fixed, 1.5 million runs passed, and 2 million with 6.1 million promotions o
   then waited for the dead primary. The simulation had missed that, because it restarts every member in the end. A voter's LSN now counts until the election ends.
 - Clients are kept out by `pg_hba.conf`, not by a setting that they must check, so this also holds for other programs.
 
+## A fork within a record at a segment boundary
+
+This cost 13 and 20 s in [212 faults](checker-runs.md#runs-on-separate-machines). It is not rare: a primary flushes, and so sends, each segment
+as it fills, and a full disk stops it exactly there. From `xlogrecovery.c` of PostgreSQL 15:
+
+1. `XLogPageRead` retries a missing or invalid first page of a segment in place. It does not return to the record's start when a timeline forks there.
+2. So the standby requests the new timeline from the boundary, and finds no continuation of the record. Now it returns to the record's start.
+3. `RequestXLogStreaming` keeps `flushedUpto` within a timeline, so the startup process opens a first segment that it never received: `PANIC`.
+
+**Wrong guess:** the [segment switch](database-failover.md) was taken for a fix. It only led from step 1 to the crash, which an almost empty database hid.
+
+| Option | Verdict |
+| --- | --- |
+| Create the new timeline's first segment from the old one's prefix | No crash, but `flushedUpto` still covers its missing part, so replay would fail for good. Not built |
+| Fetch that whole segment from the primary | WAL would reach a readable node without a slot, which the rules exclude. Not built |
+| A restartpoint, and then a restart | It goes back to the primary's last checkpoint, and the new run is no voter. Not built |
+| **An empty segment on the old timeline, beyond the fork** | Chosen. Its header has no continuation flag, so replay returns to the record's start before it streams |
+
+The price is that the agent knows three offsets in a segment's header. It decides nothing from WAL bytes, and the file holds no record.
+The new system test failed without the change, because the standby restarted, and passes with it. The segment switch remains for a third
+node that is already streaming from the peer that is promoted.
+
 ## Not built
 
 | Idea | Why not |

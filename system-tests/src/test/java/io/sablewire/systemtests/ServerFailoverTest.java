@@ -6,6 +6,7 @@ import static java.util.Comparator.comparingLong;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.sablewire.failover.rules.ShardState;
 import io.sablewire.launcher.node.Commands;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -34,6 +35,23 @@ class ServerFailoverTest extends AbstractFailoverTest {
     cluster.startNode(oldPrimary);
 
     assertThat(shard.waitForPrimary()).isNotEqualTo(oldPrimary);
+  }
+
+  @Test
+  void keepsStandbyRunningWhenTimelineForksWithinRecordAtSegmentBoundary() throws Throwable {
+    String oldPrimary = shard.waitForReplicatedPrimary();
+    ShardState before = shard.readState();
+
+    shard.runWhilePaused(
+        List.of("api-1"),
+        () -> {
+          await().atMost(TIMEOUT).until(() -> tryFreezeSendersWithinRecord(oldPrimary));
+          shard.killNodes(List.of(oldPrimary));
+        });
+    load.waitForMoreSavedEdits();
+
+    ShardState after = shard.readState();
+    assertThat(before.standbys().values()).allMatch(standby -> after.trustsRun(standby.run()));
   }
 
   @Test
@@ -199,6 +217,32 @@ class ServerFailoverTest extends AbstractFailoverTest {
     cluster.killNode("coordinator-2");
     load.waitForMoreSavedEdits();
     await().atMost(TIMEOUT).until(() -> cluster.isNodeReady("coordinator-1"));
+  }
+
+  /**
+   * Writes a record that ends in a segment's first page. The WAL writer flushes only full pages, so
+   * the standbys receive it up to the boundary, unless a session commits.
+   */
+  private boolean tryFreezeSendersWithinRecord(String primary) throws Exception {
+    List<Long> senderPids = shard.listSenderPids(primary);
+    shard.runSql(
+        primary,
+        "BEGIN; SELECT pg_switch_wal(), pg_logical_emit_message(false, '', ''),"
+            + " pg_logical_emit_message(false, '', repeat('x', 2093000)); ROLLBACK");
+    Thread.sleep(Duration.ofMillis(500));
+    Commands.sendSignal("STOP", senderPids);
+    String query =
+        """
+        SELECT (pg_last_wal_receive_lsn() - '0/0') % 2097152 = 0
+          AND pg_last_wal_receive_lsn() - pg_last_wal_replay_lsn() > 2000000
+        """;
+    for (String standby : shard.listOtherDatabases(primary)) {
+      if (!shard.runSql(standby, query).equals("t")) {
+        Commands.sendSignal("CONT", senderPids);
+        return false;
+      }
+    }
+    return true;
   }
 
   private void assertPrimaryIsKept(String primary) throws Exception {

@@ -1,5 +1,6 @@
 package io.sablewire.failover.agent;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.SYNC;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
@@ -17,9 +18,13 @@ final class DurableFiles {
   private DurableFiles() {}
 
   static void writeFile(Path file, String content) throws IOException {
+    writeFile(file, content.getBytes(UTF_8));
+  }
+
+  static void writeFile(Path file, byte[] content) throws IOException {
     Path temporaryFile = file.resolveSibling("failover.tmp");
     OpenOption[] options = {CREATE, TRUNCATE_EXISTING, WRITE, SYNC};
-    moveFile(Files.writeString(temporaryFile, content, options), file);
+    moveFile(Files.write(temporaryFile, content, options), file);
   }
 
   static void moveFile(Path source, Path target) throws IOException {

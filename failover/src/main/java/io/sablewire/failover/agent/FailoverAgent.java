@@ -252,11 +252,8 @@ public final class FailoverAgent {
       throws IOException, SQLException, InterruptedException {
     switch (action) {
       case Action.Update(ShardState next) -> store.updateState(next);
-      case Action.Stream(Run source) -> {
-        History history = requireNonNull(state.history());
-        data.getTimelineFiles().writeFiles(history, history.findNewest().id());
-        getServer().changeSource(source);
-      }
+      case Action.Stream(Run source) ->
+          getServer().startStreaming(source, requireNonNull(state.history()));
       case Action.Copy request -> {
         stopWork();
         backup = new BaseBackup(config, clock, request, data.createCopyPath());

@@ -104,8 +104,8 @@ final class PrimaryProbe {
   }
 
   /**
-   * If the old timeline ends within a record at a segment boundary, a standby asks for the next
-   * segment, and returns to the record's start only after it has received that.
+   * For a standby that {@link TimelineFiles#abandonPartialRecord} did not reach, because it was
+   * already streaming from the promoted node. It waits for the next segment, and then restarts.
    */
   void requestSegmentSwitch() {
     isSwitchRequested = true;

@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import org.postgresql.replication.LogSequenceNumber;
 
 /**
  * Forwards a run's log, and takes from it what no query shows: why a server does not open, and when
@@ -43,6 +44,7 @@ final class ServerLog {
   private @Nullable String unusableReason;
   private int waitingVersion;
   private int waitCount;
+  private long awaitedLsn;
   private int streamAttemptCount;
 
   ServerLog(Runnable listener) {
@@ -75,6 +77,8 @@ final class ServerLog {
     if (message.startsWith("LOG:  waiting for WAL to become available")) {
       waitCount = settingsVersion == waitingVersion ? waitCount + 1 : 1;
       waitingVersion = settingsVersion;
+      awaitedLsn =
+          LogSequenceNumber.valueOf(message.substring(message.lastIndexOf(' ') + 1)).asLong();
       // Replay that fails in WAL that it has already received ends the receiver before it connects.
       streamAttemptCount += hasReceiverFailed ? 0 : 1;
       hasReceiverFailed = false;
@@ -118,6 +122,11 @@ final class ServerLog {
    */
   synchronized int countWaits(int settingsVersion) {
     return settingsVersion == waitingVersion ? waitCount : 0;
+  }
+
+  /** Returns the end of the bytes for which the startup process last waited. */
+  synchronized long getAwaitedLsn() {
+    return awaitedLsn;
   }
 
   /** Counts the attempts to get WAL, except those in which the source was unavailable. */

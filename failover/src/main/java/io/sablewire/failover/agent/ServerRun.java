@@ -212,6 +212,16 @@ final class ServerRun {
     return session.queryRow("IDENTIFY_SYSTEM", row -> row.getInt("timeline"));
   }
 
+  /** Makes a fenced server follow {@code history} by streaming from {@code next}. */
+  void startStreaming(Run next, History history) throws IOException, SQLException {
+    TimelineFiles files = data.getTimelineFiles();
+    // First: once it has requested the new timeline, replay ignores the old one's segments.
+    files.abandonPartialRecord(
+        history, progress.replayedLsn(), log.getAwaitedLsn(), settings.control().getSegmentBytes());
+    files.writeFiles(history, history.findNewest().id());
+    changeSource(next);
+  }
+
   /** Streams from {@code next}, or from no server if it is null. */
   void changeSource(@Nullable Run next) throws IOException, SQLException {
     settings.writeParameters(next, settingsVersion + 1);

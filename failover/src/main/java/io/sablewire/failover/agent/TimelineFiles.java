@@ -1,10 +1,13 @@
 package io.sablewire.failover.agent;
 
 import com.google.common.base.Splitter;
+import com.google.common.collect.Iterables;
 import io.sablewire.failover.rules.History;
 import io.sablewire.failover.rules.History.Timeline;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -20,6 +23,14 @@ import org.postgresql.replication.LogSequenceNumber;
  * id that it reaches without a gap, so an id outside the history has an empty file.
  */
 record TimelineFiles(Path walDirectory) {
+  /** The size and the field offsets of PostgreSQL's XLogLongPageHeaderData. */
+  private static final int HEADER_BYTES = 40;
+
+  private static final int FLAGS_OFFSET = 2;
+  private static final int TIMELINE_OFFSET = 4;
+  private static final int ADDRESS_OFFSET = 8;
+  private static final short LONG_HEADER_FLAG = 2;
+
   History readNewestHistory() throws IOException {
     for (var entry : listFiles().descendingMap().entrySet()) {
       List<Timeline> timelines = new ArrayList<>();
@@ -88,6 +99,34 @@ record TimelineFiles(Path walDirectory) {
           Files.write(child, prefix, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
         }
       }
+    }
+  }
+
+  /**
+   * Replay that waits for the next segment within a record does not return to that record's start
+   * when a timeline forks there. An empty segment, beyond the end of the old timeline, makes it do
+   * so. Does nothing unless {@code history} forks at {@code replayedLsn}, and {@code awaitedLsn} is
+   * in a later segment. See journal/failover-agent.md.
+   */
+  void abandonPartialRecord(History history, long replayedLsn, long awaitedLsn, int segmentBytes)
+      throws IOException {
+    long boundaryLsn = (awaitedLsn - 1) / segmentBytes * segmentBytes;
+    int childIndex =
+        Iterables.indexOf(history.timelines(), timeline -> timeline.startLsn() == replayedLsn);
+    if (childIndex < 1 || boundaryLsn <= replayedLsn) {
+      return;
+    }
+    int parentId = history.timelines().get(childIndex - 1).id();
+    Path previousSegment = resolveSegment(parentId, boundaryLsn - 1, segmentBytes);
+    if (Files.exists(previousSegment)) {
+      ByteBuffer segment =
+          ByteBuffer.allocate(segmentBytes)
+              .order(ByteOrder.nativeOrder())
+              .put(readPrefix(previousSegment, HEADER_BYTES))
+              .putShort(FLAGS_OFFSET, LONG_HEADER_FLAG)
+              .putInt(TIMELINE_OFFSET, parentId)
+              .putLong(ADDRESS_OFFSET, boundaryLsn);
+      DurableFiles.writeFile(resolveSegment(parentId, boundaryLsn, segmentBytes), segment.array());
     }
   }
 

@@ -31,6 +31,19 @@ class TimelineFilesTest {
   }
 
   @Test
+  void writesEmptySegmentOnlyBeyondTheForkWithinARecord() throws IOException {
+    Files.write(directory.resolve("000000010000000000000000"), new byte[64]);
+    Path next = directory.resolve("000000010000000000000001");
+    TimelineFiles files = new TimelineFiles(directory);
+
+    files.abandonPartialRecord(HISTORY, 0x10, 88, 64);
+    files.abandonPartialRecord(HISTORY, 0x14, 64, 64);
+    assertThat(next).doesNotExist();
+    files.abandonPartialRecord(HISTORY, 0x14, 88, 64);
+    assertThat(next).hasSize(64);
+  }
+
+  @Test
   void completesFirstSegmentOnlyOfATimelineThatWasNotReplayed() throws IOException {
     Files.writeString(directory.resolve("000000010000000000000001"), "parent-parent---");
     Path child = Files.writeString(directory.resolve("000000040000000000000001"), "pa______");
