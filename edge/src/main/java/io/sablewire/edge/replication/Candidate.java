@@ -30,6 +30,11 @@ record Candidate(HostAndPort address, ProbeReply reply, int linkDelayMicros) {
     return isAvailable() && reply.getHasFrames() && !reply.getIsDegraded();
   }
 
+  /** Returns whether an upload from the candidate would have its full rate and delay no child. */
+  boolean isIdleLeaf() {
+    return reply.getUploadCount() == 0 && reply.getChildCount() == 0;
+  }
+
   /** Returns whether the candidate is the node {@code name} or one of its descendants. */
   boolean dependsOn(String name) {
     return reply.getPathList().contains(name);

@@ -65,34 +65,35 @@ public final class CheckpointInstaller {
   }
 
   /** Returns whether a checkpoint was installed. The old replica answers until the last step. */
-  boolean tryInstallCheckpoint(HostAndPort proposedSource) throws InterruptedException {
+  boolean tryInstallCheckpoint(CheckpointPeer proposedSource) throws InterruptedException {
     Path sourceFile = directory.resolve("source-address");
     Path assembly = directory.resolve("assembly");
-    HostAndPort source = proposedSource;
+    CheckpointPeer source = proposedSource;
     try {
       // The previous source is tried once more, because its files are partly here.
       if (Files.exists(sourceFile)) {
         String previous = Files.readString(sourceFile);
         Files.delete(sourceFile);
-        source = HostAndPort.fromString(previous);
+        source = CheckpointPeer.withoutUploadLimit(HostAndPort.fromString(previous));
       }
       long startNanos = System.nanoTime();
       CheckpointManifest manifest = downloadCheckpoint(source, sourceFile, assembly);
       store.installCheckpoint(assembly);
       LOG.info(
           "Installed a checkpoint from address={}: position={} bytes={} duration={}",
-          source,
+          source.address(),
           manifest.getPosition(),
-          manifest.getFilesList().stream().mapToLong(CheckpointManifest.File::getSizeBytes).sum(),
+          CheckpointSource.computeSizeBytes(manifest),
           Duration.ofNanos(System.nanoTime() - startNanos));
       return true;
     } catch (IOException
         | ExecutionException
         | StatusRuntimeException
         | IllegalArgumentException e) {
-      LOG.warn("Cannot download a checkpoint from address={}: {}", source, e.toString());
+      LOG.warn("Cannot download a checkpoint from address={}: {}", source.address(), e.toString());
     } catch (ReplicaException e) {
-      LOG.warn("Cannot install the checkpoint from address={}: {}", source, e.getMessage());
+      LOG.warn(
+          "Cannot install the checkpoint from address={}: {}", source.address(), e.getMessage());
       deleteDownloads();
     }
     return false;
@@ -102,11 +103,14 @@ public final class CheckpointInstaller {
     Directories.deleteDirectory(directory);
   }
 
-  private CheckpointManifest downloadCheckpoint(HostAndPort source, Path sourceFile, Path assembly)
+  private CheckpointManifest downloadCheckpoint(
+      CheckpointPeer source, Path sourceFile, Path assembly)
       throws IOException, InterruptedException, ExecutionException {
     // The kernel's send buffer limits each connection to a few MiB per round trip.
     List<ManagedChannel> channels =
-        Stream.generate(() -> transport.openBulkChannel(source)).limit(PARALLEL_FILES).toList();
+        Stream.generate(() -> transport.openBulkChannel(source.address()))
+            .limit(PARALLEL_FILES)
+            .toList();
     BlockingQueue<ManagedChannel> idleChannels =
         new ArrayBlockingQueue<>(PARALLEL_FILES, false, channels);
     ExecutorService workers = Executors.newFixedThreadPool(PARALLEL_FILES);
@@ -117,8 +121,10 @@ public final class CheckpointInstaller {
               .openCheckpoint(
                   CheckpointRequest.newBuilder()
                       .setMinPosition(store.getCursor().position() + 1)
+                      .setMaxUploadCount(source.maxUploadCount())
                       .build())
               .get();
+      LOG.info("Downloading a checkpoint from address={}", source.address());
       Path tables = resolveFile(directory, "tables-" + manifest.getSourceId());
       if (!Files.exists(tables)) {
         deleteDownloads();
@@ -126,7 +132,7 @@ public final class CheckpointInstaller {
       Files.createDirectories(tables);
       Directories.deleteDirectory(assembly);
       Files.createDirectories(assembly);
-      Files.writeString(sourceFile, source.toString());
+      Files.writeString(sourceFile, source.address().toString());
       List<Future<Path>> downloads = new ArrayList<>();
       for (CheckpointManifest.File file : manifest.getFilesList()) {
         downloads.add(
@@ -179,6 +185,7 @@ public final class CheckpointInstaller {
                 .readCheckpointFile(
                     FileRequest.newBuilder()
                         .setCheckpointId(manifest.getCheckpointId())
+                        .setUploadId(manifest.getUploadId())
                         .setName(file.getName())
                         .setOffset(output.size())
                         .build());

@@ -2,6 +2,8 @@ package io.sablewire.edge.replication;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import com.google.common.io.MoreFiles;
 import com.google.common.util.concurrent.RateLimiter;
 import com.google.protobuf.ByteString;
@@ -13,6 +15,7 @@ import io.sablewire.edge.replica.ReplicaSnapshot;
 import io.sablewire.edge.rpc.ServerStream;
 import io.sablewire.runtime.ThreadPriority;
 import io.sablewire.store.proto.ReplicationRpc.CheckpointManifest;
+import io.sablewire.store.proto.ReplicationRpc.CheckpointRequest;
 import io.sablewire.store.proto.ReplicationRpc.FileChunk;
 import io.sablewire.store.proto.ReplicationRpc.FileRequest;
 import java.io.IOException;
@@ -53,6 +56,12 @@ public final class CheckpointSource {
   /** A checkpoint pins table files, so it is deleted when nobody has read it for this long. */
   private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(30);
 
+  /** An upload is large if it takes longer than this at the full rate. */
+  private static final Duration LARGE_UPLOAD_DURATION = Duration.ofSeconds(5);
+
+  /** An upload counts as ended when it has sent no chunk for this long. */
+  private static final Duration UPLOAD_TIMEOUT = Duration.ofSeconds(10);
+
   private final Path directory;
   private final EdgeStore store;
   private final BooleanSupplier isLagging;
@@ -61,7 +70,11 @@ public final class CheckpointSource {
   private final Executor creator =
       Executors.newSingleThreadExecutor(Thread.ofPlatform().name("checkpoint").daemon().factory());
   private final Map<String, Long> lastUseNanos = new ConcurrentHashMap<>();
+  private final long largeUploadBytes;
+  private final Cache<Long, Boolean> largeUploadIds =
+      CacheBuilder.newBuilder().expireAfterWrite(UPLOAD_TIMEOUT).maximumSize(MAX_TRANSFERS).build();
   // Confined to creator.
+  private long lastUploadId;
   private @Nullable CheckpointManifest newest;
   private long newestNanos;
 
@@ -72,11 +85,43 @@ public final class CheckpointSource {
     this.directory = directory;
     this.store = store;
     bytesLimiter = RateLimiter.create((double) bytesPerSecond, RAMP_UP_PERIOD);
+    largeUploadBytes = bytesPerSecond * LARGE_UPLOAD_DURATION.toSeconds();
     Directories.deleteDirectory(directory);
   }
 
-  CompletableFuture<CheckpointManifest> openCheckpoint(long minPosition) {
-    return CompletableFuture.supplyAsync(() -> getOrCreateCheckpoint(minPosition), creator);
+  /** Returns the number of large uploads in progress. */
+  int countUploads() {
+    largeUploadIds.cleanUp();
+    return (int) largeUploadIds.size();
+  }
+
+  CompletableFuture<CheckpointManifest> openCheckpoint(CheckpointRequest request) {
+    return CompletableFuture.supplyAsync(() -> admitUpload(request), creator);
+  }
+
+  /**
+   * A caller passes the count that it has probed. So it is refused only if another has been
+   * admitted since, and none starves when all sources are busy.
+   */
+  private CheckpointManifest admitUpload(CheckpointRequest request) {
+    int uploadCount = countUploads();
+    if (request.hasMaxUploadCount() && uploadCount > request.getMaxUploadCount()) {
+      throw Status.ABORTED
+          .withDescription(
+              "uploadCount=%d exceeds maxUploadCount=%d"
+                  .formatted(uploadCount, request.getMaxUploadCount()))
+          .asRuntimeException();
+    }
+    CheckpointManifest manifest = getOrCreateCheckpoint(request.getMinPosition());
+    lastUploadId++;
+    if (computeSizeBytes(manifest) > largeUploadBytes) {
+      largeUploadIds.put(lastUploadId, true);
+    }
+    return manifest.toBuilder().setUploadId(lastUploadId).build();
+  }
+
+  static long computeSizeBytes(CheckpointManifest manifest) {
+    return manifest.getFilesList().stream().mapToLong(CheckpointManifest.File::getSizeBytes).sum();
   }
 
   private CheckpointManifest getOrCreateCheckpoint(long minPosition) {
@@ -138,6 +183,7 @@ public final class CheckpointSource {
       while ((length = input.readNBytes(buffer, 0, buffer.length)) > 0) {
         bytesLimiter.acquire(isLagging.getAsBoolean() ? LAGGING_RATE_DIVISOR * length : length);
         lastUseNanos.replace(id, System.nanoTime());
+        largeUploadIds.asMap().replace(request.getUploadId(), true);
         ByteString data = ByteString.copyFrom(buffer, 0, length);
         if (!stream.sendMessage(
             FileChunk.newBuilder().setData(data).setChecksum(computeChecksum(data)).build())) {

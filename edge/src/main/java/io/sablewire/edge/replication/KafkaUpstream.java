@@ -163,7 +163,7 @@ public final class KafkaUpstream implements Upstream {
       Optional<HostAndPort> source = findCheckpointSource(Math.max(startOffset, 1));
       if (source.isPresent()) {
         deliveredCursor = null;
-        return new Poll(List.of(), source.get());
+        return new Poll(List.of(), CheckpointPeer.withoutUploadLimit(source.get()));
       }
     }
     if (position < startOffset) {

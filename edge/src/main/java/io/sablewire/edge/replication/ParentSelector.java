@@ -167,6 +167,7 @@ final class ParentSelector {
               .filter(candidate -> candidate.linkDelayMicros() <= ACCEPTED_DETOUR_MICROS)
               .filter(candidate -> candidate.getCostMicros() <= maxDelayMicros)
               .filter(candidate -> !candidate.reply().getIsDegraded())
+              .filter(candidate -> candidate.reply().getHasFrames() || candidate.isIdleLeaf())
               .toList();
       return near.stream().filter(candidate -> !candidate.dependsOn(parentName)).count() >= 2
           || near.size() >= FALLBACK_COUNT;
@@ -247,8 +248,9 @@ final class ParentSelector {
     }
 
     /**
-     * Chooses at random among the nearest nodes, because many may bootstrap at once. The margin is
-     * wide, because a process that has just started measures delays imprecisely.
+     * Chooses at random among the nearest nodes with the fewest uploads, because many may bootstrap
+     * at once. The margin is wide, because a process that has just started measures delays
+     * imprecisely.
      */
     private static Optional<Candidate> selectCheckpointSource(List<Candidate> available) {
       int lowestDelayMicros =
@@ -256,7 +258,10 @@ final class ParentSelector {
       List<Candidate> nearest = new ArrayList<>(available);
       nearest.removeIf(node -> node.linkDelayMicros() > lowestDelayMicros + ACCEPTED_DETOUR_MICROS);
       Collections.shuffle(nearest);
-      return nearest.stream().min(comparing(node -> node.reply().getChildCount() > 0));
+      return nearest.stream()
+          .min(
+              Comparator.comparingInt((Candidate node) -> node.reply().getUploadCount())
+                  .thenComparingInt(node -> node.reply().getChildCount()));
     }
 
     private void probeRound(List<HostAndPort> addresses, ProbeRequest roundRequest)

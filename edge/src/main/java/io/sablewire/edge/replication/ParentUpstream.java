@@ -85,7 +85,7 @@ public final class ParentUpstream implements Upstream {
     }
     maintainLinks();
     if (search != null && search.task().isDone()) {
-      HostAndPort checkpointSource = finishSearch(search, cursor);
+      CheckpointPeer checkpointSource = finishSearch(search, cursor);
       prober.retainChannels(selector.listFallbackAddresses());
       if (checkpointSource != null) {
         return new Poll(List.of(), checkpointSource);
@@ -216,7 +216,7 @@ public final class ParentUpstream implements Upstream {
   }
 
   /** Subscribes to the selected node if that is a gain, or returns a source for a checkpoint. */
-  private @Nullable HostAndPort finishSearch(Search finished, LogCursor cursor) {
+  private @Nullable CheckpointPeer finishSearch(Search finished, LogCursor cursor) {
     search = null;
     scheduleReview();
     if (finished.task().state() == Future.State.FAILED) {
@@ -229,7 +229,9 @@ public final class ParentUpstream implements Upstream {
     if (best == null) {
       return null;
     } else if (current == null && !best.reply().getHasFrames()) {
-      return finished.position() == cursor.position() ? best.address() : null;
+      return finished.position() == cursor.position()
+          ? new CheckpointPeer(best.address(), best.reply().getUploadCount())
+          : null;
     } else if (current == null) {
       subscribe(best);
       replaceLink("the node has no parent");

@@ -79,6 +79,7 @@ public final class ReplicationService extends ReplicationImplBase {
                 && (request.getPosition() >= position
                     || frames.findFrame(request.getPosition() + 1) != null))
         .setChildCount(subtree.getChildCount())
+        .setUploadCount(checkpoints.countUploads())
         .addAllRootAddresses(Lists.transform(upstream.listRootAddresses(), HostAndPort::toString))
         .addAllVacancies(request.getListsVacancies() ? listVacancies() : List.of())
         .build();
@@ -126,7 +127,7 @@ public final class ReplicationService extends ReplicationImplBase {
   @Override
   public void openCheckpoint(
       CheckpointRequest request, StreamObserver<CheckpointManifest> responses) {
-    Calls.sendReply(responses, () -> checkpoints.openCheckpoint(request.getMinPosition()));
+    Calls.sendReply(responses, () -> checkpoints.openCheckpoint(request));
   }
 
   @Override

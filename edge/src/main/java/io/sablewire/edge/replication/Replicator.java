@@ -1,7 +1,6 @@
 package io.sablewire.edge.replication;
 
 import com.google.common.collect.Multimaps;
-import com.google.common.net.HostAndPort;
 import io.sablewire.edge.replica.AppliedCommit;
 import io.sablewire.edge.replica.EdgeStore;
 import io.sablewire.edge.replica.FrameCache;
@@ -114,7 +113,7 @@ public final class Replicator {
     digestChecker.handleRecord(applied.record());
   }
 
-  private void installCheckpoint(HostAndPort source) throws InterruptedException {
+  private void installCheckpoint(CheckpointPeer source) throws InterruptedException {
     if (installer.tryInstallCheckpoint(source)) {
       metrics.installedCheckpoints.inc();
     } else {

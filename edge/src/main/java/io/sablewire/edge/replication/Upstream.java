@@ -24,10 +24,10 @@ public interface Upstream extends AutoCloseable {
   record Poll(
       List<byte[]> frames,
       List<PriorityBatches> priorityBatches,
-      @Nullable HostAndPort checkpointSource) {
+      @Nullable CheckpointPeer checkpointSource) {
     static final Poll EMPTY = new Poll(List.of(), null);
 
-    Poll(List<byte[]> frames, @Nullable HostAndPort checkpointSource) {
+    Poll(List<byte[]> frames, @Nullable CheckpointPeer checkpointSource) {
       this(frames, List.of(), checkpointSource);
     }
   }

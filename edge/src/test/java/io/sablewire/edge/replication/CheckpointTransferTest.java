@@ -70,7 +70,7 @@ final class CheckpointTransferTest {
           @Override
           public void openCheckpoint(
               CheckpointRequest request, StreamObserver<CheckpointManifest> responses) {
-            Calls.sendReply(responses, () -> checkpoints.openCheckpoint(request.getMinPosition()));
+            Calls.sendReply(responses, () -> checkpoints.openCheckpoint(request));
           }
 
           @Override
@@ -120,6 +120,18 @@ final class CheckpointTransferTest {
   }
 
   @Test
+  void refusesALargeUploadAboveTheProbedCount() {
+    CheckpointSource slowSource =
+        new CheckpointSource(directory.resolve("slow-checkpoints"), source, 1, () -> false);
+    CheckpointRequest.Builder request = CheckpointRequest.newBuilder().setMaxUploadCount(0);
+    slowSource.openCheckpoint(request.build()).join();
+    assertThatThrownBy(() -> slowSource.openCheckpoint(request.build()).join())
+        .hasMessageContaining("ABORTED");
+    slowSource.openCheckpoint(request.setMaxUploadCount(1).build()).join();
+    assertThat(slowSource.countUploads()).isEqualTo(2);
+  }
+
+  @Test
   void refusesAFileOutsideTheCheckpoint() {
     ManagedChannel channel = transport.openChannel(getSourceAddress());
     ReplicationBlockingStub stub = ReplicationGrpc.newBlockingStub(channel);
@@ -144,7 +156,7 @@ final class CheckpointTransferTest {
   }
 
   private boolean tryInstallCheckpoint() throws InterruptedException {
-    return installer.tryInstallCheckpoint(getSourceAddress());
+    return installer.tryInstallCheckpoint(new CheckpointPeer(getSourceAddress(), 0));
   }
 
   private HostAndPort getSourceAddress() {

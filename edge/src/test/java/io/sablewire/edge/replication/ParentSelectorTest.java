@@ -104,6 +104,21 @@ final class ParentSelectorTest {
     assertThat(selectParent(null, true)).isEqualTo("near");
   }
 
+  @Test
+  void takesACheckpointFromTheNearLeafWithTheFewestUploads() throws InterruptedException {
+    root.setHasFrames(false).setSlotCostMicros(0);
+    for (int i = 0; i < 14; i++) {
+      addRelay("busy-" + i, 105, 1).setHasFrames(false).setUploadCount(2);
+    }
+    ProbeReply.Builder leaf = addRelay("leaf", 120, 1).setHasFrames(false);
+    ProbeReply.Builder parent = addRelay("parent", 105, 1).setHasFrames(false).setChildCount(1);
+    assertThat(selectParent(null, true)).isEqualTo("leaf");
+    leaf.setUploadCount(1);
+    assertThat(selectParent(null, true)).isEqualTo("parent");
+    parent.setUploadCount(1);
+    assertThat(selectParent(null, true)).isEqualTo("leaf");
+  }
+
   private String selectParent(@Nullable Candidate parent, boolean isUrgent)
       throws InterruptedException {
     ProbeRequest request = ProbeRequest.newBuilder().setName("self").build();
