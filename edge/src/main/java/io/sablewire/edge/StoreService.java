@@ -22,6 +22,8 @@ import io.sablewire.store.proto.StoreGrpc.StoreImplBase;
 import io.sablewire.store.proto.StoreRpc.AwaitVersionRequest;
 import io.sablewire.store.proto.StoreRpc.ForgetSiteReply;
 import io.sablewire.store.proto.StoreRpc.ForgetSiteRequest;
+import io.sablewire.store.proto.StoreRpc.HashReply;
+import io.sablewire.store.proto.StoreRpc.HashRequest;
 import io.sablewire.store.proto.StoreRpc.ListBuildsReply;
 import io.sablewire.store.proto.StoreRpc.ListBuildsRequest;
 import io.sablewire.store.proto.StoreRpc.ListOpenWorkRequest;
@@ -48,6 +50,7 @@ final class StoreService extends StoreImplBase {
 
   private final EdgeStore store;
   private final Subtree subtree;
+  private final HashScanner hashScanner;
   // The server's limit on calls per connection bounds its queue.
   private final Executor scanExecutor =
       new ForkJoinPool(
@@ -59,6 +62,7 @@ final class StoreService extends StoreImplBase {
   StoreService(EdgeStore store, Subtree subtree) {
     this.store = store;
     this.subtree = subtree;
+    hashScanner = new HashScanner(store);
   }
 
   @Override
@@ -144,6 +148,11 @@ final class StoreService extends StoreImplBase {
     subtree.forgetSite(request.getName());
     Calls.sendReply(
         responses, () -> CompletableFuture.completedFuture(ForgetSiteReply.getDefaultInstance()));
+  }
+
+  @Override
+  public void hashReplica(HashRequest request, StreamObserver<HashReply> responses) {
+    hashScanner.startScan(new ServerStream<>(responses));
   }
 
   @Override

@@ -4,7 +4,7 @@ import org.jspecify.annotations.Nullable;
 
 /** No edge node answered a read before its timeout. */
 public final class StoreUnavailableException extends RuntimeException {
-  StoreUnavailableException(String message, @Nullable Throwable cause) {
+  public StoreUnavailableException(String message, @Nullable Throwable cause) {
     super(message, cause);
   }
 }

@@ -4,7 +4,6 @@ import io.sablewire.core.audit.AuditListener;
 import io.sablewire.core.audit.Difference;
 import io.sablewire.core.model.DnsName;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -17,7 +16,7 @@ final class Findings {
   private static final int MAX_RETRIED_DOMAINS = 1_000_000;
 
   private final Set<String> differences = new TreeSet<>();
-  private final List<String> errors = new ArrayList<>();
+  private final Set<String> errors = new TreeSet<>();
   private final Set<DnsName> changingDomains = new HashSet<>();
   private long differenceCount;
   private long untrackedChangingCount;

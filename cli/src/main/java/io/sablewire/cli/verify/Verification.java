@@ -7,16 +7,19 @@ import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multimaps;
 import com.google.common.collect.SetMultimap;
+import com.google.common.collect.Sets;
 import io.sablewire.builder.audit.DatabaseScan;
 import io.sablewire.builder.audit.OrphanScanner;
 import io.sablewire.core.audit.ExpectedRange;
 import io.sablewire.core.audit.FullRebuild;
+import io.sablewire.core.audit.PartitionHashes;
 import io.sablewire.core.build.StoreReader;
 import io.sablewire.core.build.ZoneSnapshot;
 import io.sablewire.core.keys.KeyRange;
 import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.DnsName;
 import io.sablewire.core.model.InvalidInputException;
+import io.sablewire.core.model.Partitions;
 import io.sablewire.core.model.Zone;
 import io.sablewire.core.store.DomainState;
 import io.sablewire.runtime.UsageException;
@@ -24,6 +27,8 @@ import io.sablewire.store.StoreUnavailableException;
 import io.sablewire.zonedb.Shard;
 import io.sablewire.zonedb.snapshot.PostgresSnapshot;
 import java.time.Duration;
+import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -45,9 +50,15 @@ final class Verification {
   private static final int TASK_ROWS = 16 * STEP_ROWS;
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(200);
 
+  private interface RangeConsumer {
+    void acceptRanges(Shard shard, List<ExpectedRange> ranges);
+  }
+
   private final DatabaseScan scan;
   private final Map<String, StoreReader> nodes;
-  private final Set<String> unreadableNodes = ConcurrentHashMap.newKeySet();
+  private final Consumer<String> progressListener;
+  // The nodes that have failed to answer, or whose hashes equal the rebuild's.
+  private final Set<String> excludedNodes = ConcurrentHashMap.newKeySet();
   private final SetMultimap<DnsName, Long> deletedZoneIds =
       Multimaps.synchronizedSetMultimap(HashMultimap.create());
   private final TaskGroup tasks;
@@ -58,23 +69,39 @@ final class Verification {
 
   /** Compares only the zone {@code zoneId} and its domain key, unless that is null. */
   Verification(
-      DatabaseScan scan, Map<String, StoreReader> nodes, TaskGroup tasks, @Nullable Long zoneId) {
+      DatabaseScan scan,
+      Map<String, StoreReader> nodes,
+      TaskGroup tasks,
+      @Nullable Long zoneId,
+      Consumer<String> progressListener) {
     this.scan = scan;
     this.nodes = nodes;
     this.tasks = tasks;
     this.zoneId = zoneId;
+    this.progressListener = progressListener;
   }
 
-  /** Compares everything once, then the domains that were changing for {@code settleTimeout}. */
-  VerifyReport run(Duration settleTimeout) throws InterruptedException {
+  /**
+   * Compares everything once, then the domains that were changing for {@code settleTimeout}.
+   *
+   * @param hashScans the running scan of every node, or empty to read all keys of all nodes
+   */
+  VerifyReport run(Duration settleTimeout, Map<String, NodeHashScan> hashScans)
+      throws InterruptedException {
     Stopwatch total = Stopwatch.createStarted();
-    if (zoneId == null) {
-      startAllDomains();
-    } else {
+    PartitionHashes rebuiltHashes = new PartitionHashes();
+    if (zoneId != null) {
       startZone(zoneId);
+    } else if (hashScans.isEmpty()) {
+      startOrphanScans();
+      startDomains(Partitions.ALL, this::compareOnNodes);
+    } else {
+      startDomains(Partitions.ALL, (_, ranges) -> hashRanges(ranges, rebuiltHashes));
     }
     tasks.awaitTasks();
+    long firstPassDomainCount = domainCount.sum();
     long firstPassKeyCount = keyCount.sum();
+    compareHashes(rebuiltHashes, hashScans);
     Stopwatch settling = Stopwatch.createStarted();
     while (findings.isWorthRetrying() && settling.elapsed().compareTo(settleTimeout) < 0) {
       Thread.sleep(RETRY_INTERVAL);
@@ -87,28 +114,72 @@ final class Verification {
       tasks.awaitTasks();
     }
     return findings.createReport(
-        nodes.size(), domainCount.sum(), firstPassKeyCount, total.elapsed());
+        nodes.size(), firstPassDomainCount, firstPassKeyCount, total.elapsed());
   }
 
-  private void startAllDomains() {
+  /** Thread-safe. The counts include repeated rebuilds. */
+  String describeProgress() {
+    return "rebuilt_domains=%d rebuilt_keys=%d".formatted(domainCount.sum(), keyCount.sum());
+  }
+
+  private void hashRanges(List<ExpectedRange> ranges, PartitionHashes total) {
+    countKeys(ranges);
+    PartitionHashes hashes = new PartitionHashes();
+    ranges.forEach(hashes::addRange);
+    synchronized (total) {
+      total.addSums(hashes.listSums());
+    }
+  }
+
+  /** Compares the keys of the nodes and partitions whose hashes differ from {@code expected}. */
+  private void compareHashes(PartitionHashes expected, Map<String, NodeHashScan> hashScans)
+      throws InterruptedException {
+    Set<Integer> differingPartitions = new HashSet<>();
+    for (Map.Entry<String, NodeHashScan> entry : hashScans.entrySet()) {
+      try {
+        List<Integer> partitions = entry.getValue().awaitHashes().listDifferingPartitions(expected);
+        if (partitions.isEmpty()) {
+          excludedNodes.add(entry.getKey());
+        }
+        differingPartitions.addAll(partitions);
+      } catch (StoreUnavailableException e) {
+        reportUnreadableNode(entry.getKey(), e);
+      }
+    }
+    if (!differingPartitions.isEmpty()) {
+      progressListener.accept(
+          "hashes differ in %d partitions; reading the keys of nodes=%s"
+              .formatted(
+                  differingPartitions.size(), Sets.difference(nodes.keySet(), excludedNodes)));
+      startOrphanScans();
+      startDomains(differingPartitions, this::compareOnNodes);
+      tasks.awaitTasks();
+    }
+  }
+
+  private void startOrphanScans() {
     for (String name : nodes.keySet()) {
       tasks.startTask(() -> scanOrphans(name, OrphanScanner::scanDomainKeys));
       tasks.startTask(() -> scanOrphans(name, OrphanScanner::scanZoneKeys));
     }
+  }
+
+  private void startDomains(Collection<Integer> partitions, RangeConsumer consumer) {
     for (Shard shard : scan.getDatabase().getShards()) {
-      tasks.startTask(() -> startShard(shard));
+      List<Integer> shardPartitions =
+          scan.getDatabase().getPartitionMap().listPartitions(shard.getIndex()).stream()
+              .filter(partitions::contains)
+              .toList();
+      tasks.startTask(() -> startShard(shard, shardPartitions, consumer));
     }
   }
 
-  private void startShard(Shard shard) {
+  private void startShard(Shard shard, List<Integer> partitions, RangeConsumer consumer) {
     for (List<PostgresSnapshot.ListedDomain> page :
-        scan.listDomains(
-            shard,
-            scan.getDatabase().getPartitionMap().listPartitions(shard.getIndex()),
-            GROUP_DOMAINS)) {
+        scan.listDomains(shard, partitions, GROUP_DOMAINS)) {
       domainCount.add(page.size());
       List<DnsName> domains = Lists.transform(page, PostgresSnapshot.ListedDomain::name);
-      tasks.startTask(() -> compareDomains(shard, domains));
+      tasks.startTask(() -> rebuildDomains(shard, domains, consumer));
     }
   }
 
@@ -125,7 +196,7 @@ final class Verification {
 
   /** Compares domains, and the deleted zones of theirs that may have had keys on some node. */
   private void compareAgain(Shard shard, List<DnsName> domains) {
-    compareDomains(shard, domains);
+    rebuildDomains(shard, domains, this::compareOnNodes);
     for (DnsName domain : domains) {
       for (long id : zoneId == null ? deletedZoneIds.get(domain) : Set.of(zoneId)) {
         ZoneSnapshot.DomainRow row =
@@ -137,7 +208,7 @@ final class Verification {
     }
   }
 
-  private void compareDomains(Shard shard, List<DnsName> domains) {
+  private void rebuildDomains(Shard shard, List<DnsName> domains, RangeConsumer consumer) {
     FullRebuild.Result rebuild =
         scan.readSnapshot(
             shard,
@@ -145,11 +216,11 @@ final class Verification {
                 FullRebuild.rebuildDomains(
                     snapshot, domains, id -> zoneId == null || id == zoneId));
     rebuild.invalidDomains().forEach(this::reportInvalidDomain);
-    compareOnNodes(shard, rebuild.ranges());
+    consumer.acceptRanges(shard, rebuild.ranges());
     for (Zone zone : rebuild.largeZones()) {
       // A scan of a zone that is being swept would compare nothing.
       if (!findings.isChanging(zone.domain()) || !isDelayed(zone.domain())) {
-        tasks.startTask(() -> splitZone(shard, zone));
+        tasks.startTask(() -> splitZone(shard, zone, consumer));
       }
     }
   }
@@ -170,21 +241,23 @@ final class Verification {
     return !hasSettledNode.get();
   }
 
-  private void splitZone(Shard shard, Zone zone) {
+  private void splitZone(Shard shard, Zone zone, RangeConsumer consumer) {
     KeyRange rest = FullRebuild.NAMES_BELOW_APEX;
     while (rest.contains(rest.from())) {
       KeyRange unsplit = rest;
       Bytes splitKey =
           scan.readSnapshot(
               shard, snapshot -> snapshot.findSplitKey(zone.generation(), unsplit, TASK_ROWS));
-      tasks.startTask(() -> compareNames(shard, zone, new KeyRange(unsplit.from(), splitKey)));
+      tasks.startTask(
+          () -> rebuildNames(shard, zone, new KeyRange(unsplit.from(), splitKey), consumer));
       rest = new KeyRange(splitKey, rest.to());
     }
   }
 
-  private void compareNames(Shard shard, Zone zone, KeyRange names) {
+  private void rebuildNames(Shard shard, Zone zone, KeyRange names, RangeConsumer consumer) {
     try {
-      scan.rebuildNames(zone, names, STEP_ROWS, range -> compareOnNodes(shard, List.of(range)));
+      scan.rebuildNames(
+          zone, names, STEP_ROWS, range -> consumer.acceptRanges(shard, List.of(range)));
     } catch (InvalidInputException e) {
       reportInvalidDomain(zone.domain(), String.valueOf(e.getMessage()));
     }
@@ -194,8 +267,12 @@ final class Verification {
     findings.addError("Cannot rebuild domain=%s: %s".formatted(domain, reason));
   }
 
-  private void compareOnNodes(Shard shard, List<ExpectedRange> ranges) {
+  private void countKeys(List<ExpectedRange> ranges) {
     ranges.forEach(range -> keyCount.add(range.entries().size()));
+  }
+
+  private void compareOnNodes(Shard shard, List<ExpectedRange> ranges) {
+    countKeys(ranges);
     for (String name : nodes.keySet()) {
       readNode(
           name,
@@ -214,18 +291,20 @@ final class Verification {
                 task -> tasks.startTask(() -> readNode(name, _ -> task.run()))));
   }
 
-  /**
-   * Runs {@code action} unless the node has failed to answer. The other nodes are still compared.
-   */
+  /** Runs {@code action} unless the node is excluded. The other nodes are still compared. */
   private void readNode(String name, Consumer<StoreReader> action) {
     try {
-      if (!unreadableNodes.contains(name)) {
+      if (!excludedNodes.contains(name)) {
         action.accept(requireNonNull(nodes.get(name)));
       }
     } catch (StoreUnavailableException e) {
-      if (unreadableNodes.add(name)) {
-        findings.addError("Cannot read node=%s: %s".formatted(name, e.getMessage()));
-      }
+      reportUnreadableNode(name, e);
+    }
+  }
+
+  private void reportUnreadableNode(String name, StoreUnavailableException failure) {
+    if (excludedNodes.add(name)) {
+      findings.addError("Cannot read node=%s: %s".formatted(name, failure.getMessage()));
     }
   }
 }

@@ -1,17 +1,13 @@
 package io.sablewire.cli.verify;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.base.Throwables;
 import com.google.common.collect.Maps;
-import com.google.common.net.HostAndPort;
 import io.sablewire.builder.audit.DatabaseScan;
 import io.sablewire.core.model.PartitionMap;
 import io.sablewire.launcher.local.ClusterFile;
 import io.sablewire.launcher.node.Role;
 import io.sablewire.runtime.Token;
 import io.sablewire.runtime.UsageException;
-import io.sablewire.store.StoreClient;
 import io.sablewire.store.StoreTransport;
 import io.sablewire.zonedb.Shard;
 import io.sablewire.zonedb.SqlErrors;
@@ -21,11 +17,13 @@ import io.sablewire.zonedb.snapshot.SnapshotSource;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +32,7 @@ import org.jspecify.annotations.Nullable;
 public final class Verifier {
   static final int MAX_THREAD_COUNT = 64;
   private static final int MAX_ATTEMPT_COUNT = 5;
+  private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(10);
   private static final Duration READ_TIMEOUT = Duration.ofMinutes(2);
 
   /**
@@ -42,20 +41,24 @@ public final class Verifier {
    * @param zoneId the only zone to compare; null for all zones and orphan keys
    * @param settleTimeout how long domains that were changing are compared again
    * @param threadCount threads for each shard, up to {@link #MAX_THREAD_COUNT} in all
+   * @param usesHashes whether the nodes hash their replicas, so that only differing partitions are
+   *     read
    */
-  public record Options(@Nullable Long zoneId, Duration settleTimeout, int threadCount) {
+  public record Options(
+      @Nullable Long zoneId, Duration settleTimeout, int threadCount, boolean usesHashes) {
     public static final Options DEFAULT =
         new Options(
             null,
             Duration.ofSeconds(10),
-            Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, 12));
+            Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, 12),
+            false);
 
     public Options withZone(long id) {
-      return new Options(id, settleTimeout, threadCount);
+      return new Options(id, settleTimeout, threadCount, usesHashes);
     }
 
     public Options withSettleTimeout(Duration timeout) {
-      return new Options(zoneId, timeout, threadCount);
+      return new Options(zoneId, timeout, threadCount, usesHashes);
     }
   }
 
@@ -68,13 +71,23 @@ public final class Verifier {
    */
   public static VerifyReport verifyCluster(ClusterFile cluster, Options options)
       throws InterruptedException {
-    Map<String, StoreClient> nodes = connectToNodes(cluster);
-    try (ZoneDatabase database = ZoneDatabase.open(cluster.databaseUrls())) {
+    return verifyNodes(cluster, cluster.findNodes(Role.EDGE), options, _ -> {});
+  }
+
+  /** Like {@link #verifyCluster}, for {@code edgeNodes} only. */
+  public static VerifyReport verifyNodes(
+      ClusterFile cluster,
+      List<ClusterFile.NodeEntry> edgeNodes,
+      Options options,
+      Consumer<String> progressListener)
+      throws InterruptedException {
+    try (EdgeNodes nodes = new EdgeNodes(edgeNodes, createTransport(cluster));
+        ZoneDatabase database = ZoneDatabase.open(cluster.databaseUrls())) {
       // A move can hide a partition from the scans of both of its shards.
       for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
         PartitionMap map = loadPartitionMap(database);
         try {
-          VerifyReport report = compareNodes(database, nodes, options);
+          VerifyReport report = compareNodes(database, nodes, options, progressListener);
           if (map.equals(loadPartitionMap(database))) {
             return report;
           }
@@ -92,8 +105,6 @@ public final class Verifier {
         }
       }
       throw e;
-    } finally {
-      nodes.values().forEach(StoreClient::close);
     }
   }
 
@@ -110,11 +121,13 @@ public final class Verifier {
   }
 
   private static VerifyReport compareNodes(
-      ZoneDatabase database, Map<String, StoreClient> nodes, Options options)
+      ZoneDatabase database, EdgeNodes nodes, Options options, Consumer<String> progressListener)
       throws InterruptedException {
     int threadCount =
         Math.min(MAX_THREAD_COUNT, options.threadCount() * database.getShards().size());
-    try (TaskGroup tasks = new TaskGroup(threadCount)) {
+    Map<String, NodeHashScan> hashScans = options.usesHashes() ? nodes.startHashScans() : Map.of();
+    try (TaskGroup tasks = new TaskGroup(threadCount);
+        ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor()) {
       SnapshotSource snapshots = new SnapshotSource("verify", threadCount + 1, READ_TIMEOUT);
       // A shard that is added later has no position, and its primary is read.
       Map<Shard, String> walPositions =
@@ -131,31 +144,39 @@ public final class Verifier {
                     ? snapshots.openOnPrimary(shard)
                     : snapshots.openAtOrAfter(shard, position);
               });
-      return new Verification(scan, Collections.unmodifiableMap(nodes), tasks, options.zoneId())
-          .run(options.settleTimeout());
+      Verification verification =
+          new Verification(scan, nodes.getReaders(), tasks, options.zoneId(), progressListener);
+      var _ =
+          timer.scheduleWithFixedDelay(
+              () ->
+                  progressListener.accept(
+                      verification.describeProgress() + describeScans(hashScans)),
+              PROGRESS_INTERVAL.toSeconds(),
+              PROGRESS_INTERVAL.toSeconds(),
+              TimeUnit.SECONDS);
+      return verification.run(options.settleTimeout(), hashScans);
+    } finally {
+      hashScans.values().forEach(NodeHashScan::close);
     }
+  }
+
+  private static String describeScans(Map<String, NodeHashScan> hashScans) {
+    Map<String, Integer> running =
+        Maps.filterValues(
+            Map.copyOf(Maps.transformValues(hashScans, NodeHashScan::getDonePercent)),
+            percent -> percent < 100);
+    return running.entrySet().stream()
+        .min(Map.Entry.comparingByValue())
+        .map(
+            slowest ->
+                " hashing_nodes=%d slowest_node=%s slowest_percent=%d"
+                    .formatted(running.size(), slowest.getKey(), slowest.getValue()))
+        .orElse("");
   }
 
   public static StoreTransport createTransport(ClusterFile cluster) {
     return new StoreTransport(
         new Token(cluster.clusterToken()),
         cluster.tlsCa() == null ? null : Path.of(cluster.tlsCa()));
-  }
-
-  private static Map<String, StoreClient> connectToNodes(ClusterFile cluster) {
-    StoreTransport transport = createTransport(cluster);
-    Map<String, HostAndPort> addresses = new TreeMap<>();
-    for (ClusterFile.NodeEntry node : cluster.findNodes(Role.EDGE)) {
-      if (node.storeAddress() == null) {
-        throw new UsageException("Edge node=%s has no store_address in cluster.json", node.name());
-      }
-      addresses.put(node.name(), HostAndPort.fromString(node.storeAddress()));
-    }
-    if (addresses.isEmpty()) {
-      throw new UsageException("cluster.json lists no edge node");
-    }
-    return Maps.toMap(
-        addresses.keySet(),
-        name -> new StoreClient(List.of(requireNonNull(addresses.get(name))), transport));
   }
 }

@@ -2,8 +2,11 @@ package io.sablewire.cli.verify;
 
 import io.sablewire.launcher.local.ClusterFile;
 import io.sablewire.launcher.local.DirectoryOption;
+import io.sablewire.launcher.node.Role;
 import io.sablewire.runtime.UsageException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -32,6 +35,13 @@ public final class VerifyCommand implements Callable<Integer> {
   @Nullable Long zoneId;
 
   @Option(
+      names = "--nodes",
+      split = ",",
+      paramLabel = "NAME",
+      description = "Compare only these edge nodes.")
+  List<String> nodeNames = new ArrayList<>();
+
+  @Option(
       names = "--settle-timeout",
       paramLabel = "SECONDS",
       description = "How long to retry zones that are changing. Default: ${DEFAULT-VALUE}.")
@@ -43,15 +53,33 @@ public final class VerifyCommand implements Callable<Integer> {
       description = "Parallel comparisons for each shard. Default: ${DEFAULT-VALUE}.")
   int threadCount = Verifier.Options.DEFAULT.threadCount();
 
+  // Off by default, because it trusts the nodes' 64-bit hashes instead of reading their bytes. Use
+  // it for millions of zones, or many or distant nodes: its time depends on neither the number of
+  // nodes nor their round trip (journal/audit-and-verify.md).
+  @Option(
+      names = "--hashes",
+      description =
+          "Let all nodes hash their keys at once, and read only where a hash differs from the rebuild's.")
+  boolean usesHashes;
+
   @Override
   public Integer call() throws InterruptedException {
     if (threadCount < 1 || threadCount > Verifier.MAX_THREAD_COUNT || settleTimeoutSeconds < 0) {
       throw new UsageException("--threads must be 1 to 64 and --settle-timeout at least 0");
     }
+    if (usesHashes && zoneId != null) {
+      throw new UsageException("--hashes covers all zones, so it excludes --zone");
+    }
+    ClusterFile cluster = ClusterFile.read(directoryOption.getDirectory());
     VerifyReport report =
-        Verifier.verifyCluster(
-            ClusterFile.read(directoryOption.getDirectory()),
-            new Verifier.Options(zoneId, Duration.ofSeconds(settleTimeoutSeconds), threadCount));
+        Verifier.verifyNodes(
+            cluster,
+            nodeNames.isEmpty()
+                ? cluster.findNodes(Role.EDGE)
+                : nodeNames.stream().map(cluster::findNode).toList(),
+            new Verifier.Options(
+                zoneId, Duration.ofSeconds(settleTimeoutSeconds), threadCount, usesHashes),
+            progress -> spec.commandLine().getErr().println("progress: " + progress));
     spec.commandLine().getOut().println(report);
     return report.getExitCode();
   }

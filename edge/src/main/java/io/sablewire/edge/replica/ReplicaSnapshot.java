@@ -1,11 +1,13 @@
 package io.sablewire.edge.replica;
 
 import com.google.common.collect.Comparators;
+import com.google.common.collect.Streams;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
+import io.sablewire.core.audit.PartitionHashes;
 import io.sablewire.core.keys.EdgeKeys;
 import io.sablewire.core.keys.KeyRange;
 import io.sablewire.core.model.Bytes;
@@ -27,6 +29,7 @@ import java.util.List;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Checkpoint;
 import org.rocksdb.ColumnFamilyHandle;
@@ -241,6 +244,43 @@ public final class ReplicaSnapshot implements DnsSnapshot {
         .setHash(hasher.hash().asLong())
         .setNextKey(StoreCodec.encodeBytes(next.equals(ReplicaKeys.END) ? Bytes.EMPTY : next))
         .build();
+  }
+
+  /** Returns adjacent ranges that cover all edge keys and states, split at the table files. */
+  public List<KeyRange> splitKeySpace() {
+    KeyRange all =
+        new KeyRange(Bytes.EMPTY, ReplicaKeys.getPrefixRange(ReplicaKeys.STATE_PREFIX).to());
+    List<Bytes> bounds =
+        Stream.concat(
+                Stream.of(all.from(), all.to()),
+                replica.database.getLiveFilesMetaData().stream()
+                    .map(file -> Bytes.wrap(file.smallestKey()))
+                    .filter(all::contains))
+            .distinct()
+            .sorted()
+            .toList();
+    return Streams.zip(bounds.stream(), bounds.stream().skip(1), KeyRange::new).toList();
+  }
+
+  /**
+   * Adds about {@code maxBytes} of the edge keys and states in {@code range} to {@code hashes}, and
+   * returns where the unread part begins.
+   */
+  public Bytes hashRange(KeyRange range, long maxBytes, PartitionHashes hashes) {
+    long[] remainingBytes = {maxBytes};
+    return scanRange(
+        null,
+        range,
+        (key, value) -> {
+          if (Bytes.wrap(key).compareTo(EdgeBatch.EDGE_KEYS_END) < 0) {
+            hashes.addEntry(key, value);
+          } else if (Bytes.wrap(key).startsWith(ReplicaKeys.STATE_PREFIX)) {
+            DomainState state = StoreCodec.decodeState(parseValue(State.parser(), value));
+            hashes.addState(state.domain(), state.version(), state.hasOpenWork());
+          }
+          remainingBytes[0] -= key.length + value.length;
+          return remainingBytes[0] > 0;
+        });
   }
 
   private Bytes scanRange(@Nullable ColumnFamilyHandle family, KeyRange range, Visitor visitor) {

@@ -54,7 +54,7 @@ public final class Calls {
                 });
   }
 
-  private static Status toStatus(Throwable error) {
+  public static Status toStatus(Throwable error) {
     Status status = Status.fromThrowable(error);
     return status.getCode() != Status.Code.UNKNOWN
         ? status

@@ -57,6 +57,10 @@ public final class ServerStream<T> {
     }
   }
 
+  public synchronized boolean isClosed() {
+    return isClosed;
+  }
+
   private synchronized void markClosed() {
     isClosed = true;
     notifyAll();

@@ -15,6 +15,7 @@ import io.sablewire.core.model.NameKey;
 import io.sablewire.core.model.NameRecords;
 import io.sablewire.core.model.Partitions;
 import io.sablewire.core.model.RRset;
+import io.sablewire.launcher.local.ClusterFile;
 import io.sablewire.systemtests.builder.BuilderFixture.TestZone;
 import io.sablewire.systemtests.harness.CommandResult;
 import io.sablewire.zonedb.Shard;
@@ -77,6 +78,9 @@ class AuditTest {
     CommandResult result = fixture.cluster.runSablewire("verify", "--settle-timeout=0");
     assertThat(result.exitCode()).as("%s", result).isEqualTo(3);
     assertThat(result.output()).contains("changing: " + changing.domain());
+    result = fixture.cluster.runSablewire("verify", "--hashes", "--settle-timeout=0");
+    assertThat(result.exitCode()).as("%s", result).isEqualTo(3);
+    assertThat(result.errors()).contains("hashes differ in 1 partitions");
 
     changeRows(small, "DELETE FROM rrsets", 1);
     changeRows(largeZone, "UPDATE rrsets SET ttl = 7", LARGE_HOST_COUNT - 1);
@@ -92,6 +96,7 @@ class AuditTest {
             "name=" + largeZone.qualify(formatHost(LARGE_HOST_COUNT - 1)),
             "name=" + changing.qualify(formatHost(2)),
             "node=edge-3 zone=" + deleted.id());
+    assertThat(verifyHashes("edge-1").differenceCount()).isEqualTo(9);
     assertThat(verifyZone(deleted).differenceCount()).isEqualTo(3 * 6);
     assertThat(verifyZone(SMALL_ZONES.get(3)).getExitCode()).isZero();
 
@@ -132,6 +137,8 @@ class AuditTest {
     assertThat(report.differences()).hasSize(3).allMatch(line -> line.startsWith("node=edge-3 "));
     assertThat(report.toString())
         .contains("name=" + zone.qualify(formatHost(0)), "orphan", "domain=unknown.test.");
+    assertThat(verifyHashes("edge-3").differences()).isEqualTo(report.differences());
+    assertThat(verifyHashes("edge-1").isIdentical()).isTrue();
 
     fixture.cluster.startNode("edge-2");
     waitUntilIdentical();
@@ -199,6 +206,15 @@ class AuditTest {
     return awaitCondition()
         .pollInterval(Duration.ofMillis(500))
         .until(() -> fixture.verifyCluster(Duration.ZERO), VerifyReport::isIdentical);
+  }
+
+  private static VerifyReport verifyHashes(String nodeName) throws InterruptedException {
+    ClusterFile cluster = fixture.cluster.readFile();
+    return Verifier.verifyNodes(
+        cluster,
+        List.of(cluster.findNode(nodeName)),
+        new Verifier.Options(null, Duration.ZERO, 2, true),
+        _ -> {});
   }
 
   private static VerifyReport verifyZone(TestZone zone) throws InterruptedException {
