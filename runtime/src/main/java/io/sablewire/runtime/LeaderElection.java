@@ -1,13 +1,12 @@
 package io.sablewire.runtime;
 
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ListTopicsOptions;
 import org.apache.kafka.clients.admin.NewPartitionReassignment;
@@ -44,15 +43,17 @@ public final class LeaderElection {
     return partitions;
   }
 
-  public void addCandidate(TopicPartition partition, TopicPartitionInfo info, int brokerId) {
+  /** Kafka elects the first of {@code brokerIds} that it accepts. */
+  public void addCandidates(
+      TopicPartition partition, TopicPartitionInfo info, List<Integer> brokerIds) {
     List<Integer> replicas = info.replicas().stream().map(Node::id).toList();
-    List<Integer> reordered = new ArrayList<>(replicas);
-    Collections.swap(reordered, 0, replicas.indexOf(brokerId));
+    List<Integer> reordered =
+        Stream.concat(brokerIds.stream(), replicas.stream()).distinct().toList();
     oldOrders.put(partition, Optional.of(new NewPartitionReassignment(replicas)));
     newOrders.put(partition, Optional.of(new NewPartitionReassignment(reordered)));
   }
 
-  public int getCandidateCount() {
+  public int getPartitionCount() {
     return newOrders.size();
   }
 

@@ -57,15 +57,15 @@ public record LeaderHandover(
           && info.leader().id() == brokerId
           && successor.isPresent()
           && !reassignments.get().containsKey(entry.getKey())) {
-        election.addCandidate(entry.getKey(), info, successor.get());
+        election.addCandidates(entry.getKey(), info, List.of(successor.get()));
       }
     }
-    if (election.getCandidateCount() == 0) {
+    if (election.getPartitionCount() == 0) {
       return false;
     }
     LOG.warn(
         "Moving {} leaderships of broker={}, because {}",
-        election.getCandidateCount(),
+        election.getPartitionCount(),
         brokerId,
         reason);
     election.electCandidates(ElectionType.PREFERRED);

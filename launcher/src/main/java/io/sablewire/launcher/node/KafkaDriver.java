@@ -56,16 +56,10 @@ public record KafkaDriver(NodeContext context) implements RoleDriver {
   public List<String> prepareCommand(boolean isBootstrap) throws Exception {
     writeClientProperties(context);
     Path configFile = context.writeProperties("server.properties", createProperties().entrySet());
-    if (!isBootstrap && isController() && hasQuorumWithoutThisNode()) {
-      // The metadata log may be an old copy. Under a new directory id the node is an observer,
-      // and it replaces its previous voter entry only after it has caught up (KIP-853).
-      PrivateFiles.deleteRecursively(getMetadataDirectory());
-    }
-    boolean isEmpty = !Files.exists(getTopicDirectory().resolve("meta.properties"));
-    if (isEmpty && !isBootstrap) {
-      new EmptyBrokerGuard(context).markEmpty();
-    }
-    if (isEmpty || !Files.exists(getMetadataDirectory().resolve("meta.properties"))) {
+    // An emptied controller gets a new directory id. It is then an observer, and replaces its
+    // previous voter entry only after it has caught up (KIP-853).
+    if (!Files.exists(getTopicDirectory().resolve("meta.properties"))
+        || !Files.exists(getMetadataDirectory().resolve("meta.properties"))) {
       formatStorage(configFile, isBootstrap);
     }
     List<String> command =
@@ -83,7 +77,7 @@ public record KafkaDriver(NodeContext context) implements RoleDriver {
     if (!NodeContext.isListening(context.node(), "client")) {
       return false;
     }
-    Admin admin = createAdmin(List.of(context.node()));
+    Admin admin = createAdmin();
     try {
       int nodeId = context.node().number();
       return admin.describeCluster().nodes().get().stream().anyMatch(node -> node.id() == nodeId)
@@ -102,37 +96,15 @@ public record KafkaDriver(NodeContext context) implements RoleDriver {
         .anyMatch(voter -> metadata.contains("directory.id=" + voter.replicaDirectoryId()));
   }
 
-  private boolean hasQuorumWithoutThisNode() throws InterruptedException {
-    List<NodeSpec> peers =
-        findControllers().stream().filter(peer -> !peer.equals(context.node())).toList();
-    if (peers.size() < 2
-        || !peers.stream().allMatch(peer -> NodeContext.isListening(peer, "client"))) {
-      return false;
-    }
-    Admin admin = createAdmin(peers);
-    try {
-      var quorum = admin.describeMetadataQuorum().quorumInfo().get();
-      long upToDatePeerCount =
-          quorum.voters().stream()
-              .filter(voter -> voter.replicaId() != context.node().number())
-              .filter(voter -> voter.logEndOffset() >= quorum.highWatermark())
-              .count();
-      return upToDatePeerCount == peers.size();
-    } catch (ExecutionException e) {
-      return false;
-    } finally {
-      admin.close(Duration.ZERO);
-    }
-  }
-
   static KafkaOptions createClientOptions(NodeContext context, List<NodeSpec> brokers) {
     return KafkaOptions.of(
         ClusterLayout.joinAddresses(brokers, "client"),
         context.resolveFile("kafka-client.properties"));
   }
 
-  private Admin createAdmin(List<NodeSpec> brokers) {
-    Properties properties = createClientOptions(context, brokers).createAdminProperties("launcher");
+  private Admin createAdmin() {
+    Properties properties =
+        createClientOptions(context, List.of(context.node())).createAdminProperties("launcher");
     String timeoutMillis = Long.toString(context.computeProbeTimeout().toMillis());
     properties.put("request.timeout.ms", timeoutMillis);
     properties.put("default.api.timeout.ms", timeoutMillis);

@@ -1,9 +1,12 @@
 package io.sablewire.launcher.node;
 
+import com.google.common.collect.Maps;
 import java.io.IOException;
-import java.util.Comparator;
-import java.util.List;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Properties;
+import java.util.Set;
 import org.apache.kafka.clients.ApiVersions;
 import org.apache.kafka.clients.BootstrapConfiguration;
 import org.apache.kafka.clients.ClientUtils;
@@ -14,36 +17,38 @@ import org.apache.kafka.clients.NetworkClientUtils;
 import org.apache.kafka.clients.admin.AdminClientConfig;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
-import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsTopic;
-import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartitionResponse;
 import org.apache.kafka.common.metrics.Metrics;
 import org.apache.kafka.common.network.Selector;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.AbstractRequest;
+import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.FetchRequest;
+import org.apache.kafka.common.requests.FetchResponse;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.apache.kafka.common.requests.ListOffsetsResponse;
 import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.common.utils.internals.LogContext;
 
 /**
- * Asks a follower where its log ends. Kafka's protocol allows that, but its admin client asks only
- * leaders.
+ * Asks a broker where its replicas end. Kafka's wire protocol allows that, but its public clients
+ * ask only leaders, so this uses the protocol classes of the broker's own Kafka version.
  */
 final class LogEndReader implements AutoCloseable {
   private static final String CLIENT_ID = "log-end-reader";
   private static final int TIMEOUT_MILLIS = 10_000;
 
-  /** Of two logs, the greater has every committed record of the other. */
-  record LogEnd(int leaderEpoch, long offset) {
-    static final Comparator<LogEnd> ORDER =
-        Comparator.comparingInt(LogEnd::leaderEpoch).thenComparingLong(LogEnd::offset);
-  }
+  /** The last version of Fetch that names topics, and the first that has epochs. */
+  private static final short FETCH_VERSION = 12;
 
+  private final Node broker;
   private final Metrics metrics = new Metrics();
   private final NetworkClient client;
 
-  LogEndReader(Properties adminProperties) {
+  LogEndReader(Properties adminProperties, Node broker) {
+    this.broker = broker;
     LogContext logContext = new LogContext();
     var channels =
         ClientUtils.createChannelBuilder(
@@ -70,36 +75,82 @@ final class LogEndReader implements AutoCloseable {
             false);
   }
 
-  LogEnd readLogEnd(Node broker, TopicPartition partition) throws IOException {
-    // The reply for the end has the partition's current epoch, not that of the last record.
-    return new LogEnd(
-        listOffset(broker, partition, ListOffsetsRequest.MAX_TIMESTAMP).leaderEpoch(),
-        listOffset(broker, partition, ListOffsetsRequest.LATEST_TIMESTAMP).offset());
+  /** The partitions must have no leader, so that their logs do not change. */
+  Map<TopicPartition, LogEnd> readLogEnds(Set<TopicPartition> partitions) throws IOException {
+    Map<TopicPartition, LogEnd> ends = readEndOffsets(partitions);
+    // A binary search for the last epoch of all partitions at once.
+    for (int step = 1 << 30; step > 0; step /= 2) {
+      raiseEpochs(ends, step);
+    }
+    return ends;
   }
 
-  private ListOffsetsPartitionResponse listOffset(
-      Node broker, TopicPartition partition, long timestamp) throws IOException {
+  private Map<TopicPartition, LogEnd> readEndOffsets(Set<TopicPartition> partitions)
+      throws IOException {
+    var targets =
+        Maps.toMap(
+            partitions,
+            partition ->
+                new ListOffsetsPartition()
+                    .setPartitionIndex(partition.partition())
+                    .setTimestamp(ListOffsetsRequest.LATEST_TIMESTAMP));
+    var request =
+        ListOffsetsRequest.Builder.forReplica(
+                ApiKeys.LIST_OFFSETS.latestVersion(), ListOffsetsRequest.DEBUGGING_REPLICA_ID)
+            .setTargetTimes(ListOffsetsRequest.toListOffsetsTopics(targets));
+    Map<TopicPartition, LogEnd> ends = new HashMap<>();
+    for (var topic : ((ListOffsetsResponse) sendRequest(request)).topics()) {
+      for (var result : topic.partitions()) {
+        Errors.forCode(result.errorCode()).maybeThrow();
+        ends.put(
+            new TopicPartition(topic.name(), result.partitionIndex()),
+            new LogEnd(LogEnd.NO_EPOCH, result.offset()));
+      }
+    }
+    return ends;
+  }
+
+  /**
+   * Adds {@code step} to each epoch whose log has reached the sum. A fetch that continues a later
+   * epoch than the log's last is out of range; any other is told where its epoch ends (KIP-595).
+   */
+  private void raiseEpochs(Map<TopicPartition, LogEnd> ends, int step) throws IOException {
+    var targets =
+        Maps.transformValues(
+            ends,
+            end ->
+                new FetchRequest.PartitionData(
+                    Uuid.ZERO_UUID,
+                    /* fetchOffset= */ Long.MAX_VALUE,
+                    FetchRequest.INVALID_LOG_START_OFFSET,
+                    /* maxBytes= */ 0,
+                    /* currentLeaderEpoch= */ Optional.empty(),
+                    /* lastFetchedEpoch= */ Optional.of(end.leaderEpoch() + step)));
+    var request =
+        FetchRequest.Builder.forConsumer(
+            FETCH_VERSION, /* maxWait= */ 0, /* minBytes= */ 0, targets);
+    FetchResponse response = (FetchResponse) sendRequest(request);
+    response.error().maybeThrow();
+    for (var topic : response.data().responses()) {
+      for (var result : topic.partitions()) {
+        Errors error = Errors.forCode(result.errorCode());
+        if (error != Errors.OFFSET_OUT_OF_RANGE) {
+          error.maybeThrow();
+          ends.computeIfPresent(
+              new TopicPartition(topic.topic(), result.partitionIndex()),
+              (_, end) -> new LogEnd(end.leaderEpoch() + step, end.offset()));
+        }
+      }
+    }
+  }
+
+  private AbstractResponse sendRequest(AbstractRequest.Builder<?> builder) throws IOException {
     if (!NetworkClientUtils.awaitReady(client, broker, Time.SYSTEM, TIMEOUT_MILLIS)) {
       throw new IOException("Cannot connect to broker=" + broker);
     }
-    var target =
-        new ListOffsetsPartition().setPartitionIndex(partition.partition()).setTimestamp(timestamp);
-    var builder =
-        ListOffsetsRequest.Builder.forReplica(
-                ApiKeys.LIST_OFFSETS.latestVersion(), ListOffsetsRequest.DEBUGGING_REPLICA_ID)
-            .setTargetTimes(
-                List.of(
-                    new ListOffsetsTopic()
-                        .setName(partition.topic())
-                        .setPartitions(List.of(target))));
     var request =
         client.newClientRequest(broker.idString(), builder, Time.SYSTEM.milliseconds(), true);
-    var response =
-        (ListOffsetsResponse)
-            NetworkClientUtils.sendAndReceive(client, request, Time.SYSTEM).responseBody();
-    ListOffsetsPartitionResponse result = response.topics().getFirst().partitions().getFirst();
-    Errors.forCode(result.errorCode()).maybeThrow();
-    return result;
+    return NetworkClientUtils.sendAndReceive(client, request, Time.SYSTEM).responseBody();
   }
 
   @Override

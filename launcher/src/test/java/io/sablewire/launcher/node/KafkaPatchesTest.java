@@ -18,12 +18,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
 
-class KafkaBrokerTest {
+class KafkaPatchesTest {
   @TempDir private Path directory;
 
   @Test
   void flushesRecordsOnEachAppendAndIndexesAtTheEndOfTheSegment() throws Throwable {
-    KafkaBroker.deferIndexFlushes();
+    KafkaPatches.deferIndexFlushes();
     try (LogSegment segment =
         LogSegment.open(directory.toFile(), 0, new LogConfig(Map.of()), Time.SYSTEM, 0, false)) {
       for (long offset = 0; offset < 3; offset++) {
