@@ -40,7 +40,10 @@ KIP-966 specifies that comparison as "unclean recovery", but Kafka 4.4 has only 
 
 So two dependencies on the bundled Kafka version remain, and both fail visibly when it changes. `KafkaPatches` makes `canElectLastKnownLeader` return false, and
 the broker does not start if that method is missing. `LogEndReader` sends `ListOffsets` and `Fetch` of the versioned wire protocol through classes that the compiler checks.
-It finds the last epoch by a binary search with `lastFetchedEpoch`, and uses no clock.
+It finds the last record's epoch by a binary search with `lastFetchedEpoch`, and uses no clock.
+
+**Wrong guess:** 7956d01 took the last epoch that the log knows. A starting broker briefly acts as the leader that the metadata still names, and so opens the
+current epoch on its old disk. If that epoch had no records, the old disk ranked first.
 
 ## Controllers keep their metadata
 

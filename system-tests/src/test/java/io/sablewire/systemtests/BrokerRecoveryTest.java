@@ -4,6 +4,7 @@ import static io.sablewire.systemtests.harness.TestCluster.TIMEOUT;
 import static org.awaitility.Awaitility.await;
 
 import io.sablewire.runtime.KafkaTopics;
+import io.sablewire.runtime.LeaderHandover;
 import io.sablewire.systemtests.harness.CommandResult;
 import io.sablewire.systemtests.harness.EditLoad;
 import io.sablewire.systemtests.harness.TestCluster;
@@ -12,6 +13,8 @@ import java.nio.file.Path;
 import java.util.List;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.common.TopicPartitionInfo;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -20,52 +23,89 @@ import org.junit.jupiter.api.Test;
 class BrokerRecoveryTest {
   private static final List<String> BROKERS = List.of("log-1", "log-2", "log-3");
 
+  @AutoClose private static TestCluster cluster;
+
+  @BeforeAll
+  static void startCluster() {
+    cluster = TestCluster.start("--small", "--tls", "--brokers=3");
+  }
+
   @Test
-  void keepsTheLogsWhenTheLastKnownLeaderReturnsOldOrEmpty() throws Exception {
-    try (TestCluster cluster = TestCluster.start("--small", "--tls", "--brokers=3");
-        EditLoad load = new EditLoad(cluster.readFile())) {
-      // Copies from the brokers' current runs, which no epoch distinguishes from the real disks.
-      Path copies = Files.createDirectory(cluster.getDirectory().resolve("copies"));
-      for (String broker : BROKERS) {
-        cluster.pauseNode(broker);
-        String source = cluster.getDataDirectory(broker).toString();
-        CommandResult.runProgram(List.of("cp", "-a", source, copies.resolve(broker).toString()), "")
-            .requireOutput();
-        cluster.resumeNode(broker);
-      }
-      load.waitForMoreSavedEdits();
-      load.assertSavedEditsVisible();
+  void keepsTheLogsWhenTheLastKnownLeaderReturnsEmpty() throws Exception {
+    assertEditsReplicate();
+    cluster.emptyDataDirectory(restartAllButLastKnownLeader());
+    assertEditsReplicate();
+  }
 
-      String lastLeader = crashBrokers(cluster);
-      cluster.replaceDataDirectory(lastLeader, copies.resolve(lastLeader));
-      assertRecovery(cluster);
+  @Test
+  void keepsTheLogsWhenTheLastKnownLeaderReturnsWithAnOldDisk() throws Exception {
+    Path copies = createOldDisks();
+    String broker = restartAllButLastKnownLeader();
+    cluster.replaceDataDirectory(broker, copies.resolve(broker));
+    assertEditsReplicate();
+  }
 
-      cluster.emptyDataDirectory(crashBrokers(cluster));
-      assertRecovery(cluster);
+  @Test
+  void keepsTheLogsWhenALeaderWithoutAppendsReturnsWithAnOldDisk() throws Exception {
+    Path copies = createOldDisks();
+    int oldLeaderId = describeEdgeLog().leader().id();
+    int newLeaderId = oldLeaderId % BROKERS.size() + 1;
+    new LeaderHandover(
+            cluster.readFile().createKafkaOptions(), oldLeaderId, List.of(newLeaderId), "of a test")
+        .moveLeaderships();
+    await().atMost(TIMEOUT).until(() -> describeEdgeLog().leader().id() == newLeaderId);
+    crashBrokers();
+    String broker = "log-" + newLeaderId;
+    cluster.replaceDataDirectory(broker, copies.resolve(broker));
+    assertEditsReplicate();
+  }
+
+  /** The copies are from the brokers' current runs, so no broker epoch reveals their age. */
+  private static Path createOldDisks() throws Exception {
+    assertEditsReplicate();
+    Path copies = Files.createTempDirectory(cluster.getDirectory(), "copies-");
+    for (String broker : BROKERS) {
+      cluster.pauseNode(broker);
+      String source = cluster.getDataDirectory(broker).toString();
+      CommandResult.runProgram(List.of("cp", "-a", source, copies.resolve(broker).toString()), "")
+          .requireOutput();
+      cluster.resumeNode(broker);
     }
+    assertEditsReplicate();
+    return copies;
   }
 
   /** An edge node applies nothing from a log that has lost one of its records. */
-  private static void assertRecovery(TestCluster cluster) throws Exception {
+  private static void assertEditsReplicate() throws Exception {
     cluster.startAll();
-    try (EditLoad load = new EditLoad(cluster.readFile());
-        Admin admin = createAdmin(cluster)) {
+    try (EditLoad load = new EditLoad(cluster.readFile())) {
       load.assertSavedEditsVisible();
-      await().atMost(TIMEOUT).until(() -> describeEdgeLog(admin).isr().size() == BROKERS.size());
     }
+    await().atMost(TIMEOUT).until(() -> describeEdgeLog().isr().size() == BROKERS.size());
   }
 
-  /** Returns the edge log's last known leader, which is the only broker that stays down. */
-  private static String crashBrokers(TestCluster cluster) throws Exception {
+  private static void crashBrokers() throws Exception {
     for (String broker : BROKERS) {
       cluster.pauseNode(broker);
     }
     for (String broker : BROKERS) {
       cluster.killNode(broker);
     }
+  }
+
+  /** Returns that leader: the broker that the controller fenced last, which may be any. */
+  private static String restartAllButLastKnownLeader() throws Exception {
+    crashBrokers();
     cluster.startNodeWithoutWaiting("log-1");
     cluster.startNode("log-2");
-    String lastLeader = waitForLastKnownLeader(cluster);
+    String lastLeader =
+        "log-"
+            + await()
+                .atMost(TIMEOUT)
+                .ignoreExceptions()
+                .until(() -> describeEdgeLog().lastKnownElr(), nodes -> !nodes.isEmpty())
+                .getFirst()
+                .id();
     if (!lastLeader.equals("log-3")) {
       cluster.killNode(lastLeader);
       cluster.startNode("log-3");
@@ -73,24 +113,10 @@ class BrokerRecoveryTest {
     return lastLeader;
   }
 
-  /** That is the broker that the controller fenced last, which may be any. */
-  private static String waitForLastKnownLeader(TestCluster cluster) {
-    try (Admin admin = createAdmin(cluster)) {
-      return "log-"
-          + await()
-              .atMost(TIMEOUT)
-              .ignoreExceptions()
-              .until(() -> describeEdgeLog(admin).lastKnownElr(), nodes -> !nodes.isEmpty())
-              .getFirst()
-              .id();
+  private static TopicPartitionInfo describeEdgeLog() throws Exception {
+    try (Admin admin =
+        Admin.create(cluster.readFile().createKafkaOptions().createAdminProperties("test"))) {
+      return KafkaTopics.describePartitions(admin, KafkaTopics.EDGE_LOG).getFirst();
     }
-  }
-
-  private static Admin createAdmin(TestCluster cluster) {
-    return Admin.create(cluster.readFile().createKafkaOptions().createAdminProperties("test"));
-  }
-
-  private static TopicPartitionInfo describeEdgeLog(Admin admin) throws Exception {
-    return KafkaTopics.describePartitions(admin, KafkaTopics.EDGE_LOG).getFirst();
   }
 }

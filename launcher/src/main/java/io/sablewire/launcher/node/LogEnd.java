@@ -4,7 +4,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 
-/** The end of one replica's log: its last leader epoch, and the offset after its last record. */
+/** The end of one replica's log: its last record's leader epoch, and the next offset. */
 record LogEnd(int leaderEpoch, long offset) {
   /** The epoch of a log without records. */
   static final int NO_EPOCH = -1;

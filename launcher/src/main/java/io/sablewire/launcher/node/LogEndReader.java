@@ -77,15 +77,22 @@ final class LogEndReader implements AutoCloseable {
 
   /** The partitions must have no leader, so that their logs do not change. */
   Map<TopicPartition, LogEnd> readLogEnds(Set<TopicPartition> partitions) throws IOException {
-    Map<TopicPartition, LogEnd> ends = readEndOffsets(partitions);
-    // A binary search for the last epoch of all partitions at once.
+    var startOffsets = readOffsets(partitions, ListOffsetsRequest.EARLIEST_TIMESTAMP);
+    Map<TopicPartition, LogEnd> ends = new HashMap<>();
+    readOffsets(partitions, ListOffsetsRequest.LATEST_TIMESTAMP)
+        .forEach(
+            (partition, offset) -> {
+              boolean isEmpty = offset.equals(startOffsets.get(partition));
+              ends.put(partition, new LogEnd(isEmpty ? LogEnd.NO_EPOCH : 0, offset));
+            });
+    // A binary search for the last record's epoch in all partitions at once.
     for (int step = 1 << 30; step > 0; step /= 2) {
       raiseEpochs(ends, step);
     }
     return ends;
   }
 
-  private Map<TopicPartition, LogEnd> readEndOffsets(Set<TopicPartition> partitions)
+  private Map<TopicPartition, Long> readOffsets(Set<TopicPartition> partitions, long timestamp)
       throws IOException {
     var targets =
         Maps.toMap(
@@ -93,31 +100,30 @@ final class LogEndReader implements AutoCloseable {
             partition ->
                 new ListOffsetsPartition()
                     .setPartitionIndex(partition.partition())
-                    .setTimestamp(ListOffsetsRequest.LATEST_TIMESTAMP));
+                    .setTimestamp(timestamp));
     var request =
         ListOffsetsRequest.Builder.forReplica(
                 ApiKeys.LIST_OFFSETS.latestVersion(), ListOffsetsRequest.DEBUGGING_REPLICA_ID)
             .setTargetTimes(ListOffsetsRequest.toListOffsetsTopics(targets));
-    Map<TopicPartition, LogEnd> ends = new HashMap<>();
+    Map<TopicPartition, Long> offsets = new HashMap<>();
     for (var topic : ((ListOffsetsResponse) sendRequest(request)).topics()) {
       for (var result : topic.partitions()) {
         Errors.forCode(result.errorCode()).maybeThrow();
-        ends.put(
-            new TopicPartition(topic.name(), result.partitionIndex()),
-            new LogEnd(LogEnd.NO_EPOCH, result.offset()));
+        offsets.put(new TopicPartition(topic.name(), result.partitionIndex()), result.offset());
       }
     }
-    return ends;
+    return offsets;
   }
 
   /**
-   * Adds {@code step} to each epoch whose log has reached the sum. A fetch that continues a later
-   * epoch than the log's last is out of range; any other is told where its epoch ends (KIP-595).
+   * Adds {@code step} to each epoch whose log has records of the sum or a later epoch. A fetch
+   * beyond the end of {@code lastFetchedEpoch} is told that end (KIP-595). An epoch without records
+   * does not count: a starting broker opens one from the metadata, even on an old disk.
    */
   private void raiseEpochs(Map<TopicPartition, LogEnd> ends, int step) throws IOException {
     var targets =
         Maps.transformValues(
-            ends,
+            Maps.filterValues(ends, end -> end.leaderEpoch() != LogEnd.NO_EPOCH),
             end ->
                 new FetchRequest.PartitionData(
                     Uuid.ZERO_UUID,
@@ -125,7 +131,7 @@ final class LogEndReader implements AutoCloseable {
                     FetchRequest.INVALID_LOG_START_OFFSET,
                     /* maxBytes= */ 0,
                     /* currentLeaderEpoch= */ Optional.empty(),
-                    /* lastFetchedEpoch= */ Optional.of(end.leaderEpoch() + step)));
+                    /* lastFetchedEpoch= */ Optional.of(end.leaderEpoch() + step - 1)));
     var request =
         FetchRequest.Builder.forConsumer(
             FETCH_VERSION, /* maxWait= */ 0, /* minBytes= */ 0, targets);
@@ -138,7 +144,10 @@ final class LogEndReader implements AutoCloseable {
           error.maybeThrow();
           ends.computeIfPresent(
               new TopicPartition(topic.topic(), result.partitionIndex()),
-              (_, end) -> new LogEnd(end.leaderEpoch() + step, end.offset()));
+              (_, end) ->
+                  result.divergingEpoch().endOffset() < end.offset()
+                      ? new LogEnd(end.leaderEpoch() + step, end.offset())
+                      : end);
         }
       }
     }
