@@ -26,6 +26,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.bridge.SLF4JBridgeHandler;
 
 /** What every node role shares: the admin server, metrics, readiness and the process lifecycle. */
 public final class Node implements AutoCloseable {
@@ -64,6 +65,9 @@ public final class Node implements AutoCloseable {
    * process, because a node without one of its threads would otherwise still report ready.
    */
   public static int run(NodeOptions options, Role role) throws Exception {
+    // Caffeine and gRPC use java.util.logging, whose own handler does not write JSON.
+    SLF4JBridgeHandler.removeHandlersForRootLogger();
+    SLF4JBridgeHandler.install();
     Thread.setDefaultUncaughtExceptionHandler(
         (thread, error) -> halt("Uncaught exception in thread=" + thread.getName(), error));
     Node node = new Node(options);

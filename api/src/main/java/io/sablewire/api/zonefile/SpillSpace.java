@@ -15,13 +15,17 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileSystemException;
 import java.nio.file.Path;
 import java.util.Iterator;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The bounded disk space that all transfers of a node share. Thread-safe. */
 public final class SpillSpace {
+  private static final Logger LOG = LoggerFactory.getLogger(SpillSpace.class);
   private static final int BLOCK_HEADER_BYTES = 2 * Integer.BYTES;
 
   /**
@@ -48,7 +52,16 @@ public final class SpillSpace {
   /** Creates a file that is unlinked at once, so that a crash leaves nothing behind. */
   BlockFile createFile() throws IOException {
     Path path = directory.resolve("spill-" + UUID.randomUUID());
-    return new BlockFile(FileChannel.open(path, CREATE_NEW, READ, WRITE, DELETE_ON_CLOSE));
+    try {
+      return new BlockFile(FileChannel.open(path, CREATE_NEW, READ, WRITE, DELETE_ON_CLOSE));
+    } catch (FileSystemException e) {
+      throw reportDiskError(e);
+    }
+  }
+
+  private ApiException reportDiskError(IOException error) {
+    LOG.warn("Cannot write to directory={}: {}", directory, error.toString());
+    return new ApiException(503, "This API node cannot write to its disk; use another one");
   }
 
   /** Compressed blocks that will be adjacent in a file. Not thread-safe. */
@@ -104,11 +117,19 @@ public final class SpillSpace {
                 413, "The zone file needs more than %d bytes of disk".formatted(maxBytes))
             : new ApiException(429, "Other transfers use this node's disk space; retry later");
       }
-      while (bytes.hasRemaining()) {
-        channel.write(bytes, start + bytes.position());
-      }
-      if (start / STEP_BYTES != (start + bytes.limit()) / STEP_BYTES) {
-        channel.force(false);
+      try {
+        while (bytes.hasRemaining()) {
+          channel.write(bytes, start + bytes.position());
+        }
+        if (start / STEP_BYTES != (start + bytes.limit()) / STEP_BYTES) {
+          channel.force(false);
+        }
+      } catch (IOException e) {
+        // An interrupt or a cancelled transfer closes the channel.
+        if (channel.isOpen()) {
+          throw reportDiskError(e);
+        }
+        throw e;
       }
       return new BlockRange(channel, start, start + bytes.limit());
     }
