@@ -90,6 +90,11 @@ for a root and from 13.9 to 10.8 s for a broker, once each. It was not measured 
 **The short warm-up has a cost.** On separate machines at 500 writes a second, the API nodes listened after 15 s instead of 21, but then timed
 requests out, and the slowest write took 33 s instead of 27. That is one run each. We kept it, because the gap in saved writes is shorter and a lightly loaded cluster only gains.
 
+The logs of a later run, whose slowest write took 29 s, showed that only the first node had cut its warm-up short. The second found it ready, and so refused
+connections for 8 s more, while the cold first node shed the whole backlog with 429. The refusals ended as the second began to listen. A node now makes the long
+warm-up only if a peer has served since its own process started, which still holds in a rolling restart. The gain under load was not measured locally.
+The test for this, which freezes a starting node, could have frozen it within Flyway's lock. A node now takes that lock only if a migration is pending.
+
 | Not built | Why |
 | --- | --- |
 | Each node writes its own archive after its first start | 15 s of CPU time and a flush of 140 MB, beside a serving broker. It is a step of packaging instead |

@@ -157,7 +157,7 @@ public final class ApiCommand implements Callable<Integer> {
             new AccountRoutes(accounts, authenticator, revocations, zones),
             new OperationsRoutes(nodeOptions.getName(), writer, lagReader, database, store));
     PeerProbe peers = new PeerProbe(node, nodeOptions, forwardOptions.getAddresses());
-    new WarmUp(node.getVertx(), database, warmUpTimeout).runRounds(peers::areAllPeersDown);
+    new WarmUp(node.getVertx(), database, warmUpTimeout).runRounds(peers::isOutage);
     ApiServer server =
         node.closeOnShutdown(
             new ApiServer(
@@ -167,6 +167,7 @@ public final class ApiCommand implements Callable<Integer> {
                 overload,
                 authenticator,
                 groups));
+    PeerProbe.publishServingTime(node);
     new ConnectivityMonitor(database, kafkaOptions.startLinkMonitor(node), server)
         .start(node, peers);
     if (dnsUpdateAddress != null) {

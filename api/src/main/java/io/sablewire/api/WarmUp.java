@@ -50,8 +50,8 @@ record WarmUp(Vertx vertx, ZoneDatabase database, Duration timeout) {
   private static final int EDITS_PER_ROUND = 4;
 
   /**
-   * Returns the number of completed rounds. While {@code isOutage}, no other node serves the
-   * clients of existing zones, so each round would only prolong their wait.
+   * Returns the number of completed rounds. While {@code isOutage}, the clients of existing zones
+   * wait for this node, so each round would only prolong their wait.
    */
   int runRounds(BooleanSupplier isOutage) {
     Stopwatch stopwatch = Stopwatch.createStarted();

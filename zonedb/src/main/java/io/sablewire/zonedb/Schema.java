@@ -154,11 +154,15 @@ final class Schema {
 
   private static void runFlyway(Shard shard) throws SQLException {
     try {
-      Flyway.configure()
-          .dataSource(shard.createPrimaryDataSource(MIGRATION_PROFILE))
-          .placeholderReplacement(false)
-          .load()
-          .migrate();
+      Flyway flyway =
+          Flyway.configure()
+              .dataSource(shard.createPrimaryDataSource(MIGRATION_PROFILE))
+              .placeholderReplacement(false)
+              .load();
+      // Migrating takes a lock even if nothing is pending, and a frozen node would keep it.
+      if (!flyway.validateWithResult().validationSuccessful) {
+        flyway.migrate();
+      }
     } catch (FlywayException e) {
       for (Throwable cause : Throwables.getCausalChain(e)) {
         if (cause instanceof SQLException error && SqlErrors.isTransient(error)) {
