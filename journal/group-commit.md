@@ -93,6 +93,15 @@ a domain locked for 200 ms now ends write sessions that have waited for their cl
 are not atomic: a session that resumes and commits within those microseconds is ended before its standby confirms, as
 any `pg_terminate_backend` can do. Its client gets no reply.
 
+**Wrong guess:** a stall of 14.6 s in a one-way partition was attributed to such a session, because it ended as the primary logged
+`unexpected EOF on client connection with an open transaction`. Most of 20 local cuts logged that line too, at TCP's retransmission after 13 s,
+yet no transaction of the cut node stayed open for 2 s and no edit took over 2.6 s. The run's history has the cause. The cut node answered 503, and the client avoided
+only a node whose connection had failed: the healthy, overloaded one. So the slowest edits went to the cut node five or six times in a row, and then met the next fault, a broker's power loss.
+
+The search did find that import and cleanup sessions had no limit. They hold no domain lock, but a move waits for their table locks, and
+the shard's writers queue behind each of its attempts for up to 0.8 s. The same rule now covers them, and a blocked move applies it.
+`tcp_user_timeout` was not used: it misses a frozen node, and ends a session whose client only reads slowly.
+
 ### The hottest zone
 
 In ten minutes at 150,000/s on separate machines, only the hottest zone fell behind: offered 11,300/s, it saved 9,600/s.

@@ -63,6 +63,24 @@ without load or a rate limit ran at a flat 22 to 29 MB/s, so it is not that. The
 
 The first system test failed because `shards add` gave a shard 5 s, which a cold JVM exceeded on the busy machine, as a failover could. The commands now wait for 60 s.
 
+## Moves that slow down
+
+In [a run of 45 minutes](checker-runs.md#runs-on-separate-machines), moves of 128 partitions slowed from 20 to as much as 143 s. A move copies a day of
+`changes`, and that table grew from nothing to 1.3M rows. The rows cannot stay behind: they hold the idempotency keys and the history of each zone.
+So the duration remains linear in them, and only its factor was reduced.
+
+About 560,000 changes and their records (170 MB) moved back and forth between two replicated shards with TLS, without writes, at a load average of 70 to 96 on 32 cores. Seconds:
+
+| Version | Scan of the target | Copy | Whole move |
+| --- | --- | --- | --- |
+| Before | 3.1, 8.3 | 26, 30 | 39, 43 |
+| `shards` runs with the C2 compiler | 3.3, 7.9, 4.0, 9.0 | 17, 21, 21, 21 | 29, 36, 38, 37 |
+| And a deletion skips up to 4,096 pages without a moved row in one step | 0.8, 2.5 | 19, 19 | 27, 27 |
+
+With C1 alone, the target's `COPY` of `changes` took 10 s instead of 4 to 5, waiting for the command. Before the second change, every 128 pages cost a replicated commit and a pause.
+What remains is serial work on the target: 7 s of inserts, 3 s of probes for rows to replace, and the standby's replay. Parallel steps were not built,
+because the target's constraints hold only for one snapshot at a time.
+
 ## Left
 
 One thread applies a move's recorded rows. If the moving partitions change faster than it copies, the last step exceeds 2 s, and the switch is

@@ -7,6 +7,7 @@ import io.sablewire.zonedb.SessionProfile;
 import io.sablewire.zonedb.Shard;
 import io.sablewire.zonedb.SqlErrors;
 import io.sablewire.zonedb.bulk.StandbyPacer;
+import io.sablewire.zonedb.write.StalledSessions;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -58,13 +59,18 @@ record MoveSession(Shard shard, UUID moverId, Consumer<String> warningListener) 
   <T> T runWithRetries(Action<T> action) throws SQLException, InterruptedException {
     long deadline = System.nanoTime() + RETRY_TIMEOUT.toNanos();
     Backoff backoff = new Backoff(Duration.ofMillis(100), Duration.ofSeconds(1));
-    while (true) {
+    for (boolean isBlocked = false; ; ) {
       try {
+        if (isBlocked) {
+          // The shard's writers queue behind each attempt.
+          StalledSessions.terminateSessions(shard);
+        }
         return runOnce(action);
       } catch (SQLException e) {
         if (!SqlErrors.isTransient(e) || System.nanoTime() - deadline > 0) {
           throw e;
         }
+        isBlocked = SqlErrors.isLockTimeout(e);
         warningListener.accept(e.toString().lines().findFirst().orElse(""));
         backoff.sleep();
       }

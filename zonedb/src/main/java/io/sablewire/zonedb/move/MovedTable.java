@@ -103,6 +103,12 @@ public record MovedTable(String name, List<String> keyColumns, List<String> colu
             partitions.stream().map(String::valueOf).collect(joining(",")));
   }
 
+  /** Returns the text after FROM that selects the rows of {@code partitions} in {@code pages}. */
+  String formatRows(PageRange pages, List<Integer> partitions) {
+    return "%s WHERE %s AND %s"
+        .formatted(name, pages.formatFilter(), formatPartitionFilter(partitions));
+  }
+
   /** Returns the condition that a row has its key in {@code keyTable}: one index probe per key. */
   String formatKeyFilter(String keyTable) {
     return """

@@ -38,9 +38,7 @@ final class RowCopier {
   }
 
   void copyPages(MovedTable table, PageRange pages, List<Integer> partitions) throws SQLException {
-    String rows =
-        "%s WHERE %s AND %s"
-            .formatted(table.name(), pages.formatFilter(), table.formatPartitionFilter(partitions));
+    String rows = table.formatRows(pages, partitions);
     replaceRows(table, rows, rows);
   }
 

@@ -1,5 +1,6 @@
 package io.sablewire.zonedb.move;
 
+import io.sablewire.zonedb.Pipeline;
 import io.sablewire.zonedb.StoredMap;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -16,12 +17,16 @@ final class RowDeleter {
   /** After a checkpoint, the WAL holds each of these pages in full. */
   private static final int STEP_PAGES = 128;
 
+  /** Pages without a row to delete write no WAL, so a step passes this many of them. */
+  private static final int MAX_SKIPPED_PAGES = 4096;
+
   private final MoveSession session;
   private final List<Integer> partitions;
   private final Consumer<String> progressListener;
   private PageRange deleted = new PageRange("", 0, 0, 0);
   private PageRange attempted = deleted;
   private long pageCount;
+  private boolean wasStepEmpty;
 
   RowDeleter(MoveSession session, List<Integer> partitions, Consumer<String> progressListener) {
     this.session = session;
@@ -51,12 +56,18 @@ final class RowDeleter {
     List<Integer> foreign = partitions.stream().filter(p -> !owned.contains(p)).toList();
     PageRange all = PageRange.lockTable(transaction, table.name());
     pageCount = all.endPage();
-    attempted = all.selectNext(deleted, STEP_PAGES);
+    int skippedCount = 0;
+    if (wasStepEmpty) {
+      PageRange ahead = all.selectNext(deleted, MAX_SKIPPED_PAGES);
+      String sql =
+          "SELECT coalesce((min(ctid)::text::point)[0]::bigint, %d) - %d FROM %s"
+              .formatted(ahead.endPage(), ahead.firstPage(), table.formatRows(ahead, foreign));
+      skippedCount = Pipeline.queryRows(transaction, sql, row -> row.getInt(1)).getFirst();
+    }
+    attempted = all.selectNext(deleted, skippedCount + STEP_PAGES);
     try (Statement statement = transaction.createStatement()) {
-      statement.execute(
-          "DELETE FROM %s WHERE %s AND %s"
-              .formatted(
-                  table.name(), attempted.formatFilter(), table.formatPartitionFilter(foreign)));
+      wasStepEmpty =
+          statement.executeUpdate("DELETE FROM " + table.formatRows(attempted, foreign)) == 0;
     }
   }
 }

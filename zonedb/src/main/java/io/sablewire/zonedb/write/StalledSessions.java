@@ -6,23 +6,29 @@ import java.sql.Connection;
 import java.sql.SQLException;
 
 /**
- * Frees the domain locks of an API node that stopped in the middle of a round trip. PostgreSQL's
- * idle timeout runs only between round trips.
+ * Frees the locks of an API node that is frozen or cut off. Whoever waits for a lock calls it.
+ * PostgreSQL's idle timeout runs only between round trips, and its keepalives only while all its
+ * replies are acknowledged.
  */
 public final class StalledSessions {
-  /** A session that commits waits for its standby, never for its client, and so is not ended. */
+  /**
+   * A session that commits waits for its standby, never for its client, and so is not ended. An
+   * idle write has its own timeout, which is longer for a large one.
+   */
   private static final String TERMINATE_SESSIONS =
       """
       SELECT pg_terminate_backend(pid) FROM pg_stat_activity
       WHERE datname = current_database() AND usename = current_user
-        AND application_name = 'sablewire-write' AND backend_xid IS NOT NULL AND state = 'active'
+        AND backend_xid IS NOT NULL
+        AND (application_name IN ('sablewire-import', 'sablewire-cleanup', 'sablewire-record-ids')
+          OR application_name = 'sablewire-write' AND state = 'active')
         AND wait_event IN ('ClientRead', 'ClientWrite')
-        AND query_start < clock_timestamp() - interval '1500 milliseconds'
+        AND state_change < clock_timestamp() - interval '1500 milliseconds'
       """;
 
   private StalledSessions() {}
 
-  /** Ends the write sessions that have waited for their client for 1.5 s. Returns their count. */
+  /** Ends the writing sessions that have waited for their client for 1.5 s. Returns their count. */
   public static int terminateSessions(Shard shard) throws SQLException {
     try (Connection connection = shard.getPrimaryConnection(WriteTransaction.PROFILE)) {
       return Pipeline.queryRows(connection, TERMINATE_SESSIONS, row -> row.getBoolean(1)).size();

@@ -161,6 +161,43 @@ class PartitionMoverTest {
   }
 
   @Test
+  void endsTheImportSessionOfAStalledNode() throws Exception {
+    openShards(createUrl(), createUrl());
+    Connection stalled = node.getShard(0).getPrimaryConnection();
+    new Pipeline()
+        .addCommand("BEGIN")
+        .addCommand("SET application_name = 'sablewire-import'")
+        .addCommand("INSERT INTO rrsets VALUES (?, 1, 60, '', '')", getZoneId(0))
+        .execute(stalled);
+
+    createMover().movePartitions(List.of(0), 1);
+
+    assertThat(stalled.isValid(0)).isFalse();
+  }
+
+  @Test
+  void deletesMovedRowsBetweenPagesOfOtherPartitions() throws Exception {
+    openShards(createUrl(), createUrl());
+    Shard source = node.getShard(0);
+    // One row of partition 0 in every 500 pages.
+    executeSql(
+        source,
+        """
+        INSERT INTO rrsets
+        SELECT CASE WHEN mod(i, 2000) = 0 THEN %d ELSE %d END, i, 60, '', repeat('x', 1900)::bytea
+        FROM generate_series(1, 6000) AS i"""
+            .formatted(getZoneId(0), getZoneId(0) + 2));
+
+    createMover().movePartitions(List.of(0), 1);
+
+    try (Connection connection = source.getPrimaryConnection()) {
+      assertThat(
+              Pipeline.queryRows(connection, "SELECT count(*) FROM rrsets", row -> row.getInt(1)))
+          .containsExactly(5997);
+    }
+  }
+
+  @Test
   void restartsTheScanOfARewrittenTable() throws Exception {
     openShards(createUrl(), createUrl());
     MirroredLoad load = closeLater(new MirroredLoad(node));
