@@ -18,8 +18,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -46,8 +47,11 @@ final class PreparedCommit implements AutoCloseable {
   private static final int MIN_BATCHES_PER_GROUP = 48;
 
   /** The other cores prepare the next commit, compact, forward frames and answer reads. */
-  private static final int MAX_GROUP_COUNT =
-      Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
+  private static final int THREAD_COUNT =
+      Math.clamp(Runtime.getRuntime().availableProcessors() * 3L / 4, 1, 6);
+
+  /** With more groups than threads, a thread that starts late or is preempted takes fewer. */
+  private static final int MAX_GROUP_COUNT = THREAD_COUNT == 1 ? 1 : 4 * THREAD_COUNT;
 
   private final Replica replica;
   private final ReplicaWrites cursorWrites = new ReplicaWrites();
@@ -224,12 +228,21 @@ final class PreparedCommit implements AutoCloseable {
 
   /** Runs {@code task} for each group, and returns or throws once all have ended. */
   private void runInParallel(Consumer<BatchGroup> task) {
-    CompletableFuture<?>[] results = new CompletableFuture<?>[groups.size()];
-    for (int i = groups.size() - 1; i >= 0; i--) {
-      BatchGroup group = groups.get(i);
-      Executor executor = i == 0 ? Runnable::run : FrameApplier.WORKERS;
-      results[i] = CompletableFuture.runAsync(() -> task.accept(group), executor);
+    Queue<Runnable> steps = new ConcurrentLinkedQueue<>();
+    CompletableFuture<?>[] results =
+        groups.stream()
+            .map(group -> CompletableFuture.runAsync(() -> task.accept(group), steps::add))
+            .toArray(CompletableFuture<?>[]::new);
+    Runnable worker =
+        () -> {
+          for (Runnable step; (step = steps.poll()) != null; ) {
+            step.run();
+          }
+        };
+    for (int i = 1; i < Math.min(THREAD_COUNT, groups.size()); i++) {
+      FrameApplier.WORKERS.execute(worker);
     }
+    worker.run();
     FrameApplier.getResult(CompletableFuture.allOf(results));
   }
 
