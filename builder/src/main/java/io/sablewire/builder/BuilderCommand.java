@@ -111,7 +111,7 @@ public final class BuilderCommand implements Callable<Integer> {
         "open-work", new OpenWorkPoller(client, log, scheduler, sweeps::scheduleSweeps, metrics));
     kafkaOptions.startLinkMonitor(node);
     new WarmUp(kafkaOptions, name, database, pools.getFirst(), log).runRounds();
-    GroupMember member = new GroupMember(database, client, scheduler, stalls);
+    GroupMember member = new GroupMember(database, scheduler, stalls);
     ChangeConsumer consumer =
         new ChangeConsumer(
             kafkaOptions.createConsumerProperties(name),

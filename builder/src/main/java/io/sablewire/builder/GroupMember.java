@@ -3,7 +3,6 @@ package io.sablewire.builder;
 import io.sablewire.core.model.PartitionMap;
 import io.sablewire.runtime.KafkaTopics;
 import io.sablewire.runtime.Timeouts;
-import io.sablewire.store.StoreClient;
 import io.sablewire.zonedb.ZoneDatabase;
 import java.time.Duration;
 import java.util.Set;
@@ -19,11 +18,7 @@ final class GroupMember implements PartitionAssignor.LocalMember {
   /** Partitions move between shards in series, and one rebalance follows the whole series. */
   private static final Duration MAP_SETTLE_TIME = Duration.ofSeconds(10);
 
-  /** How soon reads return to this builder's root after its recovery. */
-  private static final Duration ROOT_RETURN_INTERVAL = Duration.ofSeconds(30);
-
   private final ZoneDatabase database;
-  private final StoreClient store;
   private final BuildScheduler scheduler;
   private final StallDetector stalls;
   private final SlowStart slowStart = new SlowStart();
@@ -32,15 +27,11 @@ final class GroupMember implements PartitionAssignor.LocalMember {
   private long checkAtNanos = System.nanoTime();
   // Set from a change of the partition map until the next join.
   private @Nullable Long mapSettledAtNanos;
-  private int memberIndex;
-  private long rootReturnAtNanos = System.nanoTime();
   private boolean hasJoined;
   private volatile boolean isReady;
 
-  GroupMember(
-      ZoneDatabase database, StoreClient store, BuildScheduler scheduler, StallDetector stalls) {
+  GroupMember(ZoneDatabase database, BuildScheduler scheduler, StallDetector stalls) {
     this.database = database;
-    this.store = store;
     this.scheduler = scheduler;
     this.stalls = stalls;
     announcedStatus = getStatus();
@@ -71,10 +62,6 @@ final class GroupMember implements PartitionAssignor.LocalMember {
       scheduler.updateMap(map);
       mapSettledAtNanos = nowNanos + MAP_SETTLE_TIME.toNanos();
     }
-    if (hasJoined && nowNanos - rootReturnAtNanos >= 0) {
-      store.preferRoot(memberIndex);
-      rootReturnAtNanos = nowNanos + ROOT_RETURN_INTERVAL.toNanos();
-    }
     stalls.updateAvailability();
     return getStatus().needsRebalance(announcedStatus)
         || (mapSettledAtNanos != null && nowNanos - mapSettledAtNanos > 0);
@@ -101,12 +88,6 @@ final class GroupMember implements PartitionAssignor.LocalMember {
   @Override
   public PartitionMap getPartitionMap() {
     return database.getPartitionMap();
-  }
-
-  @Override
-  public void setMemberIndex(int index) {
-    memberIndex = index;
-    rootReturnAtNanos = System.nanoTime();
   }
 
   @Override

@@ -33,9 +33,6 @@ public final class PartitionAssignor implements ConsumerPartitionAssignor, Confi
 
     /** Precedes the listener's call for the partitions that were assigned with this count. */
     void setPartitionCount(int partitionCount);
-
-    /** Sets this builder's index among the members of the group. */
-    void setMemberIndex(int index);
   }
 
   private @Nullable LocalMember localMember;
@@ -65,9 +62,7 @@ public final class PartitionAssignor implements ConsumerPartitionAssignor, Confi
     ByteBuffer userData = assignment.userData();
     // A leader of release 0.1.0 sends nothing.
     if (userData != null && userData.hasRemaining()) {
-      ByteBuffer fields = userData.duplicate();
-      requireNonNull(localMember).setPartitionCount(fields.getInt());
-      localMember.setMemberIndex(fields.getInt());
+      requireNonNull(localMember).setPartitionCount(userData.duplicate().getInt());
     }
   }
 
@@ -117,11 +112,7 @@ public final class PartitionAssignor implements ConsumerPartitionAssignor, Confi
           assignments.put(
               id,
               new Assignment(
-                  partitions,
-                  ByteBuffer.allocate(2 * Integer.BYTES)
-                      .putInt(partitionCount)
-                      .putInt(assignments.size())
-                      .flip()));
+                  partitions, ByteBuffer.allocate(Integer.BYTES).putInt(partitionCount).flip()));
         });
     return new GroupAssignment(assignments);
   }

@@ -30,7 +30,6 @@ final class SimulatedGroup {
     final PartitionAssignor assignor = new PartitionAssignor();
     MemberStatus status = createStatus(SlowStart.SHARE_COUNT);
     List<TopicPartition> partitions = List.of();
-    int memberIndex;
     int knownCount = KafkaTopics.CHANGE_PARTITION_COUNT;
 
     Member() {
@@ -51,11 +50,6 @@ final class SimulatedGroup {
     public void setPartitionCount(int count) {
       assertThat(count == knownCount || partitions.isEmpty()).isTrue();
       knownCount = count;
-    }
-
-    @Override
-    public void setMemberIndex(int index) {
-      memberIndex = index;
     }
 
     /** Returns whether a partition was revoked. */
@@ -92,8 +86,6 @@ final class SimulatedGroup {
     assertThat(members.values().stream().flatMap(member -> member.partitions.stream()))
         .hasSize(partitionCount)
         .doesNotHaveDuplicates();
-    assertThat(members.values().stream().map(member -> member.memberIndex))
-        .containsExactlyElementsOf(IntStream.range(0, members.size()).boxed().toList());
   }
 
   private boolean runRound() {

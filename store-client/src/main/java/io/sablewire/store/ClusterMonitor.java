@@ -26,6 +26,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BinaryOperator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Merges the reports that the roots push into one view of all edge nodes. Thread-safe. */
@@ -66,7 +67,7 @@ public final class ClusterMonitor implements AutoCloseable {
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("store-monitor").daemon().factory());
   // The fields below are guarded by lock.
-  private int preferredIndex;
+  private int selectedIndex;
   private int knownCount;
   // A node that changes parents is in both their counts until the previous one drops it.
   private int duplicateCount;
@@ -255,20 +256,19 @@ public final class ClusterMonitor implements AutoCloseable {
   }
 
   /**
-   * Returns the root for the next read: the previous one while it is healthy, or else the next
-   * healthy one, or else any in rotation.
+   * Returns the root for the next read: the healthy one with the fewest calls in progress, which
+   * gives a slow root less work, or else any in rotation. The previous root wins a tie.
    */
   RootConnection selectRoot(@Nullable RootConnection failedRoot) {
     synchronized (lock) {
-      for (int i = 0; i < roots.size(); i++) {
-        RootConnection root = roots.get(preferredIndex);
-        if (!root.equals(failedRoot) && isHealthy(root)) {
-          return root;
-        }
-        preferredIndex = (preferredIndex + 1) % roots.size();
-      }
-      preferredIndex = (preferredIndex + 1) % roots.size();
-      return roots.get(preferredIndex);
+      selectedIndex =
+          IntStream.range(selectedIndex, selectedIndex + roots.size())
+              .mapToObj(index -> roots.get(index % roots.size()))
+              .filter(root -> !root.equals(failedRoot) && isHealthy(root))
+              .min(Comparator.comparingInt(root -> root.callCount.get()))
+              .map(roots::indexOf)
+              .orElse((selectedIndex + 1) % roots.size());
+      return roots.get(selectedIndex);
     }
   }
 
@@ -296,24 +296,6 @@ public final class ClusterMonitor implements AutoCloseable {
               .sorted(Comparator.comparing(root -> !isHealthy(root)))
               .toList();
       return responsiveRoots.isEmpty() ? connectedRoots : responsiveRoots;
-    }
-  }
-
-  /**
-   * Moves reads to one root if it is healthy. {@code number} wraps around the addresses, and the
-   * append root comes last.
-   */
-  void preferRoot(int number) {
-    synchronized (lock) {
-      RootConnection root =
-          roots.stream()
-              .sorted(Comparator.comparing(candidate -> candidate.address.toString()))
-              .toList()
-              .reversed()
-              .get(number % roots.size());
-      if (isHealthy(root)) {
-        preferredIndex = roots.indexOf(root);
-      }
     }
   }
 

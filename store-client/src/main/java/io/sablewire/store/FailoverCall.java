@@ -69,6 +69,7 @@ final class FailoverCall<R> {
         method.apply(
             StoreGrpc.newFutureStub(isBulk ? root.bulkChannel : root.channel)
                 .withDeadline(deadline));
+    root.callCount.incrementAndGet();
     ScheduledFuture<?> healthCheck =
         TIMER.scheduleWithFixedDelay(
             () -> {
@@ -81,6 +82,7 @@ final class FailoverCall<R> {
             TimeUnit.MILLISECONDS);
     attempt.addListener(
         () -> {
+          root.callCount.decrementAndGet();
           healthCheck.cancel(false);
           try {
             result.complete(Futures.getDone(attempt));

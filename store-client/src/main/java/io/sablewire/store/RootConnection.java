@@ -12,6 +12,7 @@ import io.sablewire.store.proto.StoreRpc.Site;
 import io.sablewire.store.proto.StoreRpc.WatchRequest;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,6 +26,9 @@ final class RootConnection {
   final ManagedChannel channel;
   final ManagedChannel bulkChannel;
   final ManagedChannel appendChannel;
+
+  /** The calls in progress. Needs no lock. */
+  final AtomicInteger callCount = new AtomicInteger();
 
   /** Null while disconnected. */
   @Nullable Report report;

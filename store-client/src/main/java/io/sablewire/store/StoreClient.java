@@ -170,11 +170,6 @@ public final class StoreClient implements StoreReader, AutoCloseable {
     return monitor.awaitPosition(position, timeout);
   }
 
-  /** Spreads the reads of clients with consecutive numbers evenly over the healthy roots. */
-  public void preferRoot(int clientNumber) {
-    monitor.preferRoot(clientNumber);
-  }
-
   /** Returns the highest position that a root has reported, without I/O. */
   public long getHeadPosition() {
     return monitor.getHeadPosition();

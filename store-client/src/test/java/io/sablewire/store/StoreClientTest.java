@@ -142,6 +142,16 @@ final class StoreClientTest {
   }
 
   @Test
+  void prefersTheRootWithFewerCallsInProgress() {
+    FakeRoot busyRoot = findPreferredRoot();
+    // No root has this position, so the read stays open.
+    var _ = client.startRead(StoreReader.Query.ofDomains(11, List.of()));
+    readPosition(client, 10);
+    readPosition(client, 10);
+    assertThat(roots.get(1 - roots.indexOf(busyRoot)).answerCount).hasValue(2);
+  }
+
+  @Test
   void isInSyncOnlyWhenEveryReachableNodeIs() {
     roots.forEach(root -> root.position = 11);
     roots.get(0).childPosition = 11;
