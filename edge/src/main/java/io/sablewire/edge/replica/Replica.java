@@ -11,7 +11,6 @@ import io.sablewire.store.format.UnfilledPartitions;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -40,14 +39,6 @@ public final class Replica implements AutoCloseable {
   private static final int HEADER_BYTES = 16;
   private static final int TYPICAL_DOMAIN_KEY_BYTES = 20;
 
-  /** Bounds how much of the log a crashed node applies again. */
-  private static final Duration FLUSH_PERIOD = Duration.ofSeconds(30);
-
-  /** Applies after {@link #BUSY_WRITE_COUNT} writes. Each flush adds to the work of compaction. */
-  private static final Duration BUSY_FLUSH_PERIOD = Duration.ofSeconds(10);
-
-  private static final long BUSY_WRITE_COUNT = 200_000;
-
   private static final long MIN_FLUSH_SPACE_BYTES = 64 << 20;
 
   final RocksDB database;
@@ -64,8 +55,7 @@ public final class Replica implements AutoCloseable {
   // One party for each snapshot that is not released, and one for close().
   private final Phaser openSnapshots = new Phaser(1);
   private final AtomicBoolean isCompacting = new AtomicBoolean();
-  private long lastFlushNanos = System.nanoTime();
-  private long lastFlushSequenceNumber;
+  private final FlushSchedule flushSchedule;
   private volatile ReplicaSnapshot current;
   private volatile boolean isClosing;
   private volatile @Nullable ReplicaException corruption;
@@ -100,7 +90,9 @@ public final class Replica implements AutoCloseable {
       closeDatabase();
       throw e;
     }
-    lastFlushSequenceNumber = current.getSequenceNumber();
+    flushSchedule =
+        new FlushSchedule(
+            System.nanoTime(), current.getSequenceNumber(), this::countMemtableEntries);
     recentBatches = new RecentBatches(settings.queryCacheBytes / 4, getCursor().position());
   }
 
@@ -183,15 +175,22 @@ public final class Replica implements AutoCloseable {
     ReplicaSnapshot previous = current;
     current = createSnapshot(next, previous.queryCache);
     previous.close();
-    boolean isBusy = current.getSequenceNumber() - lastFlushSequenceNumber > BUSY_WRITE_COUNT;
-    if (System.nanoTime() - lastFlushNanos
-        > (isBusy ? BUSY_FLUSH_PERIOD : FLUSH_PERIOD).toNanos()) {
-      lastFlushSequenceNumber = current.getSequenceNumber();
-      lastFlushNanos = System.nanoTime();
-      // A flush that fails stops all writes, although the memtables still have room.
-      if (directory.toFile().getUsableSpace() > MIN_FLUSH_SPACE_BYTES) {
-        flushMemtables(false);
+    // A flush that fails stops all writes, although the memtables still have room.
+    if (flushSchedule.tryStartFlush(System.nanoTime(), current.getSequenceNumber())
+        && directory.toFile().getUsableSpace() > MIN_FLUSH_SPACE_BYTES) {
+      flushMemtables(false);
+    }
+  }
+
+  private long countMemtableEntries() {
+    try {
+      long entryCount = 0;
+      for (ColumnFamilyHandle family : handles) {
+        entryCount += database.getLongProperty(family, "rocksdb.num-entries-active-mem-table");
       }
+      return entryCount;
+    } catch (RocksDBException e) {
+      throw recordFailure("count the memtables' entries", e);
     }
   }
 
