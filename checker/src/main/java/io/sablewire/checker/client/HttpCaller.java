@@ -19,7 +19,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -127,11 +126,15 @@ public final class HttpCaller implements AutoCloseable {
     }
     try {
       return client.execute(request, HttpCaller::readResponse);
-    } catch (IOException | CancellationException e) {
+    } catch (IOException | IllegalStateException e) {
       if (Thread.interrupted()) {
         throw new InterruptedException("Interrupted during a request to url=" + url);
       }
-      throw e instanceof IOException cause ? cause : new IOException(e);
+      // A cancellation between two steps of the client surfaces as an IllegalStateException.
+      if (request.isCancelled()) {
+        throw new IOException("The upload exceeded timeout=" + timeout, e);
+      }
+      throw e;
     }
   }
 

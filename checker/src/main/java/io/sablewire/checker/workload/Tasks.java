@@ -1,7 +1,9 @@
 package io.sablewire.checker.workload;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.sablewire.checker.history.History;
 import io.sablewire.checker.history.Promise;
+import java.time.Duration;
 import java.util.SplittableRandom;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -9,8 +11,19 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 
-/** Runs tasks concurrently. A task that throws is a violation; closing waits for all. */
+/**
+ * Runs tasks concurrently. A task that throws is a violation; closing waits for all.
+ *
+ * <p>Tasks start in order and in small batches. The virtual thread scheduler drains one queue
+ * before it scans the others, so a long queue of new threads would starve the requests in progress
+ * while this process is short of CPU time. See journal/two-cores.md.
+ */
 final class Tasks implements AutoCloseable {
+  private static final int START_BATCH_SIZE = Runtime.getRuntime().availableProcessors();
+
+  /** Any timed wait suffices: it ends only when the scheduler scans its queues. */
+  private static final Duration START_BATCH_DELAY = Duration.ofNanos(200_000);
+
   interface Task {
     void run() throws Exception;
   }
@@ -21,17 +34,27 @@ final class Tasks implements AutoCloseable {
   }
 
   private final ExecutorService executor;
+  // The callers' permits bound its queue.
+  private final ExecutorService dispatcher;
   private final History history;
   private volatile boolean isStopping;
+  // Confined to the dispatcher's thread.
+  private long startedCount;
 
   /** Runs each task on a virtual thread. */
   Tasks(History history) {
-    this(history, Executors.newVirtualThreadPerTaskExecutor());
+    this(history, Executors.newVirtualThreadPerTaskExecutor(), Thread.ofVirtual());
   }
 
+  /** Runs the tasks on the platform threads of {@code executor}. */
   Tasks(History history, ExecutorService executor) {
+    this(history, executor, Thread.ofPlatform());
+  }
+
+  private Tasks(History history, ExecutorService executor, Thread.Builder dispatcherThread) {
     this.history = history;
     this.executor = executor;
+    dispatcher = Executors.newSingleThreadExecutor(dispatcherThread.factory());
   }
 
   boolean isStopping() {
@@ -39,12 +62,11 @@ final class Tasks implements AutoCloseable {
   }
 
   void startTask(Task task) {
-    executor.execute(
+    dispatcher.execute(
         () -> {
-          try {
-            task.run();
-          } catch (Exception e) {
-            history.appendViolation(Promise.RECOVERY, e.toString());
+          executor.execute(() -> runTask(task));
+          if (++startedCount % START_BATCH_SIZE == 0) {
+            Uninterruptibles.sleepUninterruptibly(START_BATCH_DELAY);
           }
         });
   }
@@ -82,7 +104,16 @@ final class Tasks implements AutoCloseable {
   @Override
   public void close() {
     isStopping = true;
+    dispatcher.close();
     executor.close();
+  }
+
+  private void runTask(Task task) {
+    try {
+      task.run();
+    } catch (Exception e) {
+      history.appendViolation(Promise.RECOVERY, e.toString());
+    }
   }
 
   private static void runAndRelease(Semaphore permits, Task task) throws Exception {
