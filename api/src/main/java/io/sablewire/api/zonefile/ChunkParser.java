@@ -91,7 +91,7 @@ final class ChunkParser {
       } catch (InvalidInputException e) {
         // An earlier line may be wrong too.
         deferredRecords.forEach(Runnable::run);
-        throw e instanceof ZoneFileException ? e : new ZoneFileException(line, e);
+        throw ZoneFileException.addLine(line, e);
       }
     }
     deferredRecords.forEach(Runnable::run);

@@ -43,7 +43,7 @@ final class NameAssembler extends AbstractIterator<NameRecords> {
           return name;
         }
       } catch (InvalidInputException e) {
-        throw new ZoneFileException(lastLine, e);
+        throw ZoneFileException.addLine(lastLine, e);
       }
     }
     return endOfData();

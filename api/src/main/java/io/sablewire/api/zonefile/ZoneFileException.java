@@ -8,8 +8,15 @@ final class ZoneFileException extends InvalidInputException {
     super("Zone file line %d: %s".formatted(line, reason));
   }
 
-  ZoneFileException(long line, InvalidInputException cause) {
+  private ZoneFileException(long line, InvalidInputException cause) {
     this(line, String.valueOf(cause.getMessage()));
     initCause(cause);
+  }
+
+  /** Adds {@code line} to {@code error}, unless that already names one. */
+  static ZoneFileException addLine(long line, InvalidInputException error) {
+    return error instanceof ZoneFileException located
+        ? located
+        : new ZoneFileException(line, error);
   }
 }

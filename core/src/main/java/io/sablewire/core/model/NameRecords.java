@@ -58,7 +58,7 @@ public record NameRecords(NameKey name, List<RRset> rrsets) {
     }
     if (type == Type.CNAME) {
       if (name.isApex()) {
-        return "a CNAME cannot coexist with other data (the apex SOA and NS)";
+        return "a CNAME cannot coexist with other data (the apex SOA and NS); use A and AAAA records";
       }
       for (RRset other : rrsets) {
         // RFC 4035 section 2.5 allows RRSIG and NSEC beside a CNAME.

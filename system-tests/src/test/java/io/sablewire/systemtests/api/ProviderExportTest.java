@@ -77,9 +77,9 @@ class ProviderExportTest {
   @Test
   void refusesPlaceholderNameserverOnlyAsSetting() throws Exception {
     String file = "@ 60 NS REPLACE&ME$WITH^YOUR@NAMESERVER.\n@ 60 A 192.0.2.1";
-    OPERATOR
-        .send("PUT", zone.getPath() + "/zonefile?apex=import", file)
-        .expectProblem(422, "line 1: The nameserver");
+    JsonNode problem =
+        OPERATOR.send("PUT", zone.getPath() + "/zonefile?apex=import", file).expectStatus(422);
+    assertThat(problem.get("detail").asText()).startsWith("Zone file line 1: The nameserver");
     OPERATOR.send("PUT", zone.getPath() + "/zonefile", file).expectStatus(200);
   }
 
