@@ -139,11 +139,38 @@ shares. The largest sampled memory use (PSS) was 10.5 GiB.
 | 1c0f6ac | All | 84 min | Only `PromisesTest` failed |
 | 8b0b766 | Seven classes | 16 min | Only `PromisesTest` failed |
 
-`PromisesTest` thus passed once in three runs, and **the cause is open**. In each failure one write was still failing after
+`PromisesTest` thus passed once in three runs. In each failure one write was still failing after
 3 minutes, last with `Broken pipe`, while 22,799 and 10,368 others were saved. The first fault took 277 and 182 s.
 
 We guessed that the checker's virtual threads starve. With platform threads in `Tasks`, both of two runs failed too, and the saved
 p99 in the first fault rose from 4 and 15 s to 64 and 86 s. That change was not kept. Those runs reported the HTTP client's
 `IllegalStateException: Endpoint not acquired / already released`, probably from the cancellation of an upload.
 
-The next step is to keep the history of a failing run on an otherwise idle machine, and to read that write's attempts.
+## Starved virtual threads
+
+We next guessed that the API refused an upload before the client had sent it. But the failing writes were all small edits. Two runs
+with a kept history did not fail, and yet showed the cause: single attempts lasted up to 110 s despite their timeout of 2 s, and none
+that ended in `Broken pipe` was shorter than 10 s, the API's timeout for a TLS handshake. One such stall of 3 minutes fails the test.
+
+The checker gets a fifth of a core. Its thread dumps showed 1,100 to 1,300 virtual threads that had not begun to run. The JDK's
+scheduler drains one queue before it scans the others, so a thread that was woken in another queue could wait for long. One thread
+stayed runnable for over 30 s, and it was next in line for the monitor of `SecureRandom`, which idempotency keys and handshakes need.
+Up to 80 others waited for that monitor, and so did a platform thread of the timed edits. The earlier guess of starvation was thus right.
+Platform threads probably failed because all 1,300 requests then start at once, each with a handshake.
+
+`Tasks` now keeps unstarted tasks in its own queue, starts a batch, and waits for a timer, which fires only when the scheduler scans.
+Rates, permits, timeouts, the seed and all checks are as before. A cancelled upload now always counts as a timeout.
+
+The test's flags on two cores, one run each:
+
+| Variant | `Broken pipe` | Saved writes: p99 | Slowest, except imports | Saved writes/s | DNS reads/s |
+| --- | --- | --- | --- | --- | --- |
+| Before | 141 | 25 s | 113 s | 64 | 37 |
+| Before, again | 465 | 38 s | 74 s | 64 | 33 |
+| Batches of 8 tasks for each core | 38 | 11 s | 38 s | 57 | 27 |
+| **Batches of one task for each core** | 0 | 2.5 s | 15 s | 46 | 17 |
+
+The starved checker sends fewer requests than before. The narrowest margin is now the first import of the giant zone: 32 s of an
+attempt's 40 s, after which it would be repeated. Later ones took 10 to 22 s.
+
+`jcmd Thread.dump_to_file` crashed the checker's JVM (Temurin 25.0.3) in one of seven dumps, which ended one further run.

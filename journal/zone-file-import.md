@@ -83,3 +83,15 @@ Importing names of 81 labels took 14 to 44 s for 500,000, against 2 s for other 
 prefixes. The profile showed 78% in dnsjava's `Name.toWire`, which builds a suffix for each label and finds each of the suffix's labels
 from the start. With `toWireCanonical`, the upload of 200,000 such names went from 16.4 to 1.6 s, and that of 24-label names from
 2.1 to 1.0 s; single-label names take 0.4 s. AXFR still encodes with `toWire`, and was not timed.
+
+## Public Cloudflare exports
+
+We read four complete exports of 2016 to 2018 and excerpts of newer ones, and sent a reduction of each distinct form to both import
+endpoints. The files have no licence, so none is a test input.
+
+| Form | Result |
+| --- | --- |
+| Both SOA owners, both spellings of the placeholder nameserver, `\;` in text, comments before `cf_tags` | Imported |
+| `cf-proxied:true` | A warning, or a refusal by `dns_records/import` |
+| A stray word `Array` after a quoted TXT string, in one file | A second string, with the warning about unquoted text |
+| A CNAME at the apex, or beside MX records | Refused with its line. Skipping the record would silently take a site offline, and serving it needs a resolver |
