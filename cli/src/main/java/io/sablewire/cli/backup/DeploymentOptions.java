@@ -7,9 +7,9 @@ import com.google.common.base.Splitter;
 import com.google.common.base.Throwables;
 import com.google.common.collect.Lists;
 import com.google.common.net.HostAndPort;
+import io.sablewire.cli.DatabaseSelection;
 import io.sablewire.cli.verify.Verifier;
 import io.sablewire.launcher.local.ClusterFile;
-import io.sablewire.launcher.local.DirectoryOption;
 import io.sablewire.launcher.node.Installation;
 import io.sablewire.runtime.AddressConverter;
 import io.sablewire.runtime.KafkaOptions;
@@ -38,19 +38,12 @@ import picocli.CommandLine.Option;
  * The flags that select a deployment: its {@code cluster.json}, or the addresses of its servers.
  */
 final class DeploymentOptions {
-  @Mixin DirectoryOption directory;
+  @Mixin DatabaseSelection selection;
 
-  @ArgGroup(exclusive = false, heading = "Without a cluster.json, the flags of an API node:%n")
+  @ArgGroup(exclusive = false, heading = "With --database-url, the other flags of an API node:%n")
   @Nullable Servers servers;
 
   static final class Servers {
-    @Option(
-        names = "--database-url",
-        required = true,
-        paramLabel = "URL",
-        description = "Repeated in shard order.")
-    List<String> databaseUrls;
-
     @Option(names = "--kafka-bootstrap", required = true, paramLabel = "HOST:PORT,...")
     String kafkaBootstrap;
 
@@ -85,8 +78,8 @@ final class DeploymentOptions {
 
   /** Runs {@code action} once every shard has a primary, and turns its failures into messages. */
   int runOnDatabase(String failureHint, DatabaseAction action) throws InterruptedException {
-    try (ZoneDatabase database =
-        ZoneDatabase.open(servers == null ? readCluster().databaseUrls() : servers.databaseUrls)) {
+    checkServerFlags();
+    try (ZoneDatabase database = selection.openDatabase()) {
       database.awaitPrimaries();
       return action.run(database);
     } catch (ExecutionException e) {
@@ -98,6 +91,12 @@ final class DeploymentOptions {
         | IllegalArgumentException
         | IllegalStateException e) {
       throw describeFailure(e, failureHint);
+    }
+  }
+
+  private void checkServerFlags() {
+    if (selection.hasUrls() != (servers != null)) {
+      throw new UsageException("--database-url and --kafka-bootstrap must be given together");
     }
   }
 
@@ -118,13 +117,14 @@ final class DeploymentOptions {
 
   KafkaOptions createKafkaOptions() {
     return servers == null
-        ? readCluster().createKafkaOptions()
+        ? selection.readCluster().createKafkaOptions()
         : KafkaOptions.of(servers.kafkaBootstrap, servers.kafkaConfig);
   }
 
   StoreClient createStoreClient() {
+    checkServerFlags();
     if (servers == null) {
-      ClusterFile cluster = readCluster();
+      ClusterFile cluster = selection.readCluster();
       return new StoreClient(
           Lists.transform(cluster.storeAddresses(), HostAndPort::fromString),
           Verifier.createTransport(cluster));
@@ -152,9 +152,5 @@ final class DeploymentOptions {
                 .map(Path::toString)
                 .findFirst()
                 .orElseGet(() -> Installation.findPostgresProgram(name)));
-  }
-
-  private ClusterFile readCluster() {
-    return ClusterFile.read(directory.getDirectory());
   }
 }

@@ -1,8 +1,7 @@
 package io.sablewire.cli.shards;
 
+import io.sablewire.cli.DatabaseSelection;
 import io.sablewire.core.model.PartitionMap;
-import io.sablewire.launcher.local.ClusterFile;
-import io.sablewire.launcher.local.DirectoryOption;
 import io.sablewire.launcher.node.JsonFiles;
 import io.sablewire.runtime.UsageException;
 import io.sablewire.zonedb.ZoneDatabase;
@@ -11,7 +10,6 @@ import io.sablewire.zonedb.move.PartitionMover;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.sql.SQLException;
-import java.util.ArrayList;
 import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -25,22 +23,6 @@ import picocli.CommandLine.Spec;
 public final class ShardsCommand {
 
   @Spec CommandSpec spec;
-
-  /** Selects the database. */
-  static final class DatabaseSelection {
-    @Mixin DirectoryOption directory = new DirectoryOption();
-
-    @Option(
-        names = "--database-url",
-        paramLabel = "URL",
-        description = "A shard's libpq URL, in shard order. Default: those in cluster.json.")
-    List<String> urls = new ArrayList<>();
-
-    ZoneDatabase openDatabase() {
-      return ZoneDatabase.open(
-          urls.isEmpty() ? ClusterFile.read(directory.getDirectory()).databaseUrls() : urls);
-    }
-  }
 
   /** The flags of the commands that copy rows. */
   static final class MoveOptions {
