@@ -123,3 +123,16 @@ each of those. Storing cached frames in groups would save at most that 6%, and w
 In a profile of a restarting relay, the JIT compiler's threads used more CPU time than the replay. The wait is now 0.5 s unless the node installed a
 checkpoint, and a busy replica is flushed every 10 s. The gain of these two was not measured. The goal of 5 s also needs a class archive
 (recovery.md).
+
+On separate machines a root still needed 8.9 s. It opened its replica only after its Kafka clients and TLS servers, although the lost frames
+are in its own frame cache. It now replays those meanwhile. One root of three, with TLS and `-XX:ActiveProcessorCount=4` but not pinned, was killed at
+10,000 changes/s. The versions alternated; the load average was 90 to 105 on 32 cores with the archive, and 38 to 98 without.
+
+| Seconds | Before | With the early replay |
+| --- | --- | --- |
+| With a class archive, from the launch until it serves | 6.1, 3.3, 3.9, 4.4 | 4.4, 3.1, 3.2, 4.5 |
+| Of that, after its clients and servers had started | 2.9, 1.4, 1.7, 1.8 | 1.6, 1.0, 1.1, 1.4 |
+| Without an archive | 5.7, 19.5, 10.7, 4.6, 10.4 | 5.8, 6.9, 15.7, 5.4, 4.4 |
+| Of that, after its clients and servers had started | 2.2, 8.4, 4.8, 1.5, 4.6 | 1.1, 1.4, 5.1, 1.0, 0.9 |
+
+The totals are mostly noise; the second part shows the gain. The goal of 5 s is met here only with the archive. Separate machines were not measured again.

@@ -5,6 +5,7 @@ import com.google.common.net.HostAndPort;
 import io.grpc.BindableService;
 import io.grpc.Server;
 import io.sablewire.edge.dns.DnsResponder;
+import io.sablewire.edge.replica.CachedFrameReplay;
 import io.sablewire.edge.replica.EdgeStore;
 import io.sablewire.edge.replica.FrameCache;
 import io.sablewire.edge.replica.RocksSettings;
@@ -75,6 +76,8 @@ public final class EdgeCommand implements Callable<Integer> {
             kafka.isConfigured());
     EdgeStore store = node.closeOnShutdown(new EdgeStore(directory.resolve("replica"), settings));
     FrameCache frames = node.closeOnShutdown(new FrameCache(directory.resolve("frames"), settings));
+    CachedFrameReplay replay = new CachedFrameReplay(store, frames);
+    node.startThread("replay", replay::runReplay);
     node.addReadinessCheck("caught_up", store::isReady);
     node.addReadinessCheck("store_filled", store::isFilled);
     new DomainRoutes(store).registerRoutes(node);
@@ -117,10 +120,14 @@ public final class EdgeCommand implements Callable<Integer> {
         new CheckpointInstaller(directory.resolve("download"), store, transport);
     node.startThread("heartbeat", subtree::runHeartbeats);
     node.startThread("checkpoint-expiry", checkpoints::runExpiry);
+    Replicator replicator =
+        new Replicator(upstream, status, frames, priorityLog, subtree, installer, metrics);
     node.startThread(
         "replication",
-        new Replicator(upstream, status, frames, priorityLog, subtree, installer, metrics)
-            ::runReplication);
+        () -> {
+          replay.awaitCompletion();
+          replicator.runReplication();
+        });
     node.closeOnShutdown(server::shutdownNow);
   }
 

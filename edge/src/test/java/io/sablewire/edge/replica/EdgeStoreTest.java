@@ -80,6 +80,32 @@ final class EdgeStoreTest {
   }
 
   @Test
+  void replaysCachedFramesOfTheSameLogUpToTheFirstGap() {
+    List<byte[]> frames =
+        IntStream.rangeClosed(1, 5)
+            .mapToObj(version -> createBatch("a.test", version, createPuts(1, version, 8)))
+            .map(batch -> Frames.encodeFrames(StoreCodec.encodeRecord(batch), 1).getFirst())
+            .toList();
+    store.applyFrames(frames.subList(0, 1), _ -> {});
+    try (FrameCache cache = new FrameCache(directory.resolve("frames"), SETTINGS)) {
+      cache.ensureOpen();
+      cache.appendFrames(0, List.of(frames.get(4), frames.get(1), frames.get(2)));
+      cache.appendFrames(4, frames.subList(4, 5));
+      new CachedFrameReplay(store, cache).runReplay();
+      assertThat(store.getCursor().position()).isEqualTo(1);
+      cache.appendFrames(0, frames.subList(0, 1));
+    }
+    store.close();
+    try (FrameCache cache = new FrameCache(directory.resolve("frames"), SETTINGS)) {
+      new CachedFrameReplay(store, cache).runReplay();
+    }
+    assertThat(store.getCursor().position()).isEqualTo(3);
+    assertThat(store.isReady()).isFalse();
+    store.startServing();
+    assertThat(listKeys()).hasSize(3);
+  }
+
+  @Test
   void guardsAFrameAgainstItsUncommittedPredecessor() {
     // In a short queue, two frames of this size exceed one commit.
     List<byte[]> frames = new ArrayList<>();
