@@ -57,3 +57,24 @@ SOA and NS. A domain without a state has no keys unless the replica is corrupt, 
 At 33,300 zones/s these costs are 4 cores on the builders and under 4 on a root, so CPU time was probably not the limit on separate
 machines. The edge-log writer sent one frame of 512 KiB, about 500 zones, for each acknowledged request; that fits the measured rate
 at 75 ms a request. It now sends three. The 30M run was not repeated.
+
+## Hashes
+
+On 30M zones, `verify` read a sixth of the keys of a root and a relay 20 ms away in five minutes, and was 79% idle. **We guessed the round trip; the relay's CPU explains it.**
+Without any delay, a 2-core relay was saturated at 128 µs a zone, which is 32 minutes for 30M. Each zone costs it a point read and three
+iterators, in the database's order and without the block cache.
+
+| Option | Verdict |
+| --- | --- |
+| Read-ahead, more threads or more clients | Not built: the relay is already saturated |
+| A hash for each requested range | Not built: it saves bytes, but no seek |
+| Rebuild in the store's order, and stream its keys | Not built: 540M keys from each node, and a merge of all shards |
+| **Sums of hashes by logical partition** | Chosen. A sum ignores order, so each side scans in its own. Orphans change it too. A node sends 2 KiB for each 8 MiB |
+
+The relay's CPU time fell from 255 to 24 s; `docs/verification.md` has the runs, at a load average of 80 to 100. With C1 only it was 35 s. The client's fell only from 110 s to between 75 and 85,
+because it still rebuilds every key. Extrapolated to 30M zones, both need about three minutes.
+
+It is not the default: it relies on a 64-bit hash that is not cryptographic, needs upgraded nodes, and under load ends in the byte comparison anyway. That fallback scans the whole
+node for orphans, so at 30M zones one differing key still costs many minutes.
+
+The first version put every malformed key into partition 0. A malformed key inside a live zone's range would then have changed a sum, but escaped the fallback. We found that by reading.

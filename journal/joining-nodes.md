@@ -87,3 +87,24 @@ may: among 300 nodes, some node has one during most changes. That was not run.
 - A low priority for the compiler threads, which took 40% of a source's CPU time when uploads began: 187 and 262 ms.
 - Shenandoah on one core, which the runs at `3d128c8` used: such relays often lagged by 1 to 3 s when the load began, against 0.1 s. They keep the serial collector.
 - With BBR, a relay 250 ms from its parent once stalled for a round trip, 10 s after the load began. That fits BBR's probe of the round trip.
+
+## Collisions on a source
+
+Random choices collide, and the nodes then share one upload rate (whole-target.md).
+
+| Option | Verdict |
+| --- | --- |
+| A source refuses every second download | Needs a timeout, or nodes starve when sources are few |
+| Probes report the upload count | Nodes that start together all see 0 |
+| **Both: the request carries the probed count, and is refused if the count has grown** | Chosen. Each refusal means that another node was admitted |
+
+The search also stopped at two near nodes. For a checkpoint it now counts only idle leaves toward that.
+
+Six emptied relays joined ten serving nodes on one machine, with 8.7 MB at 1 MiB/s. The versions alternated:
+
+| | Distinct sources | Slowest download | Refusals |
+| --- | --- | --- | --- |
+| Random | 4; 5 | 19.2; 19.1 s | |
+| By upload count | 6; 6 | 10.9; 10.9 s | 1; 0 |
+
+A root, and a node that resumes a download, are never refused.

@@ -63,3 +63,18 @@ Polling for every change sent up to 40,000 queries a second. It also began at th
 overtake. Polling now starts at the send, for at most 250 changes a second of each stream. An observation can still only be
 late, and peers get the same treatment. The cost is that untimed changes are checked only by the read-back and `verify`. The
 effect on latency was not measured by itself.
+
+## The generator's own queue
+
+Writes to one setting are serial, so that an answer identifies its write, and a zone has four timed settings. At 30 flips a second the queue grew once
+a reply took 130 ms (whole-target.md). `(generator delay)` did not show it, because it was sampled before that queue; it is now sampled when the request is issued.
+
+| Option | Verdict |
+| --- | --- |
+| Time only the flips that find a free setting | Drops exactly the slow samples |
+| Time more settings | Ten at most, which only moves the limit to 330 ms |
+| Concurrent writes, ordered by their replies' versions | A site's probe could no longer tell from a value that a change is visible |
+| **Untimed flips write a fifth setting concurrently** | Chosen. The rate and the schedule are unchanged, and six timed flips a second tolerate replies of 670 ms |
+
+The untimed flips now all rebuild the apex, where half did, and their read-back accepts any of their values. The gain was not measured alone.
+Edits have no such queue: they take the first free one of 1,000 names.
