@@ -66,7 +66,7 @@ class DegradedBrokerTest {
         .atMost(TIMEOUT)
         .untilAsserted(
             () -> {
-              assertThat(cluster.readLog(broker)).contains("its disk is slow");
+              assertThat(cluster.readLog(broker)).contains("Refused all connections");
               TopicPartitionInfo after = describeEdgeLog(admin);
               assertThat(after.leader()).isNotNull().isNotEqualTo(before.leader());
               assertThat(after.replicas()).isEqualTo(before.replicas());

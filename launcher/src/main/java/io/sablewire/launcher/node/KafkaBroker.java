@@ -34,7 +34,7 @@ public final class KafkaBroker {
               new PartitionRecovery(
                   context.node().number(), kafka.createAdminProperties("partition-recovery")));
       if (layout.hasSeveralHosts()) {
-        new SlowDiskMonitor(context).startThreads();
+        new SlowDiskMonitor(context.getDataDirectory()).startThreads();
         new QuorumMonitor(context.node().findPort("client")).startThread();
       }
     }

@@ -1,10 +1,7 @@
 package io.sablewire.launcher.node;
 
 import io.sablewire.runtime.Timeouts;
-import java.lang.management.ManagementFactory;
 import java.time.Duration;
-import javax.management.JMException;
-import javax.management.ObjectName;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,28 +24,17 @@ final class QuorumMonitor {
   }
 
   void startThread() {
-    new ProgressWatch(QuorumMonitor::readMetadataOffset, TIMEOUT, this::disconnectClients)
+    new ProgressWatch(BrokerMetrics::readMetadataOffset, TIMEOUT, this::disconnectClients)
         .startThread("quorum-monitor");
   }
 
   private void disconnectClients() {
-    long offset = readMetadataOffset();
-    if (offset >= 0 && AcceptedSockets.shutDownAll(clientPort) > 0 && offset != reportedOffset) {
+    long offset = BrokerMetrics.readMetadataOffset();
+    if (offset >= 0
+        && ProcessSockets.shutDownAll(port -> port == clientPort) > 0
+        && offset != reportedOffset) {
       reportedOffset = offset;
       LOG.warn("Disconnecting clients until metadata after offset={} arrives", offset);
-    }
-  }
-
-  /** Returns -1 while the broker starts or stops. */
-  private static long readMetadataOffset() {
-    try {
-      ObjectName metrics = new ObjectName("kafka.server:type=broker-metadata-metrics");
-      return ((Number)
-              ManagementFactory.getPlatformMBeanServer()
-                  .getAttribute(metrics, "last-applied-record-offset"))
-          .longValue();
-    } catch (JMException e) {
-      return -1;
     }
   }
 }

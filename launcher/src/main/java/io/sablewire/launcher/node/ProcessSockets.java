@@ -11,9 +11,10 @@ import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.nio.ByteOrder;
 import java.util.Objects;
+import java.util.function.IntPredicate;
 
-/** Ends connections that a library in this process has accepted and does not expose. */
-final class AcceptedSockets {
+/** Ends connections that a library in this process does not expose. */
+final class ProcessSockets {
   private static final int AF_INET = 2;
   private static final int AF_INET6 = 10;
   private static final int SHUT_RDWR = 2;
@@ -27,32 +28,37 @@ final class AcceptedSockets {
   private static final MethodHandle GETPEERNAME =
       LibC.linkFunction("getpeername", JAVA_INT, ADDRESS, ADDRESS);
 
-  private AcceptedSockets() {}
+  private ProcessSockets() {}
 
-  /** Shuts down each connection to {@code port}, and returns their count. Listening continues. */
-  static int shutDownAll(int port) {
+  /**
+   * Shuts down each connection whose local port matches, and returns their count. Listening
+   * continues.
+   */
+  static int shutDownAll(IntPredicate portFilter) {
     int count = 0;
     String[] descriptors = Objects.requireNonNull(new File("/proc/self/fd").list());
     try (Arena arena = Arena.ofConfined()) {
       for (String name : descriptors) {
         int descriptor = Integer.parseInt(name);
         // Tested before the copy too: closing the copy of a file would release its POSIX locks.
-        if (isConnection(descriptor, port, arena)) {
+        if (isConnection(descriptor, portFilter, arena)) {
           // The copy stays this socket even if its owner closes it and the number is reused.
           int copy = (int) DUP.invokeExact(descriptor);
-          if (isConnection(copy, port, arena) && (int) SHUTDOWN.invokeExact(copy, SHUT_RDWR) == 0) {
+          if (isConnection(copy, portFilter, arena)
+              && (int) SHUTDOWN.invokeExact(copy, SHUT_RDWR) == 0) {
             count++;
           }
           int _ = (int) CLOSE.invokeExact(copy);
         }
       }
     } catch (Throwable e) {
-      throw new LinkageError("Cannot shut down the connections to port=" + port, e);
+      throw new LinkageError("Cannot shut down connections", e);
     }
     return count;
   }
 
-  private static boolean isConnection(int descriptor, int port, Arena arena) throws Throwable {
+  private static boolean isConnection(int descriptor, IntPredicate portFilter, Arena arena)
+      throws Throwable {
     MemorySegment address = arena.allocate(SOCKADDR_BYTES, Long.BYTES);
     MemorySegment length = arena.allocateFrom(JAVA_INT, SOCKADDR_BYTES);
     if ((int) GETSOCKNAME.invokeExact(descriptor, address, length) != 0) {
@@ -60,7 +66,8 @@ final class AcceptedSockets {
     }
     int family = address.get(JAVA_SHORT, 0);
     return (family == AF_INET || family == AF_INET6)
-        && Short.toUnsignedInt(address.get(JAVA_SHORT.withOrder(ByteOrder.BIG_ENDIAN), 2)) == port
+        && portFilter.test(
+            Short.toUnsignedInt(address.get(JAVA_SHORT.withOrder(ByteOrder.BIG_ENDIAN), 2)))
         && (int) GETPEERNAME.invokeExact(descriptor, address, length) == 0;
   }
 }
