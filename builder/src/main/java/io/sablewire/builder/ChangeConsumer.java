@@ -29,6 +29,7 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.InterruptException;
+import org.apache.kafka.common.errors.TimeoutException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -102,6 +103,9 @@ final class ChangeConsumer implements Node.Task, ConsumerRebalanceListener {
           }
           if (System.nanoTime() - commitAtNanos >= 0) {
             commitOffsets();
+            if (member.isJoining()) {
+              probeCoordinator();
+            }
             commitAtNanos = System.nanoTime() + COMMIT_INTERVAL.toNanos();
           }
           Thread.sleep(
@@ -163,6 +167,19 @@ final class ChangeConsumer implements Node.Task, ConsumerRebalanceListener {
     }
     scheduler.addEvents(events);
     metrics.events.labelValues("queued").inc(events.size());
+  }
+
+  /**
+   * Kafka waits 15 s for the reply to a join, and sends no heartbeats meanwhile. This request
+   * shares the connection and has the ordinary timeout, whose expiry makes the consumer find the
+   * coordinator and join again (journal/builder-handover.md).
+   */
+  private void probeCoordinator() {
+    try {
+      consumer.committed(Set.of(new TopicPartition(KafkaTopics.CHANGES, 0)), Duration.ZERO);
+    } catch (TimeoutException e) {
+      // The request stays in flight, and the next call reuses it.
+    }
   }
 
   private void commitOffsets() {

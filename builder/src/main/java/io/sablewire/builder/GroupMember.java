@@ -28,6 +28,7 @@ final class GroupMember implements PartitionAssignor.LocalMember {
   // Set from a change of the partition map until the next join.
   private @Nullable Long mapSettledAtNanos;
   private boolean hasJoined;
+  private boolean isJoining;
   private volatile boolean isReady;
 
   GroupMember(ZoneDatabase database, BuildScheduler scheduler, StallDetector stalls) {
@@ -40,6 +41,11 @@ final class GroupMember implements PartitionAssignor.LocalMember {
   /** Returns whether this builder has joined the group and accepts a full share of partitions. */
   boolean isReady() {
     return isReady;
+  }
+
+  /** Returns whether a request to join has been sent, and no assignment has followed yet. */
+  boolean isJoining() {
+    return isJoining;
   }
 
   /**
@@ -70,6 +76,7 @@ final class GroupMember implements PartitionAssignor.LocalMember {
   void addPartitions(Set<Integer> partitions) {
     scheduler.addPartitions(partitions, partitionCount);
     hasJoined = true;
+    isJoining = false;
     isReady |= slowStart.isFinished();
   }
 
@@ -80,6 +87,7 @@ final class GroupMember implements PartitionAssignor.LocalMember {
 
   @Override
   public MemberStatus announceStatus() {
+    isJoining = true;
     mapSettledAtNanos = null;
     announcedStatus = getStatus();
     return announcedStatus;

@@ -77,8 +77,7 @@ public final class KafkaOptions {
           scaleMillis(250),
           ConsumerConfig.MAX_POLL_RECORDS_CONFIG,
           "5000",
-          // Also bounds a rebalance, and the wait for a lost reply to a join. The default is 5
-          // minutes.
+          // Also bounds a rebalance. The default is 5 minutes.
           ConsumerConfig.MAX_POLL_INTERVAL_MS_CONFIG,
           scaleMillis(10_000),
           // Brokers must allow this in group.min.session.timeout.ms.
