@@ -4,6 +4,8 @@ import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.core.type.TypeReference;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import io.sablewire.checker.history.History;
 import io.sablewire.checker.history.Operation;
 import io.sablewire.checker.history.Operation.CreateZone;
@@ -25,11 +27,15 @@ import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLongArray;
 
-/** Calls the HTTP API, and temporarily skips a node after a call to it got no reply. */
+/**
+ * Calls the HTTP API. A retry of a write goes to the next node; other calls temporarily skip a node
+ * that gave no reply.
+ */
 public final class ApiCaller {
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
   private static final Duration IMPORT_TIMEOUT = Duration.ofSeconds(40);
   private static final String ZONES = "/v1/zones";
+  private static final String KEY_HEADER = "Idempotency-Key";
   private static final long AVOIDANCE_MICROS = 1_000_000;
 
   private record Call(String method, String zonePath, String body, Duration timeout) {}
@@ -37,6 +43,8 @@ public final class ApiCaller {
   private final HttpCaller http;
   private final List<String> urls;
   private final AtomicLongArray failureTimes;
+  private final Cache<String, Integer> lastNodeIndexByKey =
+      CacheBuilder.newBuilder().maximumSize(100_000).build();
 
   public ApiCaller(HttpCaller http, List<String> urls) {
     this.http = http;
@@ -52,7 +60,7 @@ public final class ApiCaller {
 
   public HttpCaller.Response sendOperation(String domain, Operation operation, UUID idempotencyKey)
       throws IOException, InterruptedException {
-    return sendOperation(domain, operation, Map.of("Idempotency-Key", idempotencyKey.toString()));
+    return sendOperation(domain, operation, Map.of(KEY_HEADER, idempotencyKey.toString()));
   }
 
   public HttpCaller.Response sendOperation(
@@ -180,16 +188,23 @@ public final class ApiCaller {
   private HttpCaller.Response sendToAnyNode(
       String method, String path, String body, Duration timeout, Map<String, String> headers)
       throws IOException, InterruptedException {
-    int index = ThreadLocalRandom.current().nextInt(urls.size());
-    if (History.readClock() - failureTimes.get(index) < AVOIDANCE_MICROS) {
-      index = (index + 1) % urls.size();
-    }
+    int index = chooseNodeIndex(headers);
     try {
       return http.sendRequest(method, urls.get(index) + path, body, timeout, headers);
     } catch (IOException e) {
       failureTimes.set(index, History.readClock());
       throw e;
     }
+  }
+
+  private int chooseNodeIndex(Map<String, String> headers) {
+    int randomIndex = ThreadLocalRandom.current().nextInt(urls.size());
+    boolean isAvoided = History.readClock() - failureTimes.get(randomIndex) < AVOIDANCE_MICROS;
+    int index = isAvoided ? (randomIndex + 1) % urls.size() : randomIndex;
+    String key = headers.get(KEY_HEADER);
+    return key == null
+        ? index
+        : lastNodeIndexByKey.asMap().merge(key, index, (last, _) -> (last + 1) % urls.size());
   }
 
   private static Map<String, Object> formatPatch(String domain, RRset rrset) {
