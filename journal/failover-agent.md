@@ -114,8 +114,6 @@ The price is that the agent knows three offsets in a segment's header. It decide
 The new system test failed without the change, because the standby restarted, and passes with it. The segment switch remains for a third
 node that is already streaming from the peer that is promoted.
 
-`max_wal_size` stays at 2 GB. Without that restart, no single fault waits for a crash recovery, and the extra full-page writes of a lower value were not measured on a large shard.
-
 ## Not built
 
 | Idea | Why not |

@@ -99,7 +99,23 @@ The test for this, which freezes a starting node, could have frozen it within Fl
 | --- | --- |
 | Each node writes its own archive after its first start | 15 s of CPU time and a flush of 140 MB, beside a serving broker. It is a step of packaging instead |
 | C1 only | It halved the CPU time of a start, but stays in effect under load |
-| More frequent checkpoints | A shard replayed 1.4 GB at 95 MB/s. Halving that adds full-page writes at every peak |
+
+### The databases' replay
+
+We first rejected more frequent checkpoints, for their full-page writes. Then a power loss of all databases at 10,000 changes/s took 32.5 s against a limit of 30:
+one standby replayed 1.95 GB in 26.6 s, and the election waits for every node. `max_wal_size` does not bound a standby. It can begin a restartpoint only
+when the primary's checkpoint has ended, and then spreads it over as long again.
+
+`bench throughput --zones 200k --rate 10k --warmup 30 --duration 200`, one run each, sampled every 6 s:
+
+| `max_wal_size`; `checkpoint_completion_target`; standbys' `checkpoint_timeout` | Most WAL to replay: primary; standby, GB | WAL of the load, GB | Database CPU per change, µs |
+| --- | --- | --- | --- |
+| 2GB; 0.9; 15 min | 2.13; 2.87, still rising | 2.30 | 274 |
+| **1GB; 0.5; 30 s** | 1.06; 1.18 | 2.53 | 287 |
+
+The settings were measured together, but the columns separate them: the size halves the primary's replay, and the other two cut the standbys' excess from 0.74 to 0.12 GB.
+The latencies are not comparable, because other work loaded the machine twice as much in the first run. The cost on a larger shard, or beside a giant import, was not measured.
+`CHECKPOINT` on the standbys was not tried: it flushes everything at once, and [commits wait behind that](disk-stalls.md).
 
 ## A paused broker
 

@@ -63,6 +63,8 @@ record ServerSettings(AgentConfig config, Run run, ControlData control) {
     parameters.put("max_connections", "" + Math.max(maxConnections, control.getMaxConnections()));
     parameters.put("log_line_prefix", ServerLog.formatPrefix(version));
     if (source != null) {
+      // A restartpoint then follows each checkpoint promptly, which shortens a crash recovery.
+      parameters.put("checkpoint_timeout", "30s");
       parameters.put("primary_conninfo", config.formatConnectionString(source.address()));
       parameters.put("primary_slot_name", formatSlotName(source.id(), run.id()));
     }

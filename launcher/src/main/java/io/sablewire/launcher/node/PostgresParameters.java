@@ -33,7 +33,9 @@ final class PostgresParameters {
     parameters.put("jit", "off");
     parameters.put("wal_buffers", isSmall ? "4MB" : "64MB");
     parameters.put("wal_compression", "lz4");
-    parameters.put("max_wal_size", isSmall ? "512MB" : "2GB");
+    // These two bound the replay after a power loss. See journal/recovery.md.
+    parameters.put("max_wal_size", isSmall ? "512MB" : "1GB");
+    parameters.put("checkpoint_completion_target", 0.5);
     parameters.put("checkpoint_timeout", "15min");
     // Otherwise a checkpoint flushes an import's pages at once. See journal/disk-stalls.md.
     parameters.put("backend_flush_after", "256kB");
