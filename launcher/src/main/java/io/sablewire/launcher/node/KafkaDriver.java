@@ -225,6 +225,9 @@ public record KafkaDriver(NodeContext context) implements RoleDriver {
     properties.put("socket.connection.setup.timeout.max.ms", 2000 * factor);
     // Controllers that are started minutes apart must not exit while they wait for a quorum.
     properties.put("initial.broker.registration.timeout.ms", 3_600_000);
+    // A builder's heartbeats queue behind its offset commit, which waits for a failed follower. The
+    // commit must fail before the builder's session ends.
+    properties.put("offsets.commit.timeout.ms", (isDistributed ? 700 : 5000) * factor);
     properties.put("group.min.session.timeout.ms", 500);
     properties.put("group.initial.rebalance.delay.ms", 0);
   }
