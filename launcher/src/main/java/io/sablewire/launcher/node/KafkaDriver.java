@@ -48,6 +48,8 @@ public record KafkaDriver(NodeContext context) implements RoleDriver {
     }
     if (context.layout().hasSeveralHosts()) {
       properties.put("session.timeout.ms", 1200 * context.computeTimeoutFactor());
+      // A client can wait twice for a silent leader: for its metadata, and then for an append.
+      properties.put("request.timeout.ms", 1200 * context.computeTimeoutFactor());
     }
     return context.writeProperties("kafka-client.properties", properties.entrySet());
   }
