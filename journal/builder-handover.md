@@ -25,3 +25,17 @@ A handover loses nothing: offsets are committed only behind applied events, and 
 
 `BuilderHandoverTest`, a silent TCP proxy, one run each on a machine with a load average above 100: the other builder reported all
 partitions after 1.8 and 2.0 s (the database and the root). With the only root paused, both builders stall and nothing moves.
+
+## A lost reply to a join
+
+On separate machines, a builder that paused 7 s after all brokers were ready kept its partitions for 7 s. The logs show that neither builder got an assignment
+until 15 s after the brokers' return. That is Kafka's timeout for `JoinGroup`: `max.poll.interval.ms` plus 5 s, during which the consumer sends no heartbeats.
+A broker's failure makes such a join likely, because it stalls the appends. Why that particular reply was lost is unknown; the run had no Kafka log at level INFO.
+
+| Option | Verdict |
+| --- | --- |
+| Lower `max.poll.interval.ms` | The timeout stays above 5 s. Not built |
+| Replace the consumer when a join takes long | It would drop the partitions and their builds in each broker outage. Not built |
+| **While joining, keep a request for a committed offset in flight** | Chosen. It waits behind the join with the ordinary request timeout, which closes the connection |
+
+With the coordinator paused during a join and a builder paused 7 s later, changes waited 7.8 to 8.1 s in four runs before, and 1.6 and 1.2 s after.

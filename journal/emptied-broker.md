@@ -43,7 +43,7 @@ the broker does not start if that method is missing. `LogEndReader` sends `ListO
 It finds the last record's epoch by a binary search with `lastFetchedEpoch`, and uses no clock.
 
 **Wrong guess:** 7956d01 took the last epoch that the log knows. A starting broker briefly acts as the leader that the metadata still names, and so opens the
-current epoch on its old disk. If that epoch had no records, the old disk ranked first.
+current epoch on its old disk. If that epoch had no records, the old disk could rank first. In one run of the new test on that code, it ranked above one intact replica but not the other.
 
 ## Controllers keep their metadata
 
@@ -59,4 +59,5 @@ The deletion ran only when both peers had every committed record. Every majority
   most advanced replica leads. That loses a record only if the third had it and has a storage fault as well.
 - The controllers' own log. An old controller that starts while another is down votes, and with a lagging one can drop committed metadata. The election above
   does not trust the in-sync sets, but leader epochs could repeat. Making every restarted controller wait for all three would end the recovery from
-  "one machine is lost, and another restarts later".
+  "one machine is lost, and another restarts later". In one staged run, an old and a lagging controller led for 14 s and elected no partition leader. When the third returned,
+  both exited with `The leader requested truncation`. After their restart the third led with 1,223 more records, and `verify` passed.

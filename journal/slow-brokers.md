@@ -34,11 +34,35 @@ whose heartbeats need no disk.
 | --- | --- |
 | The broker stops or pauses itself until its disk recovers | Not built. Disks that are slow from the same load would all do so. Preventing that needs a lock, whose holder is on the slow disks |
 | Remove the replica by a reassignment | Not built. Its return is a full copy, and a false alarm costs redundancy |
-| The broker hands over its leaderships and stays a follower | Chosen. A false alarm costs one leader change, so it needs no coordination |
+| The broker hands over its leaderships and stays a follower | Chosen at first, because a false alarm costs one leader change. [Replaced](#the-handover-failed-on-real-disks) |
 
 The first version still took 4.5 and 7.1 s when the slow broker was the active controller. The quorum elected another after 2 s,
 but the forwarded reassignment waited at the old one: brokers wait 30 s for a controller's reply by default, one request at a time.
 The same queue holds their requests to shrink the in-sync set. The timeout is now 0.8 s.
+
+## The handover failed on real disks
+
+On separate machines at 20 IOPS, saves still waited 5.4 and 8.4 s. That run's logs have 17 alarms and one handover.
+**Wrong guess:** that a slow disk delays only `fsync`. The change log is not flushed, and its appends stalled too.
+Once the preloaded library also blocked each `write` to a file behind the pending flushes, the stall appeared locally. The handover had three weaknesses:
+
+1. It logged to the slow disk before it acted.
+2. Kafka's admin client sends an election to a random broker, which may be the slow one. It refuses to send one to a controller.
+3. A leader that cannot serve fetches drops its healthy followers after 0.7 s. Nobody can then be elected on request, but only when the leader is fenced.
+
+The leader now shuts down all its sockets every millisecond, for 3 s or until a flush is fast. The controller fences it as if it were dead, and its clients leave without a timeout.
+That needs no disk, no request and no in-sync follower.
+
+| Seconds until visible; 10 s faults, 24 clients without retries on a timeout, load average 30 to 100 | Handover | Ending the connections | And the two timeouts of the last section |
+| --- | --- | --- | --- |
+| The change log's leader | 10.2, 10.1, 2.0, 10.1 | 2.3, 2.1, 2.5, 2.3, 2.7 | 2.0, 2.0, 2.3 |
+| The edge log's leader | 9.7, 10.1 | 3.0, 2.2 | 2.1, 2.0 |
+| A broker that leads nothing | 2.1, 1.6 | 1.6 | 1.8, 1.7 |
+
+A fault in the probe added about 0.3 s to the middle column, so the last one shows no further gain.
+
+The first version waited 21 s before it would act again, and a second fault 6 s after the first stalled for its whole length. Ten fast flushes now end that wait.
+The cost: a false alarm stalls writes like a crash, and if all disks are slow, the brokers refuse work for 3 s of every 20. With all three disks slow for 25 s, neither design finished a new edit.
 
 ## A leader that only some can reach
 
@@ -67,7 +91,17 @@ its successor only after 1, 2 and then 3 s. These were measured together. On one
 A wrong guess: `socket.connection.setup.timeout.ms` seemed to cover only the TCP handshake, so that 500 ms would be safe. Kafka's source
 shows that it includes TLS and SASL, so it stays.
 
+## Two more timeouts
+
+Each fault cut the active controller off for 7 s.
+
+| Setting, with several hosts | Problem | Before | After |
+| --- | --- | --- | --- |
+| `offsets.commit.timeout.ms`, 5 to 0.7 s | A builder's heartbeats share a connection with its offset commit, which waits until the follower is dropped. Its session ended first | Builders lost their partitions 9 times in 8 faults | Never in 8 faults. No gain in latency at this load |
+| Clients' `request.timeout.ms`, 2 to 1.2 s | An idle producer waited for metadata from the silent leader, and then sent it an append | When it also led the edge log: 2.9, 2.5, 2.7, 4.1 s | 2.6, 2.2, 1.9 s |
+
 ## Not solved
 
-The goals of 1 s for a dead node and 2 s for a slow one are missed. A dead active controller costs an election and then a whole
-new broker session, and a producer waits for its 2 s request timeout before it leaves a silent or slow leader.
+The goals of 1 s for a dead node and 2 s for a slow one are missed. Locally a killed broker costs 1.1 to 1.3 s, and a killed builder 1.2 to 1.4 s: their session timeouts.
+A killed leader that is also the active controller costs an election and then a whole new session: 1.7 to 1.9 s, and once 3.5 s on separate machines.
+Shorter sessions were not tried, because load alone must not cause a failover. A slow follower rejoins the in-sync set whenever it has caught up, and each time delays writes by up to 2 s.
