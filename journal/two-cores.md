@@ -174,3 +174,14 @@ The starved checker sends fewer requests than before. The narrowest margin is no
 attempt's 40 s, after which it would be repeated. Later ones took 10 to 22 s.
 
 `jcmd Thread.dump_to_file` crashed the checker's JVM (Temurin 25.0.3) in one of seven dumps, which ended one further run.
+
+`bin/test` on two pinned cores at the default priority, with data on disk and a load average of up to 100:
+
+| Code | Tests | Time | Result |
+| --- | --- | --- | --- |
+| fa76542, before the fix | All that need no external test data | 89 min | Only `PromisesTest` failed, with 10 violations of RECOVERY |
+| f891892 with 54d4bc6 (the fix) and e4c06a2 | All 978 | 88 min | Passed; `PromisesTest` in 462 s |
+| d4e03ba | The 8 test classes that had changed since, `PromisesTest`, and 5 more | 26 and 7 min | Passed; `PromisesTest` in 467 s |
+
+The suite was not shortened. Its seven slowest classes take half of the time, and each starts and restarts a large cluster.
+A class archive would cut a node's start by 40% (recovery.md), but needs a class path of jars and a training run for each build.
