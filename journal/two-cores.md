@@ -183,5 +183,5 @@ attempt's 40 s, after which it would be repeated. Later ones took 10 to 22 s.
 | f891892 with 54d4bc6 (the fix) and e4c06a2 | All 978 | 88 min | Passed; `PromisesTest` in 462 s |
 | d4e03ba | The 8 test classes that had changed since, `PromisesTest`, and 5 more | 26 and 7 min | Passed; `PromisesTest` in 467 s |
 
-The suite was not shortened. Its seven slowest classes take half of the time, and each starts and restarts a large cluster.
+The suite was not shortened. Its seven slowest classes take half of the time.
 A class archive would cut a node's start by 40% (recovery.md), but needs a class path of jars and a training run for each build.
