@@ -108,3 +108,7 @@ Six emptied relays joined ten serving nodes on one machine, with 8.7 MB at 1 MiB
 | By upload count | 6; 6 | 10.9; 10.9 s | 1; 0 |
 
 A root, and a node that resumes a download, are never refused.
+
+Of 30 relays that joined 300 on separate machines, 25 had a source of their own and answered after 300 to 333 s. The other five, of one region, shared one source and had not
+finished after 13 minutes. The choice is limited to near nodes before it compares uploads, so we infer that their probes had found only that one nearby.
+Comparing uploads first was tried in the unit test and dropped: it then prefers a distant root, whose CPU time all sites depend on. Two nodes of that region downloaded across 60 and 70 ms at the full rate, so a wider margin may serve.
