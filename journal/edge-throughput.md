@@ -61,6 +61,28 @@ A commit now takes a quarter of the queued frames, from 64 to 512 KiB, and a roo
 | 256: commits of 64 KiB | 149,000, 151,000, 179,000 | 19.2, 20.6, 20.2 |
 | 4096 | 199,000, 217,000, 273,000 | 15.7, 16.8, 16.1 |
 
+## Roots with a million zones
+
+With 1M zones instead of 10,000, the roots became the limit of eight shards: at 125,000 changes/s the replies had p99 283 ms, and visibility 9.3 s. Thread times at 100,000/s showed three causes.
+
+| Cause | Change | Gain |
+| --- | --- | --- |
+| A commit had one group for each of four threads, and waited for the last. Workers spent up to 0.8 s in the run queue for each 0.9 s that they ran | Six threads take up to 24 groups from a queue | `bench apply --root --zones 1000000 --edits 2000000 --frame-edits 400`, one pair on each of eight machines, in alternating order: median 222,000 to 284,000 edits/s. Seven pairs gained; one fell from 273,000 to 174,000 |
+| Each builder had a fixed root, and reads took 0.27, 0.52 and 1.57 cores on the three | Each read goes to the root with the fewest calls in progress | Not measured alone |
+| The flush every 10 s came 2 s after RocksDB's own flush of a full memtable, and doubled the files in level 0 | The period counts from either flush | Not measured alone |
+
+The first two together, on the same machines and data, one run each; p50 / p99 in ms:
+
+| Changes/s | Before | After |
+| --- | --- | --- |
+| 80,000 | 149 / 521 | 115 / 191 |
+| 100,000 | 242 / 643 | 132 / 247 |
+| 125,000 | 3,172 / 9,329 | 241 / 708; 567 to 1,044 on the other four generators |
+| 156,250 | | 843 / 1,831, with 152,000 saved |
+
+**The probes are part of the load.** A poll for a name that does not exist yet seeks in every level, at about 0.2 ms of a thread with the highest priority. With 200 timed changes a second, polls took 3.3 of a root's
+8 cores, and 100,000/s collapsed. The table has 75.
+
 ## The guard without a read
 
 | Option | Verdict |

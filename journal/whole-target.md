@@ -2,9 +2,18 @@
 
 ## Problem
 
-The three sizes had never run together, and on 300 sites only a small canary zone had been timed. `docs/capacity.md` has the layout and the result: the
-run was correct, and missed both latency limits. It is one attempt. The measured build was `ce2fbc4` before a rebase, with the generator of `c8a6b36`.
-So it predates the halved sweep batches of `cc7bbe0`, which make such a rewrite slower.
+The three sizes had never run together, and on 300 sites only a small canary zone had been timed. Two attempts were correct, and missed both latency limits.
+`docs/capacity.md` has the [second](#second-attempt); the sections before that one describe the first.
+
+The first ran `ce2fbc4` before a rebase, with the generator of `c8a6b36`, so it predates the halved sweep batches of `cc7bbe0`. Only the timed shard had standbys, and the API nodes had 4 cores.
+The upload took 228 s and the rewrite 575 s. Halfway, 30 relays were killed, emptied and started again. p50 / p99 in ms on the last site:
+
+| | Neighbors | The giant's edits | Its settings |
+| --- | --- | --- | --- |
+| 290 sites answer, 10 join | 109 / 440 | 152 / 591 | 156 / 2,400 |
+| About 262 answer, 38 join | 124 / 946 | 171 / 1,590 | 176 / 1,544 |
+
+The empty store was filled in 14.5 minutes, and a killed relay answered again after 4 to 8 s without load.
 
 ## Filling 300 stores
 
@@ -45,9 +54,37 @@ The repeat had p99 205, 241 and 400 ms for neighbors, settings and the giant's e
 ## Joins collide
 
 A joining node takes a random near source, whose upload rate is shared. Of ten simultaneous nodes in one region, two needed 9 minutes and eight 16 or more, against 4.7 alone; that region had only
-five serving nodes then. Of 27 later ones, four were at half of the rate. A source that refuses a second large download would fix that. It is not built.
+five serving nodes then. Of 27 later ones, four were at half of the rate. joining-nodes.md has the remedy.
 
 ## `verify`
 
 It reads every key of every listed node, so 300 nodes are out of reach; the digests compare those. We started it on a root and a relay 20 ms away, and stopped it after five minutes, at an estimated
-sixth of the keys. The verifier was 79% idle, so it probably waited for the distant node's pages. It should read ahead, or compare hashes of ranges.
+sixth of the keys. The verifier was 79% idle, and we blamed the round trip. That was wrong: on one machine, a 2-core relay's CPU gave the same rate. `verify --hashes` followed.
+
+## Second attempt
+
+It changed six things at once, so no gain below belongs to one of them: the machines with the least steal served the brokers and the timed shard; API nodes had 8 cores; sweep batches were halved;
+reads went to the least busy root; the generator's settings no longer queued behind each other; and joiners avoided busy sources. All eight shards had standbys, and the 30 joiners were additional machines.
+
+| Mean / p99, ms | First | Second |
+| --- | --- | --- |
+| Write, until the reply | 30 / 116 | 27 / 93 |
+| Hint, which depends on two clocks | 18 / 63 | 2 / 18 |
+| Edge log | 27 / 101 | 19 / 57 |
+| All streams on the median site, p50 / p99 | 81 / 338 | 62 / 183 |
+| Upload; rewrite, s | 228; 575 | 93; 818 |
+
+The origin now meets the limit, with 215 ms for its worst stream, and so does nearly every site by itself. The maximum over all sites does not, and its p99 is no better than before.
+
+- **One stalled machine decides it.** 1% of a half of this run is 4 s. Of the 291 slowest changes, 150 waited for one relay and 96 for another. Each had one episode, in which a memtable flush
+  took 3.3 and 1.4 s for 1.1 and 0.4 s of CPU time, against 0.3 s for both otherwise. RocksDB logged no stall, and neither changed its parent. We infer that their hosts withheld CPU time; steal was not sampled by the second.
+- **Without those 45 s, and the 30 s of the burst and the lost builder, it still misses**: 608 ms before the joins and 825 ms during them. Shorter episodes on other sites remain.
+  During the upload, with no sweep and no edits to the giant, the p99 of all streams on the last site was 184 ms. So the sweep probably turns a host's contention into lag.
+- **Pacing never acted.** The sweep's window allowed 73,000 keys/s, below the 100,000 to which a lagging relay may slow it. One sampled relay used 1.4 of its 2 cores, half of that for compaction.
+  A lower minimum is the next thing to try. We did not change it unmeasured: among 300 sites one nearly always lags by 40 ms, so the minimum would become the rate, and 25,000 keys/s is 40 minutes.
+- The giant's own changes take 25 ms longer than its neighbors' at the median and 95 ms at p99, most of it before the reply: two API nodes take turns on its row lock.
+
+The stores were copied from the three roots along 18 chains of 17 machines, in three minutes. The delay to the origin was added after the relays had chosen their parents; early in the rewrite,
+we checked that each had a root or a node of its own region.
+
+`verify --hashes` took 371 s, of which the last 90 waited for a few slow relays. Its exit code was 2, because five joiners were not serving yet (joining-nodes.md).
