@@ -172,3 +172,51 @@ dnsperf's highest rates without a sweep are from one run on `f017ee7`, with a 2M
 | 148,000/s | 162,000/s | 181,000/s | 145,000/s | 170,000/s | 67,000/s |
 
 Other query shapes are in dns-query-cache.md.
+
+## Slow links
+
+Measured on release 0.1.0 or before, with less data.
+
+| Case | Result | Target |
+| --- | --- | --- |
+| One of 27 relays has 10 Mbit/s during a rewrite: p99 of small zones | 730 ms there, 116 ms elsewhere. `in_sync` takes 6 to 16 s | 10 s; goal 1 s |
+| An empty node downloads 1.38 GB at 100 or 500 Mbit/s, without TLS | 94% or 82% of the link | 70% |
+
+## Changing parents
+
+One machine, commit `3d128c8`: three relays on their own cores, with emulated delay, replaying 920 changes/s. The limit for
+the switch is 2 s. A change's delay runs from the root's answer and includes the path.
+
+| The parent | Round trip to the root | The child subscribes elsewhere after | Slowest change |
+| --- | --- | --- | --- |
+| Runs 6% of the time | 80 ms | 1.2 s | 1.03 s |
+| Receives at 200 kbit/s | 80 ms | 0.8 s | 0.78 s |
+| Sends at 200 kbit/s | 80 ms | 0.8 s | 0.81 s |
+| Freezes | 80 ms | 0.6 s | 0.84 s |
+| Is killed; its region has another child of the root | 250 ms | 0.1 s | 0.36 s |
+| Is killed; two children compete for its slot on the root | 250 ms | 0.4 and 1.5 s | 1.29 and 1.73 s |
+
+## DNS on four cores
+
+A root with the default cache and Shenandoah was pinned to 4 cores of a busy 32-core virtual machine, and the rest of a `--small` cluster
+to 4 others. It held 200,000 zones and a 5M-record giant in memory-backed files, and ran as root, so it had its
+[priorities and receive buffer](../docs/dns.md#scheduling). An open-loop generator (not shipped) on a ninth core sent 100,000 queries/s for uniformly random
+names of the giant while every record of it was rewritten. Latency runs from the scheduled send time; response codes were checked, records were not.
+Commit `9a497c6`:
+
+| Run | p50 / p99 / p99.9 | Worst p99 of 4 s | Lost | Sweep, keys/s | Steal, cores |
+| --- | --- | --- | --- | --- | --- |
+| Sweep, 28 s | 0.38 / **1.6** / 4.5 ms | 2.6 ms | 0 | 48,000 | 0.09 |
+| Sweep, 29 s | 0.36 / **1.3** / 4.6 ms | 2.6 ms | 0 | 78,000 | 0.08 |
+| Sweep, 29 s | 0.32 / **1.1** / 3.4 ms | 2.2 ms | 0 | 76,000 | 0.02 |
+| Sweep, 20 s, from about 15 s after the node's start | 0.37 / **209** / 238 ms | 235 ms | 0 | 34,000 | 0.05 |
+| No sweep, 13 s | 0.25 / 0.5 / 0.9 ms | 0.6 ms | 0 | | 0.02 |
+
+The goal of p99 2 ms is met once the JIT compiler has warmed up. The queries take 2.6 to 2.8 cores, and RSS is 1.5 GiB. The limits, from
+that commit or its working copy:
+
+- **Sweeps yield.** With little query load the same node applies about 300,000 keys/s. One node this busy sets the rate for all.
+- **With 100 changes/s and `bench steady`'s polling on top, the goal is missed**: p99 was 5 and 12 ms, with no loss. Those changes had a p99
+  of 76 and 334 ms, against 44 ms in a sweep without the query load.
+- **NXDOMAIN in the zone that is being swept reaches only 44,000 to 50,000/s**, against 99,000/s after the sweep.
+- Under a flood the node answered 168,000 queries/s and applied 25,000 keys/s.

@@ -84,9 +84,32 @@ A step of 12 s hides a slow drift and a rare stall. `verify` found no difference
 | `c8a9e15` | 8 | 100,000 | 99,900 | 140 / 6,213 | One root fell behind twice (edge-throughput.md). The replies' p99 was 394 ms. 0.03% were refused in one stall, whose cause was not found |
 | `cc7bbe0` | 4 | 62,000 | 62,000 | 230 / 1,453 | None refused. The replies' p99 was 748 ms, with the busiest database host at 77%. One root's steal time was 1.75 times its run time; the roots' fetch p99 was 281 ms, against 5,277 before the larger commits |
 
-We used four shards for the third run to save machine time, and that left too little margin. Eight shards at that rate, or at 100,000 with the larger commits, were not run.
+We used four shards for the third run to save machine time, and that left too little margin.
+
+## A million zones, and placement by steal
+
+On new machines, `fa76542` with 10,000 zones missed 1 s in four of five steps from 50,000 to 119,000 a second. Nearly all of the delay was on the hottest zone's shard, whose primary's steal time was half
+of its run time. Steal differed by a factor of 20 between machines, and mostly stayed with a machine. Later runs therefore gave the best ones to roots, brokers and primaries, and the worst to second standbys.
+
+They also used the headline's million zones. That lowers the hottest zone's share from 7.5 to 5%, and costs more for each change: one shard saves 32,000 a second instead of 46,000. So the ratio of eight shards to one
+is not comparable with the earlier one. It exposed the roots as a limit (edge-throughput.md).
+
+All ten-minute runs with that data, on eight shards, in order:
+
+| Commit | Offered | p50 / p99, ms | Replies' p99 | Cause |
+| --- | --- | --- | --- | --- |
+| `fa76542` | 70,000 | 138 / 2,450 | 244 | Roots fell behind for 30 and 15 s. Their flushes then took up to twice their CPU time |
+| `d4e03ba` | 80,000 | 156 / 4,774 | 287 | The same on the root that appends, from the ninth minute on. No sample before it exceeded 1.2 s |
+| `d4e03ba` | 60,500 | 132 / 397 | 219 | Directly after the previous run, on its data, without `verify`. That root's steal reached 40 to 54% of its cores in several samples of 5 s |
+
+The write path was never the limit. A root applies 280,000 edits a second by itself, about half of that beside its other work, and half again when its host is contended.
+
+Short steps scatter widely. Eight shards passed 125,000 on four of five generators at `9e1d951`, and saved 152,000 at p99 1.8 s; on other machines at `d4e03ba`, 125,000 took 3.8 s with one database host at 92%.
+We did not separate the machines from the more frequent checkpoints of `5ab042b`. Four shards saved 80,000 and 99,000 at p99 1.05 s, and 123,500 at 1.7 s; two saved 50,500 at 1.1 s.
+
+Pipelining one zone's transactions was considered and not built. It needs optimistic versions in the path on which promise 1 rests, and the roots' limit is as low.
 
 ## Faults at 10,000 changes a second
 
-`docs/capacity.md` has the figures. The script that should have selected the primary matched all three database nodes, so a single primary's failure is not measured at this rate.
+`docs/guarantees.md` has later figures. In the first run, the script that should have selected the primary matched all three database nodes, so a single primary's failure was not measured.
 After all three had been paused for 8 s, the shard elected a primary 1.5 s after they resumed, and the queued writes needed 8 s more.
