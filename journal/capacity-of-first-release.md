@@ -43,7 +43,7 @@ is missed**: the origin alone takes that long at the median.
 - In the 300-node runs one relay got only [priority batches](../docs/edge-store.md#slow-sites) and no frames,
   because of a defect that commit `ec2171d` fixed. Only the 30-node run was repeated with that commit.
 - The 300-node runs predate the changes in [Thirty nodes joining](#thirty-nodes-joining) and
-  [Changing parents](../docs/capacity.md#changing-parents), and were not repeated.
+  [Changing parents](#changing-parents), and were not repeated.
 - Give a relay 2 cores. The slowest one sets a sweep's rate, which was 90,000 to 130,000 keys/s.
 - The canary is a small zone. For edits to the giant, to its settings and to its neighbors, `bench` measured
   the roots only: the worst p99 was 279 ms in the 30-node run, for the giant's settings.

@@ -99,7 +99,7 @@ All ten-minute runs with that data, on eight shards, in order:
 | Commit | Offered | p50 / p99, ms | Replies' p99 | Cause |
 | --- | --- | --- | --- | --- |
 | `fa76542` | 70,000 | 138 / 2,450 | 244 | Roots fell behind for 30 and 15 s. Their flushes then took up to twice their CPU time |
-| `d4e03ba` | 80,000 | 156 / 4,774 | 287 | The same on the root that appends, from the ninth minute on. No sample before it exceeded 1.2 s |
+| `d4e03ba` | 80,000 | 156 / 4,774 | 287 | The same on the root that appends, from the ninth minute on. Until then no sample of the first generator exceeded 1.2 s |
 | `d4e03ba` | 60,500 | 132 / 397 | 219 | Directly after the previous run, on its data, without `verify`. That root's steal reached 40 to 54% of its cores in several samples of 5 s |
 
 The write path was never the limit. A root applies 280,000 edits a second by itself, about half of that beside its other work, and half again when its host is contended.

@@ -3,7 +3,7 @@
 ## Problem
 
 A root on four cores lost queries at 100,000/s while it applied a sweep, and p99 was 37 to 141 ms. The conditions are in
-[Capacity](../docs/capacity.md#dns-on-four-cores). Each row below is one run of 12 to 35 s on a noisy host: the same queries took
+[Capacity](capacity-of-first-release.md#dns-on-four-cores). Each row below is one run of 12 to 35 s on a noisy host: the same queries took
 2.1 to 2.8 cores on different minutes, so only large differences count. The generator was the C program of dns-query-cache.md,
 changed to `sendmmsg`, because waking the server's threads saturated its core.
 
