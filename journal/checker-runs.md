@@ -123,7 +123,7 @@ Each is attributed to the last fault before its first attempt, so the 6.7 s of a
 | Both API nodes lose power, and then warm up for 8 s | Slowest neighbor 26.9 s | No gain from 0bed99d: 30.1 and 26.9 s. The nodes started 6 s sooner in the first case, but served slowly |
 | By reading: 7fd1f4a chose an emptied broker's successor by replica size, which after retention says nothing about the log's end | Could lose acknowledged records | f22a16f compares epochs and offsets. The last run emptied a broker after a power loss of all, but that needed no such election, so only the older code has elected on separate machines |
 
-| Open finding | Evidence |
+| Finding left open on 8b0b766 | Evidence |
 | --- | --- |
 | A standby crashes when it follows a timeline that forked within a record at a segment's end | Both standbys had received up to the boundary 0/B2400000. The new timeline began at 0/B23FF950, but the other standby requested it from 0/B2400000. It logged `there is no contrecord flag at 0/B23FF950` and `PANIC: could not open file "pg_wal/000000080000000000000591"`, the new timeline's first segment. Its restart had 1.8 GB to replay, so the shard waited 13 s for the old primary's copy. It occurred three times, twice after a full disk. **Wrong guess:** the first cost 1.7 s, with little WAL to replay, and was dismissed as harmless |
 | A one-way partition of an API node blocks writes beyond its 8 s | The primary ended one session by `idle-in-transaction timeout` after 1.6 s. Writes resumed 14.5 s after the cut, when it logged `unexpected EOF on client connection with an open transaction` for another. That this session held the locks is an inference |
@@ -155,3 +155,53 @@ Each is attributed to the last fault before its first attempt, so the 6.7 s of a
 | `RemoteLogWriterTest` | As strict: the same assertions, and a resent expired entry now blocks the recovery |
 | `AppendFailoverTest`, repeated cuts | As strict: it repeats only until a cut has hit the appending root, and every cut must deliver all edits |
 | `BuilderHandoverTest`, `StoreTransportTest`, `CommandResult` | Only the setup changed |
+
+## Faults at 10,000 changes/s, and the run on d4e03ba
+
+The checker's 500 writes/s say little about the limits, which are defined at 10,000 changes/s. Both commits below had the layout and command of
+[Recovery times](../docs/guarantees.md#recovery-times), with two fresh deployments each. They had two shards, because 3 GB of data and WAL on each node
+and a second copy already approach the 8 GiB disks. Faults lasted 10 s on fa76542 and 8 s on d4e03ba. The machines differed, so only large changes mean anything.
+
+| Fault | fa76542, s | d4e03ba, s | Evidence |
+| --- | --- | --- | --- |
+| Primary: full disk | 12 | 1.5, 2.4 | The standby's `PANIC` at a segment boundary, fixed in 223b082. No log of d4e03ba has it |
+| Primary: kill; power loss | 1.1; 1.5 | 1.6; 3.8 | In the last, the standby streamed from the new primary 0.5 s after it had lost the old one. The rest is unexplained |
+| Primary: pause | 2.5 | 429 for 5 s | The standby streamed after 1.8 s. The new primary then logged lock timeouts on `domains`; why the backlog took 3 s is unknown |
+| Primary: slow disk; cut off from its standbys | 3.3; 3.8 | 3.4; 3.8 | |
+| A standby of each shard: pause | 2.5 | Not run | Builders waited for the timeout of their reads |
+| Broker: slow disk | 4.8, 5.1 | 1.2 to 3.8 | Appends waited for their timeout on the old leader, fixed in 3bed5f1 |
+| Broker: partition; one-way | 4.0; 2.5 | 3.2; 1.2 | c635069 shortened the clients' timeout |
+| Broker: kill; pause | 1.6; 1.0 | 3.1; 3.1 | The second kill hit both the active controller and the edge log's leader. The new controller took 1.4 s |
+| All databases, from the restart | 33 | 29 | The slowest node replayed 1.95 GB in 27 s, and with 5ab042b 1.04 GB in 18 s. The other shard had a primary after 9 s |
+| All API nodes | 25 | 24 | No measurable gain from 6d896e1. The second run also refused writes |
+| All brokers | 9 | 20 | In the second, partitions had leaders after 9.5 s, and the backlog took the rest. Whether 7956d01 or c635069 caused this is unknown |
+| All builders; all roots | 8; 9 | 9; 8 | |
+
+The history check on d4e03ba had 202 faults, shuffled with seed 2 before the run, and was the only attempt: 65 of databases, 38 of brokers with etcd, 37 of roots,
+26 of API nodes, 26 of builders and 10 of relays. It killed 14 of 47 moves. Twice all brokers lost power and one started 3 s late, once with an old disk and once with an empty one.
+Each time a builder was paused 25 s after the power loss.
+
+| Finding of 8b0b766 | On d4e03ba |
+| --- | --- |
+| A standby crashes at a segment boundary | Not seen |
+| A one-way partition of an API node blocks writes for 14.6 s | Under 5 s. **Wrong guess:** no session held locks. After a timeout on the healthy node, the checker sent every retry to the node that answered 503. A retry now goes to the next node, so this gain is the client's |
+| A paused builder keeps its partitions; a slow broker | Both under 5 s, with 3385b71 and 3bed5f1 |
+| Moves slow down | Still open: up to 140 s of the 180 s allowed |
+
+**Open: reconnecting clients overload an API node of 2 cores.** When its peer lost power, the slowest save took 34.3 s, with two failovers of primaries in that time. In a sample of the first 25 s,
+381 attempts were saved, 294 lost their TLS handshake, 358 got 429, and 858 went to the stopped node. The three other power losses of an API node took under 3 s, as did a kill on 4 cores at 10,000 changes/s.
+The run on 8b0b766 had no such stall. The checker's new retry rule may contribute, because every second attempt of a write now goes to the failed node.
+
+| Mistake in the injection | Effect |
+| --- | --- |
+| Each database node decided for itself whether it was the primary, 1.2 s apart, and the failover was faster | Two full disks at 10,000 changes/s. Both nodes became donors, and writes waited 30 s for a copy. This hid one slow broker |
+| A power loss also ended that machine's schedule of faults | Five of 207 planned faults, and the standby's pause above, did not happen |
+| On fa76542 the logs were on the disks that lost power | The databases' logs of the earlier faults were lost |
+
+| Changed test | Verdict |
+| --- | --- |
+| `BrokerRecoveryTest`, instead of `EmptiedBrokerTest` | Stricter: two cases with an old disk, and all replicas must return to the in-sync set |
+| `DegradedBrokerTest` | As strict: one log message has new wording |
+| `ServerFailoverTest`, `NodeCrashTest`, `EdgeStoreTest`, `StoreClientTest` | Cases were added and none removed |
+| `SimulatedGroup` | The assertion about member indexes was removed with them |
+| The checker's `Tasks`, which now start in order | As strict: the scheduled times, limits and checks are unchanged |
