@@ -43,4 +43,4 @@ the design, not from a measurement: two API nodes share its row lock, and a doma
 
 On `cc7bbe0`, 60M records and 1M zones gave a p99 of 49 ms, and the rewrite took 240 s, where [earlier runs](release-figures.md) had 58 to 79 ms and 101 to 123 s. During the upload the p99 was
 450 ms, against 65 to 86 ms before. The run had a steal of 0.8, and we did not establish whether the host or the product caused that. The burst's own p99 was 409 and 436 ms in the two runs that
-switched options, which is also unexplained; on `cc7bbe0` it was 68 to 191 ms.
+switched options, which is also unexplained; on `cc7bbe0` it was 68 to 191 ms. On `d4e03ba`, at a steal of 0.03, the p99 during the upload was [78 ms](baseline.md#after-the-last-fixes).
