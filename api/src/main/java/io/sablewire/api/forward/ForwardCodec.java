@@ -64,9 +64,7 @@ final class ForwardCodec {
 
   /** Returns a forwardable request with another guard. */
   static ZoneWrite replaceGuard(ZoneWrite request, RetryGuard guard) {
-    ZoneTarget old = request.target();
-    ZoneTarget target =
-        new ZoneTarget(old.zoneId(), old.account(), old.ifMatchVersion(), old.isAbandoned(), guard);
+    ZoneTarget target = request.target().withGuard(guard);
     return request instanceof PatchRRsets edit
         ? new PatchRRsets(target, edit.patches())
         : new UpdateZone(target, null, ((UpdateZone) request).settings());

@@ -2,12 +2,14 @@ package io.sablewire.api.routes;
 
 import com.google.common.primitives.Longs;
 import io.sablewire.api.auth.AccountRegistry;
+import io.sablewire.api.http.ApiException;
 import io.sablewire.api.http.ApiRequest;
 import io.sablewire.api.http.ApiResponse;
 import io.sablewire.api.http.RouteGroup;
 import io.sablewire.api.http.Routes;
 import io.sablewire.api.status.BuildStatus;
 import io.sablewire.api.status.StatusReader;
+import io.sablewire.api.write.WriteException;
 import io.sablewire.api.write.WriteRequest;
 import io.sablewire.api.write.ZoneWriter;
 import io.sablewire.core.model.DnsName;
@@ -20,6 +22,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import org.jspecify.annotations.Nullable;
 
@@ -37,7 +40,6 @@ public final class ZoneRoutes implements RouteGroup {
   private final ZoneQueries zones;
   private final StatusReader statusReader;
   private final AccountRegistry accounts;
-  private final TakeoverGuard takeoverGuard;
 
   public ZoneRoutes(
       ZoneWriter writer, ZoneQueries zones, StatusReader statusReader, AccountRegistry accounts) {
@@ -45,7 +47,6 @@ public final class ZoneRoutes implements RouteGroup {
     this.zones = zones;
     this.statusReader = statusReader;
     this.accounts = accounts;
-    takeoverGuard = new TakeoverGuard(zones);
   }
 
   @Override
@@ -68,21 +69,39 @@ public final class ZoneRoutes implements RouteGroup {
 
   private CompletionStage<ApiResponse> createZone(ApiRequest request) {
     WriteRequest.CreateZone creation = WriteParser.parseZoneCreation(request);
-    return takeoverGuard
-        .checkCreation(creation)
-        .thenCompose(_ -> accounts.ensureAccount(creation.account()))
-        .thenCompose(_ -> writer.submit(creation))
-        .thenApply(result -> new ApiResponse(201, ZoneBody.from(result)));
+    // Accounts cannot be deleted, so only a write that may be saved creates one.
+    return writer
+        .submit(creation)
+        .exceptionallyCompose(
+            error ->
+                error instanceof WriteException failure
+                        && failure.getReason() == WriteException.Reason.OUTCOME_UNKNOWN
+                    ? registerAccount(creation.account())
+                        .thenCompose(_ -> CompletableFuture.failedFuture(error))
+                    : CompletableFuture.failedFuture(error))
+        .thenCompose(
+            result ->
+                registerAccount(creation.account())
+                    .thenApply(_ -> new ApiResponse(201, ZoneBody.from(result))));
+  }
+
+  /** Fails only with 503, because a 4xx would mean that no zone was created. */
+  private CompletableFuture<?> registerAccount(String account) {
+    return accounts
+        .ensureAccount(account)
+        .exceptionally(
+            _ -> {
+              throw new ApiException(
+                  503,
+                  "Cannot register account=%s; the zone may have been created".formatted(account));
+            });
   }
 
   private CompletionStage<ApiResponse> updateZone(ApiRequest request) {
     WriteRequest.UpdateZone update =
         WriteParser.parseZoneUpdate(
             request, request.parseBody("status", "settings", "allow_takeover"));
-    return takeoverGuard
-        .checkUpdate(update)
-        .thenCompose(_ -> writer.submit(update))
-        .thenApply(result -> ApiResponse.ok(ZoneBody.from(result)));
+    return writer.submit(update).thenApply(result -> ApiResponse.ok(ZoneBody.from(result)));
   }
 
   private CompletionStage<ApiResponse> deleteZone(ApiRequest request) {

@@ -7,15 +7,20 @@ import io.sablewire.api.write.WriteQueue.Slice;
 import io.sablewire.api.write.WriteRequest.DomainWrite;
 import io.sablewire.api.write.WriteRequest.DryRun;
 import io.sablewire.api.write.WriteRequest.EditNames;
+import io.sablewire.api.write.WriteRequest.RestoreZone;
+import io.sablewire.api.write.WriteRequest.RollBack;
 import io.sablewire.api.write.WriteRequest.SwitchGeneration;
 import io.sablewire.api.write.WriteRequest.UpdateZone;
 import io.sablewire.api.write.WriteRequest.ZoneWrite;
 import io.sablewire.changelog.ChangePublisher;
 import io.sablewire.core.build.ReadLimitException;
+import io.sablewire.core.model.Change;
 import io.sablewire.core.model.DnsName;
 import io.sablewire.zonedb.Shard;
 import io.sablewire.zonedb.SqlErrors;
+import io.sablewire.zonedb.ZoneDatabase;
 import io.sablewire.zonedb.write.LockRequest;
+import io.sablewire.zonedb.write.LockRequest.ZoneVersion;
 import io.sablewire.zonedb.write.NameAddress;
 import io.sablewire.zonedb.write.RequestId;
 import io.sablewire.zonedb.write.StalledSessions;
@@ -26,11 +31,13 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -49,6 +56,7 @@ final class BatchCommitter {
   /** A write this close to its deadline is refused, so that it cannot abort its whole batch. */
   private static final long DEADLINE_MARGIN_MILLIS = 250;
 
+  private final ZoneDatabase database;
   private final Shard shard;
   private final WriteQueue queue;
   private final Function<WriteRequest, WriteQueue> router;
@@ -59,12 +67,14 @@ final class BatchCommitter {
 
   /** {@code router} returns the queue of the shard that has a request's partition now. */
   BatchCommitter(
+      ZoneDatabase database,
       Shard shard,
       WriteQueue queue,
       Function<WriteRequest, WriteQueue> router,
       ChangePublisher publisher,
       WriteMetrics metrics,
       Duration requestTimeout) {
+    this.database = database;
     this.shard = shard;
     this.queue = queue;
     this.router = router;
@@ -182,11 +192,10 @@ final class BatchCommitter {
     } else if (error instanceof ReadLimitException) {
       writes
           .getFirst()
-          .fail(
+          .refuse(
               Reason.TOO_LARGE,
               "The names of this request hold more than %d bytes; edit fewer names at a time"
-                  .formatted(WriteTransaction.MAX_READ_BYTES),
-              error);
+                  .formatted(WriteTransaction.MAX_READ_BYTES));
     } else {
       LOG.error("Cannot execute a write on shard={}", shard.getIndex(), error);
       writes.getFirst().fail(Reason.UNAVAILABLE, "The database refused the write", error);
@@ -209,18 +218,20 @@ final class BatchCommitter {
         metrics.recordSkips(skipped.size());
         queue.releaseSlices(skipped, Release.SKIPPED);
       }
-      List<PendingWrite> writes = listWrites(held);
-      for (PendingWrite write : writes) {
+      for (PendingWrite write : listWrites(held)) {
         metrics.queue.recordNanos(startNanos - write.submitNanos);
         if (write.uncertainResult != null && !rows.isCommitted(write.uncertainResult.change())) {
           write.uncertainResult = null;
         }
       }
-      long deadlineEpochMillis = enforceDeadlines(writes, rows);
+      long deadlineEpochMillis = enforceDeadlines(listUnsavedWrites(held, rows), rows);
       removeFinishedWrites(held);
-      transaction.readNames(listAddresses(writes, rows));
+      OwnerLockPlan ownerLocks = new OwnerLockPlan(listUnsavedWrites(held, rows), rows);
+      ownerLocks.takeLocks(transaction, database);
+      postponeSlices(held, ownerLocks::lacksLock);
+      transaction.readNames(listAddresses(listUnsavedWrites(held, rows), rows));
       nanos = metrics.read.recordSince(nanos);
-      executeWrites(writes, rows, saved, unsavedReplies);
+      executeWrites(listWrites(held), rows, saved, unsavedReplies);
       saved.forEach((write, result) -> write.uncertainResult = result);
       nanos = metrics.validate.recordSince(nanos);
       transaction.commit(deadlineEpochMillis);
@@ -234,35 +245,52 @@ final class BatchCommitter {
     };
   }
 
+  /** Leaves out the writes that are already saved, which no limit or condition may refuse. */
+  private static List<PendingWrite> listUnsavedWrites(List<Slice> slices, WorkingSet rows) {
+    List<PendingWrite> writes = listWrites(slices);
+    writes.removeIf(
+        write ->
+            write.uncertainResult != null
+                || RequestExecutor.findOriginal(write.request, rows) != null);
+    return writes;
+  }
+
+  /** Returns to the queue each slice with a write that {@code mustWait}. */
+  private void postponeSlices(List<Slice> held, Predicate<PendingWrite> mustWait) {
+    for (Iterator<Slice> slices = held.iterator(); slices.hasNext(); ) {
+      Slice slice = slices.next();
+      if (slice.writes().stream().anyMatch(mustWait)) {
+        slices.remove();
+        queue.releaseSlices(List.of(slice), Release.FAILED);
+      }
+    }
+  }
+
   /**
-   * Fails and removes the writes whose deadline is too close, and returns the earliest deadline of
-   * the others. This node's clock is read after the database's, so a pause shortens a deadline.
+   * Fails the writes whose deadline is too close, and returns the earliest deadline of the others.
+   * This node's clock is read after the database's, so a pause shortens a deadline.
    */
   private long enforceDeadlines(List<PendingWrite> writes, WorkingSet rows) {
     long nowNanos = System.nanoTime();
     long earliestDeadline = rows.getLockEpochMillis() + requestTimeout.toMillis();
     for (PendingWrite write : writes) {
-      if (write.uncertainResult != null) {
-        continue;
-      }
+
       long remainingMillis = requestTimeout.minusNanos(nowNanos - write.arrivalNanos).toMillis();
       long deadline =
           Math.min(
               rows.getLockEpochMillis() + remainingMillis,
               write.request.guard().deadlineEpochMillis());
       if (deadline - rows.getLockEpochMillis() < DEADLINE_MARGIN_MILLIS) {
-        write.fail(
+        write.refuse(
             Reason.UNAVAILABLE,
             "The write could not commit before deadline=%s; the database's time is %s"
                 .formatted(
                     Instant.ofEpochMilli(deadline),
-                    Instant.ofEpochMilli(rows.getLockEpochMillis())),
-            null);
+                    Instant.ofEpochMilli(rows.getLockEpochMillis())));
       } else {
         earliestDeadline = Math.min(earliestDeadline, deadline);
       }
     }
-    writes.removeIf(write -> write.future.isDone());
     return earliestDeadline;
   }
 
@@ -283,6 +311,11 @@ final class BatchCommitter {
         locks.statusZoneIds().add(update.target().zoneId());
       } else if (write.request instanceof SwitchGeneration switching) {
         locks.generations().add(switching.generation());
+      } else if (write.request instanceof RollBack rollback) {
+        locks.rollbackPoints().add(new ZoneVersion(rollback.target().zoneId(), rollback.version()));
+      } else if (write.request instanceof RestoreZone restore) {
+        locks.rollbackPoints().add(new ZoneVersion(restore.target().zoneId(), restore.version()));
+        locks.domains().add(restore.domain());
       } else if (write.request instanceof EditNames edit
           && edit.editor() instanceof SingleUseEditor editor) {
         locks.requestIds().add(editor.getRequestId());
@@ -355,12 +388,18 @@ final class BatchCommitter {
 
   @SuppressWarnings("FutureReturnValueIgnored") // The callback completes the write's future.
   private void publishResults(Map<PendingWrite, WriteResult> saved, long commitNanos) {
-    List<CompletableFuture<Void>> acknowledgements =
-        publisher.publishChanges(saved.values().stream().map(WriteResult::change).toList());
+    List<Change> changes = new ArrayList<>(saved.size());
+    for (WriteResult result : saved.values()) {
+      changes.addAll(result.precedingChanges());
+      changes.add(result.change());
+    }
+    List<CompletableFuture<Void>> acknowledgements = publisher.publishChanges(changes);
     int index = 0;
     for (Map.Entry<PendingWrite, WriteResult> entry : saved.entrySet()) {
       PendingWrite write = entry.getKey();
       WriteResult result = entry.getValue();
+      // A build of the last change includes the preceding ones.
+      index += result.precedingChanges().size();
       acknowledgements
           .get(index++)
           .whenComplete(

@@ -23,6 +23,7 @@ public final class GroupCommitWriter implements ZoneWriter, AutoCloseable {
 
   private static final int LOCK_WAIT_THREAD_COUNT = 4;
   private static final int LARGE_THREAD_COUNT = 2;
+  private static final int OWNERSHIP_THREAD_COUNT = 2;
   private static final Duration LOCK_WAIT_TIMEOUT = Duration.ofMillis(100);
   private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(5);
 
@@ -91,6 +92,7 @@ public final class GroupCommitWriter implements ZoneWriter, AutoCloseable {
     queues.add(queue);
     BatchCommitter committer =
         new BatchCommitter(
+            database,
             shard,
             queue,
             request -> queues.get(findShard(request).getIndex()),
@@ -100,6 +102,7 @@ public final class GroupCommitWriter implements ZoneWriter, AutoCloseable {
     startThreads(queue, committer, Pool.SHARED, limits.threadCount());
     startThreads(queue, committer, Pool.LOCK_WAIT, LOCK_WAIT_THREAD_COUNT);
     startThreads(queue, committer, Pool.LARGE, LARGE_THREAD_COUNT);
+    startThreads(queue, committer, Pool.OWNERSHIP, OWNERSHIP_THREAD_COUNT);
   }
 
   private Shard findShard(WriteRequest request) {

@@ -47,7 +47,10 @@ final class PendingWrite {
             request.getEventCount(),
             REQUEST_OVERHEAD_BYTES + nameCount * NAME_OVERHEAD_BYTES + countDataBytes(request));
     // A batch reads names before it executes requests, so a generation switch cannot share one.
-    isIsolated = request instanceof WriteRequest.SwitchGeneration;
+    isIsolated =
+        request instanceof WriteRequest.SwitchGeneration
+            || request instanceof WriteRequest.RollBack
+            || request instanceof WriteRequest.RestoreZone;
   }
 
   private static long countDataBytes(WriteRequest request) {
@@ -66,10 +69,19 @@ final class PendingWrite {
 
   /** Fails the request, with {@code OUTCOME_UNKNOWN} if an earlier attempt may have committed. */
   void fail(Reason reason, String message, @Nullable Throwable cause) {
+    String outcome =
+        request.guard().requestId() == null
+            ? "; nothing changed"
+            : "; this attempt was not saved, but an earlier copy may have been";
     future.completeExceptionally(
         uncertainResult == null
-            ? new WriteException(reason, message + "; nothing changed", cause)
+            ? new WriteException(reason, message + outcome, cause)
             : new WriteException(
                 Reason.OUTCOME_UNKNOWN, message + "; the write may have taken effect", cause));
+  }
+
+  /** Fails a request that is known, under its domain's lock, to have no saved copy. */
+  void refuse(Reason reason, String message) {
+    future.completeExceptionally(new WriteException(reason, message + "; nothing changed"));
   }
 }

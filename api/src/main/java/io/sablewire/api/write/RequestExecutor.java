@@ -15,6 +15,8 @@ import io.sablewire.api.write.WriteRequest.EditNames;
 import io.sablewire.api.write.WriteRequest.PatchRRsets;
 import io.sablewire.api.write.WriteRequest.RRsetPatch;
 import io.sablewire.api.write.WriteRequest.Rebuild;
+import io.sablewire.api.write.WriteRequest.RestoreZone;
+import io.sablewire.api.write.WriteRequest.RollBack;
 import io.sablewire.api.write.WriteRequest.SwitchGeneration;
 import io.sablewire.api.write.WriteRequest.UpdateZone;
 import io.sablewire.api.write.WriteRequest.ZoneWrite;
@@ -48,6 +50,7 @@ import java.util.SortedMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 import org.xbill.DNS.Type;
 
 /**
@@ -72,18 +75,28 @@ final class RequestExecutor {
       case EditNames edit -> edit.names();
       case DryRun dryRun -> getNames(dryRun.request());
       case CreateZone _, AcceptHistory _, UpdateZone _, DeleteZone _ -> List.of();
-      case Rebuild _, SwitchGeneration _ -> List.of();
+      case Rebuild _, SwitchGeneration _, RollBack _, RestoreZone _ -> List.of();
     };
   }
 
-  /** Executes a request whose domain is locked and whose names are read. */
-  WriteResult executeRequest(WriteRequest request) {
+  /** Returns the saved request with the id of {@code request}, whose reply no check may prevent. */
+  static @Nullable SavedRequest findOriginal(WriteRequest request, WorkingSet rows) {
     RequestId requestId = request.guard().requestId();
-    SavedRequest saved = requestId == null ? null : rows.findSavedRequest(requestId.id());
-    if (requestId != null && saved != null && !(request instanceof DryRun)) {
-      return replayResult(request, requestId, saved);
+    return requestId == null || request instanceof DryRun
+        ? null
+        : rows.findSavedRequest(requestId.id());
+  }
+
+  /** Executes a request whose domain is locked and whose names are read, unless it is a copy. */
+  WriteResult executeRequest(WriteRequest request) {
+    SavedRequest saved = findOriginal(request, rows);
+    if (saved != null) {
+      return replayResult(request, requireNonNull(request.guard().requestId()), saved);
     }
     try {
+      if (request instanceof RestoreZone restore) {
+        return restoreZone(restore);
+      }
       WriteResult result = computeResult(request);
       if (!(request instanceof DryRun)) {
         applyResult(request, result);
@@ -103,13 +116,7 @@ final class RequestExecutor {
           "The Idempotency-Key belongs to a different request, which was saved as version %d"
               .formatted(change.version().number()));
     }
-    ZoneRow row = rows.findZone(change.zoneId());
-    if (row == null) {
-      throw new WriteException(
-          Reason.CONFLICT,
-          "This request already created zone %d, which has since been deleted"
-              .formatted(change.zoneId()));
-    }
+    ZoneRow row = requireNonNull(rows.findZone(change.zoneId()));
     if (request instanceof SwitchGeneration switching
         && rows.attachGeneration(switching.generation(), change.zoneId())) {
       rows.retireGeneration(switching.generation(), change.zoneId());
@@ -132,6 +139,8 @@ final class RequestExecutor {
             getZone(switching).withGeneration(switching.generation(), switching.rrsetCount());
         yield updateZone(row, Kind.IMPORT, row.zone().status(), switching.settings());
       }
+      case RollBack rollback -> rollBack(getZone(rollback), getPoint(rollback, rollback.version()));
+      case RestoreZone _ -> throw new IllegalArgumentException("RestoreZone has no dry run");
       case DeleteZone delete -> createResult(getZone(delete).toTombstone(), Kind.DELETE_ZONE);
       case Rebuild rebuild -> createResult(getZone(rebuild), Kind.REBUILD);
       case PatchRRsets patch -> patchRRsets(getZone(patch), patch.patches());
@@ -143,9 +152,11 @@ final class RequestExecutor {
   /** Modifies the working set. Only its first steps can refuse the request. */
   private void applyResult(WriteRequest request, WriteResult result) {
     Change change = result.change();
-    if ((request instanceof CreateZone create && !create.allowsTakeover())
-        || (request instanceof UpdateZone update && !update.allowsTakeover())) {
-      refuseTakeover(result.zone());
+    if (request.isUnconfirmedActivation()) {
+      ZoneRow owner = findHiddenOwner(result.zone(), result.account());
+      if (owner != null) {
+        throw WriteException.createTakeoverError(change.domain(), owner.zone(), owner.account());
+      }
     }
     if (request instanceof SwitchGeneration switching
         && !rows.attachGeneration(switching.generation(), change.zoneId())) {
@@ -167,6 +178,15 @@ final class RequestExecutor {
     if (requestId != null) {
       rows.putRequestId(change, requestId);
     }
+    if (request instanceof RollBack rollback) {
+      rows.attachRollbackPoint(getPoint(rollback, rollback.version()));
+    }
+    storeResult(result, request instanceof RollBack rollback ? rollback.version() : 0);
+  }
+
+  /** {@code undoneVersion} is the version that the change rolls back, or 0. */
+  private void storeResult(WriteResult result, long undoneVersion) {
+    Change change = result.change();
     rows.appendChange(change);
     ZoneRow row = result.row();
     if (row == null) {
@@ -175,7 +195,7 @@ final class RequestExecutor {
     Zone zone = row.zone();
     ZoneRow previous = rows.findZone(zone.id());
     if (previous != null && (row.isDeleted() || change.kind() == Kind.IMPORT)) {
-      rows.retainGeneration(previous, change);
+      rows.retainGeneration(previous, change, undoneVersion);
     }
     if (zone.status().isOwner() && (previous == null || !previous.zone().status().isOwner())) {
       for (ZoneRow other : rows.getLiveZones(zone.domain())) {
@@ -195,20 +215,83 @@ final class RequestExecutor {
     }
   }
 
-  private void refuseTakeover(Zone zone) {
-    for (ZoneRow other : rows.getLiveZones(zone.domain())) {
-      if (zone.status().isOwner()
-          && other.zone().status().isOwner()
-          && other.zone().id() != zone.id()) {
-        throw WriteException.createTakeoverError(zone.domain(), other.zone(), other.account());
-      }
+  /** Returns the zone of another account that loses names if {@code zone} becomes the owner. */
+  private @Nullable ZoneRow findHiddenOwner(Zone zone, String account) {
+    return rows.getLiveZones(zone.domain()).stream()
+        .filter(other -> other.zone().status().isOwner())
+        .findAny()
+        .or(() -> rows.findOwnerAbove(zone.domain()))
+        .filter(owner -> !owner.account().equals(account))
+        .orElse(null);
+  }
+
+  private WorkingSet.RollbackPoint getPoint(ZoneWrite request, long version) {
+    long zoneId = request.target().zoneId();
+    WorkingSet.RollbackPoint point = rows.findRollbackPoint(zoneId, version);
+    if (point == null) {
+      throw new WriteException(
+          Reason.NOT_FOUND,
+          "Zone id=%d has no rollback point at version=%d; it has expired or been used, or that change was no import or deletion"
+              .formatted(zoneId, version));
     }
+    return point;
+  }
+
+  private WriteResult rollBack(ZoneRow row, WorkingSet.RollbackPoint point) {
+    return updateZone(
+        row.withGeneration(point.generation(), point.rrsetCount()),
+        Kind.IMPORT,
+        row.zone().status(),
+        ZoneSettings.parse(point.undoSettings()).toStoredJson());
+  }
+
+  /**
+   * Builders take a deletion as final, so the records get a new zone: a creation, an import and
+   * perhaps an activation. Nothing can refuse the request once the creation is stored.
+   */
+  private WriteResult restoreZone(RestoreZone request) {
+    ZoneRow deleted = getZone(request);
+    Zone zone = deleted.zone();
+    WorkingSet.RollbackPoint point = getPoint(request, request.version());
+    WriteResult creation =
+        createZone(
+            new CreateZone(
+                zone.domain(),
+                deleted.account(),
+                ZoneStatus.PENDING,
+                zone.settings().toStoredJson()));
+    boolean becomesOwner =
+        request.restoresStatus()
+            && zone.status().isOwner()
+            && findHiddenOwner(zone, deleted.account()) == null;
+
+    storeResult(creation, 0);
+    rows.attachRollbackPoint(point);
+    rows.moveRecordIds(zone.id(), creation.zone().id());
+    List<Change> precedingChanges = Lists.newArrayList(creation.change());
+    WriteResult result = rollBack(requireNonNull(creation.row()), point);
+    storeResult(result, request.version());
+    if (becomesOwner) {
+      precedingChanges.add(result.change());
+      result =
+          createResult(
+              requireNonNull(result.row()).withState(zone.status(), result.zone().settings()),
+              Kind.UPDATE_STATUS);
+      storeResult(result, 0);
+    }
+    RequestId requestId = request.guard().requestId();
+    if (requestId != null) {
+      rows.putRequestId(result.change(), requestId);
+    }
+    return new WriteResult(result.change(), result.row(), List.of(), precedingChanges);
   }
 
   private ZoneRow getZone(ZoneWrite request) {
     ZoneTarget target = request.target();
     ZoneRow row = rows.findZone(target.zoneId());
-    if (row == null || !target.canAccess(row)) {
+    if (row == null
+        || !target.matchesAccount(row)
+        || row.isDeleted() != (request instanceof RestoreZone)) {
       throw new WriteException(
           Reason.NOT_FOUND, "Zone %d does not exist".formatted(target.zoneId()));
     }

@@ -35,6 +35,9 @@ final class WriteQueue {
   /** One domain commits one batch at a time, so this divided by the commit latency is its rate. */
   static final Cost MAX_HOT_BATCH_COST = new Cost(8192, 24 << 20);
 
+  /** Owner locks occupy PostgreSQL's shared lock table, which has 64 entries per connection. */
+  private static final Cost MAX_OWNERSHIP_BATCH_COST = new Cost(128, 4 << 20);
+
   private static final Cost MAX_SHARED_WRITE_COST = new Cost(512, 4 << 20);
   private static final int MIN_WRITES_PER_TURN = 32;
   private static final int HOT_FLOW_WRITES = 32;
@@ -52,6 +55,8 @@ final class WriteQueue {
   enum Pool {
     /** Many flows in a transaction that skips locked domains. */
     SHARED,
+    /** Like {@link #SHARED}, for changes of a domain's owner, which may depend on other shards. */
+    OWNERSHIP,
     /** One hot or contended flow in a transaction that waits for the domain lock. */
     LOCK_WAIT,
     /** One request that is isolated or exceeds {@link #MAX_SHARED_WRITE_COST}. */
@@ -157,7 +162,12 @@ final class WriteQueue {
       long nowNanos = System.nanoTime();
       source.idleThreadCount--;
       int sharingCount = pool == Pool.SHARED ? source.flowCount : 1;
-      Cost limit = pool == Pool.LOCK_WAIT ? MAX_HOT_BATCH_COST : MAX_BATCH_COST;
+      Cost limit =
+          switch (pool) {
+            case LOCK_WAIT -> MAX_HOT_BATCH_COST;
+            case OWNERSHIP -> MAX_OWNERSHIP_BATCH_COST;
+            case SHARED, LARGE -> MAX_BATCH_COST;
+          };
       long turnSize = Math.max(MIN_WRITES_PER_TURN, limit.eventCount() / sharingCount);
       List<Slice> batch = new ArrayList<>();
       Cost cost = Cost.ZERO;
@@ -171,11 +181,11 @@ final class WriteQueue {
         } while (pool != Pool.LARGE
             && !writes.getFirst().isIsolated
             && writes.size() < turnSize
-            && canAddWrite(queue, cost, limit));
+            && canAddWrite(pool, queue, cost, limit));
         batch.add(new Slice(queue.flow, writes));
-      } while (pool == Pool.SHARED
+      } while ((pool == Pool.SHARED || pool == Pool.OWNERSHIP)
           && source.flowCount > 0
-          && canAddWrite(source.peekFlow(), cost, limit));
+          && canAddWrite(pool, source.peekFlow(), cost, limit));
       if (source.flowCount > 0) {
         source.hasWork.signal();
       }
@@ -203,11 +213,19 @@ final class WriteQueue {
     }
   }
 
-  private static boolean canAddWrite(FlowQueue queue, Cost batchCost, Cost limit) {
-    return !queue.writes.isEmpty()
-        && !queue.writes.getFirst().isIsolated
-        && queue.writes.getFirst().cost.fitsWithin(MAX_SHARED_WRITE_COST)
-        && batchCost.add(queue.writes.getFirst().cost).fitsWithin(limit);
+  private static boolean canAddWrite(Pool pool, FlowQueue queue, Cost batchCost, Cost limit) {
+    PendingWrite write = queue.writes.peekFirst();
+    return write != null
+        && (pool == Pool.LOCK_WAIT ? selectPool(write) != Pool.LARGE : selectPool(write) == pool)
+        && batchCost.add(write.cost).fitsWithin(limit);
+  }
+
+  /** Returns the pool of a write whose flow is neither hot nor contended. */
+  private static Pool selectPool(PendingWrite write) {
+    if (write.isIsolated || !write.cost.fitsWithin(MAX_SHARED_WRITE_COST)) {
+      return Pool.LARGE;
+    }
+    return write.request.mayChangeOwner() ? Pool.OWNERSHIP : Pool.SHARED;
   }
 
   /** Returns flows to the queue, with their unfinished writes at the head. */
@@ -273,8 +291,8 @@ final class WriteQueue {
     }
     // In a shared batch, a hot flow would slow the others and hold its lock for all of their work.
     boolean isHot = queue.writes.size() >= HOT_FLOW_WRITES && !queue.hasFailed;
-    Pool pool = isHot ? Pool.LOCK_WAIT : Pool.SHARED;
-    getPool(canAddWrite(queue, Cost.ZERO, MAX_BATCH_COST) ? pool : Pool.LARGE).addFlow(queue);
+    Pool pool = selectPool(queue.writes.getFirst());
+    getPool(isHot && pool != Pool.LARGE ? Pool.LOCK_WAIT : pool).addFlow(queue);
   }
 
   private PoolQueue getPool(Pool pool) {

@@ -35,6 +35,30 @@ public sealed interface WriteRequest {
     return Math.max(1, RequestExecutor.getNames(this).size());
   }
 
+  /** Returns whether the request may give its domain another owner, or leave it without one. */
+  default boolean mayChangeOwner() {
+    return switch (this) {
+      case CreateZone create -> create.status().isOwner();
+      case UpdateZone update -> update.status() != null;
+      case RestoreZone restore -> restore.restoresStatus();
+      case DeleteZone _ -> true;
+      default -> false;
+    };
+  }
+
+  /**
+   * Returns whether the request sets an owner's status, and must not take another account's names.
+   */
+  default boolean isUnconfirmedActivation() {
+    return switch (this) {
+      case CreateZone create -> create.status().isOwner() && !create.allowsTakeover();
+      case UpdateZone update ->
+          update.status() != null && update.status().isOwner() && !update.allowsTakeover();
+      case RestoreZone restore -> restore.restoresStatus();
+      default -> false;
+    };
+  }
+
   /** A write to an existing zone. */
   sealed interface ZoneWrite extends WriteRequest {
     ZoneTarget target();
@@ -92,6 +116,18 @@ public sealed interface WriteRequest {
 
   /** Makes an {@code importing} row of {@code detached_generations} the zone's live generation. */
   record SwitchGeneration(ZoneTarget target, long generation, long rrsetCount, ObjectNode settings)
+      implements ZoneWrite {}
+
+  /** Makes the zone's rollback point of {@code version} its live generation. */
+  record RollBack(ZoneTarget target, long version) implements ZoneWrite {}
+
+  /**
+   * Creates a successor of the deleted zone {@code target} from its rollback point of {@code
+   * version}.
+   *
+   * @param restoresStatus whether a former owner becomes one again, unless that is a takeover
+   */
+  record RestoreZone(ZoneTarget target, DnsName domain, long version, boolean restoresStatus)
       implements ZoneWrite {}
 
   /** Replaces or deletes whole RRsets. Each name and type may appear once. */

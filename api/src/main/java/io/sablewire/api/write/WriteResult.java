@@ -16,8 +16,17 @@ import org.jspecify.annotations.Nullable;
  *     and for a {@code PatchRRsets} that another node executed
  * @param records the RRsets at {@code change.names()} after the write; empty for a repeated or
  *     forwarded request
+ * @param precedingChanges the request's changes before {@code change}, in the same transaction
  */
-public record WriteResult(Change change, @Nullable ZoneRow row, List<NameRecords> records) {
+public record WriteResult(
+    Change change,
+    @Nullable ZoneRow row,
+    List<NameRecords> records,
+    List<Change> precedingChanges) {
+  public WriteResult(Change change, @Nullable ZoneRow row, List<NameRecords> records) {
+    this(change, row, records, List.of());
+  }
+
   /** Returns the domain's version after the write. */
   public long getVersion() {
     return change.version().number();

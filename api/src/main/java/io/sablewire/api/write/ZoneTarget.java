@@ -35,7 +35,15 @@ public record ZoneTarget(
   }
 
   boolean canAccess(ZoneRow row) {
-    return !row.isDeleted() && (account == null || account.equals(row.account()));
+    return !row.isDeleted() && matchesAccount(row);
+  }
+
+  boolean matchesAccount(ZoneRow row) {
+    return account == null || account.equals(row.account());
+  }
+
+  public ZoneTarget withGuard(RetryGuard newGuard) {
+    return new ZoneTarget(zoneId, account, ifMatchVersion, isAbandoned, newGuard);
   }
 
   /** Throws if the zone's last change, {@code zoneVersion}, is after {@code ifMatchVersion}. */

@@ -19,6 +19,7 @@ import io.sablewire.zonedb.write.LockRequest;
 import io.sablewire.zonedb.write.WorkingSet;
 import io.sablewire.zonedb.write.WriteTransaction;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -94,8 +95,37 @@ class RetryGuardTest {
     DeleteZone deletion = new DeleteZone(createTarget(zone, createGuard("delete", 0)));
     assertThat(fixture.execute(deletion).getVersion()).isEqualTo(3);
     assertThat(fixture.execute(deletion).getVersion()).isEqualTo(3);
-    fixture.assertRefused(creation, Reason.CONFLICT, "deleted");
+    assertThat(fixture.execute(creation).getVersion()).isEqualTo(1);
     fixture.assertHistory(zone, 3);
+  }
+
+  @Test
+  void answersACopyAfterItsDeadline() throws Exception {
+    Zone zone = fixture.createZone("late-copy.test");
+    RetryGuard guard = createGuard("late-copy", 0);
+    fixture.execute(createEdit(zone, guard, 1));
+
+    assertThat(
+            fixture.execute(createEdit(zone, new RetryGuard(guard.requestId(), 1), 1)).getVersion())
+        .isEqualTo(2);
+  }
+
+  @Test
+  void answersACopyWhoseNamesExceedTheReadLimit() throws Exception {
+    Zone zone = fixture.createZone("large-copy.test");
+    List<PatchRRsets> edits = new ArrayList<>();
+    for (int type : List.of(65_280, 65_281, 65_282, 65_283)) {
+      edits.add(
+          new PatchRRsets(
+              createTarget(zone, createGuard("large-" + type, 0)),
+              IntStream.range(0, 150)
+                  .mapToObj(
+                      index -> WriteFixture.createPatch(zone, "n" + index, type, new byte[60_000]))
+                  .toList()));
+      fixture.execute(edits.getLast());
+    }
+
+    assertThat(fixture.execute(edits.getLast()).getVersion()).isEqualTo(5);
   }
 
   @Test

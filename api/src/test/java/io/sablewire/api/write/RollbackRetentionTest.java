@@ -31,8 +31,6 @@ class RollbackRetentionTest {
           new GenerationCleaner(
               fixture.database.getShard(zone.id()), Duration.ZERO, Duration.ofDays(7));
 
-      // A rollback that stops after its claim must not lose the point.
-      assertThat(store.claimPoint(point, zone.id())).isTrue();
       assertThat(cleaner.cleanBatch()).isZero();
       assertThat(fixture.countRRsets(zone)).isEqualTo(1);
 
@@ -41,7 +39,11 @@ class RollbackRetentionTest {
           "UPDATE detached_generations SET replaced_at = now() - interval '8 days' RETURNING 1");
       assertThat(cleaner.cleanBatch()).isEqualTo(1);
       assertThat(fixture.countRRsets(zone)).isZero();
-      assertThat(store.claimPoint(point, zone.id())).isFalse();
+      fixture.assertRefused(
+          new WriteRequest.RestoreZone(target, zone.domain(), point.version(), true),
+          WriteException.Reason.NOT_FOUND,
+          "no rollback point");
+      fixture.assertHistory(zone, 3);
     }
   }
 }

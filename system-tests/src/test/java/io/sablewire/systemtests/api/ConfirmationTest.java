@@ -71,6 +71,35 @@ class ConfirmationTest {
     assertThat(OPERATOR.get(zone.getPath()).body().get("status").asText()).isEqualTo("moved");
   }
 
+  @Test
+  void answersACopyOfACreationBelowALaterZoneOfAnotherAccount() {
+    String creation =
+        "{'name':'a.b.%s','account':'%s','status':'active'}".formatted(zone.name(), zone.account());
+    JsonNode created =
+        OPERATOR.send("POST", "/v1/zones", creation, "Idempotency-Key", "k").expectStatus(201);
+    String parentPath = OPERATOR.createZone("b." + zone.name(), "other", "pending").getPath();
+    OPERATOR
+        .send("PATCH", parentPath, "{'status':'active','allow_takeover':true}")
+        .expectStatus(200);
+
+    assertThat(
+            OPERATOR.send("POST", "/v1/zones", creation, "Idempotency-Key", "k").expectStatus(201))
+        .isEqualTo(created);
+  }
+
+  @Test
+  void createsNoAccountForARefusedZone() {
+    String account = "refused-" + zone.id();
+    OPERATOR
+        .send(
+            "POST",
+            "/v1/zones",
+            "{'name':'%s','account':'%s','status':'active'}".formatted(zone.name(), account))
+        .expectStatus(409);
+
+    OPERATOR.send("POST", "/v1/accounts", "{'name':'%s'}".formatted(account)).expectStatus(201);
+  }
+
   private Reply importFile(String query, String text) {
     return OPERATOR.send("PUT", zone.getPath() + "/zonefile" + query, text);
   }

@@ -123,6 +123,29 @@ class RollbackTest {
     rollBack(deletion, "If-Match", Long.toString(deletion)).expectStatus(200);
   }
 
+  @Test
+  void restoresTheApexSettingsThatLaterImportsChanged() {
+    JsonNode settings = customer.get(zone.getPath()).body().get("settings");
+    long first = importFile("www 60 A 192.0.2.1\n");
+    rollBack(importFile("@ 60 NS ns.undone.test.\n")).expectStatus(200);
+    importFile("@ 60 NS ns.wrong.test.\n");
+
+    assertThat(rollBack(first).expectStatus(200).get("settings")).isEqualTo(settings);
+  }
+
+  @Test
+  void answersCopiesOfRollbacksAfterTheZoneIsDeleted() {
+    long mistake = importFile("www 60 A 192.0.2.1\n");
+    JsonNode undone = rollBack(mistake, "Idempotency-Key", "undo").expectStatus(200);
+    long deletion = customer.send("DELETE", zone.getPath(), "").body().get("version").asLong();
+    JsonNode restored = rollBack(deletion, "Idempotency-Key", "restore").expectStatus(200);
+
+    assertThat(rollBack(deletion, "Idempotency-Key", "restore").expectStatus(200))
+        .isEqualTo(restored);
+    assertThat(rollBack(mistake, "Idempotency-Key", "undo").expectStatus(200)).isEqualTo(undone);
+    assertThat(customer.get("/v1/zones").body().get("zones")).hasSize(1);
+  }
+
   private long importFile(String text) {
     return customer
         .send("PUT", zone.getPath() + "/zonefile?apex=import&allow_mass_deletion=true", text)

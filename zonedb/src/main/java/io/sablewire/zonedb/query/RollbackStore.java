@@ -10,9 +10,7 @@ import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Reads and claims the generations that imports and zone deletions have replaced. Methods block.
- */
+/** Reads the generations that imports and zone deletions have replaced. Methods block. */
 public final class RollbackStore {
   private static final Statements STATEMENTS = Statements.create("rollback", 2);
   private static final int MAX_LIST_SIZE = 1_000;
@@ -23,21 +21,6 @@ public final class RollbackStore {
         SELECT account, deleted AND version = replaced_version AS is_deletion
         FROM zones WHERE id = zone_id OFFSET 0) AS zone
       WHERE domain = ? AND replaced_at IS NOT NULL
-      """;
-
-  /** Record ids, comments and tags follow the records of a deleted zone into its successor. */
-  private static final String CLAIM_POINT =
-      """
-      WITH claimed AS (
-        UPDATE detached_generations SET state = 'importing', zone_id = ?, updated_at = now()
-        WHERE generation = ? AND zone_id = ? AND replaced_at IS NOT NULL RETURNING zone_id),
-      removed AS (
-        DELETE FROM record_ids WHERE zone_id = ? AND (SELECT zone_id FROM claimed) <> ? RETURNING *),
-      added AS (
-        INSERT INTO record_ids (zone_id, type, name_key, rdata_hash, id, attributes)
-        SELECT claimed.zone_id, type, name_key, rdata_hash, id, attributes FROM claimed, removed
-        ON CONFLICT DO NOTHING)
-      SELECT zone_id FROM claimed
       """;
 
   /**
@@ -72,26 +55,6 @@ public final class RollbackStore {
         domain.toString(),
         Strings.nullToEmpty(account),
         MAX_LIST_SIZE);
-  }
-
-  /**
-   * Lets {@code point} become the live generation of {@code zoneId}, a zone of the same domain. It
-   * stays a rollback point until then. Returns false if it no longer is one.
-   */
-  public boolean claimPoint(Point point, long zoneId) throws SQLException {
-    long previousId = point.zoneId();
-    return !STATEMENTS
-        .readPartitionRows(
-            database,
-            Partitions.getPartition(zoneId),
-            CLAIM_POINT,
-            row -> row.getLong(1),
-            zoneId,
-            point.generation(),
-            previousId,
-            previousId,
-            previousId)
-        .isEmpty();
   }
 
   private static Point readPoint(ResultSet row) throws SQLException {

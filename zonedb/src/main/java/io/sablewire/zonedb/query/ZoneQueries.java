@@ -15,6 +15,7 @@ import io.sablewire.zonedb.Shard;
 import io.sablewire.zonedb.ZoneDatabase;
 import io.sablewire.zonedb.snapshot.PostgresSnapshot;
 import io.sablewire.zonedb.snapshot.SnapshotSource;
+import io.sablewire.zonedb.write.RequestId;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -119,6 +120,17 @@ public final class ZoneQueries {
         row -> Rows.readChange(row, domain),
         domain.toString(),
         version);
+  }
+
+  /** Returns whether a request to the zone was saved with {@code requestId}; false for null. */
+  public boolean isRequestSaved(long zoneId, @Nullable RequestId requestId) throws SQLException {
+    return requestId != null
+        && findRow(
+                Partitions.getPartition(zoneId),
+                "SELECT FROM changes WHERE request_id = ?",
+                _ -> true,
+                requestId.id())
+            .isPresent();
   }
 
   /** Returns when each of {@code versions} was written, unless retention has removed it. */

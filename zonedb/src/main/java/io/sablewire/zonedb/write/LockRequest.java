@@ -17,6 +17,7 @@ import java.util.UUID;
  * @param domains domains to create if missing, to lock, and whose zones are read; each element also
  *     allocates one zone id
  * @param generations importing generations to lock
+ * @param rollbackPoints rollback points to lock
  * @param requestIds ids to look for among the saved changes
  * @param uncertainChanges changes whose COMMIT got no reply
  */
@@ -26,10 +27,14 @@ public record LockRequest(
     Set<ZoneName> names,
     List<DnsName> domains,
     Set<Long> generations,
+    Set<ZoneVersion> rollbackPoints,
     Set<UUID> requestIds,
     List<Change> uncertainChanges) {
   /** An absolute name that a request to a zone reads. It may lie outside that zone. */
   public record ZoneName(long zoneId, DnsName name) {}
+
+  /** A zone and a version of its domain. */
+  public record ZoneVersion(long zoneId, long version) {}
 
   public LockRequest() {
     this(
@@ -37,6 +42,7 @@ public record LockRequest(
         new HashSet<>(),
         new HashSet<>(),
         new ArrayList<>(),
+        new HashSet<>(),
         new HashSet<>(),
         new HashSet<>(),
         new ArrayList<>());

@@ -3,11 +3,12 @@ package io.sablewire.zonedb.write;
 import static io.sablewire.zonedb.Pipeline.toLongs;
 import static io.sablewire.zonedb.Pipeline.toTexts;
 
+import io.sablewire.core.model.Change;
 import io.sablewire.zonedb.Pipeline;
 import io.sablewire.zonedb.write.WorkingSet.RetainedGeneration;
 import java.util.List;
 
-/** The statements that create rollback points in a write's transaction. */
+/** The statements that create and use rollback points in a write's transaction. */
 final class RollbackPoints {
   /** Bounds the disk space of a zone that is imported often. */
   private static final int MAX_POINTS_PER_ZONE = 5;
@@ -29,9 +30,66 @@ final class RollbackPoints {
           ORDER BY replaced_version DESC OFFSET ?::int) oldest))
       """;
 
+  /**
+   * A rollback also discards later imports, so each point learns how to undo their settings. The
+   * value that a point already has is the older one, and stays.
+   */
+  private static final String EXTEND_UNDO_SETTINGS =
+      """
+      UPDATE detached_generations SET undo_settings = ?::jsonb || undo_settings
+      WHERE domain = ? AND zone_id = ? AND replaced_version > ? AND replaced_at IS NOT NULL
+      """;
+
+  /** The row lock keeps the cleaner from releasing the point. */
+  private static final String LOCK_POINT =
+      """
+      SELECT generation, rrset_count, undo_settings FROM detached_generations
+      WHERE domain = (SELECT domain FROM zones WHERE id = ?) AND zone_id = ?
+        AND replaced_version = ? AND replaced_at IS NOT NULL
+      FOR UPDATE
+      """;
+
+  private static final String MOVE_RECORD_IDS =
+      """
+      WITH removed AS (DELETE FROM record_ids WHERE zone_id = ? RETURNING *)
+      INSERT INTO record_ids (zone_id, type, name_key, rdata_hash, id, attributes)
+      SELECT ?, type, name_key, rdata_hash, id, attributes FROM removed
+      """;
+
   private RollbackPoints() {}
 
+  static void addLock(Pipeline pipeline, LockRequest.ZoneVersion point, WorkingSet rows) {
+    pipeline.addQuery(
+        LOCK_POINT,
+        row ->
+            rows.rollbackPoints.put(
+                point,
+                new WorkingSet.RollbackPoint(
+                    row.getLong("generation"),
+                    row.getLong("rrset_count"),
+                    row.getString("undo_settings"))),
+        point.zoneId(),
+        point.zoneId(),
+        point.version());
+  }
+
+  /** Record ids, comments and tags follow the records of a deleted zone into its successor. */
+  static void addRecordIdMove(Pipeline pipeline, long deletedZoneId, long successorId) {
+    pipeline.addCommand(MOVE_RECORD_IDS, deletedZoneId, successorId);
+  }
+
   static void addRetention(Pipeline pipeline, List<RetainedGeneration> points) {
+    for (RetainedGeneration point : points) {
+      Change change = point.change();
+      if (!change.settingNames().isEmpty()) {
+        pipeline.addCommand(
+            EXTEND_UNDO_SETTINGS,
+            point.formatUndoSettings(),
+            change.domain().toString(),
+            change.zoneId(),
+            point.undoneVersion());
+      }
+    }
     Object zoneIds = toLongs(points, point -> point.change().zoneId());
     Object domains = toTexts(points, point -> point.change().domain());
     pipeline
@@ -42,14 +100,7 @@ final class RollbackPoints {
             toLongs(points, point -> point.change().version().number()),
             domains,
             toLongs(points, point -> point.previous().importedRRsetCount()),
-            toTexts(
-                points,
-                point ->
-                    point
-                        .previous()
-                        .zone()
-                        .settings()
-                        .createUndoPatch(point.change().settingNames())))
+            toTexts(points, RetainedGeneration::formatUndoSettings))
         .addCommand(RELEASE_OLDEST_POINTS, domains, zoneIds, MAX_POINTS_PER_ZONE);
   }
 }

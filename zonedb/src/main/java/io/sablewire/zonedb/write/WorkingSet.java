@@ -14,7 +14,6 @@ import io.sablewire.core.model.DnsName;
 import io.sablewire.core.model.DomainVersion;
 import io.sablewire.core.model.Partitions;
 import io.sablewire.core.model.RRset;
-import io.sablewire.zonedb.Rows;
 import io.sablewire.zonedb.recordid.RecordIdUpdates;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -24,6 +23,8 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -35,7 +36,14 @@ import org.jspecify.annotations.Nullable;
  * Each request of a group commit sees the effects of those before it. Does no I/O.
  */
 public final class WorkingSet {
-  record RetainedGeneration(ZoneRow previous, Change change) {}
+  record RetainedGeneration(ZoneRow previous, Change change, long undoneVersion) {
+    String formatUndoSettings() {
+      return previous.zone().settings().createUndoPatch(change.settingNames()).toString();
+    }
+  }
+
+  /** A replaced generation, and the JSON patch that restores its imported settings. */
+  public record RollbackPoint(long generation, long rrsetCount, String undoSettings) {}
 
   /** The change that a request with an id made, and that request's fingerprint. */
   public record SavedRequest(Change change, int fingerprint) {}
@@ -52,6 +60,10 @@ public final class WorkingSet {
   final Map<Long, Long> zoneIdsByImportingGeneration = new HashMap<>();
   final Set<DomainVersion> committedVersions = new HashSet<>();
   final Map<UUID, SavedRequest> savedRequests = new HashMap<>();
+  final Map<LockRequest.ZoneVersion, RollbackPoint> rollbackPoints = new HashMap<>();
+  final Set<DnsName> exclusiveOwnerLocks = new HashSet<>();
+  final Set<DnsName> sharedOwnerLocks = new HashSet<>();
+  final Map<DnsName, ZoneRow> ownersByAncestor = new HashMap<>();
   long lockEpochMillis;
 
   final List<Change> changes = new ArrayList<>();
@@ -61,6 +73,7 @@ public final class WorkingSet {
   final Map<NameAddress, SortedMap<Integer, RRset>> modifiedNames = new LinkedHashMap<>();
   final RecordIdUpdates recordIds = new RecordIdUpdates();
   final List<Long> attachedGenerations = new ArrayList<>();
+  final Map<Long, Long> successorIdsByZoneId = new HashMap<>();
   final Map<Long, Long> zoneIdsByRetiredGeneration = new LinkedHashMap<>();
   final List<RetainedGeneration> retainedGenerations = new ArrayList<>();
 
@@ -85,13 +98,7 @@ public final class WorkingSet {
   /** Reads {@code row_id} and the columns of {@code zones}. */
   ZoneRow storeZone(ResultSet row) throws SQLException {
     DnsName domain = parseDomain(row.getString("domain"));
-    ZoneRow stored =
-        new ZoneRow(
-            Rows.readZone(row, domain),
-            row.getString("account"),
-            row.getLong("version"),
-            row.getLong("imported_rrset_count"),
-            row.getBoolean("deleted"));
+    ZoneRow stored = ZoneRow.readRow(row, domain);
     storedZones.put(stored.zone().id(), stored);
     zoneRowIds.put(stored.zone().id(), row.getString("row_id"));
     zoneIdsByDomain.put(domain, stored.zone().id());
@@ -145,9 +152,46 @@ public final class WorkingSet {
 
   /**
    * Keeps the generation of {@code previous}, which {@code change} replaces, as a rollback point.
+   *
+   * @param undoneVersion the version that {@code change} rolls back, or 0
    */
-  public void retainGeneration(ZoneRow previous, Change change) {
-    retainedGenerations.add(new RetainedGeneration(previous, change));
+  public void retainGeneration(ZoneRow previous, Change change, long undoneVersion) {
+    retainedGenerations.add(new RetainedGeneration(previous, change, undoneVersion));
+  }
+
+  /** Returns one of {@link LockRequest#rollbackPoints}, if it exists. */
+  public @Nullable RollbackPoint findRollbackPoint(long zoneId, long version) {
+    return rollbackPoints.get(new LockRequest.ZoneVersion(zoneId, version));
+  }
+
+  /** Makes the generation of {@code point} live, which consumes the point. */
+  public void attachRollbackPoint(RollbackPoint point) {
+    rollbackPoints.values().remove(point);
+    attachedGenerations.add(point.generation());
+  }
+
+  public void moveRecordIds(long deletedZoneId, long successorId) {
+    successorIdsByZoneId.put(deletedZoneId, successorId);
+  }
+
+  /**
+   * Returns whether {@link WriteTransaction#lockOwners} got the exclusive lock of {@code domain}.
+   */
+  public boolean canChangeOwner(DnsName domain) {
+    return exclusiveOwnerLocks.contains(domain);
+  }
+
+  public boolean hasLockedAncestors(DnsName domain) {
+    return sharedOwnerLocks.containsAll(OwnerLocks.listAncestors(domain));
+  }
+
+  /** Returns the nearest active or suspended zone above {@code domain}. */
+  public Optional<ZoneRow> findOwnerAbove(DnsName domain) {
+    checkState(hasLockedAncestors(domain), "The ancestors of domain=%s are not locked", domain);
+    return OwnerLocks.listAncestors(domain).stream()
+        .map(ownersByAncestor::get)
+        .filter(Objects::nonNull)
+        .findFirst();
   }
 
   public void putZone(ZoneRow row) {

@@ -311,6 +311,8 @@ final class WriteStatements {
           toLongs(rows.zoneIdsByRetiredGeneration.keySet(), generation -> generation),
           toLongs(rows.zoneIdsByRetiredGeneration.values(), zoneId -> zoneId));
     }
+    rows.successorIdsByZoneId.forEach(
+        (zoneId, successorId) -> RollbackPoints.addRecordIdMove(pipeline, zoneId, successorId));
     if (!rows.retainedGenerations.isEmpty()) {
       RollbackPoints.addRetention(pipeline, rows.retainedGenerations);
     }

@@ -8,14 +8,18 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.mapping;
 import static java.util.stream.Collectors.toList;
 
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.SetMultimap;
 import io.sablewire.core.build.ReadLimitException;
 import io.sablewire.core.model.Change;
+import io.sablewire.core.model.DnsName;
 import io.sablewire.core.model.NameKey;
 import io.sablewire.core.model.Partitions;
 import io.sablewire.zonedb.Pipeline;
 import io.sablewire.zonedb.Rows;
 import io.sablewire.zonedb.SessionProfile;
 import io.sablewire.zonedb.Shard;
+import io.sablewire.zonedb.ZoneDatabase;
 import io.sablewire.zonedb.bulk.SegmentStore;
 import java.sql.Connection;
 import java.sql.ResultSet;
@@ -24,6 +28,7 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -37,15 +42,23 @@ public final class WriteTransaction implements AutoCloseable {
   public static final int MAX_PREFETCH_NAMES = 2048;
   public static final long MAX_READ_BYTES = 32 << 20;
 
+  private static final Duration IDLE_TIMEOUT = Duration.ofMillis(1500);
+  private static final Duration EXTENDED_IDLE_TIMEOUT = Duration.ofSeconds(10);
+
+  /** The time that a COMMIT has to become visible before the locks on other shards can expire. */
+  private static final Duration COMMIT_MARGIN = Duration.ofMillis(500);
+
   static final SessionProfile PROFILE =
       SessionProfile.createIndexed(
           "write",
           MAX_CONNECTIONS,
           Duration.ofSeconds(15),
           Map.of(
-              "lock_timeout", "1s",
+              "lock_timeout",
+              "1s",
               // Releases the locks of an API node that is frozen or cut off.
-              "idle_in_transaction_session_timeout", "1500ms"));
+              "idle_in_transaction_session_timeout",
+              IDLE_TIMEOUT.toMillis() + "ms"));
 
   // In name order, so that concurrent inserts cannot deadlock.
   private static final String CREATE_DOMAINS =
@@ -68,6 +81,14 @@ public final class WriteTransaction implements AutoCloseable {
       FROM zones WHERE NOT deleted AND domain = ANY (
         ARRAY(SELECT domain FROM zones WHERE id = ANY (?::bigint[])) || ?::text[])
       """;
+
+  /** The zones that saved requests have created, deleted ones included. */
+  private static final String READ_CREATED_ZONES =
+      """
+      SELECT ctid::text AS row_id, * FROM zones WHERE id = ANY (
+        ARRAY(SELECT zone_id FROM changes WHERE request_id = ANY (?::text[]::uuid[])))
+      """;
+
   private static final String LOCK_GENERATIONS =
       """
       SELECT generation, zone_id FROM detached_generations
@@ -101,11 +122,19 @@ public final class WriteTransaction implements AutoCloseable {
   private final Shard shard;
   private final Connection connection;
   private final WorkingSet rows = new WorkingSet();
+  private final OwnerLocks ownerLocks = new OwnerLocks(rows);
+  private Duration idleTimeout = IDLE_TIMEOUT;
+  private long lockNanos;
   private boolean isEnded;
 
   public WriteTransaction(Shard shard) throws SQLException {
     this.shard = shard;
     connection = shard.getPrimaryConnection(PROFILE);
+  }
+
+  /** Allows a slow validation between the round trips. Call it before {@link #lockDomains}. */
+  public void extendIdleTimeout() {
+    idleTimeout = EXTENDED_IDLE_TIMEOUT;
   }
 
   /**
@@ -160,7 +189,12 @@ public final class WriteTransaction implements AutoCloseable {
           row -> rows.zoneIdsByImportingGeneration.put(row.getLong(1), row.getLong(2)),
           toLongs(request.generations(), generation -> generation));
     }
-    pipeline.addQuery(FIND_REQUESTS, this::storeRequest, toTexts(request.requestIds(), id -> id));
+    request.rollbackPoints().forEach(point -> RollbackPoints.addLock(pipeline, point, rows));
+    Object requestIds = toTexts(request.requestIds(), id -> id);
+    pipeline.addQuery(FIND_REQUESTS, this::storeRequest, requestIds);
+    if (!request.domains().isEmpty() && !request.requestIds().isEmpty()) {
+      pipeline.addQuery(READ_CREATED_ZONES, rows::storeZone, requestIds);
+    }
     if (!request.uncertainChanges().isEmpty()) {
       pipeline.addQuery(
           FIND_CHANGES,
@@ -170,11 +204,38 @@ public final class WriteTransaction implements AutoCloseable {
     }
     if (isLarge) {
       // Validating thousands of names on a busy node can outlast the session's timeout.
-      pipeline.addCommand("SET LOCAL idle_in_transaction_session_timeout = '10s'");
+      extendIdleTimeout();
+    }
+    if (!idleTimeout.equals(IDLE_TIMEOUT)) {
+      pipeline.addCommand(formatIdleTimeout(idleTimeout));
     }
     pipeline.execute(connection);
+    lockNanos = System.nanoTime();
     zones.storeNames();
     return rows;
+  }
+
+  static String formatIdleTimeout(Duration timeout) {
+    return "SET LOCAL idle_in_transaction_session_timeout = " + timeout.toMillis();
+  }
+
+  /**
+   * Takes those {@link OwnerLocks} that are free. The working set tells which ones.
+   *
+   * @param domains locked domains whose owner may change
+   * @param activatedDomains those of {@code domains} whose ancestors' owners must not change
+   */
+  public void lockOwners(ZoneDatabase database, Set<DnsName> domains, Set<DnsName> activatedDomains)
+      throws SQLException {
+    SetMultimap<Shard, DnsName> ancestors = LinkedHashMultimap.create();
+    for (DnsName domain : activatedDomains) {
+      OwnerLocks.listAncestors(domain)
+          .forEach(name -> ancestors.put(database.getShard(name), name));
+    }
+    ownerLocks.lockNames(shard, connection, domains, ancestors.removeAll(shard));
+    for (Shard other : ancestors.keySet()) {
+      ownerLocks.lockOnOtherShard(other, ancestors.get(other), idleTimeout);
+    }
   }
 
   private void storeRequest(ResultSet row) throws SQLException {
@@ -233,9 +294,14 @@ public final class WriteTransaction implements AutoCloseable {
    * @param deadlineEpochMillis the database rolls back instead if its clock has passed this time
    */
   public void commit(long deadlineEpochMillis) throws SQLException {
-    WriteStatements.createPipeline(rows, deadlineEpochMillis)
-        .addCommand("COMMIT")
-        .execute(connection);
+    long lockExpiryMillis =
+        rows.lockEpochMillis
+            + idleTimeout.minus(COMMIT_MARGIN).plusNanos(System.nanoTime() - lockNanos).toMillis();
+    long deadline =
+        ownerLocks.renewOtherShards()
+            ? Math.min(deadlineEpochMillis, lockExpiryMillis)
+            : deadlineEpochMillis;
+    WriteStatements.createPipeline(rows, deadline).addCommand("COMMIT").execute(connection);
     isEnded = true;
   }
 
@@ -249,7 +315,8 @@ public final class WriteTransaction implements AutoCloseable {
 
   @Override
   public void close() throws SQLException {
-    try (connection) {
+    try (ownerLocks;
+        connection) {
       if (!isEnded) {
         new Pipeline().addCommand("ROLLBACK").execute(connection);
       }

@@ -1,0 +1,69 @@
+package io.sablewire.api.write;
+
+import io.sablewire.core.model.DnsName;
+import io.sablewire.zonedb.ZoneDatabase;
+import io.sablewire.zonedb.write.WorkingSet;
+import io.sablewire.zonedb.write.WriteTransaction;
+import io.sablewire.zonedb.write.ZoneRow;
+import java.sql.SQLException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The owner locks that the requests of one transaction need; see {@link
+ * WriteTransaction#lockOwners}.
+ */
+final class OwnerLockPlan {
+  private final WorkingSet rows;
+  private final Set<DnsName> domains = new HashSet<>();
+  private final Set<DnsName> activatedDomains = new HashSet<>();
+
+  /** {@code writes} are in the order of their execution. */
+  OwnerLockPlan(List<PendingWrite> writes, WorkingSet rows) {
+    this.rows = rows;
+    for (PendingWrite write : writes) {
+      DnsName domain = findDomain(write.request);
+      if (domain == null) {
+        continue;
+      }
+      // While the domain has an owner, the zones above it decide nothing.
+      boolean hasOwner =
+          domains.add(domain)
+              && rows.getLiveZones(domain).stream().anyMatch(row -> row.zone().status().isOwner());
+      if (!hasOwner && write.request.isUnconfirmedActivation()) {
+        activatedDomains.add(domain);
+      }
+    }
+  }
+
+  void takeLocks(WriteTransaction transaction, ZoneDatabase database) throws SQLException {
+    if (!domains.isEmpty()) {
+      transaction.lockOwners(database, domains, activatedDomains);
+    }
+  }
+
+  /** Returns whether {@code write} needs a lock that {@link #takeLocks} did not get. */
+  boolean lacksLock(PendingWrite write) {
+    DnsName domain = findDomain(write.request);
+    return domain != null
+        && domains.contains(domain)
+        && (!rows.canChangeOwner(domain)
+            || (activatedDomains.contains(domain) && !rows.hasLockedAncestors(domain)));
+  }
+
+  /** Returns the domain whose owner {@code request} may change. */
+  private @Nullable DnsName findDomain(WriteRequest request) {
+    if (!request.mayChangeOwner()) {
+      return null;
+    }
+    return switch (request) {
+      case WriteRequest.DomainWrite write -> write.domain();
+      case WriteRequest.ZoneWrite write -> {
+        ZoneRow row = rows.findZone(write.target().zoneId());
+        yield row == null || !write.target().matchesAccount(row) ? null : row.zone().domain();
+      }
+    };
+  }
+}
