@@ -139,7 +139,12 @@ final class GenerateCommand implements Callable<Integer> {
       }
     }
     return new ClusterLayout(
-        existing.clusterId(), basePort, isSmall, layout.tls(), layout.overrides(), layout.nodes());
+        existing.clusterId(),
+        basePort,
+        isSmall,
+        layout.tls(),
+        layout.overrides(),
+        NodeNumbers.assignNumbers(layout, existing, this::isReplaced));
   }
 
   private boolean areUnchangedOrReplaced(List<NodeSpec> before, List<NodeSpec> after) {

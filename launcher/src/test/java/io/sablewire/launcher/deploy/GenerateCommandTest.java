@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sablewire.launcher.local.ClusterFile;
 import io.sablewire.launcher.node.ClusterLayout;
 import io.sablewire.launcher.node.NodeProcess;
+import io.sablewire.launcher.node.Role;
 import io.sablewire.runtime.UsageException;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -13,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -111,6 +113,32 @@ class GenerateCommandTest {
     assertThat(runGenerate(moved, "--replace=D")).isZero();
 
     assertThat(ClusterLayout.read(output).findNode("database-1").host()).isEqualTo("n");
+  }
+
+  @Test
+  void keepsNodeNamesWhenALineIsRemoved() throws IOException {
+    runGenerate(HOSTS + "relay c\nrelay d\napi c\napi d\n", "--allow-insecure");
+
+    assertThat(runGenerate(HOSTS + "relay e\nrelay d\napi d\napi e\n", "--allow-insecure"))
+        .isZero();
+
+    assertThat(listNodeHosts(Role.EDGE)).containsExactly("edge-1 a", "edge-4 e", "edge-3 d");
+    assertThat(listNodeHosts(Role.API)).containsExactly("api-1 a", "api-3 d", "api-4 e");
+  }
+
+  @Test
+  void transfersNodeNamesOnlyFromTheReplacedHost() throws IOException {
+    runGenerate(HOSTS + "relay c\nrelay d\n", "--small");
+
+    assertThat(runGenerate(HOSTS + "relay e\nrelay f\n", "--replace=c")).isZero();
+
+    assertThat(listNodeHosts(Role.EDGE)).containsExactly("edge-1 a", "edge-2 e", "edge-4 f");
+  }
+
+  private List<String> listNodeHosts(Role role) {
+    return ClusterLayout.read(output).findNodes(role).stream()
+        .map(node -> node.name() + " " + node.host())
+        .toList();
   }
 
   private int runGenerate(String hosts, String flag) throws IOException {
