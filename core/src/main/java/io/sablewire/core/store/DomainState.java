@@ -55,6 +55,19 @@ public record DomainState(
     return !sweeps.isEmpty() || splitBuild != null || failure != null;
   }
 
+  /**
+   * Returns whether the absence of the domain key does not prove that the domain has no owner: no
+   * build has completed, or one that withholds the owner has failed.
+   */
+  public boolean isOwnerUnknown() {
+    if (withheldZoneId == 0) {
+      return failure != null && version.number() == 0;
+    }
+    return failure != null
+        || (splitBuild != null && splitBuild.afterVersion() == 0)
+        || findSweep(withheldZoneId).filter(sweep -> sweep.build().fromVersion() == 0).isPresent();
+  }
+
   public Optional<Sweep> findSweep(long zoneId) {
     return sweeps.stream().filter(sweep -> sweep.zoneId() == zoneId).findAny();
   }

@@ -30,6 +30,9 @@ public interface DnsSnapshot extends AutoCloseable {
    */
   long getDomainVersion(byte[] domainKey);
 
+  /** Returns whether a domain whose {@code domainKey} is absent may have a saved, active zone. */
+  boolean isOwnerUnknown(byte[] domainKey);
+
   @Override
   void close();
 }

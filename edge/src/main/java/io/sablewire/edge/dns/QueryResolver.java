@@ -1,6 +1,7 @@
 package io.sablewire.edge.dns;
 
 import static io.sablewire.edge.dns.ZoneReader.findRRset;
+import static java.util.Objects.requireNonNull;
 
 import io.sablewire.core.keys.DomainValue;
 import io.sablewire.core.keys.EdgeKeys;
@@ -29,11 +30,12 @@ final class QueryResolver {
   private final int queryType;
   private final Response response = new Response();
 
-  private record Owner(DnsName domain, DomainValue value) {}
+  /** {@code value} is null if the store lacks the domain's build. */
+  private record Owner(DnsName domain, @Nullable DomainValue value) {}
 
   private QueryResolver(DnsSnapshot snapshot, Owner owner, WireName queryName, int queryType) {
     this.snapshot = snapshot;
-    this.zone = new ZoneReader(snapshot, owner.domain(), owner.value().zoneId());
+    this.zone = new ZoneReader(snapshot, owner.domain(), requireNonNull(owner.value()).zoneId());
     this.queryName = queryName;
     this.queryType = queryType;
   }
@@ -41,8 +43,11 @@ final class QueryResolver {
   static Response resolveQuestion(DnsSnapshot snapshot, Query.Question question) {
     WireName name = WireName.fromWire(question.name());
     Owner owner = selectOwner(snapshot, name.name(), question.type());
-    if (owner == null || owner.value().isSuspended()) {
+    if (owner == null || (owner.value() != null && owner.value().isSuspended())) {
       return Response.createError(Rcode.REFUSED);
+    }
+    if (owner.value() == null) {
+      return Response.createError(Rcode.SERVFAIL);
     }
     return new QueryResolver(snapshot, owner, name, question.type()).followAliases();
   }
@@ -56,9 +61,13 @@ final class QueryResolver {
 
   private static @Nullable Owner findLongestMatch(DnsSnapshot snapshot, DnsName name) {
     for (DnsName domain = name; ; domain = domain.getParent()) {
-      byte[] value = snapshot.getValue(EdgeKeys.getDomainKey(domain).array());
+      byte[] key = EdgeKeys.getDomainKey(domain).array();
+      byte[] value = snapshot.getValue(key);
       if (value != null) {
         return new Owner(domain, DomainValue.decode(Bytes.wrap(value)));
+      }
+      if (snapshot.isOwnerUnknown(key)) {
+        return new Owner(domain, null);
       }
       if (domain.isRoot()) {
         return null;

@@ -1,5 +1,6 @@
 package io.sablewire.edge.replica;
 
+import com.google.common.collect.Collections2;
 import com.google.common.collect.EnumMultiset;
 import com.google.common.collect.Multiset;
 import io.sablewire.core.keys.KeyRange;
@@ -104,7 +105,10 @@ final class BatchGroup {
   void invalidateQueryCache() {
     ReplicaSnapshot current = replica.getWriterSnapshot();
     current.queryCache.recordWrites(
-        current, batchMutations, cachedKeyMutations, acceptedStates.keySet());
+        current,
+        batchMutations,
+        cachedKeyMutations,
+        Collections2.transform(acceptedStates.values(), PositionedState::state));
   }
 
   private boolean tryAccept(Entry entry) {

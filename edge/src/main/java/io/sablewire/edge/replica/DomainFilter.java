@@ -11,7 +11,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A Bloom filter of the domain keys of one snapshot and of all later ones. It spares the longest
- * match a store read for each label below the apex. Thread-safe.
+ * match a store read for each label below the apex. It also has the absent keys of domains whose
+ * owner is unknown. Thread-safe.
  */
 final class DomainFilter {
   private static final Logger LOG = LoggerFactory.getLogger(DomainFilter.class);
@@ -46,6 +47,7 @@ final class DomainFilter {
             addKey(key);
             return true;
           });
+      snapshot.visitOpenWork(domain -> addKey(EdgeKeys.getDomainKey(domain).array()));
       isLoaded = true;
     } catch (ReplicaException e) {
       LOG.info("The domain filter stays disabled until the replica reopens: {}", e.getMessage());

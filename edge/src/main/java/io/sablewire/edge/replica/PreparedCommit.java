@@ -42,6 +42,9 @@ final class PreparedCommit implements AutoCloseable {
   /** A node that lags commits more at once, so that slow thread wake-ups do not limit its rate. */
   private static final int MAX_BYTE_LIMIT = 512 << 10;
 
+  /** Bounds the heap of a commit. The other limits count compressed bytes. */
+  private static final int MAX_DECODED_BYTES = 2 << 20;
+
   private static final int COMMITS_PER_QUEUE = 4;
 
   private static final int MIN_BATCHES_PER_GROUP = 48;
@@ -82,10 +85,13 @@ final class PreparedCommit implements AutoCloseable {
     long queuedBytes = frames.stream().mapToLong(frame -> frame.length).sum();
     int byteLimit = Math.clamp(queuedBytes / COMMITS_PER_QUEUE, MIN_BYTE_LIMIT, MAX_BYTE_LIMIT);
     long byteCount = 0;
+    long decodedBytes = 0;
     for (byte[] frame : frames) {
       byteCount += frame.length;
+      decodedBytes += Frames.getPayloadBytes(frame);
       if (frameCount > 0
           && (byteCount > byteLimit
+              || decodedBytes > MAX_DECODED_BYTES
               || !holdsOnlyBatches(record)
               || Frames.getFormatVersion(frame) != Frames.FORMAT_VERSION)) {
         break;

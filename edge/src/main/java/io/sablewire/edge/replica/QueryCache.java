@@ -6,8 +6,8 @@ import com.google.common.primitives.Longs;
 import io.sablewire.core.keys.EdgeKeys;
 import io.sablewire.core.keys.KeyRange;
 import io.sablewire.core.model.Bytes;
-import io.sablewire.core.model.DnsName;
 import io.sablewire.core.model.NameKey;
+import io.sablewire.core.store.DomainState;
 import io.sablewire.core.store.Mutation;
 import io.sablewire.edge.dns.DnsSnapshot;
 import java.util.Collection;
@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 record QueryCache(ValueCache values, DomainFilter domains, TombstoneRuns tombstones) {
   /**
-   * Must precede the writes of {@code batches} and of the states of {@code changedDomains}.
+   * Must precede the writes of {@code batches} and of {@code states}.
    *
    * @param current the newest snapshot
    * @param mutations those of {@code batches} for which {@link #isAffectedBy} is true
@@ -30,11 +30,14 @@ record QueryCache(ValueCache values, DomainFilter domains, TombstoneRuns tombsto
       ReplicaSnapshot current,
       List<List<Mutation>> batches,
       List<Mutation> mutations,
-      Collection<DnsName> changedDomains) {
+      Collection<DomainState> states) {
     long sequenceNumber = current.getSequenceNumber() + 1;
     tombstones.recordWrites(batches, sequenceNumber);
-    for (DnsName domain : changedDomains) {
-      values.invalidateKey(ReplicaKeys.getStateKey(domain).array(), sequenceNumber);
+    for (DomainState state : states) {
+      values.invalidateKey(ReplicaKeys.getStateKey(state.domain()).array(), sequenceNumber);
+      if (state.isOwnerUnknown()) {
+        domains.addKey(EdgeKeys.getDomainKey(state.domain()).array());
+      }
     }
     for (Mutation mutation : mutations) {
       Bytes key = mutation.key();
@@ -140,6 +143,11 @@ record QueryCache(ValueCache values, DomainFilter domains, TombstoneRuns tombsto
               snapshot.getSequenceNumber(),
               _ -> Longs.toByteArray(snapshot.getDomainVersion(domainKey)));
       return Longs.fromByteArray(requireNonNull(version));
+    }
+
+    @Override
+    public boolean isOwnerUnknown(byte[] domainKey) {
+      return domains.mightContainKey(domainKey) && snapshot.isOwnerUnknown(domainKey);
     }
 
     @Override

@@ -3,6 +3,7 @@ package io.sablewire.edge.replica;
 import io.sablewire.core.keys.KeyRange;
 import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.DnsName;
+import io.sablewire.core.model.NameKey;
 import io.sablewire.core.model.Partitions;
 import io.sablewire.core.store.EdgeBatch;
 import java.nio.ByteBuffer;
@@ -27,6 +28,7 @@ final class ReplicaKeys {
   static final byte[] TRANSFERS = {(byte) 0x83};
   static final Bytes STATE_PREFIX = Bytes.parseHex("81");
 
+  static final Bytes OPEN_WORK_PREFIX = Bytes.parseHex("82");
   static final Bytes END = Bytes.parseHex("ff");
 
   private ReplicaKeys() {}
@@ -36,11 +38,16 @@ final class ReplicaKeys {
   }
 
   static Bytes getOpenWorkPrefix(int partition) {
-    return Bytes.wrap(new byte[] {(byte) 0x82, (byte) partition});
+    return OPEN_WORK_PREFIX.concat(Bytes.wrap(new byte[] {(byte) partition}));
   }
 
   static Bytes getOpenWorkKey(DnsName domain) {
     return getOpenWorkPrefix(Partitions.getPartition(domain)).concat(domain.key().bytes());
+  }
+
+  static DnsName decodeOpenWorkKey(byte[] key) {
+    return new DnsName(
+        new NameKey(Bytes.wrap(key).slice(OPEN_WORK_PREFIX.length() + 1, key.length)));
   }
 
   static byte[] getFragmentKey(long transferId, int index) {

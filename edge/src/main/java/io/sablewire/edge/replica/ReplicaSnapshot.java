@@ -12,7 +12,6 @@ import io.sablewire.core.keys.EdgeKeys;
 import io.sablewire.core.keys.KeyRange;
 import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.DnsName;
-import io.sablewire.core.model.NameKey;
 import io.sablewire.core.store.DomainState;
 import io.sablewire.core.store.EdgeBatch;
 import io.sablewire.edge.dns.DnsSnapshot;
@@ -166,6 +165,23 @@ public final class ReplicaSnapshot implements DnsSnapshot {
     return readState(EdgeKeys.decodeDomain(Bytes.wrap(domainKey))).getVersion();
   }
 
+  @Override
+  public boolean isOwnerUnknown(byte[] domainKey) {
+    return StoreCodec.decodeState(readState(EdgeKeys.decodeDomain(Bytes.wrap(domainKey))))
+        .isOwnerUnknown();
+  }
+
+  /** Passes each domain that has open work to {@code consumer}. */
+  void visitOpenWork(Consumer<DnsName> consumer) {
+    scanRange(
+        null,
+        ReplicaKeys.getPrefixRange(ReplicaKeys.OPEN_WORK_PREFIX),
+        (key, _) -> {
+          consumer.accept(ReplicaKeys.decodeOpenWorkKey(key));
+          return true;
+        });
+  }
+
   /** Returns the state of {@code domain}, which is the empty state before its first batch. */
   public State readState(DnsName domain) {
     byte[] value = getValue(ReplicaKeys.getStateKey(domain).array());
@@ -188,8 +204,7 @@ public final class ReplicaSnapshot implements DnsSnapshot {
           null,
           new KeyRange(Comparators.max(from, range.from()), range.to()),
           (key, _) -> {
-            Bytes domain = Bytes.wrap(key).slice(range.from().length(), key.length);
-            states.add(readState(new DnsName(new NameKey(domain))));
+            states.add(readState(ReplicaKeys.decodeOpenWorkKey(key)));
             return states.size() < maxCount;
           });
     }

@@ -3,6 +3,7 @@ package io.sablewire.edge.replication;
 import io.sablewire.edge.replica.FrameCache;
 import io.sablewire.edge.replica.LogCursor;
 import io.sablewire.edge.replica.PriorityBatches;
+import io.sablewire.store.proto.LogFormat.Batch;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -17,6 +18,7 @@ import java.util.concurrent.TimeUnit;
 final class FrameInbox {
   private static final long MAX_BYTES = 2 * SendWindow.MAX_UNAPPLIED_BYTES;
   private static final int MAX_PRIORITY_POSITIONS = 8192;
+  private static final int MAX_PRIORITY_BYTES = 4 << 20;
 
   /** Priority batches wait for at most this much other work. */
   private static final int MAX_POLL_BYTES = 256 << 10;
@@ -28,6 +30,7 @@ final class FrameInbox {
   private LogCursor start = LogCursor.START;
   private LogCursor end = LogCursor.START;
   private long byteCount;
+  private long priorityByteCount;
   private boolean isWakeUpPending;
 
   FrameInbox(FrameCache frameCache) {
@@ -46,6 +49,7 @@ final class FrameInbox {
     frames.clear();
     priorityBatches.clear();
     byteCount = 0;
+    priorityByteCount = 0;
     start = cursor;
     end = cursor;
     return true;
@@ -69,7 +73,8 @@ final class FrameInbox {
 
   /** Dropping {@code batches} at the limit is safe: their frame has them too. */
   synchronized void offerPriorityBatches(PriorityBatches batches) {
-    if (priorityBatches.size() < MAX_PRIORITY_POSITIONS) {
+    if (priorityBatches.size() < MAX_PRIORITY_POSITIONS && priorityByteCount < MAX_PRIORITY_BYTES) {
+      priorityByteCount += batches.batches().stream().mapToLong(Batch::getSerializedSize).sum();
       priorityBatches.add(batches);
       notifyAll();
     }
@@ -96,6 +101,7 @@ final class FrameInbox {
     }
     Upstream.Poll poll = new Upstream.Poll(polledFrames, List.copyOf(priorityBatches), null);
     priorityBatches.clear();
+    priorityByteCount = 0;
     return poll;
   }
 }

@@ -137,6 +137,11 @@ final class MemoryDnsStore implements DnsStore, DnsSnapshot {
   }
 
   @Override
+  public boolean isOwnerUnknown(byte[] domainKey) {
+    return false;
+  }
+
+  @Override
   public void close() {
     openSnapshotCount--;
   }

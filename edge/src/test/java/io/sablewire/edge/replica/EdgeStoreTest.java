@@ -130,6 +130,21 @@ final class EdgeStoreTest {
     assertThat(acceptedCounts.stream().mapToInt(count -> count).sum()).isEqualTo(60);
   }
 
+  @Test
+  void limitsACommitByDecodedBytes() {
+    List<Mutation> puts = List.of(new Mutation.Put(createKey(1, 0), Bytes.wrap(new byte[480_000])));
+    List<byte[]> frames =
+        LongStream.rangeClosed(1, 40)
+            .mapToObj(
+                id -> Frames.encodeFrame(StoreCodec.encodeRecord(createBatch("a.test", id, puts))))
+            .toList();
+    List<Integer> acceptedCounts = new ArrayList<>();
+
+    store.applyFrames(frames, applied -> acceptedCounts.add(applied.acceptedCount()));
+
+    assertThat(acceptedCounts).hasSize(10).containsOnly(4);
+  }
+
   private byte[] encodeLargeFrame(long batchId) {
     return Frames.encodeFrame(
         StoreCodec.encodeRecord(createBatch("a.test", batchId, createPuts(1, 80, 500))));

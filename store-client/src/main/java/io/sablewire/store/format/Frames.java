@@ -89,6 +89,12 @@ public final class Frames {
     return Byte.toUnsignedInt(frame[VERSION_OFFSET]);
   }
 
+  /** Returns an upper bound on the bytes that decoding an intact frame yields. */
+  public static int getPayloadBytes(byte[] frame) {
+    return Math.clamp(
+        ByteBuffer.wrap(frame).getInt(HEADER_BYTES - Integer.BYTES), 0, MAX_PAYLOAD_BYTES);
+  }
+
   /**
    * Unwraps a frame.
    *
