@@ -53,7 +53,7 @@ public final class HintChannel {
   private HintChannel() {}
 
   public static void sendHints(Shard shard, List<Hint> hints) throws SQLException {
-    try (Connection connection = shard.getPrimaryConnection(PROFILE);
+    try (Connection connection = shard.getUnconfirmedConnection(PROFILE);
         PreparedStatement statement =
             connection.prepareStatement(
                 "SELECT pg_notify('sablewire_hints', hint) FROM unnest(?::text[]) hint")) {

@@ -43,7 +43,8 @@ final class Server implements AutoCloseable {
           WHEN NOT current_setting('full_page_writes')::bool THEN 'full_page_writes=off'
           WHEN ? AND NOT pg_is_in_recovery() AND current_setting('synchronous_standby_names') = ''
             THEN 'synchronous_standby_names is empty although the URL lists several servers' END,
-        set_config('application_name', ?, false)
+        set_config('application_name', ?, false),
+        current_setting('synchronous_standby_names') <> ''
       """;
 
   /** SQLSTATE object_not_in_prerequisite_state. */
@@ -69,6 +70,7 @@ final class Server implements AutoCloseable {
   private volatile @Nullable Role role;
   private volatile @Nullable SQLException lastError;
   private volatile long lastPrimaryNanos = System.nanoTime();
+  private volatile boolean requiresStandby = true;
   private volatile boolean isClosed;
 
   /**
@@ -130,6 +132,17 @@ final class Server implements AutoCloseable {
             || "57P03".equals(error.getSQLState()));
   }
 
+  /** Returns whether pg_hba.conf rejected the last probe, as that of an isolated primary does. */
+  boolean refusesClients() {
+    SQLException error = lastError;
+    return error != null && "28000".equals(error.getSQLState());
+  }
+
+  /** Returns whether commits waited for a synchronous standby at the last successful probe. */
+  boolean requiresStandby() {
+    return requiresStandby;
+  }
+
   /** Returns whether the last probe found a setting with which a crash can lose commits. */
   boolean hasUnsafeSetting() {
     SQLException error = lastError;
@@ -167,6 +180,7 @@ final class Server implements AutoCloseable {
               row.next();
               hasAnswered = true;
               checkDurability(row.getString(3));
+              requiresStandby = row.getBoolean(5);
               if (row.getBoolean(2)) {
                 updateRole(
                     null, new SQLException("sablewire.untrusted_pages=on", "57P03"), listener);

@@ -1,14 +1,19 @@
 package io.sablewire.zonedb;
 
+import com.google.common.collect.MapMaker;
 import com.zaxxer.hikari.HikariConfig;
 import com.zaxxer.hikari.HikariDataSource;
+import io.sablewire.zonedb.ConfirmingProxy.Scope;
 import java.sql.Connection;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.SQLTransientConnectionException;
 import java.sql.Statement;
+import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import javax.sql.DataSource;
+import org.postgresql.PGConnection;
 import org.postgresql.ds.PGSimpleDataSource;
 
 /** The connection pools of one server, for as long as it keeps its role. */
@@ -16,12 +21,8 @@ final class ServerPools implements AutoCloseable {
   /** Short, so that a caller that waits for a connection notices a failover. */
   private static final int BORROW_TIMEOUT_MS = 250;
 
-  /**
-   * Commits a WAL record, which returns once a synchronous standby has all earlier WAL. After a
-   * restart or a promotion, a primary shows commits that no standby may have.
-   */
-  private static final String REPLICATION_BARRIER =
-      "SELECT pg_logical_emit_message(true, 'sablewire', '')";
+  /** Bounds the wait for a standby in a profile that has no read timeout. */
+  private static final Duration MAX_CONFIRMATION_TIMEOUT = Duration.ofMinutes(30);
 
   /**
    * A session's own value outlasts a reload. Only remote_apply is stronger than "on", and the
@@ -38,20 +39,64 @@ final class ServerPools implements AutoCloseable {
   private final Server.Role role;
   private final Map<SessionProfile, HikariDataSource> pools = new ConcurrentHashMap<>();
   private final SocketGroup sockets = new SocketGroup();
+  private final ReplicationBarrier barrier;
+
+  /** The server identity of each connection to a primary, by the driver's connection. */
+  private final Map<PGConnection, String> identities = new MapMaker().weakKeys().makeMap();
+
   private volatile boolean isClosed;
 
   ServerPools(Server server, Server.Role role) {
     this.server = server;
     this.role = role;
+    barrier = new ReplicationBarrier(server.getAddress().toString(), this::openBarrierConnection);
   }
 
   Server.Role getRole() {
     return role;
   }
 
+  /** On a primary, each statement returns only once a standby has confirmed what it has read. */
   Connection borrowConnection(SessionProfile profile) throws SQLException {
+    if (!role.isPrimary()) {
+      return borrowPooledConnection(profile);
+    }
+    return borrowPrimaryConnection(
+        profile, profile.isRepeatableRead() ? Scope.EVERY_SNAPSHOT : Scope.EVERY_STATEMENT);
+  }
+
+  PrimaryConnection borrowPrimaryConnection(SessionProfile profile, Scope scope)
+      throws SQLException {
+    Connection connection = borrowPooledConnection(profile);
+    return ConfirmingProxy.wrapConnection(
+        connection, scope, () -> confirmReads(connection, profile));
+  }
+
+  private Connection borrowPooledConnection(SessionProfile profile) throws SQLException {
     HikariDataSource pool = pools.get(profile);
     return (pool != null ? pool : createPool(profile)).getConnection();
+  }
+
+  private void confirmReads(Connection connection, SessionProfile profile) throws SQLException {
+    if (!server.requiresStandby()) {
+      return;
+    }
+    String expectedIdentity = identities.get(connection.unwrap(PGConnection.class));
+    if (!awaitBarrier(profile).equals(expectedIdentity)) {
+      connection.abort(Runnable::run);
+      throw barrier.createException("it has restarted, or its address has moved", null);
+    }
+  }
+
+  private String awaitBarrier(SessionProfile profile) throws SQLException {
+    return barrier.awaitCommit(
+        profile.readTimeout().isZero() ? MAX_CONFIRMATION_TIMEOUT : profile.readTimeout());
+  }
+
+  private Connection openBarrierConnection() throws SQLException {
+    PGSimpleDataSource source = new PGSimpleDataSource();
+    server.configureDataSource(source, ReplicationBarrier.PROFILE);
+    return initializeConnection(sockets.openConnection(source::getConnection));
   }
 
   private synchronized HikariDataSource createPool(SessionProfile profile) throws SQLException {
@@ -76,6 +121,10 @@ final class ServerPools implements AutoCloseable {
         new PGSimpleDataSource() {
           @Override
           public Connection getConnection() throws SQLException {
+            if (role.isPrimary() && server.requiresStandby()) {
+              // Without a standby, each session that commits would leave a waiting backend behind.
+              awaitBarrier(profile);
+            }
             return initializeConnection(sockets.openConnection(super::getConnection));
           }
 
@@ -98,7 +147,9 @@ final class ServerPools implements AutoCloseable {
     try (Statement statement = connection.createStatement()) {
       if (role.isPrimary()) {
         statement.execute(FORCE_SYNCHRONOUS_COMMIT);
-        statement.execute(REPLICATION_BARRIER);
+        ResultSet row = statement.executeQuery("SELECT " + ReplicationBarrier.SERVER_IDENTITY);
+        row.next();
+        identities.put(connection.unwrap(PGConnection.class), row.getString(1));
       }
       return connection;
     } catch (SQLException e) {
@@ -120,6 +171,7 @@ final class ServerPools implements AutoCloseable {
   @Override
   public synchronized void close() {
     isClosed = true;
+    barrier.close();
     sockets.close();
     pools.values().forEach(pool -> Thread.ofPlatform().daemon().start(pool::close));
   }

@@ -32,6 +32,10 @@ public record SessionProfile(
     return new SessionProfile(name, maxConnections, readTimeout, Map.copyOf(merged));
   }
 
+  boolean isRepeatableRead() {
+    return settings.getOrDefault("default_transaction_isolation", "").startsWith("repeatable");
+  }
+
   String formatOptions() {
     return settings.entrySet().stream()
         .map(setting -> " -c " + setting.getKey() + "=" + setting.getValue())

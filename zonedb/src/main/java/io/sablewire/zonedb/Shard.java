@@ -89,9 +89,22 @@ public final class Shard implements AutoCloseable {
     return getPrimaryConnection(SessionProfile.DEFAULT);
   }
 
-  /** Returns a connection on which every visible commit is replicated. Waits up to 5 seconds. */
+  /**
+   * Returns a connection whose statements return only after {@link PrimaryConnection#confirmReads}.
+   * Waits up to 5 seconds.
+   */
   public Connection getPrimaryConnection(SessionProfile profile) throws SQLException {
-    return borrowConnection(() -> primary, profile);
+    return borrowConnection(() -> primary, pools -> pools.borrowConnection(profile));
+  }
+
+  /**
+   * Returns a connection whose reads are not confirmed. Nothing that it reads may be used outside
+   * its transaction before that has committed a modified row, or before {@link
+   * PrimaryConnection#confirmReads}.
+   */
+  public PrimaryConnection getUnconfirmedConnection(SessionProfile profile) throws SQLException {
+    return borrowConnection(
+        () -> primary, pools -> pools.borrowPrimaryConnection(profile, ConfirmingProxy.Scope.NONE));
   }
 
   /** Returns a connection to the next standby in turn, or to the primary if no standby answers. */
@@ -103,7 +116,7 @@ public final class Shard implements AutoCloseable {
               ? primary
               : candidates.get(Math.floorMod(standbyCounter.getAndIncrement(), candidates.size()));
         },
-        profile);
+        pools -> pools.borrowConnection(profile));
   }
 
   DataSource createPrimaryDataSource(SessionProfile profile) throws SQLException {
@@ -114,15 +127,19 @@ public final class Shard implements AutoCloseable {
     return pools.createDataSource(profile);
   }
 
-  private Connection borrowConnection(
-      Supplier<@Nullable ServerPools> selector, SessionProfile profile) throws SQLException {
+  private interface Borrower<T> {
+    T borrowConnection(ServerPools pools) throws SQLException;
+  }
+
+  private <T> T borrowConnection(Supplier<@Nullable ServerPools> selector, Borrower<T> borrower)
+      throws SQLException {
     long deadline = System.nanoTime() + CONNECTION_TIMEOUT.toNanos();
     SQLException lastError = null;
     while (!isClosed && System.nanoTime() - deadline < 0) {
       ServerPools pools = selector.get();
       try {
         if (pools != null) {
-          return pools.borrowConnection(profile);
+          return borrower.borrowConnection(pools);
         }
       } catch (SQLException e) {
         lastError = e;
@@ -198,7 +215,10 @@ public final class Shard implements AutoCloseable {
       Server.Role role = server.getRole();
       ServerPools pools = poolsByServer.get(server);
       if (role == null) {
-        if (pools != null && pools.getRole().isPrimary() && !server.isUnreachable()) {
+        if (pools != null
+            && pools.getRole().isPrimary()
+            && !server.isUnreachable()
+            && !server.refusesClients()) {
           silent = Map.entry(server, pools.getRole());
         }
       } else if (!role.isPrimary()) {

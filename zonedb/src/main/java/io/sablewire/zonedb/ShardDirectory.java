@@ -2,11 +2,12 @@ package io.sablewire.zonedb;
 
 import com.google.common.collect.ImmutableList;
 import io.sablewire.core.model.PartitionMap;
-import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -32,6 +33,7 @@ final class ShardDirectory implements AutoCloseable {
   private boolean isMapLoaded;
   private boolean isClosed;
 
+  private final Map<Shard, StoredMap> confirmedMaps = new ConcurrentHashMap<>();
   private volatile List<Shard> shards = List.of();
   private volatile PartitionMap map;
 
@@ -75,8 +77,14 @@ final class ShardDirectory implements AutoCloseable {
 
   /** Merges a shard's map, and completes a move to it whose mover stopped after the switch. */
   void synchronizeMap(Shard shard) throws SQLException {
-    try (Connection connection = shard.getPrimaryConnection()) {
-      mergeMap(StoredMap.activatePartitions(connection, shard.getIndex(), map));
+    try (PrimaryConnection connection = shard.getUnconfirmedConnection(SessionProfile.DEFAULT)) {
+      StoredMap stored = StoredMap.activatePartitions(connection, shard.getIndex(), map);
+      // Otherwise every node's poll would commit a record each second.
+      if (!stored.equals(confirmedMaps.get(shard))) {
+        connection.confirmReads();
+        confirmedMaps.put(shard, stored);
+      }
+      mergeMap(stored);
     }
   }
 

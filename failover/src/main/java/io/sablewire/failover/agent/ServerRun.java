@@ -242,7 +242,7 @@ final class ServerRun {
       session.executeStatement(
           """
           SELECT pg_terminate_backend(pid) FROM pg_stat_activity
-          WHERE datname = '%s' AND state = 'idle'
+          WHERE datname = '%s' AND wait_event IS DISTINCT FROM 'SyncRep'
           """
               .formatted(config.database()));
     }

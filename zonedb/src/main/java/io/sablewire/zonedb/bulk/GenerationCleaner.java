@@ -90,7 +90,7 @@ public final class GenerationCleaner {
 
   /** Runs one transaction. Returns the number of retired generations that it locked. */
   public int cleanBatch() throws SQLException, InterruptedException {
-    try (Connection connection = shard.getPrimaryConnection(PROFILE)) {
+    try (Connection connection = shard.getUnconfirmedConnection(PROFILE)) {
       // Committed first, because a write that trims rollback points may wait for these rows.
       releaseExpiredPoints(connection);
       connection.setAutoCommit(false);

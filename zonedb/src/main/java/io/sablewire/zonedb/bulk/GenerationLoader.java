@@ -175,7 +175,7 @@ public final class GenerationLoader {
     Backoff backoff = new Backoff(Duration.ofMillis(50), Duration.ofSeconds(1));
     for (boolean isRetry = false; ; isRetry = true) {
       Shard shard = database.getShardOfPartition(partition);
-      try (Connection connection = shard.getPrimaryConnection(PROFILE)) {
+      try (Connection connection = shard.getUnconfirmedConnection(PROFILE)) {
         StandbyPacer.awaitStandbys(connection);
         beginTransaction(shard, connection);
         try {

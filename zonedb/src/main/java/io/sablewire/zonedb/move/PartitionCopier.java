@@ -3,6 +3,7 @@ package io.sablewire.zonedb.move;
 import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.RateLimiter;
 import io.sablewire.zonedb.Pipeline;
+import io.sablewire.zonedb.PrimaryConnection;
 import io.sablewire.zonedb.StoredMap;
 import io.sablewire.zonedb.bulk.StandbyPacer;
 import io.sablewire.zonedb.move.MoveListener.Event;
@@ -135,6 +136,9 @@ final class PartitionCopier {
       throws SQLException {
     long startNanos = System.nanoTime();
     to.setAutoCommit(false);
+    // The source's snapshot was confirmed with its lockMove, and writers may be waiting.
+    ((PrimaryConnection) from).suspendConfirmation();
+    ((PrimaryConnection) to).suspendConfirmation();
     target.lockMove(to);
     new Pipeline().addCommand("SET CONSTRAINTS ALL DEFERRED").execute(to);
     RowCopier copier = new RowCopier(from, to);

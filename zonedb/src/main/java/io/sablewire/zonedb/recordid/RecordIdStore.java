@@ -77,7 +77,7 @@ public final class RecordIdStore {
       Collection<RecordKey> staleKeys)
       throws SQLException {
     Shard shard = database.getShard(zone.id());
-    try (Connection connection = shard.getPrimaryConnection(PROFILE)) {
+    try (Connection connection = shard.getUnconfirmedConnection(PROFILE)) {
       connection.setAutoCommit(false);
       RecordIdUpdates updates = new RecordIdUpdates();
       // Under the domain lock, this transaction cannot deadlock with a group commit.

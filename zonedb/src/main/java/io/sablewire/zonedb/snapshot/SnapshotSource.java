@@ -54,8 +54,18 @@ public final class SnapshotSource {
     }
   }
 
-  /** Returns the WAL position of the primary, which includes every acknowledged commit. */
+  /** Waits for no standby, and so suits a liveness probe. The primary may have a successor. */
   public String readWalPosition(Shard shard) {
+    try (PostgresSnapshot snapshot =
+        new PostgresSnapshot(shard, shard.getUnconfirmedConnection(profile), true)) {
+      return snapshot.readWalPosition();
+    } catch (SQLException e) {
+      throw new SnapshotException(e);
+    }
+  }
+
+  /** Returns the WAL position of the primary, which includes every acknowledged commit. */
+  public String readConfirmedWalPosition(Shard shard) {
     try (PostgresSnapshot snapshot = openOnPrimary(shard)) {
       return snapshot.readWalPosition();
     }

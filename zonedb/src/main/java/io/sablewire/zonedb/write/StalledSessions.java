@@ -30,7 +30,7 @@ public final class StalledSessions {
 
   /** Ends the writing sessions that have waited for their client for 1.5 s. Returns their count. */
   public static int terminateSessions(Shard shard) throws SQLException {
-    try (Connection connection = shard.getPrimaryConnection(WriteTransaction.PROFILE)) {
+    try (Connection connection = shard.getUnconfirmedConnection(WriteTransaction.PROFILE)) {
       return Pipeline.queryRows(connection, TERMINATE_SESSIONS, row -> row.getBoolean(1)).size();
     }
   }

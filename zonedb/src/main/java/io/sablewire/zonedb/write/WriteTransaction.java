@@ -16,12 +16,12 @@ import io.sablewire.core.model.DnsName;
 import io.sablewire.core.model.NameKey;
 import io.sablewire.core.model.Partitions;
 import io.sablewire.zonedb.Pipeline;
+import io.sablewire.zonedb.PrimaryConnection;
 import io.sablewire.zonedb.Rows;
 import io.sablewire.zonedb.SessionProfile;
 import io.sablewire.zonedb.Shard;
 import io.sablewire.zonedb.ZoneDatabase;
 import io.sablewire.zonedb.bulk.SegmentStore;
-import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -120,7 +120,7 @@ public final class WriteTransaction implements AutoCloseable {
       """;
 
   private final Shard shard;
-  private final Connection connection;
+  private final PrimaryConnection connection;
   private final WorkingSet rows = new WorkingSet();
   private final OwnerLocks ownerLocks = new OwnerLocks(rows);
   private Duration idleTimeout = IDLE_TIMEOUT;
@@ -129,7 +129,7 @@ public final class WriteTransaction implements AutoCloseable {
 
   public WriteTransaction(Shard shard) throws SQLException {
     this.shard = shard;
-    connection = shard.getPrimaryConnection(PROFILE);
+    connection = shard.getUnconfirmedConnection(PROFILE);
   }
 
   /** Allows a slow validation between the round trips. Call it before {@link #lockDomains}. */
@@ -254,6 +254,15 @@ public final class WriteTransaction implements AutoCloseable {
    * @throws ReadLimitException if their RDATA exceeds {@link #MAX_READ_BYTES}
    */
   public void readNames(Collection<NameAddress> addresses) throws SQLException {
+    try {
+      readMissingNames(addresses);
+    } catch (ReadLimitException e) {
+      connection.confirmReads();
+      throw e;
+    }
+  }
+
+  private void readMissingNames(Collection<NameAddress> addresses) throws SQLException {
     List<NameAddress> queries =
         addresses.stream().filter(name -> !rows.storedNames.containsKey(name)).distinct().toList();
     if (queries.isEmpty()) {
@@ -303,6 +312,10 @@ public final class WriteTransaction implements AutoCloseable {
             : deadlineEpochMillis;
     WriteStatements.createPipeline(rows, deadline).addCommand("COMMIT").execute(connection);
     isEnded = true;
+    if (rows.changes.isEmpty()) {
+      // This commit has waited for no standby, but refusals and repeated replies rest on its reads.
+      connection.confirmReads();
+    }
   }
 
   /** Runs the statements of {@link #commit}, and discards their effects. */
