@@ -110,6 +110,12 @@ public final class ApiCommand implements Callable<Integer> {
     ZoneDatabase database = node.closeOnShutdown(databaseOptions.open("api"));
     database.migrateSchema();
     node.startThread("move-cleaner", new AbandonedMoveCleaner(database)::runCleanup);
+    AccountStore accounts = new AccountStore(database);
+    RevocationLog revocations = new RevocationLog(kafkaOptions);
+    node.startThread("revocations", revocations::followLog);
+    Authenticator authenticator =
+        new Authenticator(operatorTokenHash, accounts, revocations::isRevoked);
+
     OverloadPolicy overload = new OverloadPolicy(Ticker.systemTicker(), node.getMetrics());
     PropagationSampler writer =
         new PropagationSampler(
@@ -117,6 +123,7 @@ public final class ApiCommand implements Callable<Integer> {
                 node,
                 nodeOptions,
                 database,
+                authenticator,
                 WritePath.start(
                     node,
                     database,
@@ -134,11 +141,6 @@ public final class ApiCommand implements Callable<Integer> {
     node.startThread("partition-lag", lagReader::pollLog);
     OperationsRoutes.registerSiteMetrics(store, node.getMetrics());
 
-    AccountStore accounts = new AccountStore(database);
-    RevocationLog revocations = new RevocationLog(kafkaOptions);
-    node.startThread("revocations", revocations::followLog);
-    Authenticator authenticator =
-        new Authenticator(operatorTokenHash, accounts, revocations::isRevoked);
     ZoneQueries zones = new ZoneQueries(database);
     StatusReader statusReader = new StatusReader(store, zones);
     AccountRegistry registry = new AccountRegistry(accounts);
@@ -171,13 +173,14 @@ public final class ApiCommand implements Callable<Integer> {
     new ConnectivityMonitor(database, kafkaOptions.startLinkMonitor(node), server)
         .start(node, peers);
     if (dnsUpdateAddress != null) {
-      DnsOperations operations = new DnsOperations(writer, zones, zoneFiles.getSpooler());
+      DnsOperations operations = new DnsOperations(writer, database, zoneFiles.getSpooler());
       node.closeOnShutdown(
           new DnsServer(
               new InetSocketAddress(dnsUpdateAddress.getHost(), dnsUpdateAddress.getPort()),
               DnsServerLimits.createDefault(),
               new DatagramShedder(
-                  new DnsUpdateHandler(authenticator, operations, node.getMetrics()),
+                  new DnsUpdateHandler(
+                      authenticator, operations, server::getRefusalReason, node.getMetrics()),
                   overload,
                   node.getMetrics())));
     }

@@ -21,6 +21,10 @@ import java.util.function.Predicate;
 public final class Authenticator {
   private static final Duration REFRESH_INTERVAL = Duration.ofSeconds(1);
   private static final Duration MAX_CACHE_AGE = Duration.ofSeconds(5);
+
+  /** Leaves a write's transaction the rest of {@link #MAX_CACHE_AGE}. */
+  private static final Duration MAX_AGE_FOR_COMMIT = Duration.ofSeconds(3);
+
   private static final int MAX_CACHE_ENTRIES = 100_000;
   private static final int MAX_CONCURRENT_LOADS = 4096;
 
@@ -28,9 +32,16 @@ public final class Authenticator {
     Optional<Credential> loadCredential(K key) throws SQLException;
   }
 
+  /** A result is as old as the start of its query, because the reply may have been delayed. */
+  private record Lookup(long startNanos, Optional<Credential> credential) {
+    Optional<Credential> findUnexpired() {
+      return credential.filter(found -> !found.scope().isExpired());
+    }
+  }
+
   private final TokenHash operatorTokenHash;
-  private final AsyncLoadingCache<Bytes, Optional<Credential>> tokensByHash;
-  private final AsyncLoadingCache<String, Optional<Credential>> tsigKeysById;
+  private final AsyncLoadingCache<Bytes, Lookup> tokensByHash;
+  private final AsyncLoadingCache<String, Lookup> tsigKeysById;
 
   /** Creates an authenticator that accepts only the operator token. */
   public Authenticator(TokenHash operatorTokenHash, AccountStore accounts) {
@@ -54,17 +65,42 @@ public final class Authenticator {
     if (!token.startsWith(Secrets.TOKEN_PREFIX)) {
       return CompletableFuture.completedFuture(Optional.empty());
     }
+    Bytes hash = Secrets.hashToken(token);
     return tokensByHash
-        .get(Secrets.hashToken(token))
+        .get(hash)
         .thenApply(
-            found ->
-                found
-                    .filter(credential -> !credential.scope().isExpired())
-                    .map(credential -> new Principal(credential.account(), credential.scope())));
+            lookup ->
+                lookup
+                    .findUnexpired()
+                    .map(
+                        found ->
+                            new Principal(found.account(), found.scope(), createTokenCheck(hash))));
+  }
+
+  public CredentialCheck createTokenCheck(Bytes tokenHash) {
+    return new CredentialCheck(tokenHash, () -> getState(tokensByHash, tokenHash));
+  }
+
+  public CredentialCheck createTsigKeyCheck(String id) {
+    return new CredentialCheck(null, () -> getState(tsigKeysById, id));
+  }
+
+  private static <K> CredentialCheck.State getState(AsyncLoadingCache<K, Lookup> cache, K key) {
+    CompletableFuture<Lookup> lookup = cache.get(key);
+    if (lookup.state() != CompletableFuture.State.SUCCESS) {
+      return CredentialCheck.State.UNKNOWN;
+    }
+    if (System.nanoTime() - lookup.resultNow().startNanos() > MAX_AGE_FOR_COMMIT.toNanos()) {
+      var _ = cache.synchronous().refresh(key);
+      return CredentialCheck.State.UNKNOWN;
+    }
+    return lookup.resultNow().findUnexpired().isPresent()
+        ? CredentialCheck.State.VALID
+        : CredentialCheck.State.INVALID;
   }
 
   public CompletableFuture<Optional<Credential>> findTsigKey(String id) {
-    return tsigKeysById.get(id);
+    return tsigKeysById.get(id).thenApply(Lookup::credential);
   }
 
   /** Makes a revocation take effect on this node at once. */
@@ -73,13 +109,14 @@ public final class Authenticator {
     tsigKeysById.synchronous().invalidate(credential.id());
   }
 
-  private static <K> AsyncLoadingCache<K, Optional<Credential>> createCache(
-      String name, Loader<K> loader) {
+  private static <K> AsyncLoadingCache<K, Lookup> createCache(String name, Loader<K> loader) {
     BlockingExecutor executor = new BlockingExecutor(name, MAX_CONCURRENT_LOADS);
     return Caffeine.newBuilder()
         .maximumSize(MAX_CACHE_ENTRIES)
         .refreshAfterWrite(REFRESH_INTERVAL)
         .expireAfterWrite(MAX_CACHE_AGE)
-        .buildAsync((K key, Executor _) -> executor.submit(() -> loader.loadCredential(key)));
+        .buildAsync(
+            (K key, Executor _) ->
+                executor.submit(() -> new Lookup(System.nanoTime(), loader.loadCredential(key))));
   }
 }

@@ -10,8 +10,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param account the only account whose zones the client can access, or null for the operator
  */
-public record Principal(@Nullable String account, TokenScope scope) {
-  public static final Principal OPERATOR = new Principal(null, TokenScope.UNLIMITED);
+public record Principal(@Nullable String account, TokenScope scope, CredentialCheck credential) {
+  public static final Principal OPERATOR =
+      new Principal(null, TokenScope.UNLIMITED, CredentialCheck.NONE);
 
   public boolean isOperator() {
     return account == null;

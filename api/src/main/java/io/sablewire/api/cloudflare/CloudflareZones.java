@@ -154,7 +154,14 @@ final class CloudflareZones {
     ObjectNode settings = JsonNodeFactory.instance.objectNode();
     WriteResult result =
         writer
-            .submit(new WriteRequest.CreateZone(domain, account, ZoneStatus.PENDING, settings))
+            .submit(
+                new WriteRequest.CreateZone(
+                    domain,
+                    account,
+                    ZoneStatus.PENDING,
+                    settings,
+                    false,
+                    request.createRetryGuard(null)))
             .join();
     return Envelope.createResponse(formatZone(result.zone(), account));
   }

@@ -3,6 +3,7 @@ package io.sablewire.api.dnsupdate;
 import com.google.common.base.Throwables;
 import com.google.common.base.Ticker;
 import io.sablewire.api.http.BlockingExecutor;
+import io.sablewire.api.write.RetryGuard;
 import io.sablewire.api.write.WriteException;
 import io.sablewire.api.write.WriteResult;
 import io.sablewire.api.write.ZoneTarget;
@@ -12,7 +13,9 @@ import io.sablewire.api.zonefile.ZoneSpooler;
 import io.sablewire.core.model.DnsName;
 import io.sablewire.core.model.Zone;
 import io.sablewire.runtime.dns.DnsExchange;
+import io.sablewire.zonedb.ZoneDatabase;
 import io.sablewire.zonedb.query.ZoneQueries;
+import io.sablewire.zonedb.write.SignedUpdates;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -33,6 +36,7 @@ public final class DnsOperations {
   // Unauthenticated clients must not occupy the database connections.
   private static final int MAX_UNSIGNED_QUERIES = 32;
   private static final int MAX_TRANSFERS = 8;
+  private static final int MAX_REFUSALS = 4096;
   private static final Duration TRANSFER_GRACE_PERIOD = Duration.ofSeconds(30);
 
   /** By then a UDP client has retransmitted or left. It is longer than a database failover. */
@@ -47,7 +51,12 @@ public final class DnsOperations {
       new BlockingExecutor("unsigned query", MAX_UNSIGNED_QUERIES);
   private final BlockingExecutor transfers = new BlockingExecutor("transfer", MAX_TRANSFERS);
 
-  public DnsOperations(ZoneWriter writer, ZoneQueries zones, ZoneSpooler spooler) {
+  private final BlockingExecutor refusals = new BlockingExecutor("update refusal", MAX_REFUSALS);
+  private final SignedUpdates signedUpdates;
+
+  public DnsOperations(ZoneWriter writer, ZoneDatabase database, ZoneSpooler spooler) {
+    ZoneQueries zones = new ZoneQueries(database);
+    signedUpdates = new SignedUpdates(database);
     this.writer = writer;
     this.spooler = spooler;
     locator = new ZoneLocator(zones);
@@ -92,21 +101,62 @@ public final class DnsOperations {
   }
 
   private CompletableFuture<@Nullable Void> executeUpdate(DnsRequest request) {
-    String account = request.requireSigner().account();
+    DnsRequest.Signer signer = request.requireSigner();
     DynamicUpdate update = new DynamicUpdate(request.message());
     BooleanSupplier isAbandoned = createAbandonmentCheck(request.exchange(), Ticker.systemTicker());
-    return submitUpdate(account, update, isAbandoned)
+    return submitUpdate(signer, update, isAbandoned)
         .exceptionallyCompose(
             failure -> {
               // The cached zone id may belong to a zone that was deleted and created again.
               if (Throwables.getRootCause(failure) instanceof WriteException e
                   && e.getReason() == WriteException.Reason.NOT_FOUND) {
-                locator.evictZoneId(account, update.getDomain());
-                return submitUpdate(account, update, isAbandoned);
+                locator.evictZoneId(signer.account(), update.getDomain());
+                return submitUpdate(signer, update, isAbandoned);
               }
               return CompletableFuture.failedFuture(failure);
             })
+        .exceptionallyCompose(
+            failure ->
+                settleFailure(request, DnsUpdateHandler.classifyFailure(failure))
+                    .thenCompose(CompletableFuture::failedFuture))
         .thenAccept(_ -> request.sendResponse(Responses.createResponse(request.message())));
+  }
+
+  /** Makes a refusal final before the client gets it. A copy may have had another outcome first. */
+  private CompletableFuture<RcodeException> settleFailure(
+      DnsRequest request, RcodeException error) {
+    if (error.getRcode() == Rcode.SERVFAIL
+        || error.getRcode() == Rcode.NOERROR
+        || !DynamicUpdate.hasUpdates(request.message())) {
+      return CompletableFuture.completedFuture(error);
+    }
+    return recordRefusal(request, error.getRcode(), String.valueOf(error.getMessage()))
+        .thenApply(
+            outcome ->
+                outcome.isSaved()
+                    ? new RcodeException(Rcode.SERVFAIL, DynamicUpdate.CHANGED_COPY_REASON)
+                    : new RcodeException(outcome.rcode(), outcome.reason()));
+  }
+
+  /**
+   * Keeps an update from applying when its signing time has come, or on a node with another time.
+   */
+  CompletableFuture<?> recordBadTime(DnsRequest request) {
+    return DynamicUpdate.readSignature(request.message()).deadlineEpochMillis()
+            < System.currentTimeMillis()
+        ? CompletableFuture.completedFuture(true)
+        : recordRefusal(
+            request, Rcode.NOTAUTH, "A copy of this message got BADTIME; sign it again");
+  }
+
+  private CompletableFuture<SignedUpdates.Outcome> recordRefusal(
+      DnsRequest request, int rcode, String reason) {
+    return refusals.submit(
+        request.requireSigner().account(),
+        () ->
+            signedUpdates.recordRefusal(
+                DynamicUpdate.readSignature(request.message()),
+                new SignedUpdates.Outcome(rcode, reason)));
   }
 
   /** A UDP client cannot signal that it has left, and a TCP client may have only half-closed. */
@@ -117,14 +167,22 @@ public final class DnsOperations {
   }
 
   private CompletableFuture<WriteResult> submitUpdate(
-      String account, DynamicUpdate update, BooleanSupplier isAbandoned) {
+      DnsRequest.Signer signer, DynamicUpdate update, BooleanSupplier isAbandoned) {
+    String account = signer.account();
+    RetryGuard guard =
+        new RetryGuard(
+            null,
+            update.getSignature().deadlineEpochMillis(),
+            signer.arrivalNanos(),
+            signer.credential());
     return locator
         .findZoneId(account, update.getDomain())
         .thenApply(zoneId -> zoneId.orElseThrow(() -> createNotAuthError(update.getDomain())))
         .thenCompose(
             zoneId ->
                 writer.submit(
-                    update.createRequest(new ZoneTarget(zoneId, account, null, isAbandoned))));
+                    update.createRequest(
+                        new ZoneTarget(zoneId, account, null, isAbandoned, guard))));
   }
 
   private @Nullable Void transferZone(DnsRequest request, String account)

@@ -1,6 +1,7 @@
 package io.sablewire.api.dnsupdate;
 
 import com.google.common.base.Ascii;
+import io.sablewire.api.auth.CredentialCheck;
 import io.sablewire.runtime.dns.DnsExchange;
 import java.time.Instant;
 import java.util.List;
@@ -24,8 +25,10 @@ record DnsRequest(Message message, DnsExchange exchange, @Nullable Signer signer
   private static final int MAX_UDP_BYTES = 1232;
   private static final int MAX_ERROR_CHARACTERS = 120;
 
-  /** A TSIG key and the account that it belongs to. */
-  record Signer(TSIG key, String account) {}
+  /**
+   * A TSIG key, its account, and the time at which the request arrived, before the key's lookup.
+   */
+  record Signer(TSIG key, String account, CredentialCheck credential, long arrivalNanos) {}
 
   Signer requireSigner() {
     if (signer == null) {

@@ -9,6 +9,7 @@ import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.sablewire.api.auth.Authenticator;
 import io.sablewire.api.http.ApiException;
 import io.sablewire.api.http.ProblemResponses;
+import io.sablewire.api.write.ArrivalClock;
 import io.sablewire.core.model.DnsName;
 import io.sablewire.runtime.dns.DnsExchange;
 import io.sablewire.runtime.dns.DnsHandler;
@@ -17,6 +18,7 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,13 +36,21 @@ public final class DnsUpdateHandler implements DnsHandler {
 
   private final Authenticator authenticator;
   private final DnsOperations operations;
+  private final Supplier<@Nullable String> refusalReason;
   private final Counter errorCounter;
   private final RateLimiter logLimiter = RateLimiter.create(MAX_LOG_LINES_PER_SECOND);
 
+  /**
+   * While {@code refusalReason} returns a text, this node is cut off and answers SERVFAIL at once.
+   */
   public DnsUpdateHandler(
-      Authenticator authenticator, DnsOperations operations, PrometheusRegistry metrics) {
+      Authenticator authenticator,
+      DnsOperations operations,
+      Supplier<@Nullable String> refusalReason,
+      PrometheusRegistry metrics) {
     this.authenticator = authenticator;
     this.operations = operations;
+    this.refusalReason = refusalReason;
     errorCounter =
         registerCounter(
             metrics,
@@ -57,13 +67,8 @@ public final class DnsUpdateHandler implements DnsHandler {
       return;
     }
     DnsRequest unsigned = new DnsRequest(message, exchange, null);
-    TSIGRecord signature = message.getTSIG();
     CompletableFuture<?> result =
-        signature == null
-            ? runOperation(unsigned)
-            : authenticator
-                .findTsigKey(DnsName.fromName(signature.getName()).key().toString())
-                .thenCompose(credential -> verifyAndRun(unsigned, wire, credential));
+        message.getTSIG() == null ? runOperation(unsigned) : runSignedOperation(unsigned, wire);
     var _ =
         result.whenComplete(
             (_, failure) -> {
@@ -104,8 +109,25 @@ public final class DnsUpdateHandler implements DnsHandler {
     return null;
   }
 
+  private CompletableFuture<?> runSignedOperation(DnsRequest unsigned, byte[] wire) {
+    long arrivalNanos = ArrivalClock.getShared().getArrivalNanos();
+    CompletableFuture<Optional<Credential>> lookup =
+        authenticator.findTsigKey(
+            DnsName.fromName(unsigned.message().getTSIG().getName()).key().toString());
+    // Only a cached key can sign the refusal of a node that is cut off.
+    return (lookup.isDone() ? lookup : checkConnected().thenCompose(_ -> lookup))
+        .thenCompose(credential -> verifyAndRun(unsigned, wire, credential, arrivalNanos));
+  }
+
+  private CompletableFuture<Boolean> checkConnected() {
+    String reason = refusalReason.get();
+    return reason == null
+        ? CompletableFuture.completedFuture(true)
+        : CompletableFuture.failedFuture(new RcodeException(Rcode.SERVFAIL, reason));
+  }
+
   private CompletableFuture<?> verifyAndRun(
-      DnsRequest unsigned, byte[] wire, Optional<Credential> credential) {
+      DnsRequest unsigned, byte[] wire, Optional<Credential> credential, long arrivalNanos) {
     Message message = unsigned.message();
     DnsRequest request = unsigned;
     int tsigError = Rcode.BADKEY;
@@ -115,31 +137,50 @@ public final class DnsUpdateHandler implements DnsHandler {
               TSIG.HMAC_SHA256, message.getTSIG().getName(), credential.get().secret().array());
       tsigError = key.verify(message, wire, null);
       if (tsigError == Rcode.NOERROR || tsigError == Rcode.BADTIME) {
-        DnsRequest.Signer signer = new DnsRequest.Signer(key, credential.get().account());
+        DnsRequest.Signer signer =
+            new DnsRequest.Signer(
+                key,
+                credential.get().account(),
+                authenticator.createTsigKeyCheck(credential.get().id()),
+                arrivalNanos);
         request = new DnsRequest(message, unsigned.exchange(), signer);
       }
     }
     if (tsigError == Rcode.NOERROR) {
       return runOperation(request);
     }
-    TSIGRecord signature = message.getTSIG();
+    DnsRequest refused = request;
+    if (tsigError == Rcode.BADTIME && DynamicUpdate.hasUpdates(message)) {
+      return reportFailure(
+          refused,
+          operations.recordBadTime(refused).thenRun(() -> sendTsigError(refused, Rcode.BADTIME)));
+    }
+    sendTsigError(refused, tsigError);
+    return CompletableFuture.completedFuture(null);
+  }
+
+  private void sendTsigError(DnsRequest request, int tsigError) {
+    TSIGRecord signature = request.message().getTSIG();
     recordError(
         request.exchange(),
         Rcode.TSIGstring(tsigError),
         "Cannot verify key=%s algorithm=%s"
             .formatted(signature.getName(), signature.getAlgorithm()));
     request.sendTsigError(tsigError);
-    return CompletableFuture.completedFuture(null);
   }
 
   private CompletableFuture<?> runOperation(DnsRequest request) {
-    return CompletableFuture.completedFuture(request)
-        .thenCompose(operations::executeRequest)
-        .exceptionally(
-            failure -> {
-              sendFailure(request, failure);
-              return null;
-            });
+    return reportFailure(
+        request, checkConnected().thenCompose(_ -> operations.executeRequest(request)));
+  }
+
+  private CompletableFuture<?> reportFailure(
+      DnsRequest request, CompletableFuture<@Nullable Void> result) {
+    return result.exceptionally(
+        failure -> {
+          sendFailure(request, failure);
+          return null;
+        });
   }
 
   private void sendFailure(DnsRequest request, Throwable failure) {
@@ -154,14 +195,14 @@ public final class DnsUpdateHandler implements DnsHandler {
   }
 
   /** Keeps the HTTP API's rule: only SERVFAIL leaves the outcome unknown or invites a retry. */
-  private static RcodeException classifyFailure(Throwable failure) {
+  static RcodeException classifyFailure(Throwable failure) {
     if (Throwables.getRootCause(failure) instanceof RcodeException error) {
       return error;
     }
     ApiException problem = ProblemResponses.classifyFailure(failure);
     int rcode =
         switch (problem.getStatus()) {
-          case 404 -> Rcode.NOTAUTH;
+          case 401, 404 -> Rcode.NOTAUTH;
           case 409, 413, 422 -> Rcode.REFUSED;
           default -> Rcode.SERVFAIL;
         };

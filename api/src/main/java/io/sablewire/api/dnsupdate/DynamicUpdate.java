@@ -7,7 +7,9 @@ import io.sablewire.api.write.ZoneTarget;
 import io.sablewire.core.model.DnsName;
 import io.sablewire.core.model.RRset;
 import io.sablewire.core.model.Zone;
+import io.sablewire.zonedb.write.SignedUpdates;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -19,6 +21,7 @@ import java.util.SortedMap;
 import java.util.UUID;
 import org.xbill.DNS.DClass;
 import org.xbill.DNS.Message;
+import org.xbill.DNS.Opcode;
 import org.xbill.DNS.Rcode;
 import org.xbill.DNS.Record;
 import org.xbill.DNS.Section;
@@ -27,9 +30,15 @@ import org.xbill.DNS.Type;
 
 /** One UPDATE message as an edit that the write path runs under the domain lock. */
 final class DynamicUpdate implements SingleUseEditor {
+  static final String CHANGED_COPY_REASON =
+      "A copy of this message was applied and its names have changed since; sign it again";
+
+  /** How far the database's clock may be ahead of the signer's. */
+  private static final Duration MAX_CLOCK_OFFSET = Duration.ofHours(1);
+
   private final DnsName domain;
   private final int messageBytes;
-  private final UUID requestId;
+  private final SignedUpdates.Signature signature;
   private final Set<DnsName> names = new HashSet<>();
   private final Prerequisites prerequisites;
   private final List<UpdateRecord> updates;
@@ -41,7 +50,7 @@ final class DynamicUpdate implements SingleUseEditor {
     }
     domain = DnsName.fromName(message.getQuestion().getName());
     messageBytes = message.numBytes();
-    requestId = computeRequestId(message.getTSIG());
+    signature = readSignature(message);
     prerequisites = new Prerequisites(parseSection(message, Section.PREREQ));
     updates = parseSection(message, Section.UPDATE);
     updates.forEach(this::checkNotSetting);
@@ -75,8 +84,13 @@ final class DynamicUpdate implements SingleUseEditor {
   }
 
   @Override
-  public UUID getRequestId() {
-    return requestId;
+  public SignedUpdates.Signature getSignature() {
+    return signature;
+  }
+
+  @Override
+  public RcodeException createOutcomeException(SignedUpdates.Outcome outcome) {
+    return new RcodeException(outcome.rcode(), outcome.reason());
   }
 
   /**
@@ -85,16 +99,28 @@ final class DynamicUpdate implements SingleUseEditor {
    * has the result. See journal/rfc2136.md.
    */
   @Override
-  public RcodeException createDuplicateException(
-      Map<DnsName, SortedMap<Integer, RRset>> rrsetsByName) {
+  public void checkCopy(Map<DnsName, SortedMap<Integer, RRset>> rrsetsByName) {
     Map<DnsName, Map<Integer, RRset>> before =
         Map.copyOf(Maps.transformValues(rrsetsByName, Map::copyOf));
     applyUpdates(rrsetsByName);
-    return before.equals(rrsetsByName)
-        ? new RcodeException(Rcode.NOERROR, "A copy of this message was already applied")
-        : new RcodeException(
-            Rcode.SERVFAIL,
-            "A copy of this message was applied and its names have changed since; sign it again");
+    if (!before.equals(rrsetsByName)) {
+      throw new RcodeException(Rcode.SERVFAIL, CHANGED_COPY_REASON);
+    }
+  }
+
+  /** Returns whether {@code message} could change a zone. */
+  static boolean hasUpdates(Message message) {
+    return message.getHeader().getOpcode() == Opcode.UPDATE
+        && message.getQuestion() != null
+        && !message.getSection(Section.UPDATE).isEmpty();
+  }
+
+  static SignedUpdates.Signature readSignature(Message message) {
+    TSIGRecord tsig = message.getTSIG();
+    return new SignedUpdates.Signature(
+        computeRequestId(tsig),
+        DnsName.fromName(message.getQuestion().getName()),
+        tsig.getTimeSigned().plus(tsig.getFudge()).plus(MAX_CLOCK_OFFSET).toEpochMilli());
   }
 
   /**

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.netty.buffer.ByteBuf;
+import io.sablewire.api.auth.CredentialCheck;
 import io.sablewire.api.write.RetryGuard;
 import io.sablewire.api.write.WriteException;
 import io.sablewire.api.write.WriteException.Reason;
@@ -31,9 +32,11 @@ import io.sablewire.zonedb.write.ZoneRow;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
@@ -41,7 +44,7 @@ import java.util.function.Supplier;
  * enums that it holds, needs a new {@link #PATH}: nodes of different versions then do not connect.
  */
 final class ForwardCodec {
-  static final String PATH = "/v1/forwarded-writes/1";
+  static final String PATH = "/v1/forwarded-writes/2";
 
   private static final int MAX_PATCH_COUNT = 16;
   private static final int MAX_RDATA_BYTES = 4096;
@@ -78,7 +81,11 @@ final class ForwardCodec {
         .writeLong(requestId.id().getMostSignificantBits())
         .writeLong(requestId.id().getLeastSignificantBits())
         .writeInt(requestId.fingerprint())
-        .writeLong(target.guard().deadlineEpochMillis())
+        .writeLong(target.guard().deadlineEpochMillis());
+    writeBytes(
+        output,
+        Objects.requireNonNullElse(target.guard().credential().tokenHash(), Bytes.EMPTY).array());
+    output
         .writeLong(target.zoneId())
         .writeLong(target.ifMatchVersion() == null ? -1 : target.ifMatchVersion())
         .writeBoolean(target.account() != null);
@@ -93,9 +100,14 @@ final class ForwardCodec {
     }
   }
 
-  static ZoneWrite readRequest(ByteBuf input, BooleanSupplier isAbandoned) {
+  static ZoneWrite readRequest(
+      ByteBuf input, BooleanSupplier isAbandoned, Function<Bytes, CredentialCheck> tokenChecks) {
     RequestId id = new RequestId(new UUID(input.readLong(), input.readLong()), input.readInt());
-    RetryGuard guard = new RetryGuard(id, input.readLong());
+    long deadlineEpochMillis = input.readLong();
+    byte[] tokenHash = readBytes(input);
+    CredentialCheck credential =
+        tokenHash.length == 0 ? CredentialCheck.NONE : tokenChecks.apply(Bytes.wrap(tokenHash));
+    RetryGuard guard = new RetryGuard(id, deadlineEpochMillis, null, credential);
     long zoneId = input.readLong();
     long version = input.readLong();
     String account = input.readBoolean() ? readText(input) : null;

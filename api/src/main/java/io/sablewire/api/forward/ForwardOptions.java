@@ -1,6 +1,7 @@
 package io.sablewire.api.forward;
 
 import com.google.common.net.HostAndPort;
+import io.sablewire.api.auth.Authenticator;
 import io.sablewire.api.write.GroupCommitWriter;
 import io.sablewire.api.write.ZoneWriter;
 import io.sablewire.core.model.PartitionMap;
@@ -52,10 +53,15 @@ public final class ForwardOptions {
 
   /** Accepts the writes of other nodes, and returns the writer for this node's own requests. */
   public ZoneWriter startForwarding(
-      Node node, NodeOptions options, ZoneDatabase database, GroupCommitWriter localWriter)
+      Node node,
+      NodeOptions options,
+      ZoneDatabase database,
+      Authenticator authenticator,
+      GroupCommitWriter localWriter)
       throws SQLException, InterruptedException {
     Token token = awaitToken(new AccountStore(database));
-    new ForwardServer(localWriter, token, node::isReady).registerRoute(node.getAdminRouter());
+    new ForwardServer(localWriter, token, node::isReady, authenticator::createTokenCheck)
+        .registerRoute(node.getAdminRouter());
     if (addresses.size() < 2) {
       return localWriter;
     }

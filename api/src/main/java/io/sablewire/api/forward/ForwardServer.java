@@ -1,10 +1,12 @@
 package io.sablewire.api.forward;
 
 import io.netty.buffer.ByteBuf;
+import io.sablewire.api.auth.CredentialCheck;
 import io.sablewire.api.write.WriteException;
 import io.sablewire.api.write.WriteException.Reason;
 import io.sablewire.api.write.WriteResult;
 import io.sablewire.api.write.ZoneWriter;
+import io.sablewire.core.model.Bytes;
 import io.sablewire.runtime.Problems;
 import io.sablewire.runtime.Token;
 import io.vertx.core.http.HttpHeaders;
@@ -13,6 +15,7 @@ import io.vertx.ext.web.Router;
 import io.vertx.ext.web.RoutingContext;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,7 +24,11 @@ import org.slf4j.LoggerFactory;
  * Executes the writes that other API nodes forward. It never forwards them again. Unless {@code
  * isNodeReady}, it closes their connections, so that they repeat their pending writes themselves.
  */
-record ForwardServer(ZoneWriter writer, Token token, BooleanSupplier isNodeReady) {
+record ForwardServer(
+    ZoneWriter writer,
+    Token token,
+    BooleanSupplier isNodeReady,
+    Function<Bytes, CredentialCheck> tokenChecks) {
   private static final Logger LOG = LoggerFactory.getLogger(ForwardServer.class);
 
   /** The outcomes of one transaction are known within this time. */
@@ -57,7 +64,7 @@ record ForwardServer(ZoneWriter writer, Token token, BooleanSupplier isNodeReady
                 long sequence = input.readLong();
                 var _ =
                     writer
-                        .submit(ForwardCodec.readRequest(input, isClosed::get))
+                        .submit(ForwardCodec.readRequest(input, isClosed::get, tokenChecks))
                         .whenComplete(
                             (result, error) ->
                                 replies.addEntry(

@@ -118,7 +118,10 @@ final class ForwardingWriter implements ZoneWriter {
             requireNonNullElseGet(original.guard().requestId(), RetryGuard::generateRequestId),
             Math.min(
                 original.guard().deadlineEpochMillis(),
-                System.currentTimeMillis() + localWriter.getRemainingTime().toMillis()));
+                System.currentTimeMillis()
+                    + localWriter.getRemainingTime(original.guard()).toMillis()),
+            original.guard().arrivalNanos(),
+            original.guard().credential());
     ZoneWrite write = ForwardCodec.replaceGuard(original, guard);
     CompletableFuture<WriteResult> sent =
         channels.computeIfAbsent(route, this::createChannel).trySend(write);

@@ -8,6 +8,7 @@ import com.google.common.primitives.Longs;
 import io.sablewire.api.auth.Principal;
 import io.sablewire.api.write.RetryGuard;
 import io.sablewire.api.write.ZoneTarget;
+import io.sablewire.zonedb.write.RequestId;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.ext.web.RoutingContext;
@@ -29,11 +30,13 @@ public final class ApiRequest {
   private final RoutingContext context;
   private final Principal principal;
   private final Buffer body;
+  private final long arrivalNanos;
 
-  ApiRequest(RoutingContext context, Principal principal, Buffer body) {
+  ApiRequest(RoutingContext context, Principal principal, Buffer body, long arrivalNanos) {
     this.context = context;
     this.principal = principal;
     this.body = body;
+    this.arrivalNanos = arrivalNanos;
   }
 
   public RoutingContext getContext() {
@@ -84,11 +87,13 @@ public final class ApiRequest {
    */
   public ZoneTarget createZoneTarget(long zoneId) {
     return new ZoneTarget(
-        zoneId,
-        principal.account(),
-        null,
-        context.response()::closed,
-        new RetryGuard(null, getDeadlineEpochMillis()));
+        zoneId, principal.account(), null, context.response()::closed, createRetryGuard(null));
+  }
+
+  /** Returns the guard of a write with this request's deadlines and credential. */
+  public RetryGuard createRetryGuard(@Nullable RequestId requestId) {
+    return new RetryGuard(
+        requestId, getDeadlineEpochMillis(), arrivalNanos, principal.credential());
   }
 
   /** Returns the zone in the path, with the client's account and {@code If-Match} as conditions. */
@@ -106,7 +111,7 @@ public final class ApiRequest {
   public RetryGuard getRetryGuard(Object zone) {
     String key = context.request().getHeader(IDEMPOTENCY_KEY);
     if (key == null) {
-      return new RetryGuard(null, getDeadlineEpochMillis());
+      return createRetryGuard(null);
     }
     key = CharMatcher.is('"').trimFrom(key);
     if (key.isEmpty() || key.length() > MAX_KEY_LENGTH) {
@@ -119,9 +124,7 @@ public final class ApiRequest {
     checksum.update((context.request().method().name() + context.request().uri()).getBytes(UTF_8));
     checksum.update(body.getBytes());
     String scope = Strings.nullToEmpty(principal.account()) + '\n' + zone;
-    return new RetryGuard(
-        RetryGuard.createRequestId(key, scope, (int) checksum.getValue()),
-        getDeadlineEpochMillis());
+    return createRetryGuard(RetryGuard.createRequestId(key, scope, (int) checksum.getValue()));
   }
 
   private long getDeadlineEpochMillis() {

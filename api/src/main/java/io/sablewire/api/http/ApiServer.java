@@ -14,6 +14,7 @@ import io.vertx.core.Future;
 import io.vertx.core.Vertx;
 import io.vertx.core.http.Http2Settings;
 import io.vertx.core.http.HttpConnection;
+import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServer;
 import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.http.HttpServerRequest;
@@ -119,6 +120,10 @@ public final class ApiServer implements AutoCloseable {
     refusalReason = null;
   }
 
+  public @Nullable String getRefusalReason() {
+    return refusalReason;
+  }
+
   public boolean isRefusing() {
     return refusalReason != null;
   }
@@ -140,7 +145,7 @@ public final class ApiServer implements AutoCloseable {
     if (reason == null) {
       router.handle(request);
     } else {
-      Problems.sendProblem(request.response(), 503, reason);
+      Problems.sendProblem(request.response().putHeader(HttpHeaders.RETRY_AFTER, "1"), 503, reason);
     }
   }
 

@@ -81,8 +81,9 @@ public final class ProblemResponses {
 
   private static int getStatus(WriteException.Reason reason) {
     return switch (reason) {
+      case UNAUTHENTICATED -> 401;
       case NOT_FOUND -> 404;
-      case CONFLICT -> 409;
+      case CONFLICT, UNCONFIRMED_DELETION -> 409;
       case PRECONDITION_FAILED -> 412;
       case TOO_LARGE -> 413;
       case INVALID -> 422;

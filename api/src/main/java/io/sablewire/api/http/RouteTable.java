@@ -4,6 +4,7 @@ import com.google.common.io.Resources;
 import io.sablewire.api.auth.Authenticator;
 import io.sablewire.api.auth.Principal;
 import io.sablewire.api.overload.OverloadPolicy;
+import io.sablewire.api.write.ArrivalClock;
 import io.sablewire.runtime.LatencyHistogram;
 import io.sablewire.runtime.Token;
 import io.vertx.core.Context;
@@ -14,6 +15,7 @@ import io.vertx.ext.web.Router;
 import io.vertx.ext.web.RoutingContext;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +31,11 @@ final class RouteTable implements Routes {
       "default-src 'self'; img-src 'self' data:; frame-ancestors 'none'; form-action 'none'";
 
   private static final String START_NANOS_KEY = "startNanos";
+
+  private static final String AUTHENTICATION_NANOS_KEY = "authenticationNanos";
+
+  /** A request whose body takes longer than this is authenticated again. */
+  private static final Duration REAUTHENTICATION_AGE = Duration.ofSeconds(1);
 
   private record Endpoint(String method, String path, List<String> queryParameters) {}
 
@@ -64,9 +71,31 @@ final class RouteTable implements Routes {
         method,
         path,
         List.of(queryNames),
-        (context, principal) ->
-            bodyReader.readBody(
-                context, principal, body -> callHandler(handler, context, principal, body)));
+        (context, principal) -> {
+          long startNanos = System.nanoTime();
+          bodyReader.readBody(
+              context,
+              principal,
+              body -> {
+                ApiRequest request =
+                    new ApiRequest(context, principal, body, getArrivalNanos(context));
+                if (System.nanoTime() - startNanos < REAUTHENTICATION_AGE.toNanos()) {
+                  callHandler(handler, request, body.length());
+                } else {
+                  continueOnEventLoop(
+                      context,
+                      findPrincipal(context).thenApply(RouteTable::requirePrincipal),
+                      _ -> callHandler(handler, request, body.length()));
+                }
+              });
+        });
+  }
+
+  /** Dates a body that is complete now. It may have waited unread during the authentication. */
+  private static long getArrivalNanos(RoutingContext context) {
+    long nowNanos = System.nanoTime();
+    long pauseNanos = nowNanos - ArrivalClock.getShared().getArrivalNanos();
+    return nowNanos - Math.max(pauseNanos, context.get(AUTHENTICATION_NANOS_KEY, 0L));
   }
 
   @Override
@@ -90,7 +119,8 @@ final class RouteTable implements Routes {
         (context, principal) -> {
           context.request().pause();
           BodyReader.sendContinue(context);
-          handler.handleRequest(new ApiRequest(context, principal, Buffer.buffer(0)));
+          handler.handleRequest(
+              new ApiRequest(context, principal, Buffer.buffer(0), getArrivalNanos(context)));
         });
   }
 
@@ -154,7 +184,7 @@ final class RouteTable implements Routes {
                     }));
   }
 
-  private void authenticateRequest(RoutingContext context, Consumer<Principal> consumer) {
+  private CompletableFuture<Optional<Principal>> findPrincipal(RoutingContext context) {
     String token = Token.parseBearerHeader(context.request().getHeader(HttpHeaders.AUTHORIZATION));
     if (token == null && context.get(Dialect.CONTEXT_KEY) instanceof Dialect dialect) {
       token = dialect.findToken(context.request().headers());
@@ -162,12 +192,23 @@ final class RouteTable implements Routes {
     if (token == null) {
       throw new ApiException(401, "The header 'Authorization: Bearer TOKEN' is required");
     }
-    CompletableFuture<Optional<Principal>> result = authenticator.authenticateToken(token);
+    return authenticator.authenticateToken(token);
+  }
+
+  private void authenticateRequest(RoutingContext context, Consumer<Principal> consumer) {
+    CompletableFuture<Optional<Principal>> result = findPrincipal(context);
     if (result.state() == CompletableFuture.State.SUCCESS) {
       consumer.accept(requirePrincipal(result.resultNow()));
     } else {
       context.request().pause();
-      continueOnEventLoop(context, result, found -> consumer.accept(requirePrincipal(found)));
+      long arrivalNanos = ArrivalClock.getShared().getArrivalNanos();
+      continueOnEventLoop(
+          context,
+          result,
+          found -> {
+            context.put(AUTHENTICATION_NANOS_KEY, System.nanoTime() - arrivalNanos);
+            consumer.accept(requirePrincipal(found));
+          });
     }
   }
 
@@ -188,19 +229,19 @@ final class RouteTable implements Routes {
     }
   }
 
-  private void callHandler(
-      AsyncHandler handler, RoutingContext context, Principal principal, Buffer body) {
-    if (overload.shouldRefuseRequest(principal.account())) {
+  private void callHandler(AsyncHandler handler, ApiRequest request, int bodyBytes) {
+    RoutingContext context = request.getContext();
+    if (overload.shouldRefuseRequest(request.getPrincipal().account())) {
       context.fail(
           new ApiException(
               429, "This account sends more requests than the node can parse; retry later"));
       return;
     }
-    ApiRequest request = new ApiRequest(context, principal, body);
+
     try {
       continueOnEventLoop(
           context,
-          body.length() <= BodyReader.SMALL_BODY_BYTES
+          bodyBytes <= BodyReader.SMALL_BODY_BYTES
               ? handler.handleRequest(request)
               : executor
                   .submit(request.getPrincipal().account(), () -> handler.handleRequest(request))

@@ -150,6 +150,11 @@ public final class OutboxReconciler {
       do {
         expiryPosition = outbox.expireChanges(expiryPosition, scanned, delays.retention());
       } while (expiryPosition != 0 && isWithin(stopwatch, EXPIRY_BUDGET));
+      stopwatch.reset().start();
+      int expiredCount;
+      do {
+        expiredCount = outbox.expireSignedUpdates();
+      } while (expiredCount == OutboxSession.PAGE_SIZE && isWithin(stopwatch, EXPIRY_BUDGET));
     }
 
     private void drainBacklog() throws SQLException, InterruptedException {

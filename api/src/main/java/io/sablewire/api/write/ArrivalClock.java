@@ -1,19 +1,22 @@
 package io.sablewire.api.write;
 
 import com.google.common.base.Ticker;
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
 
 /**
  * Dates requests. One that is read just after a pause of this process may have waited in a socket
  * buffer throughout it, and so gets the time at which the pause began. Thread-safe.
  */
-final class ArrivalClock {
-  static final Duration TICK_INTERVAL = Duration.ofMillis(250);
+public final class ArrivalClock {
+  private static final Duration TICK_INTERVAL = Duration.ofMillis(250);
 
   private static final long MIN_PAUSE_NANOS = Duration.ofSeconds(1).toNanos();
 
   /** The time that a resumed process needs to read its socket buffers. */
   private static final long DRAIN_NANOS = Duration.ofSeconds(2).toNanos();
+
+  private static final ArrivalClock SHARED = startClock();
 
   private record State(long tickNanos, long pauseStartNanos, long drainEndNanos) {
     State advance(long nowNanos) {
@@ -34,6 +37,24 @@ final class ArrivalClock {
     state = new State(nowNanos, nowNanos, nowNanos);
   }
 
+  /** Returns the clock of this process, which detects pauses from the first call on. */
+  public static ArrivalClock getShared() {
+    return SHARED;
+  }
+
+  private static ArrivalClock startClock() {
+    ArrivalClock clock = new ArrivalClock(Ticker.systemTicker());
+    Thread.ofPlatform().daemon().name("write-clock").start(clock::runTicks);
+    return clock;
+  }
+
+  private void runTicks() {
+    while (true) {
+      Uninterruptibles.sleepUninterruptibly(TICK_INTERVAL);
+      recordTick();
+    }
+  }
+
   /** Must be called by one thread, every {@link #TICK_INTERVAL}. */
   void recordTick() {
     long nowNanos = ticker.read();
@@ -42,7 +63,7 @@ final class ArrivalClock {
   }
 
   /** Returns the earliest time at which a request that is read now may have arrived. */
-  long getArrivalNanos() {
+  public long getArrivalNanos() {
     long nowNanos = ticker.read();
     State current = state.advance(nowNanos);
     return nowNanos - current.drainEndNanos() < 0 ? current.pauseStartNanos() : nowNanos;

@@ -31,10 +31,12 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -224,6 +226,7 @@ final class BatchCommitter {
           write.uncertainResult = null;
         }
       }
+      enforceCredentials(held, rows);
       long deadlineEpochMillis = enforceDeadlines(listUnsavedWrites(held, rows), rows);
       removeFinishedWrites(held);
       OwnerLockPlan ownerLocks = new OwnerLockPlan(listUnsavedWrites(held, rows), rows);
@@ -248,11 +251,28 @@ final class BatchCommitter {
   /** Leaves out the writes that are already saved, which no limit or condition may refuse. */
   private static List<PendingWrite> listUnsavedWrites(List<Slice> slices, WorkingSet rows) {
     List<PendingWrite> writes = listWrites(slices);
-    writes.removeIf(
-        write ->
-            write.uncertainResult != null
-                || RequestExecutor.findOriginal(write.request, rows) != null);
+    writes.removeIf(write -> isSaved(write, rows));
     return writes;
+  }
+
+  private static boolean isSaved(PendingWrite write, WorkingSet rows) {
+    return write.uncertainResult != null
+        || RequestExecutor.findOriginal(write.request, rows) != null;
+  }
+
+  /** Fails the writes whose credential has become invalid, and postpones those without a result. */
+  private void enforceCredentials(List<Slice> held, WorkingSet rows) {
+    Set<PendingWrite> unverified = new HashSet<>();
+    for (PendingWrite write : listUnsavedWrites(held, rows)) {
+      switch (write.request.guard().credential().getState()) {
+        case VALID -> {}
+        case INVALID ->
+            write.refuse(Reason.UNAUTHENTICATED, "The credential has expired or been revoked");
+        case UNKNOWN -> unverified.add(write);
+      }
+    }
+    removeFinishedWrites(held);
+    postponeSlices(held, unverified::contains);
   }
 
   /** Returns to the queue each slice with a write that {@code mustWait}. */
@@ -311,6 +331,13 @@ final class BatchCommitter {
         locks.statusZoneIds().add(update.target().zoneId());
       } else if (write.request instanceof SwitchGeneration switching) {
         locks.generations().add(switching.generation());
+        if (switching.editLimit() != null) {
+          locks
+              .comparedVersions()
+              .add(
+                  new ZoneVersion(
+                      switching.target().zoneId(), switching.editLimit().comparedVersion()));
+        }
       } else if (write.request instanceof RollBack rollback) {
         locks.rollbackPoints().add(new ZoneVersion(rollback.target().zoneId(), rollback.version()));
       } else if (write.request instanceof RestoreZone restore) {
@@ -318,7 +345,8 @@ final class BatchCommitter {
         locks.domains().add(restore.domain());
       } else if (write.request instanceof EditNames edit
           && edit.editor() instanceof SingleUseEditor editor) {
-        locks.requestIds().add(editor.getRequestId());
+        locks.requestIds().add(editor.getSignature().requestId());
+        locks.signedUpdateIds().add(editor.getSignature().requestId());
       }
       RequestId requestId = write.request.guard().requestId();
       if (requestId != null) {

@@ -1,6 +1,5 @@
 package io.sablewire.api.write;
 
-import com.google.common.base.Ticker;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.sablewire.api.overload.Cost;
 import io.sablewire.api.overload.OverloadPolicy;
@@ -66,7 +65,7 @@ public final class GroupCommitWriter implements ZoneWriter, AutoCloseable {
   private final OverloadPolicy overload;
   private final List<WriteQueue> queues = new CopyOnWriteArrayList<>();
   private final List<Thread> threads = new CopyOnWriteArrayList<>();
-  private final ArrivalClock arrivalClock = new ArrivalClock(Ticker.systemTicker());
+
   private volatile boolean isClosed;
 
   public GroupCommitWriter(
@@ -81,7 +80,8 @@ public final class GroupCommitWriter implements ZoneWriter, AutoCloseable {
     capacity = new Cost(limits.maxEvents(), limits.maxBytes());
     requestTimeout = limits.requestTimeout();
     database.addShardListener(shard -> addShard(shard, publisher, limits));
-    threads.add(Thread.ofPlatform().daemon().name("write-clock").start(this::runClock));
+    // Starts the clock, so that it also detects a pause before the first request.
+    var _ = ArrivalClock.getShared();
   }
 
   private void addShard(Shard shard, ChangePublisher publisher, Limits limits) {
@@ -112,17 +112,6 @@ public final class GroupCommitWriter implements ZoneWriter, AutoCloseable {
     };
   }
 
-  private void runClock() {
-    try {
-      while (true) {
-        Thread.sleep(ArrivalClock.TICK_INTERVAL);
-        arrivalClock.recordTick();
-      }
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-    }
-  }
-
   private void startThreads(WriteQueue queue, BatchCommitter committer, Pool pool, int count) {
     Duration lockTimeout = pool == Pool.LOCK_WAIT ? LOCK_WAIT_TIMEOUT : Duration.ZERO;
     Runnable loop =
@@ -145,7 +134,7 @@ public final class GroupCommitWriter implements ZoneWriter, AutoCloseable {
   @SuppressWarnings("FutureReturnValueIgnored") // The callback completes the reply.
   public CompletableFuture<WriteResult> submit(WriteRequest request) {
     int shardIndex = findShard(request).getIndex();
-    PendingWrite write = new PendingWrite(request, arrivalClock.getArrivalNanos());
+    PendingWrite write = new PendingWrite(request);
     if (isClosed) {
       return refuseWrite(Reason.UNAVAILABLE, "This API node is shutting down; use another one");
     }
@@ -173,13 +162,15 @@ public final class GroupCommitWriter implements ZoneWriter, AutoCloseable {
             reply.completeExceptionally(error);
           }
         });
+    // Starts the lookup that the transaction would otherwise wait for.
+    var _ = request.guard().credential().getState();
     queues.get(shardIndex).addWrite(write);
     return reply;
   }
 
-  /** Returns the time in which a request that this node reads now must commit. */
-  public Duration getRemainingTime() {
-    return requestTimeout.minusNanos(System.nanoTime() - arrivalClock.getArrivalNanos());
+  /** Returns the time in which the request with {@code guard} must commit. */
+  public Duration getRemainingTime(RetryGuard guard) {
+    return requestTimeout.minusNanos(System.nanoTime() - guard.resolveArrivalNanos());
   }
 
   private CompletableFuture<WriteResult> refuseWrite(Reason reason, String message) {

@@ -16,6 +16,8 @@ final class PendingWrite {
   private static final int REQUEST_OVERHEAD_BYTES = 2048;
 
   private static final int NAME_OVERHEAD_BYTES = 256;
+  private static final String NOTHING_CHANGED = "; nothing changed";
+  private static final String ATTEMPT_NOT_SAVED = "; this attempt was not saved";
 
   final WriteRequest request;
   final Flow flow;
@@ -34,12 +36,9 @@ final class PendingWrite {
   boolean isBlocked;
 
   PendingWrite(WriteRequest request) {
-    this(request, System.nanoTime());
-  }
 
-  PendingWrite(WriteRequest request, long arrivalNanos) {
     this.request = request;
-    this.arrivalNanos = arrivalNanos;
+    arrivalNanos = request.guard().resolveArrivalNanos();
     flow = request.getFlow();
     long nameCount = RequestExecutor.getNames(request).size();
     cost =
@@ -70,9 +69,9 @@ final class PendingWrite {
   /** Fails the request, with {@code OUTCOME_UNKNOWN} if an earlier attempt may have committed. */
   void fail(Reason reason, String message, @Nullable Throwable cause) {
     String outcome =
-        request.guard().requestId() == null
-            ? "; nothing changed"
-            : "; this attempt was not saved, but an earlier copy may have been";
+        request.guard().requestId() == null && !isSignedUpdate()
+            ? NOTHING_CHANGED
+            : ATTEMPT_NOT_SAVED;
     future.completeExceptionally(
         uncertainResult == null
             ? new WriteException(reason, message + outcome, cause)
@@ -80,8 +79,14 @@ final class PendingWrite {
                 Reason.OUTCOME_UNKNOWN, message + "; the write may have taken effect", cause));
   }
 
-  /** Fails a request that is known, under its domain's lock, to have no saved copy. */
+  /** Fails a request whose idempotency key, if any, was found unused under the domain lock. */
   void refuse(Reason reason, String message) {
-    future.completeExceptionally(new WriteException(reason, message + "; nothing changed"));
+    future.completeExceptionally(
+        new WriteException(
+            reason, message + (isSignedUpdate() ? ATTEMPT_NOT_SAVED : NOTHING_CHANGED)));
+  }
+
+  private boolean isSignedUpdate() {
+    return request instanceof EditNames edit && edit.editor() instanceof SingleUseEditor;
   }
 }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import io.sablewire.api.write.WriteException.Reason;
 import io.sablewire.api.write.WriteRequest.AcceptHistory;
@@ -33,6 +34,7 @@ import io.sablewire.core.model.ZoneSettings;
 import io.sablewire.core.model.ZoneStatus;
 import io.sablewire.zonedb.write.NameAddress;
 import io.sablewire.zonedb.write.RequestId;
+import io.sablewire.zonedb.write.SignedUpdates;
 import io.sablewire.zonedb.write.WorkingSet;
 import io.sablewire.zonedb.write.WorkingSet.SavedRequest;
 import io.sablewire.zonedb.write.ZoneRow;
@@ -40,7 +42,6 @@ import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -50,6 +51,7 @@ import java.util.SortedMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.xbill.DNS.Type;
 
@@ -97,6 +99,12 @@ final class RequestExecutor {
       if (request instanceof RestoreZone restore) {
         return restoreZone(restore);
       }
+      if (request instanceof EditNames edit && edit.editor() instanceof SingleUseEditor editor) {
+        WriteResult original = replaySignedUpdate(edit, editor);
+        if (original != null) {
+          return original;
+        }
+      }
       WriteResult result = computeResult(request);
       if (!(request instanceof DryRun)) {
         applyResult(request, result);
@@ -110,7 +118,7 @@ final class RequestExecutor {
   /** Returns the original change with the zone's current row. */
   private WriteResult replayResult(WriteRequest request, RequestId requestId, SavedRequest saved) {
     Change change = saved.change();
-    if (saved.fingerprint() != requestId.fingerprint()) {
+    if (!requestId.matchesFingerprint(saved.fingerprint())) {
       throw new WriteException(
           Reason.INVALID,
           "The Idempotency-Key belongs to a different request, which was saved as version %d"
@@ -137,6 +145,7 @@ final class RequestExecutor {
       case SwitchGeneration switching -> {
         ZoneRow row =
             getZone(switching).withGeneration(switching.generation(), switching.rrsetCount());
+        checkEditLimit(row.zone(), switching.editLimit());
         yield updateZone(row, Kind.IMPORT, row.zone().status(), switching.settings());
       }
       case RollBack rollback -> rollBack(getZone(rollback), getPoint(rollback, rollback.version()));
@@ -171,7 +180,7 @@ final class RequestExecutor {
     if (request instanceof EditNames edit) {
       rows.updateRecordIds(edit.recordIds());
       if (edit.editor() instanceof SingleUseEditor editor) {
-        rows.putRequestId(change, new RequestId(editor.getRequestId(), 0));
+        rows.putSignedUpdate(change, editor.getSignature());
       }
     }
     RequestId requestId = request.guard().requestId();
@@ -223,6 +232,16 @@ final class RequestExecutor {
         .or(() -> rows.findOwnerAbove(zone.domain()))
         .filter(owner -> !owner.account().equals(account))
         .orElse(null);
+  }
+
+  private void checkEditLimit(Zone zone, WriteRequest.@Nullable EditLimit limit) {
+    if (limit != null
+        && rows.getEditCount(zone.id(), limit.comparedVersion()) > limit.maxRRsetCount()) {
+      throw new WriteException(
+          Reason.UNCONFIRMED_DELETION,
+          "%s kept changing during the import, which might remove most of its RRsets; nothing was changed. Retry, or confirm with ?allow_mass_deletion=true (--allow-mass-deletion)"
+              .formatted(zone.domain()));
+    }
   }
 
   private WorkingSet.RollbackPoint getPoint(ZoneWrite request, long version) {
@@ -373,13 +392,8 @@ final class RequestExecutor {
 
   private WriteResult editNames(ZoneRow row, EditNames request) {
     Zone zone = row.zone();
-    Map<DnsName, SortedMap<Integer, RRset>> editable = new HashMap<>();
-    request.names().forEach(name -> editable.put(name, copyRRsets(zone, name)));
-    if (request.editor() instanceof SingleUseEditor editor
-        && rows.findSavedRequest(editor.getRequestId()) != null) {
-      throw editor.createDuplicateException(editable);
-    }
-    request.editor().editNames(zone, rows.getVersion(zone.domain()).number(), Map.copyOf(editable));
+    Map<DnsName, SortedMap<Integer, RRset>> editable = copyNames(zone, request);
+    request.editor().editNames(zone, rows.getVersion(zone.domain()).number(), editable);
     Map<DnsName, SortedMap<Integer, RRset>> edited = new TreeMap<>();
     Set<Integer> types = new TreeSet<>();
     editable.forEach(
@@ -393,6 +407,30 @@ final class RequestExecutor {
           }
         });
     return createEditResult(row, edited, types);
+  }
+
+  /**
+   * Returns or throws the outcome that {@code request} already has. Returns null if it has none.
+   */
+  private @Nullable WriteResult replaySignedUpdate(EditNames request, SingleUseEditor editor) {
+    UUID requestId = editor.getSignature().requestId();
+    SavedRequest saved = rows.findSavedRequest(requestId);
+    SignedUpdates.Outcome outcome = rows.findUpdateOutcome(requestId);
+    if (saved != null || (outcome != null && outcome.isSaved())) {
+      editor.checkCopy(copyNames(getZone(request).zone(), request));
+    }
+    if (saved != null) {
+      return new WriteResult(saved.change(), getZone(request), List.of());
+    }
+    if (outcome != null) {
+      // A refusal, or a change that has expired, which it does only after the edge store has it.
+      throw editor.createOutcomeException(outcome);
+    }
+    return null;
+  }
+
+  private Map<DnsName, SortedMap<Integer, RRset>> copyNames(Zone zone, EditNames request) {
+    return Maps.toMap(request.names(), name -> copyRRsets(zone, name));
   }
 
   private SortedMap<Integer, RRset> copyRRsets(Zone zone, DnsName name) {

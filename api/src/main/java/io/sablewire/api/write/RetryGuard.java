@@ -3,6 +3,7 @@ package io.sablewire.api.write;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
+import io.sablewire.api.auth.CredentialCheck;
 import io.sablewire.zonedb.write.RequestId;
 import java.nio.ByteBuffer;
 import java.security.SecureRandom;
@@ -17,13 +18,28 @@ import org.jspecify.annotations.Nullable;
  *
  * @param requestId null if the client sent no idempotency key
  * @param deadlineEpochMillis the time on the database's clock after which the write cannot commit
+ * @param arrivalNanos the start of the request's timeout, from {@link ArrivalClock}; null for the
+ *     time of its submission
  */
-public record RetryGuard(@Nullable RequestId requestId, long deadlineEpochMillis) {
+public record RetryGuard(
+    @Nullable RequestId requestId,
+    long deadlineEpochMillis,
+    @Nullable Long arrivalNanos,
+    CredentialCheck credential) {
   public static final long NO_DEADLINE = Long.MAX_VALUE;
   public static final RetryGuard NONE = new RetryGuard(null, NO_DEADLINE);
 
   private static final int UUID_LENGTH = 36;
   private static final long ID_SALT = new SecureRandom().nextLong();
+
+  public RetryGuard(@Nullable RequestId requestId, long deadlineEpochMillis) {
+    this(requestId, deadlineEpochMillis, null, CredentialCheck.NONE);
+  }
+
+  /** Returns the start of the timeout of a request that is submitted now. */
+  long resolveArrivalNanos() {
+    return arrivalNanos != null ? arrivalNanos : ArrivalClock.getShared().getArrivalNanos();
+  }
 
   /**
    * Hashes an idempotency key. The id of a version 7 UUID keeps its time prefix, so that the index

@@ -2,21 +2,24 @@ package io.sablewire.api.write;
 
 import io.sablewire.core.model.DnsName;
 import io.sablewire.core.model.RRset;
+import io.sablewire.zonedb.write.SignedUpdates;
 import java.util.Map;
 import java.util.SortedMap;
-import java.util.UUID;
 
-/**
- * An edit that is saved at most once, whichever API nodes receive copies of it. Its id is stored in
- * its row of {@code changes}, and so is recognized for {@code --change-retention}.
- */
+/** An edit that is saved at most once, and never after a refusal; see {@link SignedUpdates}. */
 public interface SingleUseEditor extends NameEditor {
-  UUID getRequestId();
+  SignedUpdates.Signature getSignature();
 
   /**
-   * Returns the exception that ends a copy of a saved request. Runs instead of {@link #editNames}.
+   * Throws unless a copy of the saved request may be confirmed. Runs instead of {@link #editNames}.
    *
    * @param rrsetsByName a mutable copy of the current RRsets of each requested name
    */
-  RuntimeException createDuplicateException(Map<DnsName, SortedMap<Integer, RRset>> rrsetsByName);
+  void checkCopy(Map<DnsName, SortedMap<Integer, RRset>> rrsetsByName);
+
+  /**
+   * Returns the exception that answers a copy with {@code outcome}, if there is no change to
+   * publish.
+   */
+  RuntimeException createOutcomeException(SignedUpdates.Outcome outcome);
 }

@@ -8,6 +8,8 @@ import org.jspecify.annotations.Nullable;
 public final class WriteException extends RuntimeException {
   /** Why a write is not confirmed. */
   public enum Reason {
+    /** The credential was revoked, or expired, before the commit. */
+    UNAUTHENTICATED,
     /** The zone does not exist, is deleted or belongs to another account. */
     NOT_FOUND,
     /**
@@ -15,6 +17,8 @@ public final class WriteException extends RuntimeException {
      * cleaned up.
      */
     CONFLICT,
+    /** The edits since an import's comparison exceed its {@code EditLimit}. */
+    UNCONFIRMED_DELETION,
     /** The zone changed after {@code ifMatchVersion}. */
     PRECONDITION_FAILED,
     /** The request breaks a rule of the model. */

@@ -115,8 +115,24 @@ public sealed interface WriteRequest {
   record Rebuild(ZoneTarget target) implements ZoneWrite {}
 
   /** Makes an {@code importing} row of {@code detached_generations} the zone's live generation. */
-  record SwitchGeneration(ZoneTarget target, long generation, long rrsetCount, ObjectNode settings)
-      implements ZoneWrite {}
+  record SwitchGeneration(
+      ZoneTarget target,
+      long generation,
+      long rrsetCount,
+      ObjectNode settings,
+      @Nullable EditLimit editLimit)
+      implements ZoneWrite {
+    public SwitchGeneration(
+        ZoneTarget target, long generation, long rrsetCount, ObjectNode settings) {
+      this(target, generation, rrsetCount, settings, null);
+    }
+  }
+
+  /**
+   * Refuses an import if more than {@code maxRRsetCount} RRsets may have changed after {@code
+   * comparedVersion}. A negative count refuses all but the copy of a saved import.
+   */
+  record EditLimit(long comparedVersion, long maxRRsetCount) {}
 
   /** Makes the zone's rollback point of {@code version} its live generation. */
   record RollBack(ZoneTarget target, long version) implements ZoneWrite {}

@@ -1,7 +1,6 @@
 package io.sablewire.api.zonefile;
 
 import com.google.common.collect.AbstractIterator;
-import io.sablewire.api.routes.ZoneAccess;
 import io.sablewire.core.build.ZoneSnapshot;
 import io.sablewire.core.build.ZoneSnapshot.DomainRow;
 import io.sablewire.core.build.ZoneSnapshot.Page;
@@ -24,9 +23,16 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Scans the names of a zone with one short snapshot for each page. Every page includes the writes
- * that were saved before the reader was opened.
+ * that were saved before the reader was opened. A deleted zone is empty.
+ *
+ * @param generation the generation to scan; null for the one that is live in each snapshot
  */
-record LiveZoneReader(ZoneDatabase database, DnsName domain, long zoneId, long minVersion) {
+record LiveZoneReader(
+    ZoneDatabase database,
+    DnsName domain,
+    long zoneId,
+    long minVersion,
+    @Nullable Long generation) {
   private static final int PAGE_RRSET_COUNT = 8_192;
   private static final int PAGE_RDATA_BYTES = 1 << 20;
   private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(30);
@@ -38,7 +44,7 @@ record LiveZoneReader(ZoneDatabase database, DnsName domain, long zoneId, long m
         () -> {
           try (ZoneSnapshot snapshot = SNAPSHOTS.openOnPrimary(database.getShard(domain))) {
             return new LiveZoneReader(
-                database, domain, zoneId, snapshot.readDomain(domain).version().number());
+                database, domain, zoneId, snapshot.readDomain(domain).version().number(), null);
           }
         });
   }
@@ -83,8 +89,12 @@ record LiveZoneReader(ZoneDatabase database, DnsName domain, long zoneId, long m
   }
 
   private Page readPage(ZoneSnapshot snapshot, DomainRow row, KeyRange range) {
-    Zone zone = row.findZone(zoneId).orElseThrow(() -> ZoneAccess.createNotFoundError(zoneId));
-    RangeQuery query = new RangeQuery(zone.generation(), range, PAGE_RRSET_COUNT);
+    Long scanned =
+        generation != null ? generation : row.findZone(zoneId).map(Zone::generation).orElse(null);
+    if (scanned == null) {
+      return new Page(List.of(), range.to());
+    }
+    RangeQuery query = new RangeQuery(scanned, range, PAGE_RRSET_COUNT);
     return snapshot.readRanges(List.of(query), PAGE_RDATA_BYTES).getFirst();
   }
 }

@@ -125,7 +125,11 @@ public final class ZoneFileRoutes implements RouteGroup {
     runTask(
             request,
             () -> {
-              ZoneRow row = ZoneAccess.readZone(zones, request);
+              ZoneRow row = ZoneAccess.readZoneOrTombstone(zones, request);
+              if (row.isDeleted()
+                  && !zones.isRequestSaved(target.zoneId(), target.guard().requestId())) {
+                throw ZoneAccess.createNotFoundError(request);
+              }
               return importSlots.runTransfer(
                   request.getPrincipal(),
                   () ->

@@ -2,7 +2,11 @@ package io.sablewire.api.zonefile;
 
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.base.Stopwatch;
 import io.sablewire.api.http.ApiException;
+import io.sablewire.api.write.ArrivalClock;
+import io.sablewire.api.write.RetryGuard;
 import io.sablewire.api.write.WriteException;
 import io.sablewire.api.write.WriteRequest;
 import io.sablewire.api.write.WriteResult;
@@ -14,8 +18,8 @@ import io.sablewire.core.model.DnsName;
 import io.sablewire.core.model.NameRecords;
 import io.sablewire.runtime.Backoff;
 import io.sablewire.zonedb.ZoneDatabase;
-import io.sablewire.zonedb.bulk.GenerationCleaner;
 import io.sablewire.zonedb.bulk.GenerationLoader;
+import io.sablewire.zonedb.write.RequestId;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -23,13 +27,19 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletionException;
+import java.util.zip.CRC32C;
+import java.util.zip.CheckedInputStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Sorts a zone file, loads it into a new generation, and makes that generation live. */
 final class ZoneImporter implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ZoneImporter.class);
-  private static final Duration OVERLOAD_TIMEOUT = GenerationCleaner.IMPORT_EXPIRY.dividedBy(2);
+
+  /** Ends the retries of a switch before its deadline of 15 s does. */
+  private static final Duration SWITCH_TIMEOUT = Duration.ofSeconds(13);
+
   private static final int MAX_PARSED_RDATA_BYTES = 8 << 20;
 
   /** The query parameters of an import. */
@@ -71,7 +81,8 @@ final class ZoneImporter implements AutoCloseable {
     long startNanos = System.nanoTime();
     ImportReport report = new ImportReport(domain, mode.importsApex());
     try (SpillFile spillFile = new SpillFile(space)) {
-      sorter.sortRecords(domain, input, report, spillFile);
+      CRC32C checksum = new CRC32C();
+      sorter.sortRecords(domain, new CheckedInputStream(input, checksum), report, spillFile);
       long sortedNanos = System.nanoTime();
       LiveZoneReader liveZone = LiveZoneReader.open(database, domain, target.zoneId());
       if (mode.isDryRun()) {
@@ -90,16 +101,14 @@ final class ZoneImporter implements AutoCloseable {
       try {
         RangeLoader.Counts counts =
             rangeLoader.loadRecords(domain, spillFile, report, liveZone, loader);
-        if (counts.rrsets().needsConfirmation() && !mode.allowsMassDeletion()) {
-          throw createMassDeletionError(domain, counts.rrsets());
-        }
-        WriteRequest request =
-            new WriteRequest.SwitchGeneration(
-                target,
+        ZoneComparison comparison = new ZoneComparison(rangeLoader, spillFile, liveZone, counts);
+        long version =
+            switchGeneration(
+                completeTarget(target, (int) checksum.getValue()),
                 loader.getGeneration(),
-                counts.rrsets().countImported(),
-                report.getSettings());
-        long version = submitSwitch(request).getVersion();
+                report.getSettings(),
+                mode,
+                comparison);
         LOG.atInfo()
             .addKeyValue("domain", domain)
             .addKeyValue("version", version)
@@ -108,7 +117,7 @@ final class ZoneImporter implements AutoCloseable {
             .addKeyValue("sort_ms", Duration.ofNanos(sortedNanos - startNanos).toMillis())
             .addKeyValue("load_ms", Duration.ofNanos(System.nanoTime() - sortedNanos).toMillis())
             .log("Imported a zone file");
-        return createResult(version, mode, counts, report);
+        return createResult(version, mode, comparison.getCounts(), report);
       } catch (SQLException | RuntimeException e) {
         loader.abandonGeneration();
         throw e;
@@ -116,15 +125,59 @@ final class ZoneImporter implements AutoCloseable {
     }
   }
 
-  /** Waits out a short overload, because a refusal would discard the whole upload. */
-  private WriteResult submitSwitch(WriteRequest request) {
-    return new Backoff(Duration.ofMillis(50), Duration.ofSeconds(1))
-        .runWithRetries(
-            OVERLOAD_TIMEOUT,
-            error ->
-                error.getCause() instanceof WriteException refusal
-                    && refusal.getReason() == WriteException.Reason.OVERLOADED,
-            () -> writer.submit(request).join());
+  /** Adds the file to the request's fingerprint, and starts the write's timeout. */
+  private static ZoneTarget completeTarget(ZoneTarget target, int fileChecksum) {
+    RetryGuard guard = target.guard();
+    RequestId requestId = guard.requestId();
+    return target.withGuard(
+        new RetryGuard(
+            requestId == null ? null : requestId.withFileChecksum(fileChecksum),
+            guard.deadlineEpochMillis(),
+            ArrivalClock.getShared().getArrivalNanos(),
+            guard.credential()));
+  }
+
+  /**
+   * Returns the import's version. The write itself refuses a mass deletion, after it has looked for
+   * a saved copy. Retries after an overload or concurrent edits, because a refusal would discard
+   * the whole upload.
+   */
+  private long switchGeneration(
+      ZoneTarget target, long generation, ObjectNode settings, Mode mode, ZoneComparison comparison)
+      throws SQLException, InterruptedException {
+    Stopwatch stopwatch = Stopwatch.createStarted();
+    Backoff backoff = new Backoff(Duration.ofMillis(50), Duration.ofSeconds(1));
+    while (true) {
+      RRsetCounts counts = comparison.getCounts().rrsets();
+      WriteRequest.EditLimit limit = mode.allowsMassDeletion() ? null : comparison.getEditLimit();
+      try {
+        WriteResult result =
+            writer
+                .submit(
+                    new WriteRequest.SwitchGeneration(
+                        target, generation, counts.countImported(), settings, limit))
+                .join();
+        comparison.compareWithReplaced(result.getVersion());
+        return result.getVersion();
+      } catch (CompletionException e) {
+        WriteException.Reason reason =
+            e.getCause() instanceof WriteException refusal ? refusal.getReason() : null;
+        boolean isUnconfirmed = reason == WriteException.Reason.UNCONFIRMED_DELETION;
+        if (isUnconfirmed && counts.needsConfirmation()) {
+          throw createMassDeletionError(comparison.getDomain(), counts);
+        }
+        if (!isUnconfirmed && reason != WriteException.Reason.OVERLOADED) {
+          throw e;
+        }
+        backoff.sleep();
+        if (isUnconfirmed) {
+          comparison.compareAgain();
+        }
+        if (stopwatch.elapsed().compareTo(SWITCH_TIMEOUT) > 0) {
+          throw e;
+        }
+      }
+    }
   }
 
   private static Result createResult(

@@ -2,6 +2,7 @@ package io.sablewire.api.dnsupdate;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.sablewire.api.auth.CredentialCheck;
 import io.sablewire.api.write.WriteFixture;
 import io.sablewire.api.zonefile.SpillSpace;
 import io.sablewire.api.zonefile.ZoneSpool;
@@ -53,7 +54,10 @@ class ZoneTransferTest {
     Message query = Message.newQuery(Record.newRecord(domain.toName(), Type.AXFR, DClass.IN));
     key.apply(query, null);
     DnsRequest request =
-        new DnsRequest(query, new StalledExchange(), new DnsRequest.Signer(key, "account"));
+        new DnsRequest(
+            query,
+            new StalledExchange(),
+            new DnsRequest.Signer(key, "account", CredentialCheck.NONE, 0));
 
     try (WriteFixture fixture = new WriteFixture(TestPostgres.openDatabase(1));
         ZoneSpool spool =

@@ -9,6 +9,9 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.common.net.HostAndPort;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.sablewire.api.auth.CredentialCheck;
+import io.sablewire.api.auth.Secrets;
+import io.sablewire.api.write.RetryGuard;
 import io.sablewire.api.write.WriteException;
 import io.sablewire.api.write.WriteException.Reason;
 import io.sablewire.api.write.WriteFixture;
@@ -54,7 +57,12 @@ class ForwardingTest {
     owner = new WriteFixture(entry.database);
     Token token = new Token(new AccountStore(entry.database).readApiToken());
     Router router = Router.router(vertx);
-    new ForwardServer(this::submitToOwner, token, () -> isOwnerReady).registerRoute(router);
+    new ForwardServer(
+            this::submitToOwner,
+            token,
+            () -> isOwnerReady,
+            hash -> new CredentialCheck(hash, () -> CredentialCheck.State.INVALID))
+        .registerRoute(router);
     server = vertx.createHttpServer().requestHandler(router).listen(0, "127.0.0.1").await();
     Peers peers = createPeers(token);
     writer = new ForwardingWriter(entry.writer, entry.database, peers, 0, new PrometheusRegistry());
@@ -114,6 +122,18 @@ class ForwardingTest {
     assertFailure(
         new PatchRRsets(new ZoneTarget(zone.id(), null, 0L), createEdit(zone, "www", 1).patches()),
         Reason.OUTCOME_UNKNOWN);
+  }
+
+  @Test
+  void letsTheOwnerCheckTheToken() {
+    CredentialCheck credential =
+        new CredentialCheck(Secrets.hashToken("revoked"), () -> CredentialCheck.State.VALID);
+    ZoneTarget target =
+        new ZoneTarget(zone.id(), "alice")
+            .withGuard(new RetryGuard(null, RetryGuard.NO_DEADLINE, null, credential));
+
+    assertFailure(
+        new PatchRRsets(target, createEdit(zone, "www", 1).patches()), Reason.UNAUTHENTICATED);
   }
 
   @Test

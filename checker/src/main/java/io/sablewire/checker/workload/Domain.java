@@ -20,9 +20,6 @@ final class Domain {
 
   final Set<Long> zoneIds = ConcurrentHashMap.newKeySet();
 
-  /** The zones whose deletion has been requested. */
-  final Set<Long> deletedZoneIds = ConcurrentHashMap.newKeySet();
-
   final Set<Long> savedVersions = ConcurrentHashMap.newKeySet();
 
   /** The highest sequence that the reader which moves between nodes has seen. */

@@ -5,8 +5,6 @@ import io.sablewire.checker.client.HttpCaller;
 import io.sablewire.checker.history.Event.Count;
 import io.sablewire.checker.history.History;
 import io.sablewire.checker.history.Operation;
-import io.sablewire.checker.history.Operation.CreateZone;
-import io.sablewire.checker.history.Operation.ImportZone;
 import io.sablewire.checker.history.Promise;
 import java.io.IOException;
 import java.time.Duration;
@@ -27,17 +25,7 @@ final class LateRequests {
   /** Exceeds any clock error of the database that a fault run injects. */
   private static final Duration DEADLINE_AGE = Duration.ofDays(1);
 
-  record SavedWrite(
-      Domain domain, Operation operation, UUID idempotencyKey, long version, long createdZoneId) {
-    /** Returns whether {@code status} is the documented refusal of a copy for a deleted zone. */
-    boolean allowsRefusal(int status) {
-      return switch (operation) {
-        case CreateZone _ -> status == 409 && domain.deletedZoneIds.contains(createdZoneId);
-        case ImportZone upload -> status == 404 && domain.deletedZoneIds.contains(upload.zoneId());
-        default -> false;
-      };
-    }
-  }
+  record SavedWrite(Domain domain, Operation operation, UUID idempotencyKey, long version) {}
 
   private final Clients clients;
   private final AtomicReferenceArray<SavedWrite> savedWrites =
@@ -72,7 +60,7 @@ final class LateRequests {
   /** {@code response} is the reply to a copy of {@code write}. */
   void checkCopy(SavedWrite write, HttpCaller.Response response) throws IOException {
     int status = response.statusCode();
-    if (status >= 500 || status == 429 || status == 408 || write.allowsRefusal(status)) {
+    if (status >= 500 || status == 429 || status == 408) {
       return;
     }
     clients.history().appendEvent(new Count("request_copies", 1));

@@ -74,7 +74,7 @@ final class Writer {
     Thread.startVirtualThread(copy);
     long version = submitWrite(domain, edit, idempotencyKey, start).orElseThrow();
     try {
-      lateRequests.checkCopy(new SavedWrite(domain, edit, idempotencyKey, version, 0), copy.get());
+      lateRequests.checkCopy(new SavedWrite(domain, edit, idempotencyKey, version), copy.get());
     } catch (ExecutionException e) {
       // The API may be unavailable.
     }
@@ -87,9 +87,7 @@ final class Writer {
     if (!domain.tryReserve(operation, History.readClock())) {
       return OptionalLong.empty();
     }
-    if (operation instanceof DeleteZone delete) {
-      domain.deletedZoneIds.add(delete.zoneId());
-    }
+
     List<Attempt> attempts = new ArrayList<>();
     Reply reply;
     try {
@@ -111,8 +109,7 @@ final class Writer {
       domain.lastImportVersion = reply.version();
     }
     if (reply.outcome() == Outcome.SAVED && attempts.getLast().hasKey()) {
-      lateRequests.sampleWrite(
-          new SavedWrite(domain, operation, idempotencyKey, reply.version(), reply.zoneId()));
+      lateRequests.sampleWrite(new SavedWrite(domain, operation, idempotencyKey, reply.version()));
     }
     domain.releaseReservation(
         operation,

@@ -100,6 +100,26 @@ class ConfirmationTest {
     OPERATOR.send("POST", "/v1/accounts", "{'name':'%s'}".formatted(account)).expectStatus(201);
   }
 
+  @Test
+  void answersACopyOfAnImportAndRefusesAnotherFileWithItsKey() {
+    String path = zone.getPath() + "/zonefile";
+    String[] key = {"Idempotency-Key", "import"};
+    JsonNode version =
+        OPERATOR.send("PUT", path, generateHosts("a", 2), key).expectStatus(200).get("version");
+    OPERATOR.send("PUT", path, generateHosts("a", 3), key).expectProblem(422, "different request");
+
+    importFile("", generateHosts("a", 20)).expectStatus(200);
+    assertThat(
+            OPERATOR.send("PUT", path, generateHosts("a", 2), key).expectStatus(200).get("version"))
+        .isEqualTo(version);
+
+    OPERATOR.send("DELETE", zone.getPath(), "").expectStatus(200);
+    assertThat(
+            OPERATOR.send("PUT", path, generateHosts("a", 2), key).expectStatus(200).get("version"))
+        .isEqualTo(version);
+    OPERATOR.send("PUT", path, generateHosts("a", 2), "Idempotency-Key", "new").expectStatus(404);
+  }
+
   private Reply importFile(String query, String text) {
     return OPERATOR.send("PUT", zone.getPath() + "/zonefile" + query, text);
   }

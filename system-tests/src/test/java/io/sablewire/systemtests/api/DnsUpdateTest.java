@@ -3,6 +3,7 @@ package io.sablewire.systemtests.api;
 import static io.sablewire.systemtests.api.RawClient.formatRRset;
 import static io.sablewire.systemtests.api.UpdateTarget.OPERATOR;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import io.sablewire.systemtests.api.RawClient.TestZone;
 import io.sablewire.systemtests.harness.CommandResult;
@@ -192,6 +193,47 @@ class DnsUpdateTest {
   }
 
   @Test
+  void keepsRefusingAnUpdateWhosePrerequisiteHasBecomeTrue() throws Exception {
+    Update update = createAddition(zone.name());
+    update.absent(Name.fromString("www." + zone.name() + "."));
+    byte[] wire = update.toWire(Message.MAXLENGTH);
+    assertThat(exchangeOverTcp(wire).getRcode()).isEqualTo(Rcode.YXDOMAIN);
+    target.runNsupdate("del www.~", target.formatKey()).requireOutput();
+
+    assertThat(exchangeOverTcp(wire).getRcode()).isEqualTo(Rcode.YXDOMAIN);
+    assertThat(OPERATOR.listRRsets(zone)).isEmpty();
+  }
+
+  @Test
+  void keepsRefusingAnUpdateWhoseZoneHasBeenCreated() throws Exception {
+    byte[] wire = createAddition("child." + zone.name()).toWire(Message.MAXLENGTH);
+    assertThat(exchangeOverTcp(wire).getRcode()).isEqualTo(Rcode.NOTAUTH);
+    TestZone child = OPERATOR.createZone("child." + zone.name(), zone.account(), "pending");
+
+    assertThat(exchangeOverTcp(wire).getRcode()).isEqualTo(Rcode.NOTAUTH);
+    assertThat(OPERATOR.listRRsets(child)).isEmpty();
+  }
+
+  @Test
+  void keepsRefusingAnUpdateWhoseSigningTimeHasCome() throws Exception {
+    Update update = createAddition(zone.name());
+    SecretKeySpec secret =
+        new SecretKeySpec(Base64.getDecoder().decode(target.secret()), "HmacSHA256");
+    // The fudge is 300 s.
+    Clock fastClock = Clock.offset(Clock.systemUTC(), Duration.ofSeconds(315));
+    update.setTSIG(
+        new TSIG(TSIG.HMAC_SHA256, Name.fromString(target.keyName()), secret, fastClock));
+    byte[] wire = update.toWire(Message.MAXLENGTH);
+    assertThat(exchangeOverTcp(wire).getTSIG().getError()).isEqualTo(Rcode.BADTIME);
+
+    await()
+        .atMost(TestCluster.TIMEOUT)
+        .pollInterval(Duration.ofSeconds(1))
+        .until(() -> exchangeOverTcp(wire).getTSIG().getError() != Rcode.BADTIME);
+    assertZoneUnchanged();
+  }
+
+  @Test
   void followsZoneThatIsDeletedAndCreatedAgain() throws Exception {
     String commands = "zone ~;add a.~ A 192.0.2.1";
     target.runNsupdate(commands, target.formatKey()).requireOutput();
@@ -235,6 +277,13 @@ class DnsUpdateTest {
     assertThat(target.runDig(UpdateTarget.create().formatKey(), zone.name(), "AXFR"))
         .contains("Transfer failed")
         .doesNotContain("192.0.2");
+  }
+
+  private Update createAddition(String domain) throws IOException {
+    Update update = new Update(Name.fromString(domain + "."));
+    update.add(Name.fromString("a." + domain + "."), Type.A, 300, "192.0.2.9");
+    update.setTSIG(createKey());
+    return update;
   }
 
   private TSIG createKey() {

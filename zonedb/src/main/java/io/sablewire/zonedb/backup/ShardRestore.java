@@ -53,7 +53,7 @@ public final class ShardRestore implements AutoCloseable {
     SchemaVersion schemaVersion = SchemaVersion.read(connection);
     List<MovedTable> tables =
         MovedTable.readTables(connection).stream()
-            .filter(table -> !table.name().equals("changes"))
+            .filter(table -> !Set.of("changes", "signed_updates").contains(table.name()))
             .toList();
     for (MovedTable table : tables) {
       createStagingTable(table.name());

@@ -23,13 +23,22 @@ public record MovedTable(String name, List<String> keyColumns, List<String> colu
   /** Each table of the schema must be here or in {@link #SHARD_TABLES}, or no move starts. */
   private static final Map<String, String> PARTITION_EXPRESSIONS =
       Map.of(
-          "changes", "zone_id & 255",
-          "detached_generations", "zone_id & 255",
-          "domains", "partition",
-          "name_segments", GENERATION_PARTITION,
-          "record_ids", "zone_id & 255",
-          "rrsets", GENERATION_PARTITION,
-          "zones", "id & 255");
+          "changes",
+          "zone_id & 255",
+          "detached_generations",
+          "zone_id & 255",
+          "domains",
+          "partition",
+          "name_segments",
+          GENERATION_PARTITION,
+          "record_ids",
+          "zone_id & 255",
+          "rrsets",
+          GENERATION_PARTITION,
+          "signed_updates",
+          "partition",
+          "zones",
+          "id & 255");
 
   /** Tables that stay. The target's outbox scans the copied changes, and so has its own backlog. */
   private static final Set<String> SHARD_TABLES =

@@ -277,6 +277,24 @@ public final class OutboxSession implements AutoCloseable {
     return endId;
   }
 
+  /**
+   * Deletes a page of the signed updates that are a minute past their deadline. Returns their
+   * count.
+   */
+  public int expireSignedUpdates() throws SQLException {
+    return queryRows(
+            """
+            DELETE FROM signed_updates WHERE ctid = ANY (ARRAY(
+              SELECT ctid FROM signed_updates
+              WHERE deadline_epoch_ms < (extract(epoch FROM now()) * 1000)::bigint - 60000
+              ORDER BY deadline_epoch_ms LIMIT ? FOR UPDATE SKIP LOCKED))
+            RETURNING 1
+            """,
+            row -> row.getInt(1),
+            PAGE_SIZE)
+        .size();
+  }
+
   private record Head(long id, Duration age) {}
 
   private Optional<Head> findFirstTransaction(long fromId) throws SQLException {

@@ -18,6 +18,8 @@ import java.util.UUID;
  *     allocates one zone id
  * @param generations importing generations to lock
  * @param rollbackPoints rollback points to lock
+ * @param comparedVersions versions after which the edited RRsets are counted
+ * @param signedUpdateIds ids to look for in {@link SignedUpdates}
  * @param requestIds ids to look for among the saved changes
  * @param uncertainChanges changes whose COMMIT got no reply
  */
@@ -28,6 +30,8 @@ public record LockRequest(
     List<DnsName> domains,
     Set<Long> generations,
     Set<ZoneVersion> rollbackPoints,
+    Set<ZoneVersion> comparedVersions,
+    Set<UUID> signedUpdateIds,
     Set<UUID> requestIds,
     List<Change> uncertainChanges) {
   /** An absolute name that a request to a zone reads. It may lie outside that zone. */
@@ -42,6 +46,8 @@ public record LockRequest(
         new HashSet<>(),
         new HashSet<>(),
         new ArrayList<>(),
+        new HashSet<>(),
+        new HashSet<>(),
         new HashSet<>(),
         new HashSet<>(),
         new HashSet<>(),

@@ -61,6 +61,8 @@ public final class WorkingSet {
   final Set<DomainVersion> committedVersions = new HashSet<>();
   final Map<UUID, SavedRequest> savedRequests = new HashMap<>();
   final Map<LockRequest.ZoneVersion, RollbackPoint> rollbackPoints = new HashMap<>();
+  final Map<LockRequest.ZoneVersion, Long> editCounts = new HashMap<>();
+  final Map<UUID, SignedUpdates.Outcome> updateOutcomes = new HashMap<>();
   final Set<DnsName> exclusiveOwnerLocks = new HashSet<>();
   final Set<DnsName> sharedOwnerLocks = new HashSet<>();
   final Map<DnsName, ZoneRow> ownersByAncestor = new HashMap<>();
@@ -73,6 +75,7 @@ public final class WorkingSet {
   final Map<NameAddress, SortedMap<Integer, RRset>> modifiedNames = new LinkedHashMap<>();
   final RecordIdUpdates recordIds = new RecordIdUpdates();
   final List<Long> attachedGenerations = new ArrayList<>();
+  final List<SignedUpdates.Signature> savedUpdates = new ArrayList<>();
   final Map<Long, Long> successorIdsByZoneId = new HashMap<>();
   final Map<Long, Long> zoneIdsByRetiredGeneration = new LinkedHashMap<>();
   final List<RetainedGeneration> retainedGenerations = new ArrayList<>();
@@ -170,6 +173,23 @@ public final class WorkingSet {
     attachedGenerations.add(point.generation());
   }
 
+  /**
+   * Returns an upper bound on the RRsets edited after one of {@link LockRequest#comparedVersions}.
+   */
+  public long getEditCount(long zoneId, long version) {
+    return editCounts.getOrDefault(new LockRequest.ZoneVersion(zoneId, version), Long.MAX_VALUE);
+  }
+
+  /** Returns the recorded outcome of one of {@link LockRequest#signedUpdateIds}. */
+  public SignedUpdates.@Nullable Outcome findUpdateOutcome(UUID requestId) {
+    return updateOutcomes.get(requestId);
+  }
+
+  public void putSignedUpdate(Change change, SignedUpdates.Signature signature) {
+    putRequestId(change, new RequestId(signature.requestId(), 0));
+    savedUpdates.add(signature);
+  }
+
   public void moveRecordIds(long deletedZoneId, long successorId) {
     successorIdsByZoneId.put(deletedZoneId, successorId);
   }
@@ -232,7 +252,7 @@ public final class WorkingSet {
 
   public void putRequestId(Change change, RequestId requestId) {
     requestIdsByVersion.put(change.version(), requestId);
-    savedRequests.put(requestId.id(), new SavedRequest(change, requestId.fingerprint()));
+    savedRequests.put(requestId.id(), new SavedRequest(change, requestId.getStoredFingerprint()));
   }
 
   public void updateRecordIds(RecordIdUpdates updates) {

@@ -126,6 +126,7 @@ final class WriteStatements {
     statements.addGenerations();
     if (!rows.changes.isEmpty()) {
       statements.addHistory();
+      statements.addSignedUpdates();
       statements.addZones();
       statements.addRRsets();
       rows.recordIds.addStatements(statements.pipeline);
@@ -203,7 +204,7 @@ final class WriteStatements {
                     ? null
                     : formatArray(change.settingNames(), name -> name)),
         toOptionalTexts(requestIds, found -> found.map(id -> id.id().toString()).orElse(null)),
-        toInts(requestIds, found -> found.map(RequestId::fingerprint).orElse(0)));
+        toInts(requestIds, found -> found.map(RequestId::getStoredFingerprint).orElse(0)));
   }
 
   /** Returns a {@code text[]} parameter whose elements may be null. */
@@ -219,6 +220,16 @@ final class WriteStatements {
       literal.add(formatter.apply(element).replace("\\", "\\\\").replace("\"", "\\\""));
     }
     return literal.toString();
+  }
+
+  private void addSignedUpdates() {
+    List<SignedUpdates.Signature> updates = rows.savedUpdates;
+    addPart(
+        SignedUpdates.INSERT_SAVED,
+        updates.size(),
+        toTexts(updates, SignedUpdates.Signature::requestId),
+        toLongs(updates, SignedUpdates.Signature::deadlineEpochMillis),
+        toInts(updates, SignedUpdates.Signature::getPartition));
   }
 
   private void addZones() {

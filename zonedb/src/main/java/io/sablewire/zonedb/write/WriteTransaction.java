@@ -190,6 +190,10 @@ public final class WriteTransaction implements AutoCloseable {
           toLongs(request.generations(), generation -> generation));
     }
     request.rollbackPoints().forEach(point -> RollbackPoints.addLock(pipeline, point, rows));
+    request
+        .comparedVersions()
+        .forEach(compared -> EditCountQuery.addStatement(pipeline, compared, rows));
+    SignedUpdates.addLookup(pipeline, request.signedUpdateIds(), rows);
     Object requestIds = toTexts(request.requestIds(), id -> id);
     pipeline.addQuery(FIND_REQUESTS, this::storeRequest, requestIds);
     if (!request.domains().isEmpty() && !request.requestIds().isEmpty()) {
