@@ -1,5 +1,8 @@
 package io.sablewire.cli;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.sablewire.api.ApiCommand;
 import io.sablewire.builder.BuilderCommand;
 import io.sablewire.checker.CheckCommand;
@@ -21,6 +24,10 @@ import io.sablewire.edge.EdgeCommand;
 import io.sablewire.launcher.deploy.DeployCommand;
 import io.sablewire.launcher.local.LocalCommand;
 import io.sablewire.runtime.UsageException;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.io.PrintWriter;
+import java.nio.charset.Charset;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 
@@ -53,7 +60,13 @@ public final class SablewireCommand extends RootCommand {
   private SablewireCommand() {}
 
   public static void main(String[] arguments) {
-    System.exit(configureParser(createParser(arguments)).execute(arguments));
+    System.exit(configureParser(createParser(arguments)).setOut(openOutput()).execute(arguments));
+  }
+
+  /** Unlike a writer on System.out, this one notices a full disk or a closed pipe. */
+  private static PrintWriter openOutput() {
+    Charset charset = System.out.charset().equals(US_ASCII) ? UTF_8 : System.out.charset();
+    return new PrintWriter(new FileOutputStream(FileDescriptor.out), true, charset);
   }
 
   /** Builds only the subcommand that is named, because all of them take 0.35 s of CPU time. */
@@ -77,6 +90,15 @@ public final class SablewireCommand extends RootCommand {
     return parser
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setExpandAtFiles(false)
+        .setExecutionStrategy(
+            result -> {
+              try {
+                ArgumentChecker.checkArguments(result);
+              } catch (UsageException e) {
+                throw new CommandLine.ExecutionException(parser, e.toString(), e);
+              }
+              return new CommandLine.RunLast().execute(result);
+            })
         .setExecutionExceptionHandler(
             (exception, commandLine, _) -> {
               if (exception instanceof UsageException) {

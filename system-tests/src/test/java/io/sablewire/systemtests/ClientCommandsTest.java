@@ -7,12 +7,15 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.collect.ObjectArrays;
 import io.sablewire.cli.client.DnsProbe;
 import io.sablewire.cli.demo.ClusterController;
+import io.sablewire.launcher.node.Commands;
+import io.sablewire.launcher.node.Installation;
 import io.sablewire.launcher.node.Role;
 import io.sablewire.systemtests.harness.CommandResult;
 import io.sablewire.systemtests.harness.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -59,6 +62,61 @@ final class ClientCommandsTest {
     assertThat(runJson("records", "list", domain).path("records"))
         .map(JsonNode::asText)
         .containsExactly("1 " + domain + ".", "2 mail." + domain + ".", "3 mail.other.test.");
+  }
+
+  @Test
+  void resolvesNamesWithoutDotInEveryPosition() throws IOException {
+    for (String record :
+        List.of(
+            "HTTPS 1 host port=8443",
+            "TYPE64 0 host",
+            "NAPTR 1 2 \"s\" \"a b\" \"\" host",
+            "AFSDB 1 host",
+            "KX 1 host",
+            "RP host host",
+            "CNAME host")) {
+      String[] parts = record.split(" ", 2);
+      runCommand("records", "set", domain, parts[0], parts[0], parts[1].replace("host", "7"))
+          .requireOutput();
+      assertThat(runJson("records", "list", domain, "--name", parts[0]).at("/records/0").asText())
+          .isEqualTo(parts[1].replace("host", "7." + domain + "."));
+    }
+  }
+
+  @Test
+  void refusesEmptyArguments() throws IOException {
+    String token = runJson("tokens", "create", account, "--description=").path("token").asText();
+    String tokenFlag = "--token-file=" + Files.writeString(directory.resolve("token"), token);
+
+    assertFailure(runCommand("zones", "delete", "", "--yes", tokenFlag), 2, "ZONE is empty");
+    assertFailure(runCommand("records", "delete", domain, "", "A"), 2, "NAME is empty");
+    assertFailure(runCommand("records", "list", domain, "--type", ""), 2, "--type is empty");
+    assertFailure(runCommand("tokens", "create", account, "--zone-id=,"), 2, "--zone-id is empty");
+    runCommand("zones", "show", domain, "--no-progress").requireOutput();
+  }
+
+  @Test
+  void refusesTextThatTheLocaleCouldNotDecode() {
+    String text = "caf" + Character.toString(0xFFFD);
+    assertFailure(runCommand("records", "set", domain, "@", "TXT", text), 2, "UTF-8 locale");
+  }
+
+  @Test
+  void failsIfItsOutputCannotBeWritten() throws Exception {
+    List<String> command =
+        Commands.concatenate(
+            List.of("sh", "-c", "exec \"$@\" >/dev/full", "sh"),
+            Installation.createSablewireCommand(),
+            List.of("tokens", "create", account, "--dir=" + cluster.getDirectory()));
+    assertFailure(CommandResult.runProgram(command, ""), 1, "standard output");
+  }
+
+  @Test
+  void exportKeepsThePermissionsOfTheFileThatItReplaces() throws IOException {
+    Path file = Files.createTempFile(directory, "private", ".zone");
+    runCommand("zones", "export", domain, file.toString()).requireOutput();
+    assertThat(Files.getPosixFilePermissions(file))
+        .isEqualTo(PosixFilePermissions.fromString("rw-------"));
   }
 
   @Test

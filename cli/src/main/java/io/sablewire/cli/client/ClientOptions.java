@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
  * Timeouts, retries and resource limits of an {@link ApiClient}.
  *
  * @param attemptTimeout how long one attempt may wait for a connection, and then for reply bytes
- * @param retryTimeout no attempt starts later than this after the first; zero disables retries
+ * @param retryTimeout no attempt starts later than this after the first, once there were two and
+ *     each node had one; zero disables retries
  * @param retriesUnknownWrites whether a write is repeated after a 5xx reply or a lost connection.
  *     Reads, writes to zones, which carry an {@code Idempotency-Key}, and writes that were never
  *     sent are always repeated on another node.

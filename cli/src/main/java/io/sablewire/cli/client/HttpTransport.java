@@ -1,6 +1,7 @@
 package io.sablewire.cli.client;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -45,6 +46,9 @@ final class HttpTransport implements AutoCloseable {
   static final ObjectMapper JSON = new ObjectMapper();
 
   private static final long NODE_BACKOFF_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final int CONNECT_TIMEOUT_MILLIS = 10_000;
+  private static final int CLOSE_TIMEOUT_MILLIS = 5_000;
+  private static final int KEEPALIVE_IDLE_SECONDS = 30;
   private static final int MAX_QUEUED_REQUESTS = 200_000;
   private static final int UPLOAD_CHUNK_BYTES = 256 * 1024;
 
@@ -86,7 +90,10 @@ final class HttpTransport implements AutoCloseable {
     HttpClientOptions httpOptions =
         new HttpClientOptions()
             .setMaxChunkSize(UPLOAD_CHUNK_BYTES)
+            .setConnectTimeout(CONNECT_TIMEOUT_MILLIS)
             .setSslEngineOptions(new CoalescingTlsEngine());
+    // A host that has restarted answers NodeWatchdog, and resets only a connection that sends.
+    httpOptions.setTcpKeepAlive(true).setTcpKeepAliveIdleSeconds(KEEPALIVE_IDLE_SECONDS);
     if (options.caFile() != null) {
       httpOptions.setTrustOptions(new PemTrustOptions().addCertPath(options.caFile().toString()));
     }
@@ -118,13 +125,15 @@ final class HttpTransport implements AutoCloseable {
   /** Streams {@code body} and stops early if the server replies first. Blocks. */
   ApiResponse uploadBody(ApiRequest request, InputStream body) throws IOException {
     HttpClientRequest httpRequest = connectToAnyNode(request).setChunked(true);
-    Future<ApiResponse> response = httpRequest.response().compose(r -> readResponse(r, false));
+    NodeWatchdog watchdog = watchNode(httpRequest);
+    Future<ApiResponse> response =
+        watchdog.limitWait(httpRequest.response().compose(r -> readResponse(r, false)));
     httpRequest.exceptionHandler(_ -> {}); // The response future reports the same failure.
     Future<Void> previousWrite = Future.succeededFuture();
-    try {
+    try (watchdog) {
       while (!response.isComplete()) {
         byte[] chunk = body.readNBytes(UPLOAD_CHUNK_BYTES);
-        Future.any(previousWrite, response).otherwiseEmpty().await();
+        Future.any(previousWrite, response.otherwiseEmpty()).otherwiseEmpty().await();
         if (previousWrite.failed() || response.isComplete()) {
           break;
         }
@@ -156,9 +165,17 @@ final class HttpTransport implements AutoCloseable {
                         : readResponse(response, false)
                             .compose(r -> Future.failedFuture(new ApiException(request, r))));
     httpRequest.end();
-    for (Iterator<Buffer> iterator = chunks.await().iterator(); iterator.hasNext(); ) {
-      output.write(iterator.next().getBytes());
+    try (var _ = watchNode(httpRequest)) {
+      for (Iterator<Buffer> iterator = chunks.await().iterator(); iterator.hasNext(); ) {
+        output.write(iterator.next().getBytes());
+      }
     }
+  }
+
+  private NodeWatchdog watchNode(HttpClientRequest transfer) {
+    EventLoop eventLoop = eventLoops.getFirst();
+    return new NodeWatchdog(
+        eventLoop.context().owner(), eventLoop.client(), transfer, options.attemptTimeout());
   }
 
   private HttpClientRequest connectToAnyNode(ApiRequest request) throws IOException {
@@ -231,7 +248,17 @@ final class HttpTransport implements AutoCloseable {
 
   @Override
   public void close() {
-    eventLoops.forEach(eventLoop -> eventLoop.context().owner().close().await());
+    for (EventLoop eventLoop : eventLoops) {
+      // A connection closes only after its writes, which a frozen node never reads.
+      eventLoop
+          .context()
+          .owner()
+          .close()
+          .toCompletionStage()
+          .toCompletableFuture()
+          .completeOnTimeout(null, CLOSE_TIMEOUT_MILLIS, MILLISECONDS)
+          .join();
+    }
   }
 
   /** All attempts of one request. Confined to its event loop after construction. */
@@ -244,6 +271,7 @@ final class HttpTransport implements AutoCloseable {
     private final @Nullable String idempotencyKey;
     private int nodeIndex;
     private int attemptCount;
+    private long attemptStartNanos;
     private boolean hasUnknownOutcome;
     private boolean mayHaveDuplicate;
 
@@ -262,6 +290,7 @@ final class HttpTransport implements AutoCloseable {
 
     void startAttempt() {
       attemptCount++;
+      attemptStartNanos = System.nanoTime();
       nodeIndex = selectNode(nodeIndex);
       Future.succeededFuture()
           .compose(
@@ -272,7 +301,10 @@ final class HttpTransport implements AutoCloseable {
                   httpRequest
                       .idleTimeout(options.attemptTimeout().toMillis())
                       .send(Buffer.buffer(body))
-                      .compose(response -> readResponse(response, mayHaveDuplicate))
+                      .compose(
+                          response -> // The idle timeout ends with the reply's headers.
+                          readResponse(response, mayHaveDuplicate)
+                                  .timeout(options.attemptTimeout().toMillis(), MILLISECONDS))
                       .onSuccess(this::handleResponse)
                       .onFailure(
                           cause -> {
@@ -314,19 +346,25 @@ final class HttpTransport implements AutoCloseable {
     private boolean retryAfterOverload(ApiResponse response) {
       Long seconds = Longs.tryParse(Objects.toString(response.headers().get("Retry-After"), ""));
       long delayMillis = 1000 * Objects.requireNonNullElse(seconds, 1L);
-      return scheduleRetry(delayMillis + ThreadLocalRandom.current().nextInt(1, 100));
+      return scheduleRetry(
+          delayMillis + ThreadLocalRandom.current().nextInt(1, 100), /* ignoresDeadline= */ false);
     }
 
     private void handleNodeFailure(
         boolean wasSent, @Nullable ApiResponse response, @Nullable Throwable cause) {
       URI url = nodeUrls.get(nodeIndex);
-      backoffEndNanos.set(nodeIndex++, System.nanoTime() + NODE_BACKOFF_NANOS);
+      // A silent node would otherwise cost every other request of a command its timeout.
+      long silenceNanos = response == null ? System.nanoTime() - attemptStartNanos : 0;
+      backoffEndNanos.set(nodeIndex++, System.nanoTime() + NODE_BACKOFF_NANOS + silenceNanos);
       boolean isUnknownWrite = wasSent && !request.method().equals("GET");
       hasUnknownOutcome |= isUnknownWrite;
       boolean mayDuplicate = isUnknownWrite && idempotencyKey == null;
       mayHaveDuplicate |= mayDuplicate;
       long delayMillis = attemptCount < nodeUrls.size() ? 1 : Math.min(25L * attemptCount, 250);
-      if ((!mayDuplicate || options.retriesUnknownWrites()) && scheduleRetry(delayMillis)) {
+      boolean ignoresDeadline =
+          options.retryTimeout().isPositive() && attemptCount < Math.max(2, nodeUrls.size());
+      if ((!mayDuplicate || options.retriesUnknownWrites())
+          && scheduleRetry(delayMillis, ignoresDeadline)) {
         return;
       }
       if (response != null) {
@@ -345,8 +383,9 @@ final class HttpTransport implements AutoCloseable {
               cause));
     }
 
-    private boolean scheduleRetry(long delayMillis) {
-      if (System.nanoTime() + delayMillis * 1_000_000 - retryDeadlineNanos > 0) {
+    private boolean scheduleRetry(long delayMillis, boolean ignoresDeadline) {
+      if (!ignoresDeadline
+          && System.nanoTime() + delayMillis * 1_000_000 - retryDeadlineNanos > 0) {
         return false;
       }
       eventLoop.context().owner().setTimer(delayMillis, _ -> startAttempt());

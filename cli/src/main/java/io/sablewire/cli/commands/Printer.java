@@ -41,7 +41,7 @@ record Printer(PrintWriter output, boolean printsJson) {
   /** Prints a table in constant memory. A column is a member name or a path like build/state. */
   void printRows(Stream<JsonNode> rows, String... columns) {
     if (printsJson) {
-      rows.forEach(output::println);
+      rows.takeWhile(_ -> !output.checkError()).forEach(output::println);
     } else {
       Stream<List<String>> header =
           Stream.of(

@@ -1,12 +1,8 @@
 package io.sablewire.cli.commands;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.google.common.base.Ascii;
-import com.google.common.collect.ImmutableSet;
 import io.sablewire.cli.client.RRsetEdit;
 import java.util.List;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -15,9 +11,6 @@ import picocli.CommandLine.Parameters;
 /** The arguments that name one RRset and give records for it. */
 final class RecordArguments extends RRsetArguments {
   private static final long DEFAULT_TTL_SECONDS = 300;
-  private static final ImmutableSet<String> TARGET_TYPES =
-      ImmutableSet.of("CNAME", "DNAME", "MX", "NS", "PTR", "SRV");
-  private static final Pattern RELATIVE_TARGET = Pattern.compile("(?<!\\S)(@|(?!\\d+$)[\\w-]+)$");
 
   @Parameters(
       index = "3..*",
@@ -44,22 +37,8 @@ final class RecordArguments extends RRsetArguments {
         zone, currentPage, Stream.concat(current, qualifyRecords(zone)).distinct().toList());
   }
 
-  /**
-   * Resolves a target without a dot against the zone; the API would take it for a top-level domain.
-   */
   private Stream<String> qualifyRecords(ZoneReference zone) {
-    return TARGET_TYPES.contains(Ascii.toUpperCase(type))
-        ? records.stream()
-            .map(
-                rdata ->
-                    rdata.contains("\\#")
-                        ? rdata
-                        : RELATIVE_TARGET
-                            .matcher(rdata.strip())
-                            .replaceFirst(
-                                target ->
-                                    Matcher.quoteReplacement(zone.qualifyName(target.group()))))
-        : records.stream();
+    return records.stream().map(rdata -> RdataQualifier.qualifyNames(type, rdata, zone));
   }
 
   private RRsetEdit createEdit(ZoneReference zone, JsonNode currentPage, List<String> newRecords) {

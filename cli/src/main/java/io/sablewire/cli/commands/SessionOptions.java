@@ -85,6 +85,9 @@ final class SessionOptions {
       action.runAction(
           new Session(
               client, new Printer(spec.commandLine().getOut(), printsJson), progressBar, errors));
+      if (spec.commandLine().getOut().checkError()) {
+        throw new IOException("The request succeeded, but standard output cannot be written");
+      }
       return 0;
     } catch (UsageException e) {
       throw e;

@@ -2,10 +2,12 @@ package io.sablewire.cli.commands;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Stopwatch;
+import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.sablewire.cli.client.ApiClient;
 import io.sablewire.cli.client.ApiRequest;
 import java.time.Duration;
+import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -58,6 +60,11 @@ final class WaitOptions {
             status.equals("delayed") ? "building" : "waiting", build.path("progress").asDouble());
         Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(50));
       }
+    } catch (CompletionException e) {
+      throw new IllegalStateException(
+          "Zone %s: version %d is saved, but its status cannot be read: %s"
+              .formatted(zoneId, version, Throwables.getRootCause(e).getMessage()),
+          e);
     }
   }
 }

@@ -1,6 +1,11 @@
 package io.sablewire.cli.commands;
 
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+import static java.nio.file.attribute.PosixFilePermission.OWNER_WRITE;
+
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Sets;
 import com.google.common.io.CountingInputStream;
 import java.io.FileDescriptor;
 import java.io.FileInputStream;
@@ -11,9 +16,11 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.PrintWriter;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -159,7 +166,15 @@ final class ZoneFileCommands {
         Path destination = Files.exists(file) ? file.toRealPath() : file;
         Path partialFile = Path.of(destination + "." + ProcessHandle.current().pid() + ".partial");
         try {
-          downloadFile(session, zoneId, partialFile);
+          try (FileChannel channel = FileChannel.open(partialFile, CREATE, WRITE)) {
+            if (Files.exists(destination)) {
+              var permissions = Files.getPosixFilePermissions(destination);
+              Files.setPosixFilePermissions(
+                  partialFile, Sets.union(permissions, Set.of(OWNER_WRITE)));
+            }
+            downloadFile(session, zoneId, partialFile);
+            channel.force(true);
+          }
           Files.move(partialFile, destination, StandardCopyOption.ATOMIC_MOVE);
         } finally {
           Files.deleteIfExists(partialFile);

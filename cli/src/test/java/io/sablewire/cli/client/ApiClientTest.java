@@ -14,6 +14,7 @@ import java.io.OutputStream;
 import java.io.SequenceInputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,9 +26,11 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
-@Timeout(60)
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 final class ApiClientTest {
   private static final ApiRequest WRITE = new ApiRequest("POST", "/v1/accounts/acme/tokens", null);
+  private static final ClientOptions SHORT_TIMEOUTS =
+      ClientOptions.DEFAULT.withTimeouts(Duration.ofSeconds(3), Duration.ofMillis(1));
 
   private final List<HttpServer> servers = new ArrayList<>();
   private final AtomicInteger healthyRequestCount = new AtomicInteger();
@@ -90,6 +93,34 @@ final class ApiClientTest {
             "token",
             ClientOptions.DEFAULT.withTimeouts(Duration.ofMillis(500), Duration.ofSeconds(30)))) {
       assertThat(client.getZone("1").join().path("version").asLong()).isEqualTo(7);
+    }
+  }
+
+  @Test
+  void triesTheNextNodeAfterAnAttemptThatOutlastsTheRetryTimeout() throws IOException {
+    HttpHandler stallsInBody =
+        exchange -> {
+          exchange.sendResponseHeaders(200, 100);
+          exchange.getResponseBody().flush();
+        };
+    List<String> urls =
+        List.of(startServer(_ -> {}), startServer(stallsInBody), startHealthyServer());
+    try (ApiClient client = new ApiClient(urls, "token", SHORT_TIMEOUTS)) {
+      assertThat(client.getZone("1").join().path("version").asLong()).isEqualTo(7);
+    }
+  }
+
+  @Test
+  void endsTransfersWithAFrozenNode() throws IOException {
+    try (ServerSocket frozen = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
+        ApiClient client =
+            new ApiClient(
+                List.of("http://127.0.0.1:" + frozen.getLocalPort()), "token", SHORT_TIMEOUTS)) {
+      assertThatThrownBy(() -> client.exportZoneFile("1", OutputStream.nullOutputStream()))
+          .hasMessageContaining("closed");
+      assertThatThrownBy(
+              () -> client.importZoneFile("1", new ByteArrayInputStream(new byte[64 << 20]), false))
+          .hasMessageContaining("outcome unknown");
     }
   }
 

@@ -26,7 +26,7 @@ public final class EntryTokenizer {
   }
 
   /** Splits a value that stands alone, in which a comment or a second line would lose data. */
-  static List<String> splitValue(byte[] text) {
+  public static List<String> splitValue(byte[] text) {
     EntryTokenizer tokenizer = new EntryTokenizer(text, 0, text.length);
     List<String> tokens = tokenizer.readEntry();
     if (!tokenizer.getComment().isEmpty()) {
