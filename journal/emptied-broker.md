@@ -53,7 +53,9 @@ second returned empty, one storage fault would have ended the quorum for good.
 
 The deletion ran only when both peers had every committed record. Every majority then includes one of them, so an old voter was as harmless as a lagging one. It was removed.
 
-## Not solved
+## Not solved then
+
+Both were later reproduced and fixed: [K1](bug-K1-recovery-election.md), [K2](bug-K2-old-controller-disk.md).
 
 - Kafka's unclean election takes the first *live* replica and has no condition. If the elected broker is fenced between its comparison and its request, the second
   most advanced replica leads. That loses a record only if the third had it and has a storage fault as well.

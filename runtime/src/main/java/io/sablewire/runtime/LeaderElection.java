@@ -58,10 +58,10 @@ public final class LeaderElection {
   }
 
   /** Kafka may refuse some candidates, which is no error. */
-  public void electCandidates(ElectionType type) throws ExecutionException, InterruptedException {
+  public void electCandidates() throws ExecutionException, InterruptedException {
     try {
       admin.alterPartitionReassignments(newOrders).all().get();
-      admin.electLeaders(type, newOrders.keySet()).partitions().get();
+      admin.electLeaders(ElectionType.PREFERRED, newOrders.keySet()).partitions().get();
     } finally {
       admin.alterPartitionReassignments(oldOrders).all().get();
     }

@@ -7,7 +7,6 @@ import java.util.Properties;
 import java.util.concurrent.ExecutionException;
 import org.apache.kafka.clients.CommonClientConfigs;
 import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.common.ElectionType;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartitionInfo;
@@ -68,7 +67,7 @@ public record LeaderHandover(
         election.getPartitionCount(),
         brokerId,
         reason);
-    election.electCandidates(ElectionType.PREFERRED);
+    election.electCandidates();
     return true;
   }
 }

@@ -1,6 +1,7 @@
 package io.sablewire.systemtests;
 
 import static io.sablewire.systemtests.harness.TestCluster.TIMEOUT;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.sablewire.runtime.KafkaTopics;
@@ -60,6 +61,32 @@ class BrokerRecoveryTest {
     assertEditsReplicate();
   }
 
+  @Test
+  void keepsTheLogsWhenAnOldDiskStartsBesideOnlyALaggingController() throws Exception {
+    Path copies = createOldDisks();
+    cluster.pauseNode("log-1");
+    try (EditLoad load = new EditLoad(cluster.readFile())) {
+      load.assertSavedEditsVisible();
+      cluster.killNode("log-2");
+      cluster.killNode("log-3");
+    } finally {
+      cluster.resumeNode("log-1");
+    }
+    cluster.replaceDataDirectory("log-2", copies.resolve("log-2"));
+    int logLength = cluster.readLog("log-2").length();
+    cluster.startNodeWithoutWaiting("log-2");
+
+    await()
+        .atMost(TIMEOUT)
+        .until(
+            () ->
+                cluster.isNodeReady("log-2")
+                    || cluster.readLog("log-2").indexOf("Waiting for both", logLength) >= 0);
+    assertThat(cluster.isNodeReady("log-2")).as("quorum without the current log").isFalse();
+    assertEditsReplicate();
+    cluster.assertVerified();
+  }
+
   /** The copies are from the brokers' current runs, so no broker epoch reveals their age. */
   private static Path createOldDisks() throws Exception {
     assertEditsReplicate();
@@ -97,7 +124,10 @@ class BrokerRecoveryTest {
   private static String restartAllButLastKnownLeader() throws Exception {
     crashBrokers();
     cluster.startNodeWithoutWaiting("log-1");
-    cluster.startNode("log-2");
+    cluster.startNodeWithoutWaiting("log-2");
+    for (String broker : List.of("log-1", "log-2")) {
+      Files.createFile(cluster.getContext(broker).resolveFile("disk-is-current"));
+    }
     String lastLeader =
         "log-"
             + await()
@@ -108,7 +138,7 @@ class BrokerRecoveryTest {
                 .id();
     if (!lastLeader.equals("log-3")) {
       cluster.killNode(lastLeader);
-      cluster.startNode("log-3");
+      cluster.startNodeWithoutWaiting("log-3");
     }
     return lastLeader;
   }

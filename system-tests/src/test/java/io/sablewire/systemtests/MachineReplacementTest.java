@@ -77,7 +77,7 @@ class MachineReplacementTest {
         openNodes(host).startAll(false);
       }
       for (String host : List.of("127.0.0.2", "127.0.0.3")) {
-        openNodes(host).selectRoles(role -> role != Role.DATABASE).waitUntilAllReady();
+        openNodes(host).selectRoles(role -> role == Role.COORDINATOR).waitUntilAllReady();
       }
 
       generateDeployment(List.of("127.0.0.2", "127.0.0.3", "127.0.0.5"), "--replace=127.0.0.4");

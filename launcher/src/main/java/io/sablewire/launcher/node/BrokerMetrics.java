@@ -6,6 +6,8 @@ import javax.management.ObjectName;
 
 /** JMX metrics of the broker in this process. Each is -1 while the broker starts or stops. */
 final class BrokerMetrics {
+  private static final String QUORUM_METRICS = "kafka.server:type=raft-metrics";
+
   private BrokerMetrics() {}
 
   static long readMetadataOffset() {
@@ -16,12 +18,30 @@ final class BrokerMetrics {
     return readMetric("kafka.server:type=ReplicaManager,name=LeaderCount", "Value");
   }
 
+  static long readQuorumEpoch() {
+    return readMetric(QUORUM_METRICS, "current-epoch");
+  }
+
+  static long readQuorumLeaderId() {
+    return readMetric(QUORUM_METRICS, "current-leader");
+  }
+
+  static long readQuorumHighWatermark() {
+    return readMetric(QUORUM_METRICS, "high-watermark");
+  }
+
+  static boolean isQuorumObserver() {
+    return readAttribute(QUORUM_METRICS, "current-state").equals("observer");
+  }
+
   private static long readMetric(String name, String attribute) {
+    return ((Number) readAttribute(name, attribute)).longValue();
+  }
+
+  private static Object readAttribute(String name, String attribute) {
     try {
-      return ((Number)
-              ManagementFactory.getPlatformMBeanServer()
-                  .getAttribute(new ObjectName(name), attribute))
-          .longValue();
+      return ManagementFactory.getPlatformMBeanServer()
+          .getAttribute(new ObjectName(name), attribute);
     } catch (JMException e) {
       return -1;
     }

@@ -1,13 +1,20 @@
 package io.sablewire.launcher.node;
 
 import io.sablewire.runtime.KafkaOptions;
+import io.sablewire.runtime.Timeouts;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.ExecutionException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The main class of a broker: Kafka with {@link KafkaPatches}, and the threads that watch it. */
 public final class KafkaBroker {
+  private static final Logger LOG = LoggerFactory.getLogger(KafkaBroker.class);
+  private static final Duration OBSERVER_TIMEOUT = Timeouts.scaleMillis(60_000);
+
   private KafkaBroker() {}
 
   /**
@@ -15,7 +22,7 @@ public final class KafkaBroker {
    * cluster's directory and the node's name follow.
    */
   public static void main(String[] arguments)
-      throws IOException, IllegalAccessException, InterruptedException {
+      throws IOException, IllegalAccessException, InterruptedException, ExecutionException {
     KafkaPatches.deferIndexFlushes();
     Thread.ofPlatform()
         .name("segment-truncator")
@@ -25,7 +32,15 @@ public final class KafkaBroker {
       ClusterLayout layout = ClusterLayout.read(Path.of(arguments[2]));
       NodeContext context =
           new NodeContext(layout, layout.findNode(arguments[3]), Path.of(arguments[2]));
-      KafkaPatches.disableLastKnownLeaderElection();
+      KafkaPatches.restrictUncleanElections();
+      KafkaDriver driver = new KafkaDriver(context);
+      // Of two controllers, every majority has both.
+      if (driver.isController() && driver.findControllers().size() == 3) {
+        new ControllerBarrier(driver).waitForPeers();
+        new ProgressWatch(
+                KafkaBroker::readJoinProgress, OBSERVER_TIMEOUT, KafkaBroker::exitWithoutQuorum)
+            .startThread("observer-watch");
+      }
       KafkaOptions kafka = KafkaDriver.createClientOptions(context, List.of(context.node()));
       Thread.ofPlatform()
           .name("partition-recovery")
@@ -39,5 +54,19 @@ public final class KafkaBroker {
       }
     }
     kafka.Kafka.main(new String[] {arguments[0]});
+  }
+
+  /** A voter that restarts before this node has joined can start only if this node waits too. */
+  private static void exitWithoutQuorum() {
+    LOG.error(
+        "Exiting: the quorum stopped for timeout={} before this controller joined. Start it again",
+        OBSERVER_TIMEOUT);
+    Runtime.getRuntime().halt(1);
+  }
+
+  private static long readJoinProgress() {
+    return BrokerMetrics.isQuorumObserver()
+        ? BrokerMetrics.readQuorumHighWatermark()
+        : System.nanoTime();
   }
 }

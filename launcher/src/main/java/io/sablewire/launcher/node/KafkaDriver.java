@@ -20,6 +20,7 @@ import java.util.UUID;
 import java.util.concurrent.ExecutionException;
 import kafka.tools.StorageTool;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.QuorumInfo;
 import org.apache.kafka.common.Uuid;
 
 /** Runs a Kafka broker. The first three brokers are also the controllers. */
@@ -57,6 +58,7 @@ public record KafkaDriver(NodeContext context) implements RoleDriver {
   @Override
   public List<String> prepareCommand(boolean isBootstrap) throws Exception {
     writeClientProperties(context);
+    ControllerBarrier.deleteConfirmation(context);
     Path configFile = context.writeProperties("server.properties", createProperties().entrySet());
     // An emptied controller gets a new directory id. It is then an observer, and replaces its
     // previous voter entry only after it has caught up (KIP-853).
@@ -94,8 +96,13 @@ public record KafkaDriver(NodeContext context) implements RoleDriver {
   private boolean isVoter(Admin admin)
       throws IOException, ExecutionException, InterruptedException {
     String metadata = Files.readString(getMetadataDirectory().resolve("meta.properties"));
-    return admin.describeMetadataQuorum().quorumInfo().get().voters().stream()
-        .anyMatch(voter -> metadata.contains("directory.id=" + voter.replicaDirectoryId()));
+    return hasVoter(admin.describeMetadataQuorum().quorumInfo().get(), metadata);
+  }
+
+  static boolean hasVoter(QuorumInfo quorum, String directoryProperties) {
+    return quorum.voters().stream()
+        .anyMatch(
+            voter -> directoryProperties.contains("directory.id=" + voter.replicaDirectoryId()));
   }
 
   static KafkaOptions createClientOptions(NodeContext context, List<NodeSpec> brokers) {
@@ -107,12 +114,16 @@ public record KafkaDriver(NodeContext context) implements RoleDriver {
   private Admin createAdmin() {
     Properties properties =
         createClientOptions(context, List.of(context.node())).createAdminProperties("launcher");
-    String timeoutMillis = Long.toString(context.computeProbeTimeout().toMillis());
+    putProbeTimeouts(properties, context.computeProbeTimeout());
+    return Admin.create(properties);
+  }
+
+  static void putProbeTimeouts(Properties properties, Duration timeout) {
+    String timeoutMillis = Long.toString(timeout.toMillis());
     properties.put("request.timeout.ms", timeoutMillis);
     properties.put("default.api.timeout.ms", timeoutMillis);
     properties.put("socket.connection.setup.timeout.ms", timeoutMillis);
     properties.put("socket.connection.setup.timeout.max.ms", timeoutMillis);
-    return Admin.create(properties);
   }
 
   private void formatStorage(Path configFile, boolean isBootstrap) {
@@ -248,15 +259,15 @@ public record KafkaDriver(NodeContext context) implements RoleDriver {
     properties.put("ssl.truststore.location", context.resolveFile(NodeContext.AUTHORITY_FILE));
   }
 
-  private List<NodeSpec> findControllers() {
+  List<NodeSpec> findControllers() {
     return context.layout().findNodes(Role.LOG).stream().limit(3).toList();
   }
 
-  private boolean isController() {
+  boolean isController() {
     return findControllers().contains(context.node());
   }
 
-  private Path getMetadataDirectory() {
+  Path getMetadataDirectory() {
     return context.getDataDirectory().resolve("metadata");
   }
 

@@ -1,7 +1,9 @@
 package io.sablewire.launcher.node;
 
 import static com.google.common.base.Preconditions.checkState;
+import static java.lang.constant.ConstantDescs.CD_Enum;
 import static java.lang.constant.ConstantDescs.CD_int;
+import static java.lang.constant.ConstantDescs.CD_void;
 import static java.lang.constant.ConstantDescs.MTD_void;
 
 import com.google.common.io.Resources;
@@ -14,10 +16,13 @@ import java.lang.classfile.CodeElement;
 import java.lang.classfile.CodeTransform;
 import java.lang.classfile.Label;
 import java.lang.classfile.MethodModel;
+import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.ReturnInstruction;
 import java.lang.constant.ClassDesc;
+import java.lang.constant.MethodTypeDesc;
 import java.lang.invoke.MethodHandles;
 import java.util.function.Predicate;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.controller.Controller;
 import org.apache.kafka.storage.internals.log.IndexEntry;
 
@@ -29,22 +34,28 @@ final class KafkaPatches {
   private static final String INDEX_CLASS_NAME =
       IndexEntry.class.getPackageName() + ".AbstractIndex";
   private static final ClassDesc INDEX_CLASS = ClassDesc.of(INDEX_CLASS_NAME);
+  private static final String BUILDER_CLASS_NAME =
+      Controller.class.getPackageName() + ".PartitionChangeBuilder";
+  private static final ClassDesc BUILDER_CLASS = ClassDesc.of(BUILDER_CLASS_NAME);
 
   private KafkaPatches() {}
 
   /**
    * After a crash of all in-sync replicas, Kafka elects the last known leader whatever its disk
    * holds, even with {@code unclean.leader.election.enable=false}, and the others truncate their
-   * logs to match. {@link PartitionRecovery} replaces that election.
+   * logs to match. {@link PartitionRecovery} replaces that election, and {@link ElectionPermits}
+   * makes its requests conditional.
    */
-  static void disableLastKnownLeaderElection() throws IOException, IllegalAccessException {
-    byte[] bytes = readClass(Controller.class.getPackageName() + ".PartitionChangeBuilder");
+  static void restrictUncleanElections() throws IOException, IllegalAccessException {
+    byte[] bytes = readClass(BUILDER_CLASS_NAME);
     CodeTransform dropBody = (_, _) -> {};
     bytes =
         transformMethod(
             bytes,
             "canElectLastKnownLeader",
             dropBody.andThen(CodeTransform.endHandler(code -> code.iconst_0().ireturn())));
+    bytes = transformMethod(bytes, "build", new ReportChange());
+    bytes = transformMethod(bytes, "electAnyLeader", new RestrictCandidates());
     MethodHandles.privateLookupIn(Controller.class, MethodHandles.lookup()).defineClass(bytes);
   }
 
@@ -82,6 +93,56 @@ final class KafkaPatches {
       code.aload(0).invokevirtual(INDEX_CLASS, "flush", MTD_void);
     }
     code.with(element);
+  }
+
+  /** Calls {@link ElectionPermits} with the value on the stack, and the builder's partition. */
+  private static void callPermits(
+      CodeBuilder code, String method, ClassDesc returnType, ClassDesc valueType) {
+    ClassDesc uuidType = ClassDesc.of(Uuid.class.getName());
+    code.aload(0).getfield(BUILDER_CLASS, "topicId", uuidType);
+    code.aload(0).getfield(BUILDER_CLASS, "partitionId", CD_int);
+    code.invokestatic(
+        ClassDesc.of(ElectionPermits.class.getName()),
+        method,
+        MethodTypeDesc.of(returnType, valueType, uuidType, CD_int));
+  }
+
+  private static final class ReportChange implements CodeTransform {
+    @Override
+    public void atStart(CodeBuilder code) {
+      code.aload(0).getfield(BUILDER_CLASS, "election", BUILDER_CLASS.nested("Election"));
+      callPermits(code, "observeChange", CD_void, CD_Enum);
+    }
+
+    @Override
+    public void accept(CodeBuilder code, CodeElement element) {
+      code.with(element);
+    }
+  }
+
+  /** Wraps the one read of {@code isAcceptableLeader}, which is in the unclean branch. */
+  private static final class RestrictCandidates implements CodeTransform {
+    private int readCount;
+
+    @Override
+    public void atStart(CodeBuilder code) {
+      readCount = 0;
+    }
+
+    @Override
+    public void accept(CodeBuilder code, CodeElement element) {
+      code.with(element);
+      if (element instanceof FieldInstruction field
+          && field.name().equalsString("isAcceptableLeader")) {
+        readCount++;
+        callPermits(code, "restrictCandidates", field.typeSymbol(), field.typeSymbol());
+      }
+    }
+
+    @Override
+    public void atEnd(CodeBuilder code) {
+      checkState(readCount == 1, "electAnyLeader has readCount=%s of its predicate", readCount);
+    }
   }
 
   /** Inserts {@code if (entries < maxEntries) return;}. A trimmed index has no free entries. */

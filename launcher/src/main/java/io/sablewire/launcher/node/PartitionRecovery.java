@@ -1,7 +1,10 @@
 package io.sablewire.launcher.node;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.HashMultimap;
+import com.google.common.collect.Maps;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Table;
 import io.sablewire.runtime.LeaderElection;
@@ -9,12 +12,11 @@ import io.sablewire.runtime.Timeouts;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
-import java.util.List;
 import java.util.Properties;
 import java.util.concurrent.ExecutionException;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.ListTopicsOptions;
 import org.apache.kafka.common.ElectionType;
-import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.slf4j.Logger;
@@ -22,8 +24,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Elects a leader for each partition whose in-sync replicas have all crashed. One of them may have
- * an old or empty disk, so the election waits for every replica, and the broker with the most
- * advanced log elects itself (journal/emptied-broker.md).
+ * an old or empty disk, so the election waits for every replica, and the active controller elects
+ * the one with the most advanced log (journal/emptied-broker.md).
  */
 record PartitionRecovery(int brokerId, Properties adminProperties) implements Runnable {
   private static final Logger LOG = LoggerFactory.getLogger(PartitionRecovery.class);
@@ -35,7 +37,7 @@ record PartitionRecovery(int brokerId, Properties adminProperties) implements Ru
       while (true) {
         try {
           recoverPartitions(admin);
-        } catch (ExecutionException | IOException | KafkaException e) {
+        } catch (ExecutionException | IOException | RuntimeException e) {
           LOG.warn("Cannot check for partitions without a leader: {}", e.toString());
         }
         Thread.sleep(CHECK_INTERVAL);
@@ -47,8 +49,10 @@ record PartitionRecovery(int brokerId, Properties adminProperties) implements Ru
 
   private void recoverPartitions(Admin admin)
       throws IOException, ExecutionException, InterruptedException {
-    LeaderElection election = new LeaderElection(admin);
-    var partitions = election.describePartitions();
+    if (!isActiveController()) {
+      return;
+    }
+    var partitions = new LeaderElection(admin).describePartitions();
     partitions.values().removeIf(info -> info.leader() != null && !info.leader().isEmpty());
     if (partitions.isEmpty()) {
       return;
@@ -58,22 +62,39 @@ record PartitionRecovery(int brokerId, Properties adminProperties) implements Ru
     partitions.values().removeIf(info -> !liveBrokers.containsAll(info.replicas()));
     partitions.forEach(
         (partition, info) -> info.replicas().forEach(broker -> replicas.put(broker, partition)));
+    if (partitions.isEmpty()) {
+      return;
+    }
+    var topics =
+        admin.listTopics(new ListTopicsOptions().listInternal(true)).namesToListings().get();
+    var ids =
+        Maps.toMap(
+            partitions.keySet(),
+            partition ->
+                new ElectionPermits.PartitionId(
+                    requireNonNull(topics.get(partition.topic())).topicId(),
+                    partition.partition()));
+    ElectionPermits.beginComparison(ids.values());
+    // A candidate's epoch would stay the same when it becomes the leader.
+    if (!isActiveController()) {
+      return;
+    }
     Table<TopicPartition, Integer, LogEnd> ends = HashBasedTable.create();
     for (Node broker : replicas.keySet()) {
       try (LogEndReader reader = new LogEndReader(adminProperties, broker)) {
         ends.column(broker.id()).putAll(reader.readLogEnds(replicas.get(broker)));
       }
     }
-    partitions.forEach(
-        (partition, info) -> {
-          List<Integer> ranking = LogEnd.rankBrokers(ends.row(partition));
-          if (ranking.getFirst() == brokerId) {
-            LOG.warn("Recovering partition={} with ends={}", partition, ends.row(partition));
-            election.addCandidates(partition, info, ranking);
-          }
+    ids.forEach(
+        (partition, id) -> {
+          LOG.warn("Recovering partition={} with ends={}", partition, ends.row(partition));
+          ElectionPermits.permitElection(id, LogEnd.rankBrokers(ends.row(partition)).getFirst());
         });
-    if (election.getPartitionCount() > 0) {
-      election.electCandidates(ElectionType.UNCLEAN);
-    }
+    // The next check repeats an election that the controller refused.
+    admin.electLeaders(ElectionType.UNCLEAN, ids.keySet()).partitions().get();
+  }
+
+  private boolean isActiveController() {
+    return BrokerMetrics.readQuorumLeaderId() == brokerId;
   }
 }

@@ -7,6 +7,7 @@ import io.sablewire.runtime.UsageException;
 import java.net.http.HttpClient;
 import java.nio.file.Path;
 import java.time.Duration;
+import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
@@ -26,9 +27,10 @@ public final class TlsClients {
         HttpClient.newBuilder()
             .version(HttpClient.Version.HTTP_1_1)
             .connectTimeout(Duration.ofSeconds(2));
-    if (authority == null) {
-      return builder;
-    }
+    return authority == null ? builder : builder.sslContext(createContext(authority, identity));
+  }
+
+  static SSLContext createContext(Path authority, @Nullable Path identity) {
     try {
       SslContextBuilder context =
           SslContextBuilder.forClient()
@@ -37,7 +39,7 @@ public final class TlsClients {
       if (identity != null) {
         context.keyManager(identity.toFile(), identity.toFile());
       }
-      return builder.sslContext(((JdkSslContext) context.build()).context());
+      return ((JdkSslContext) context.build()).context();
     } catch (SSLException | IllegalArgumentException e) {
       throw new UsageException("Cannot load certificate authority %s: %s", authority, e);
     }
