@@ -387,6 +387,25 @@ paths:
       responses:
         "202": {$ref: "#/components/responses/Version"}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/accept-history:
+    post:
+      operationId: acceptAllHistories
+      summary: Accept every forked history in one page of the edge's domains (operator)
+      description: Repeat it with each next_cursor until that is null. Other domains do not change.
+      parameters:
+        - {name: cursor, in: query, schema: {type: string}}
+      responses:
+        "202":
+          description: The domains of this page whose full build is requested
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [domains, next_cursor]
+                properties:
+                  domains: {type: array, items: {type: string}}
+                  next_cursor: {$ref: "#/components/schemas/NextCursor"}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/cluster:
     get:
       operationId: getCluster

@@ -5,6 +5,7 @@ import com.google.common.net.HostAndPort;
 import io.sablewire.api.auth.AccountRegistry;
 import io.sablewire.api.auth.Authenticator;
 import io.sablewire.api.auth.RevocationLog;
+import io.sablewire.api.auth.RevocationReconciler;
 import io.sablewire.api.cloudflare.CloudflareRoutes;
 import io.sablewire.api.dnsupdate.DatagramShedder;
 import io.sablewire.api.dnsupdate.DnsOperations;
@@ -20,6 +21,7 @@ import io.sablewire.api.routes.AccountRoutes;
 import io.sablewire.api.routes.BuildRoutes;
 import io.sablewire.api.routes.DefaultSettings;
 import io.sablewire.api.routes.ExplainRoutes;
+import io.sablewire.api.routes.ForkRoutes;
 import io.sablewire.api.routes.RRsetRoutes;
 import io.sablewire.api.routes.RollbackRoutes;
 import io.sablewire.api.routes.ZoneRoutes;
@@ -108,7 +110,7 @@ public final class ApiCommand implements Callable<Integer> {
     TokenHash operatorTokenHash = nodeOptions.getOperatorTokenHash();
     StoreClient store = node.closeOnShutdown(storeOptions.createClient(nodeOptions));
     ZoneDatabase database = node.closeOnShutdown(databaseOptions.open("api"));
-    database.migrateSchema();
+    database.migrateSchema(new DeploymentHistory(kafkaOptions, store)::hasSavedChanges);
     node.startThread("move-cleaner", new AbandonedMoveCleaner(database)::runCleanup);
     AccountStore accounts = new AccountStore(database);
     RevocationLog revocations = new RevocationLog(kafkaOptions);
@@ -141,6 +143,7 @@ public final class ApiCommand implements Callable<Integer> {
     node.startThread("partition-lag", lagReader::pollLog);
     OperationsRoutes.registerSiteMetrics(store, node.getMetrics());
 
+node.startThread("revocation-reconciler", new RevocationReconciler(revocations, accounts)::runChecks);
     ZoneQueries zones = new ZoneQueries(database);
     StatusReader statusReader = new StatusReader(store, zones);
     AccountRegistry registry = new AccountRegistry(accounts);
@@ -152,6 +155,7 @@ public final class ApiCommand implements Callable<Integer> {
             new RRsetRoutes(writer, zones),
             new ZoneRoutes(addDefaults.apply(writer), zones, statusReader, registry),
             new BuildRoutes(writer, zones, store, statusReader),
+            new ForkRoutes(writer, database, store),
             zoneFiles,
             new CloudflareRoutes(addDefaults.apply(writer), database, registry, zoneFiles),
             new RollbackRoutes(writer, database, importOptions.getRollbackRetention()),

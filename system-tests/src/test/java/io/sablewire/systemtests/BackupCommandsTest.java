@@ -3,6 +3,7 @@ package io.sablewire.systemtests;
 import static io.sablewire.systemtests.harness.TestCluster.TIMEOUT;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Maps;
@@ -88,8 +89,13 @@ class BackupCommandsTest {
     cluster.killAll();
     restoreIntoNewCluster();
     assertRestored(newCluster, expectedRecords);
+    // A new deployment cannot know what was revoked after the backup.
+    assertThat(listStatusCodes(newCluster, keptToken)).containsExactly(401);
     // The first backup has revokedToken, and the second has carried its revocation here.
-    newCluster.runSablewire("restore", backup + "/first", "--yes").requireOutput();
+    newCluster
+        .runSablewire("restore", backup + "/first", "--yes", "--trust-credentials")
+        .requireOutput();
+    await().atMost(TIMEOUT).until(() -> listStatusCodes(newCluster, keptToken).contains(200));
     assertThat(listStatusCodes(newCluster, keptToken, revokedToken)).containsExactly(200, 401);
     newCluster.runSablewire("zones", "rollback", "large.test", "--wait").requireOutput();
     assertThat(resolveAddresses(newCluster, "host1.large.test")).isEmpty();

@@ -38,6 +38,8 @@ public final class Pipeline {
       SELECT raise_partition_moved(partition) FROM unnest(?::int[]) AS partition
       WHERE get_byte((SELECT shard_indexes FROM partition_map WHERE is_singleton), partition)
         IS DISTINCT FROM ?
+      UNION ALL
+      SELECT raise_restore_awaited(shard_index) FROM shard_identity WHERE is_singleton AND awaits_restore
       """;
 
   private final StringJoiner sql = new StringJoiner(";");
@@ -48,7 +50,8 @@ public final class Pipeline {
   /**
    * Adds a statement that fails unless {@code shard} has all {@code partitions}. It must precede a
    * transaction's first use of their rows. The error is transient and makes this node read the
-   * shard's map, so the caller looks the shard up again before it retries.
+   * shard's map, so the caller looks the shard up again before it retries. It also fails, for any
+   * partitions, while the shard awaits a restore.
    */
   public Pipeline addFence(Shard shard, IntStream partitions) {
     fencedShard = shard;
@@ -90,6 +93,13 @@ public final class Pipeline {
         fencedShard.reportStaleMap();
       }
       throw e;
+    }
+  }
+
+  /** Fails while {@code shard} awaits a restore. */
+  public static void checkRestored(Shard shard) throws SQLException {
+    try (Connection connection = shard.getPrimaryConnection()) {
+      new Pipeline().addFence(shard, IntStream.empty()).execute(connection);
     }
   }
 

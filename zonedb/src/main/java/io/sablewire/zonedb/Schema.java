@@ -38,7 +38,7 @@ final class Schema {
   private record Identity(int formatVersion, UUID deploymentId, int shardIndex, int shardCount) {}
 
   private interface Attempt {
-    void run() throws SQLException;
+    void run() throws SQLException, InterruptedException;
   }
 
   private final ShardDirectory directory;
@@ -47,20 +47,25 @@ final class Schema {
     this.directory = directory;
   }
 
-  void migrate(boolean acceptsLostShards) throws InterruptedException {
+  void migrate(boolean acceptsLostShards, ZoneDatabase.HistoryProbe history)
+      throws InterruptedException {
     retryUntilAvailable(
         () -> {
           // Checked first, so that a wrong configuration leaves no mark on an empty database.
           findMissingShards();
           List<Shard> shards = directory.getShards();
-          if (!acceptsLostShards) {
-            refuseLostShards(shards);
+          List<Shard> lostShards = findLostShards(shards, history);
+          if (!acceptsLostShards && !lostShards.isEmpty()) {
+            throw new IllegalStateException(
+                ("Database shard=%d is empty, but is not part of a new deployment: correct its"
+                        + " --database-url, or run 'sablewire restore --shard'")
+                    .formatted(lostShards.getFirst().getIndex()));
           }
           UUID deploymentId = findDeploymentId(shards).orElseGet(UUID::randomUUID);
           for (Shard shard : shards) {
             runFlyway(shard);
             registerSettings(shard);
-            deploymentId = registerShard(shard, deploymentId);
+            deploymentId = registerShard(shard, deploymentId, lostShards.contains(shard));
           }
           findMissingShards();
           registerMaps(shards);
@@ -83,18 +88,34 @@ final class Schema {
     directory.loadMap();
   }
 
-  private static void refuseLostShards(List<Shard> shards) throws SQLException {
-    // Read first: a concurrent first start stores every identity before any map.
-    Optional<PartitionMap> map = findMergedMap(shards);
-    for (Shard shard : shards) {
-      checkState(
-          map.isEmpty()
-              || map.get().listPartitions(shard.getIndex()).isEmpty()
-              || readIdentity(shard) != null,
-          "Database shard=%s is empty, but the other shards assign partitions to it: correct its"
-              + " --database-url, or run 'sablewire restore --shard'",
-          shard.getIndex());
+  /**
+   * Returns the empty shards that should have partitions or, as shard 0, the accounts. Without any
+   * map, {@code history} decides: the shards that still have data may be unknown to this process.
+   */
+  private static List<Shard> findLostShards(List<Shard> shards, ZoneDatabase.HistoryProbe history)
+      throws SQLException, InterruptedException {
+    // Identities are read last: a concurrent first start stores them before any map or change.
+    PartitionMap map = findMergedMap(shards).orElse(null);
+    if (map == null && (listEmptyShards(shards).isEmpty() || !history.hasSavedChanges())) {
+      return List.of();
     }
+    return listEmptyShards(shards).stream()
+        .filter(
+            shard ->
+                map == null
+                    || shard.getIndex() == 0
+                    || !map.listPartitions(shard.getIndex()).isEmpty())
+        .toList();
+  }
+
+  private static List<Shard> listEmptyShards(List<Shard> shards) throws SQLException {
+    List<Shard> emptyShards = new ArrayList<>();
+    for (Shard shard : shards) {
+      if (readIdentity(shard) == null) {
+        emptyShards.add(shard);
+      }
+    }
+    return emptyShards;
   }
 
   private static Optional<PartitionMap> findMergedMap(List<Shard> shards) throws SQLException {
@@ -190,13 +211,15 @@ final class Schema {
   }
 
   /** Stores the shard's identity unless it has one, and returns its deployment id. */
-  private UUID registerShard(Shard shard, UUID deploymentId) throws SQLException {
+  private UUID registerShard(Shard shard, UUID deploymentId, boolean awaitsRestore)
+      throws SQLException {
     try (Connection connection = shard.getPrimaryConnection();
         PreparedStatement statement =
             connection.prepareStatement(
                 """
-                INSERT INTO shard_identity (format_version, deployment_id, shard_index, shard_count)
-                VALUES (?, ?, ?, ?)
+                INSERT INTO shard_identity
+                  (format_version, deployment_id, shard_index, shard_count, awaits_restore)
+                VALUES (?, ?, ?, ?, ?)
                 ON CONFLICT (is_singleton) DO UPDATE SET is_singleton = true
                 RETURNING deployment_id
                 """)) {
@@ -204,6 +227,7 @@ final class Schema {
       statement.setObject(2, deploymentId);
       statement.setInt(3, shard.getIndex());
       statement.setInt(4, directory.getShards().size());
+      statement.setBoolean(5, awaitsRestore);
       try (ResultSet row = statement.executeQuery()) {
         row.next();
         return row.getObject(1, UUID.class);
@@ -212,7 +236,7 @@ final class Schema {
   }
 
   /** Checks the stored identities, and returns the indexes of the shards that have none. */
-  private List<Integer> findMissingShards() throws SQLException {
+  List<Integer> findMissingShards() throws SQLException {
     List<Integer> missing = new ArrayList<>();
     UUID deploymentId = null;
     for (int index = 0; index < directory.getShards().size(); index++) {

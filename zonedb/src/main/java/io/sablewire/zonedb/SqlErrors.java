@@ -31,6 +31,13 @@ public final class SqlErrors {
         .anyMatch(cause -> cause instanceof SQLException sql && "55M00".equals(sql.getSQLState()));
   }
 
+  /** Returns whether a table, column or function is missing, as on a shard that lost its data. */
+  public static boolean isSchemaMissing(SQLException error) {
+    return isUndefinedTable(error)
+        || "42703".equals(error.getSQLState())
+        || "42883".equals(error.getSQLState());
+  }
+
   static boolean isUndefinedTable(SQLException error) {
     return "42P01".equals(error.getSQLState());
   }

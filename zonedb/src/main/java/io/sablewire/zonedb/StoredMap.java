@@ -91,6 +91,7 @@ public record StoredMap(PartitionMap map, List<String> shardAddresses) {
   /**
    * Gives a shard those partitions of its incoming move that {@code latest} assigns to it. A source
    * commits that assignment only after the target has committed all rows, so anyone may call this.
+   * A target that has since gone back to a partial copy gains nothing.
    *
    * @return the shard's row afterward
    */
@@ -103,7 +104,8 @@ public record StoredMap(PartitionMap map, List<String> shardAddresses) {
           if (gained.equals(own)) {
             return own;
           }
-          String sql = "SELECT unnest(partitions) FROM partition_move WHERE target_shard = ?";
+          String sql =
+              "SELECT unnest(partitions) FROM partition_move WHERE target_shard = ? AND has_all_rows";
           List<Integer> incoming =
               Pipeline.queryRows(connection, sql, row -> row.getInt(1), shardIndex);
           return own.merge(gained, incoming::contains);

@@ -17,6 +17,12 @@ public final class ZoneDatabase implements AutoCloseable {
   private static final Duration PRIMARY_TIMEOUT = Duration.ofSeconds(60);
   private static final Duration REROUTE_TIMEOUT = Duration.ofSeconds(5);
 
+  /** Asks the systems beside the database whether the deployment has ever saved a change. */
+  @FunctionalInterface
+  public interface HistoryProbe {
+    boolean hasSavedChanges() throws InterruptedException;
+  }
+
   private final ShardDirectory directory;
 
   private ZoneDatabase(ShardDirectory directory) {
@@ -49,12 +55,27 @@ public final class ZoneDatabase implements AutoCloseable {
    * @throws IllegalStateException if the shards' order or format differs from the stored one
    */
   public void migrateSchema() throws InterruptedException {
-    new Schema(directory).migrate(false);
+    migrateSchema(() -> false);
   }
 
-  /** Like {@link #migrateSchema}, but an empty database may replace a shard that has partitions. */
+  /**
+   * Like {@link #migrateSchema()}, but creates no new deployment if {@code history} knows of one.
+   */
+  public void migrateSchema(HistoryProbe history) throws InterruptedException {
+    new Schema(directory).migrate(false, history);
+  }
+
+  /**
+   * Like {@link #migrateSchema()}, but an empty database may replace a lost shard. Its fence
+   * refuses every transaction until a restore has committed.
+   */
   public void migrateSchemaForRestore() throws InterruptedException {
-    new Schema(directory).migrate(true);
+    new Schema(directory).migrate(true, () -> true);
+  }
+
+  /** Returns whether no known shard has been initialized. */
+  public boolean isUninitialized() throws SQLException {
+    return new Schema(directory).findMissingShards().size() == getShards().size();
   }
 
   /** Waits until an API node has created the schema, and checks it as {@link #migrateSchema}. */

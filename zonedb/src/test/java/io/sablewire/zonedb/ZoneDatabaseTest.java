@@ -6,6 +6,10 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.common.net.HostAndPort;
 import io.sablewire.core.model.PartitionMap;
+import io.sablewire.core.model.Partitions;
+import io.sablewire.zonedb.move.PartitionMover;
+import io.sablewire.zonedb.query.AccountStore;
+import io.sablewire.zonedb.query.ZoneQueries;
 import java.sql.Connection;
 import java.sql.Statement;
 import java.util.List;
@@ -73,6 +77,44 @@ class ZoneDatabaseTest {
       restarted.awaitSchema();
       assertThat(restarted.getPartitionMap()).isEqualTo(PartitionMap.createInitial(1));
     }
+  }
+
+  @Test
+  void refusesTransactionsOfAReplacedShardUntilItIsRestored() throws Exception {
+    String second = createUrl();
+    String replacement = createUrl();
+    migrateSchema(createUrl(), second);
+    try (ZoneDatabase restore = ZoneDatabase.open(List.of(replacement, second))) {
+      restore.migrateSchemaForRestore();
+    }
+
+    try (ZoneDatabase node = ZoneDatabase.open(List.of(replacement, second));
+        Connection product = node.getShard(0).getPrimaryConnection()) {
+      node.migrateSchema();
+      assertThatThrownBy(() -> new ZoneQueries(node).findZone(256))
+          .hasMessageContaining("restore --shard 0");
+      assertThatThrownBy(() -> new AccountStore(node).findTsigKey("key"))
+          .hasMessageContaining("restore --shard 0");
+      assertThatThrownBy(
+              () ->
+                  new Pipeline()
+                      .addCommand("SELECT update_zone_settings(256, '{}')")
+                      .execute(product))
+          .hasMessageContaining("restore --shard 0");
+      assertThat(new ZoneQueries(node).findZone(257)).isEmpty();
+    }
+  }
+
+  @Test
+  void refusesAnEmptyFirstShardThatHadOnlyAccounts() throws Exception {
+    String second = createUrl();
+    try (ZoneDatabase database = ZoneDatabase.open(List.of(createUrl(), second))) {
+      database.migrateSchema();
+      new PartitionMover(database, (_, _, _) -> {}, Long.MAX_VALUE)
+          .movePartitions(Partitions.ALL, 1);
+    }
+    assertThatThrownBy(() -> migrateSchema(createUrl(), second))
+        .hasMessageContaining("shard=0 is empty");
   }
 
   private static String createUrl() throws Exception {

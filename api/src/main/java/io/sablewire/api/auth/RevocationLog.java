@@ -1,5 +1,6 @@
 package io.sablewire.api.auth;
 
+import static io.sablewire.zonedb.query.RevocationKeys.formatKey;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -10,6 +11,7 @@ import io.sablewire.runtime.KafkaTopics;
 import io.sablewire.zonedb.query.Credential;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Properties;
 import java.util.Set;
@@ -141,7 +143,9 @@ public final class RevocationLog {
         formatKey(credential.account(), credential.kind(), credential.id()));
   }
 
-  private static String formatKey(String account, Credential.Kind kind, String id) {
-    return account + "/" + kind.name() + "/" + id;
+  /** Blocks until this node has read the log once, and returns a live view of its keys. */
+  Set<String> awaitKeys() throws InterruptedException {
+    loaded.await();
+    return Collections.unmodifiableSet(revokedKeys);
   }
 }

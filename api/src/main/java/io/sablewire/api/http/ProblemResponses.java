@@ -35,6 +35,9 @@ public final class ProblemResponses {
                 new ApiException(400, "The URL has an invalid percent-encoding");
             case SQLException e when SqlErrors.isTransient(e) ->
                 new ApiException(503, "The database is unavailable; retry later");
+            case SQLException e when SqlErrors.isSchemaMissing(e) ->
+                new ApiException(
+                    503, "A database shard has no schema and must be restored; retry later");
             case StoreUnavailableException _ ->
                 new ApiException(503, "No root edge node is available; retry later");
             default -> null;

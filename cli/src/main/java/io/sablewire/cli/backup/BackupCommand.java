@@ -1,12 +1,15 @@
 package io.sablewire.cli.backup;
 
+import com.google.common.collect.Sets;
 import io.sablewire.api.auth.RevocationLog;
 import io.sablewire.cli.backup.BackupDirectory.Manifest;
+import io.sablewire.zonedb.Pipeline;
 import io.sablewire.zonedb.Shard;
 import io.sablewire.zonedb.ZoneDatabase;
 import io.sablewire.zonedb.backup.DatabaseDump;
 import io.sablewire.zonedb.backup.DumpTools;
 import io.sablewire.zonedb.backup.ShardDump;
+import io.sablewire.zonedb.query.AccountStore;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -42,9 +45,15 @@ public final class BackupCommand implements Callable<Integer> {
       throws SQLException, IOException, ExecutionException, InterruptedException {
     Instant startTime = Instant.now().truncatedTo(ChronoUnit.SECONDS);
     database.loadPartitionMap();
+    for (Shard shard : database.getShards()) {
+      Pipeline.checkRestored(shard);
+    }
     BackupDirectory directory = new BackupDirectory(outputDirectory);
     directory.createEmpty();
-    Set<String> revocations = new RevocationLog(deployment.createKafkaOptions()).readKeys();
+    Set<String> revocations =
+        Sets.union(
+            new RevocationLog(deployment.createKafkaOptions()).readKeys(),
+            new AccountStore(database).readRevocations());
     DumpTools tools = DeploymentOptions.locateTools();
     List<Shard> shards = database.getShards();
     ShardDump[] dumps = new ShardDump[shards.size()];

@@ -5,13 +5,18 @@ import io.sablewire.api.auth.RevocationLog;
 import io.sablewire.cli.backup.BackupDirectory.Manifest;
 import io.sablewire.core.model.DnsName;
 import io.sablewire.core.store.DomainState;
+import io.sablewire.core.store.Failure;
 import io.sablewire.runtime.UsageException;
 import io.sablewire.store.StoreClient;
+import io.sablewire.zonedb.Pipeline;
 import io.sablewire.zonedb.Shard;
 import io.sablewire.zonedb.ZoneDatabase;
+import io.sablewire.zonedb.backup.DomainVersionScan;
 import io.sablewire.zonedb.backup.DumpTools;
 import io.sablewire.zonedb.backup.ShardRestore;
 import io.sablewire.zonedb.move.PartitionMover;
+import io.sablewire.zonedb.query.AccountStore;
+import io.sablewire.zonedb.query.RevocationKeys;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -61,6 +66,12 @@ public final class RestoreCommand implements Callable<Integer> {
       description = "Restore only the partitions that these shards now have. Default: all.")
   Set<Integer> shardIndexes = Set.of();
 
+  @Option(
+      names = "--trust-credentials",
+      description =
+          "Restore the backup's tokens and keys even if the deployment cannot know which were revoked later.")
+  boolean trustsCredentials;
+
   @Override
   public Integer call() throws InterruptedException {
     Manifest manifest;
@@ -83,6 +94,7 @@ public final class RestoreCommand implements Callable<Integer> {
   private int restoreDatabase(ZoneDatabase database, StoreClient store, Manifest manifest)
       throws SQLException, ExecutionException, InterruptedException {
     requireConfirmation(!store.listStates(0, null, 1).isEmpty());
+    checkKnownShards(database, manifest);
     database.migrateSchemaForRestore();
     checkShards(database);
     List<ShardRestore> restores = new ArrayList<>();
@@ -93,8 +105,14 @@ public final class RestoreCommand implements Callable<Integer> {
           requireConfirmation(restores.getLast().hasData());
         }
       }
-      restoreShards(restores, store, manifest);
-      return new RestoreMonitor(restores, store, getOutput()).awaitBuilds() ? 0 : 3;
+      restoreShards(database, restores, store, manifest);
+      reportUnrestoredShards(database);
+      List<Integer> partitions =
+          restores.stream().flatMap(restore -> restore.getPartitions().stream()).toList();
+      return new RestoreMonitor(new DomainVersionScan(database, partitions), store, getOutput())
+              .awaitBuilds()
+          ? 0
+          : 3;
     } finally {
       for (ShardRestore restore : restores) {
         restore.close();
@@ -106,6 +124,27 @@ public final class RestoreCommand implements Callable<Integer> {
     if (hasData && !isConfirmed) {
       throw new UsageException(
           "The deployment has data. A restore deletes the zones, records, tokens and keys that the backup lacks; confirm with --yes");
+    }
+  }
+
+  /** Empty shards cannot name the others, and would take the partitions of those that have data. */
+  private void checkKnownShards(ZoneDatabase database, Manifest manifest) throws SQLException {
+    if (!shardIndexes.isEmpty()
+        && database.isUninitialized()
+        && database.getShards().size() < manifest.shards().size()) {
+      throw new UsageException(
+          "The backup has %d shards, but this command knows only %d, which are empty: give it the current --dir or every --database-url",
+          manifest.shards().size(), database.getShards().size());
+    }
+  }
+
+  private void reportUnrestoredShards(ZoneDatabase database) {
+    for (Shard shard : database.getShards()) {
+      try {
+        Pipeline.checkRestored(shard);
+      } catch (SQLException e) {
+        getOutput().printf("shard=%d is unavailable: %s%n", shard.getIndex(), e.getMessage());
+      }
     }
   }
 
@@ -121,28 +160,53 @@ public final class RestoreCommand implements Callable<Integer> {
     }
   }
 
-  private void restoreShards(List<ShardRestore> restores, StoreClient store, Manifest manifest)
-      throws ExecutionException, InterruptedException {
-    RevocationLog revocations = new RevocationLog(deployment.createKafkaOptions());
-    Set<String> liveRevocations = revocations.readKeys();
-    Set<String> allRevocations = Sets.union(liveRevocations, manifest.revocations());
+  private void restoreShards(
+      ZoneDatabase database, List<ShardRestore> restores, StoreClient store, Manifest manifest)
+      throws SQLException, ExecutionException, InterruptedException {
     getOutput().println("Loading the backup and comparing it with the deployment");
     DumpTools tools = DeploymentOptions.locateTools();
     ParallelTasks.runAll(
         restores, restore -> restore.stageDumps(manifest.shards(), tools, backupDirectory));
     stageEdgeVersions(restores, store);
-    revocations.appendKeys(Sets.difference(manifest.revocations(), liveRevocations));
+    boolean knowsRevocations = mergeRevocations(new AccountStore(database), manifest);
 
     getOutput().println("Replacing the domains that differ; writes wait meanwhile");
     LongAdder domainCount = new LongAdder();
     ParallelTasks.runAll(
-        restores, restore -> domainCount.add(restore.replaceDomains(allRevocations)));
+        restores,
+        restore -> domainCount.add(restore.replaceDomains(knowsRevocations || trustsCredentials)));
     ParallelTasks.runAll(restores, ShardRestore::commit);
     getOutput().printf("The database is restored: %d domains differed%n", domainCount.sum());
+    long omittedCount = restores.stream().mapToLong(ShardRestore::getOmittedCredentialCount).sum();
+    if (omittedCount > 0) {
+      getOutput()
+          .printf(
+              "%d tokens and keys were NOT restored, because this deployment cannot know whether they were revoked after the backup."
+                  + " Create new ones, or repeat the restore with --trust-credentials and revoke them again.%n",
+              omittedCount);
+    }
   }
 
-  private static void stageEdgeVersions(List<ShardRestore> restores, StoreClient store)
-      throws ExecutionException, InterruptedException {
+  /**
+   * Stores every known revocation in Kafka and on shard 0. Returns whether those include all that
+   * followed the backup.
+   */
+  private boolean mergeRevocations(AccountStore accounts, Manifest manifest)
+      throws SQLException, ExecutionException, InterruptedException {
+    RevocationLog log = new RevocationLog(deployment.createKafkaOptions());
+    Set<String> loggedKeys = log.readKeys();
+    Set<String> backupKeys = RevocationKeys.omitOrigins(manifest.revocations());
+    log.appendKeys(Sets.difference(backupKeys, loggedKeys));
+    accounts.addRevocations(Sets.union(loggedKeys, backupKeys));
+    return RevocationKeys.hasCommonOrigin(accounts.readRevocations(), manifest.revocations());
+  }
+
+  private void stageEdgeVersions(List<ShardRestore> restores, StoreClient store)
+      throws SQLException, ExecutionException, InterruptedException {
+    boolean hasData = false;
+    for (ShardRestore restore : restores) {
+      hasData |= restore.hasData();
+    }
     DnsName lastDomain = null;
     while (true) {
       List<DomainState> page =
@@ -150,8 +214,24 @@ public final class RestoreCommand implements Callable<Integer> {
       if (page.isEmpty()) {
         return;
       }
+      if (shardIndexes.isEmpty() && hasData) {
+        page.forEach(RestoreCommand::refuseFork);
+      }
       ParallelTasks.runAll(restores, restore -> restore.stageEdgeVersions(page));
       lastDomain = page.getLast().domain();
+    }
+  }
+
+  /**
+   * A restore of all shards would resolve a fork at the cost of every other domain's later writes.
+   */
+  private static void refuseFork(DomainState state) {
+    Failure failure = state.failure();
+    if (failure != null && failure.isFork()) {
+      throw new UsageException(
+          "The history of domain=%s has forked, and this restore would also undo the later writes of intact domains."
+              + " Run 'sablewire accept-history --all', or name the shards to restore with --shard",
+          state.domain());
     }
   }
 

@@ -64,7 +64,8 @@ public final class ShardsCommand {
     runOnDatabase(
         selection,
         database -> {
-          database.migrateSchema();
+          // Shards are added to a deployment that exists, so its first shards cannot be new.
+          database.migrateSchema(() -> true);
           printMap(database, false);
         });
   }

@@ -4,8 +4,11 @@ import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterators;
 import io.sablewire.core.model.Change;
 import io.sablewire.core.model.DomainVersion;
+import io.sablewire.core.store.DomainState;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.Iterator;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +30,31 @@ public final class ChangeHistory {
     this.snapshot = snapshot;
     this.row = row;
     this.firstPageAfter = firstPageAfter;
+  }
+
+  /** Returns whether {@code state}, read before this snapshot, has a fork that is not accepted. */
+  public boolean needsAcceptance(DomainState state) {
+    return !isForkAccepted(state)
+        && (visitChanges(state.version(), _ -> {}) == Chain.FORKED
+            || lacksBuiltZone(state, Set.of()));
+  }
+
+  boolean isForkAccepted(DomainState state) {
+    return row.acceptedToken() != 0
+        && row.acceptedToken() == state.version().historyToken()
+        && row.version().number() > state.version().number();
+  }
+
+  /**
+   * Returns whether a zone has keys in the store, but neither a row nor a tombstone in the
+   * database. Those keys may be its last copy. No tombstone is read for {@code deletedZoneIds}.
+   */
+  boolean lacksBuiltZone(DomainState state, Set<Long> deletedZoneIds) {
+    Set<Long> absentIds = new HashSet<>(state.builtZoneIds());
+    row.zones().forEach(zone -> absentIds.remove(zone.id()));
+    absentIds.removeAll(deletedZoneIds);
+    return !absentIds.isEmpty()
+        && !snapshot.findZoneDomains(absentIds).keySet().containsAll(absentIds);
   }
 
   /** Visits every retained change after {@code from}. */

@@ -34,6 +34,7 @@ final class DomainPlan {
   private final Map<Long, Zone> liveZones = new HashMap<>();
   private final SortedMap<Long, ZonePlan> zonePlans = new TreeMap<>();
   private final List<ZoneBuild> zoneBuilds = new ArrayList<>();
+  private final Set<Long> deletedZoneIds = new HashSet<>();
   private @Nullable SplitBuild splitBuild;
   private boolean isOverflowing;
   private boolean hasOnlyEdits = true;
@@ -56,14 +57,12 @@ final class DomainPlan {
 
   /** Plans the build, or returns false if the edge's version is not in the database's history. */
   boolean planZones(BuildRequest request) {
-    boolean isForkAccepted =
-        row.acceptedToken() != 0
-            && row.acceptedToken() == state.version().historyToken()
-            && row.version().number() > state.version().number();
+    boolean isForkAccepted = history.isForkAccepted(state);
     ChangeHistory.Chain chain = history.visitChanges(state.version(), this::addChange);
     if (isForkAccepted) {
       rebuildAllZones("an operator accepted the database's history");
-    } else if (chain == ChangeHistory.Chain.FORKED) {
+    } else if (chain == ChangeHistory.Chain.FORKED
+        || history.lacksBuiltZone(state, deletedZoneIds)) {
       return false;
     } else if (chain == ChangeHistory.Chain.HAS_GAP) {
       rebuildAllZones("changes are no longer retained");
@@ -85,6 +84,9 @@ final class DomainPlan {
   }
 
   private void addChange(Change change) {
+    if (change.kind() == Change.Kind.DELETE_ZONE) {
+      deletedZoneIds.add(change.zoneId());
+    }
     hasOnlyEdits &= change.kind() == Change.Kind.EDIT_RECORDS;
     BuildScope scope = planner.classifyChange(change);
     ZonePlan zone = getZonePlan(change.zoneId());

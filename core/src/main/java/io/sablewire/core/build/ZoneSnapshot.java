@@ -39,6 +39,9 @@ public interface ZoneSnapshot extends AutoCloseable {
     return readDomains(List.of(new ChangeQuery(domain, Long.MAX_VALUE))).getFirst();
   }
 
+  /** Returns the domain of each of {@code zoneIds} that exists or was deleted. */
+  Map<Long, DnsName> findZoneDomains(Collection<Long> zoneIds);
+
   /** Reads a page of the retained changes, in version order. It is empty only if there are none. */
   List<Change> readChanges(ChangeQuery query);
 

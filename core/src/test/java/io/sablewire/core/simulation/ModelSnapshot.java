@@ -88,6 +88,19 @@ final class ModelSnapshot implements ZoneSnapshot {
   }
 
   @Override
+  public Map<Long, DnsName> findZoneDomains(Collection<Long> zoneIds) {
+    Map<Long, DnsName> domains = new HashMap<>();
+    for (DomainImage head : images.values()) {
+      for (DomainImage image : head.listHistory()) {
+        zoneIds.stream()
+            .filter(image.zones::containsKey)
+            .forEach(id -> domains.put(id, image.domain));
+      }
+    }
+    return domains;
+  }
+
+  @Override
   public List<Change> readChanges(ChangeQuery query) {
     beforeRead.run();
     return listChanges(query, 1);

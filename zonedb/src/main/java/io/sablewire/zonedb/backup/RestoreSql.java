@@ -22,6 +22,17 @@ final class RestoreSql {
       ANALYZE altered_domains
       """;
 
+  /** The rule of migration 11.1, for a dump, which has no edits to explain missing RRsets. */
+  static final String OMIT_INCOMPLETE_POINTS =
+      """
+      DELETE FROM staged_detached_generations WHERE generation IN (
+        SELECT generation FROM staged_detached_generations AS point
+        LEFT JOIN (SELECT generation, 1 AS size FROM staged_rrsets
+          UNION ALL SELECT generation, rrset_count FROM staged_name_segments) AS found USING (generation)
+        WHERE zone_id & 255 = ANY (?::int[]) AND is_during_format_upgrade(replaced_at)
+        GROUP BY generation, point.rrset_count HAVING coalesce(sum(size), 0) < point.rrset_count)
+      """;
+
   /** Blocks writers, in the order in which they take their locks. Readers continue. */
   static final String LOCK_TABLES =
       """
@@ -116,11 +127,19 @@ final class RestoreSql {
         ON CONFLICT DO NOTHING
       """;
 
-  /** Such a row would become valid if Kafka lost its topic. */
+  /** The lock makes a concurrent revocation either visible here or apply to the restored row. */
   static final String OMIT_REVOKED_CREDENTIALS =
       """
-      DELETE FROM staged_credentials
-      WHERE concat_ws('/', account, kind, id) IN (SELECT unnest(?::text[]))
+      LOCK TABLE credentials IN EXCLUSIVE MODE;
+      DELETE FROM staged_credentials WHERE concat_ws('/', account, kind, id) IN (TABLE revocations)
+      """;
+
+  static final String OMIT_ABSENT_CREDENTIALS =
+      """
+      WITH omitted AS (
+        DELETE FROM staged_credentials AS staged
+        WHERE NOT EXISTS (SELECT FROM credentials WHERE id = staged.id) RETURNING id)
+      SELECT count(*) FROM omitted
       """;
 
   /** Later accounts stay, because API nodes assume that none is ever deleted. */

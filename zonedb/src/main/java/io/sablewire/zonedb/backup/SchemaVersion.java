@@ -6,6 +6,8 @@ import java.sql.SQLException;
 
 /** The data format of a shard, and the number of migrations that it has had. */
 public record SchemaVersion(int formatVersion, int migrationCount) {
+  private static final int MIGRATION_COUNT_AT_V10 = 12;
+
   static SchemaVersion read(Connection connection) throws SQLException {
     return Pipeline.queryRows(
             connection,
@@ -15,6 +17,11 @@ public record SchemaVersion(int formatVersion, int migrationCount) {
             """,
             row -> new SchemaVersion(row.getInt(1), row.getInt(2)))
         .getFirst();
+  }
+
+  /** Earlier schemas may hold rollback points that a cleaner of format 1 has partly deleted. */
+  boolean protectsRollbackPoints() {
+    return migrationCount > MIGRATION_COUNT_AT_V10;
   }
 
   /** Within one format, an older program's rows are valid in a newer schema. */

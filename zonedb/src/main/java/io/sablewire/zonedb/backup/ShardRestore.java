@@ -1,6 +1,5 @@
 package io.sablewire.zonedb.backup;
 
-import io.sablewire.core.model.DnsName;
 import io.sablewire.core.model.Partitions;
 import io.sablewire.core.store.DomainState;
 import io.sablewire.runtime.UsageException;
@@ -12,16 +11,11 @@ import io.sablewire.zonedb.move.MovedTable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
-import java.sql.PreparedStatement;
-import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Consumer;
 
 /**
  * Gives the partitions of one live shard their content in a backup. The backup is staged in
@@ -29,17 +23,20 @@ import java.util.function.Consumer;
  * Call the public methods in the order of their declaration. See journal/backup.md.
  */
 public final class ShardRestore implements AutoCloseable {
-  private static final int PAGE_SIZE = 2048;
 
   private final Shard shard;
   private final Connection connection;
   private final List<Integer> partitions;
-  private String transactionId = "0";
+  private long omittedCredentialCount;
 
   public ShardRestore(Shard shard) throws SQLException {
     this.shard = shard;
     connection = shard.getPrimaryConnection(DatabaseDump.PROFILE);
     partitions = readStablePartitions();
+  }
+
+  public List<Integer> getPartitions() {
+    return partitions;
   }
 
   public boolean hasData() throws SQLException {
@@ -69,6 +66,9 @@ public final class ShardRestore implements AutoCloseable {
       List<Integer> common = dump.partitions().stream().filter(partitions::contains).toList();
       if (!common.isEmpty()) {
         stagePartitions(tools, file, tables, common);
+        if (!dump.schemaVersion().protectsRollbackPoints()) {
+          omitIncompletePoints(tools, file, common);
+        }
       }
       if (dump.shardIndex() == 0 && shard.getIndex() == 0) {
         for (String table : List.of("accounts", "credentials")) {
@@ -107,9 +107,9 @@ public final class ShardRestore implements AutoCloseable {
   /**
    * Blocks the shard's writers until {@link #commit}. Returns the number of replaced domains.
    *
-   * @param revocations ACCOUNT/KIND/ID of each credential that must not return
+   * @param addsCredentials whether credentials that the shard lacks return, unless they are revoked
    */
-  public long replaceDomains(Set<String> revocations) throws SQLException {
+  public long replaceDomains(boolean addsCredentials) throws SQLException {
     executeSql("ANALYZE edge_versions");
     connection.setAutoCommit(false);
     executeSql(RestoreSql.LOCK_TABLES);
@@ -122,13 +122,13 @@ public final class ShardRestore implements AutoCloseable {
     executeSql(RestoreSql.INSERT_ROWS);
     executeSql(RestoreSql.APPEND_CHANGES);
     if (shard.getIndex() == 0) {
-      new Pipeline()
-          .addCommand(
-              RestoreSql.OMIT_REVOKED_CREDENTIALS, Pipeline.toTexts(revocations, key -> key))
-          .execute(connection);
+      executeSql(RestoreSql.OMIT_REVOKED_CREDENTIALS);
+      if (!addsCredentials) {
+        omittedCredentialCount = queryValue(Long.class, RestoreSql.OMIT_ABSENT_CREDENTIALS);
+      }
       executeSql(RestoreSql.REPLACE_CREDENTIALS);
     }
-    transactionId = queryValue(String.class, "SELECT pg_current_xact_id()::text");
+    executeSql("UPDATE shard_identity SET awaits_restore = false WHERE awaits_restore");
     return queryValue(Long.class, "SELECT count(*) FROM restored_domains");
   }
 
@@ -139,27 +139,9 @@ public final class ShardRestore implements AutoCloseable {
     executeSql("DISCARD TEMPORARY");
   }
 
-  /** Visits the versions of the replaced domains in pages, on any later primary too. */
-  public void visitVersions(Consumer<Map<DnsName, Long>> visitor) throws SQLException {
-    try (Connection reader = shard.getPrimaryConnection();
-        PreparedStatement statement =
-            reader.prepareStatement(
-                "SELECT domain, version FROM changes WHERE transaction_id = ?::xid8")) {
-      reader.setAutoCommit(false);
-      statement.setFetchSize(PAGE_SIZE);
-      statement.setString(1, transactionId);
-      Map<DnsName, Long> page = new HashMap<>();
-      try (ResultSet rows = statement.executeQuery()) {
-        while (rows.next()) {
-          page.put(DnsName.parse(rows.getString(1)), rows.getLong(2));
-          if (page.size() == PAGE_SIZE) {
-            visitor.accept(page);
-            page.clear();
-          }
-        }
-      }
-      visitor.accept(page);
-    }
+  /** Returns how many credentials were left out because they may have been revoked. */
+  public long getOmittedCredentialCount() {
+    return omittedCredentialCount;
   }
 
   /** Ends the session, which rolls back what is not committed. */
@@ -200,11 +182,8 @@ public final class ShardRestore implements AutoCloseable {
   private void stagePartitions(
       DumpTools tools, Path file, List<MovedTable> tables, List<Integer> selected)
       throws IOException, SQLException {
-    // Hides the shard's own table, so that get_global_generation resolves the dump's legacy ids.
-    String legacyTable = "pg_temp.legacy_generations";
-    executeSql(
-        "CREATE TABLE %s (LIKE public.legacy_generations INCLUDING ALL)".formatted(legacyTable));
-    tools.loadTable(connection, file, "legacy_generations", legacyTable, "true");
+    // get_global_generation must resolve the dump's legacy ids.
+    String legacyTable = shadowTable(tools, file, "legacy_generations");
     for (MovedTable table : tables) {
       String staged = "staged_" + table.name();
       tools.loadTable(
@@ -219,6 +198,24 @@ public final class ShardRestore implements AutoCloseable {
       }
     }
     executeSql("DROP TABLE " + legacyTable);
+  }
+
+  private void omitIncompletePoints(DumpTools tools, Path file, List<Integer> selected)
+      throws IOException, SQLException {
+    String table = shadowTable(tools, file, "flyway_schema_history");
+    new Pipeline()
+        .addCommand(
+            RestoreSql.OMIT_INCOMPLETE_POINTS, Pipeline.toInts(selected, partition -> partition))
+        .execute(connection);
+    executeSql("DROP TABLE " + table);
+  }
+
+  /** Hides the shard's {@code table} behind the dump's, until the returned table is dropped. */
+  private String shadowTable(DumpTools tools, Path file, String table)
+      throws IOException, SQLException {
+    executeSql("CREATE TABLE pg_temp.%s (LIKE public.%1$s INCLUDING ALL)".formatted(table));
+    tools.loadTable(connection, file, table, "pg_temp." + table, "true");
+    return "pg_temp." + table;
   }
 
   private <T> T queryValue(Class<T> type, String sql) throws SQLException {

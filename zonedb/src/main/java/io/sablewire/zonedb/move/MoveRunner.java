@@ -146,6 +146,7 @@ final class MoveRunner {
     for (int partition : move.partitions()) {
       if (switched.getShardIndex(partition) == move.targetShard()
           && activated.epochs().get(partition) < switched.epochs().get(partition)) {
+        cleanTarget();
         throw new UsageException(
             "The target has lost the move of %s, so the source keeps its rows", move);
       }
@@ -172,6 +173,11 @@ final class MoveRunner {
 
   private void cleanTarget() throws SQLException, InterruptedException {
     if (target.takeOver(move)) {
+      target.commitWithRetries(
+          transaction ->
+              new Pipeline()
+                  .addCommand("UPDATE partition_move SET has_all_rows = false")
+                  .execute(transaction));
       deleteRows(target, this::reportDeletion);
       target.deleteMove();
     }

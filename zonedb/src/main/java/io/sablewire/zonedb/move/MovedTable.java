@@ -51,6 +51,7 @@ public record MovedTable(String name, List<String> keyColumns, List<String> colu
           "outbox_cursor",
           "partition_map",
           "partition_move",
+          "revocations",
           "setting_formats",
           "shard_identity");
 

@@ -2,6 +2,7 @@ package io.sablewire.zonedb.move;
 
 import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.RateLimiter;
+import io.sablewire.runtime.UsageException;
 import io.sablewire.zonedb.Pipeline;
 import io.sablewire.zonedb.PrimaryConnection;
 import io.sablewire.zonedb.StoredMap;
@@ -11,6 +12,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.SQLTransientException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +43,12 @@ final class PartitionCopier {
       """
       SET LOCAL lock_timeout = '500ms'; SET LOCAL idle_in_transaction_session_timeout = '2s';
       SET LOCAL tcp_user_timeout = '2s'; LOCK TABLE partition_move IN EXCLUSIVE MODE
+      """;
+
+  private static final String RECORD_TARGET_STEP =
+      """
+      UPDATE partition_move SET step_count = ?, has_all_rows = ?
+      WHERE ? - step_count IN (0, 1) RETURNING step_count
       """;
 
   private final Move move;
@@ -91,7 +99,7 @@ final class PartitionCopier {
         to -> {
           StandbyPacer.awaitStandbys(to);
           beginSnapshot(from);
-          source.lockMove(from);
+          beginStep(from, to, false);
           RowCopier copier = copyCapturedRows(from, to, Long.MAX_VALUE);
           long capturedBytes = copier.getByteCount();
           PageRange pages = copyNextPages(from, copier);
@@ -131,16 +139,35 @@ final class PartitionCopier {
     connection.setAutoCommit(true);
   }
 
+  /** Locks the move on both shards, and checks that neither has lost an earlier step. */
+  private void beginStep(Connection from, Connection to, boolean isLastStep) throws SQLException {
+    source.lockMove(from);
+// The source's snapshot was confirmed with its lockMove, and writers may be waiting.
+((PrimaryConnection) from).suspendConfirmation();
+long step =
+        Pipeline.queryRows(
+                from,
+                "UPDATE partition_move SET step_count = step_count + 1 RETURNING step_count",
+                row -> row.getLong(1))
+            .getFirst();
+    to.setAutoCommit(false); ((PrimaryConnection) to).suspendConfirmation();
+    target.lockMove(to);
+    List<Long> updated = new ArrayList<>();
+    new Pipeline()
+        .addCommand("SET CONSTRAINTS ALL DEFERRED")
+        .addQuery(RECORD_TARGET_STEP, row -> updated.add(row.getLong(1)), step, isLastStep, step)
+        .execute(to);
+    if (updated.isEmpty()) {
+      throw new UsageException(
+          "A shard has gone back to an earlier step of the move of %s; abort it", move);
+    }
+  }
+
   /** Makes the target's rows a subset of the snapshot's, so its constraints hold at the commit. */
   private RowCopier copyCapturedRows(Connection from, Connection to, long timeoutNanos)
       throws SQLException {
     long startNanos = System.nanoTime();
-    to.setAutoCommit(false);
-    // The source's snapshot was confirmed with its lockMove, and writers may be waiting.
-    ((PrimaryConnection) from).suspendConfirmation();
-    ((PrimaryConnection) to).suspendConfirmation();
-    target.lockMove(to);
-    new Pipeline().addCommand("SET CONSTRAINTS ALL DEFERRED").execute(to);
+
     RowCopier copier = new RowCopier(from, to);
     for (MovedTable table : ChangeCapture.listChangedTables(from, tables)) {
       if (System.nanoTime() - startNanos > timeoutNanos) {
@@ -203,7 +230,7 @@ final class PartitionCopier {
           Stopwatch pause = Stopwatch.createStarted();
           // None of these statements fixes the snapshot, so it includes every earlier writer.
           new Pipeline().addCommand(LOCK_WRITERS).execute(from);
-          source.lockMove(from);
+          beginStep(from, to, true);
           copyCapturedRows(from, to, MAX_DRAIN_DURATION.minus(pause.elapsed()).toNanos());
           commit(to);
           listener.onEvent(move, Event.DRAINED, "");

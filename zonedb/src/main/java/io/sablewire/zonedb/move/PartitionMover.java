@@ -7,6 +7,7 @@ import com.google.common.base.Throwables;
 import io.sablewire.core.model.PartitionMap;
 import io.sablewire.core.model.Partitions;
 import io.sablewire.runtime.UsageException;
+import io.sablewire.zonedb.Pipeline;
 import io.sablewire.zonedb.Shard;
 import io.sablewire.zonedb.StoredMap;
 import io.sablewire.zonedb.ZoneDatabase;
@@ -137,6 +138,14 @@ public final class PartitionMover {
   /** Stores the merged map on every shard, which may thus own partitions whose rows it lacks. */
   public static void acceptMergedMap(ZoneDatabase database) throws SQLException {
     database.loadPartitionMap();
+    for (int index : listOutdatedShards(database)) {
+      try (Connection connection = database.getShards().get(index).getPrimaryConnection()) {
+        if (Move.find(connection).isPresent()) {
+          throw new UsageException(
+              "shard=%d may hold a partial copy of a move; run 'shards abort' first", index);
+        }
+      }
+    }
     for (Shard shard : database.getShards()) {
       try (Connection connection = shard.getPrimaryConnection()) {
         StoredMap.updateMap(connection, own -> own.merge(database.getPartitionMap(), _ -> true));
@@ -164,6 +173,10 @@ public final class PartitionMover {
   /** Runs in rounds of parallel moves that have no shard in common. */
   private void runMoves(List<Move> moves, MoveAction action)
       throws SQLException, InterruptedException {
+    for (Move move : moves) {
+      Pipeline.checkRestored(database.getShards().get(move.sourceShard()));
+      Pipeline.checkRestored(database.getShards().get(move.targetShard()));
+    }
     List<Move> remaining = new ArrayList<>(moves);
     try (ExecutorService executor = Executors.newCachedThreadPool()) {
       while (!remaining.isEmpty()) {

@@ -11,6 +11,8 @@ import java.sql.Timestamp;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
 
 /** Accounts and their credentials, on shard 0. Methods block. */
 public final class AccountStore {
@@ -32,19 +34,18 @@ public final class AccountStore {
   /** Returns false if the account already exists. */
   public boolean createAccount(String name) throws SQLException {
     String sql = "INSERT INTO accounts (name) VALUES (?) ON CONFLICT DO NOTHING RETURNING name";
-    return statements.findRow(shard, sql, row -> row.getString(1), name).isPresent();
+    return findRow(sql, row -> row.getString(1), name).isPresent();
   }
 
   public List<String> listAccounts(String afterName, int limit) throws SQLException {
     String sql = "SELECT name FROM accounts WHERE name > ? ORDER BY name LIMIT ?";
-    return statements.readRows(shard, sql, row -> row.getString(1), afterName, limit);
+    return readRows(sql, row -> row.getString(1), afterName, limit);
   }
 
   /** Stores {@code credential} and creates its account if necessary. */
   public void addCredential(Credential credential) throws SQLException {
     createAccount(credential.account());
-    statements.readRows(
-        shard,
+    readRows(
         """
         INSERT INTO credentials (id, account, kind, secret, description, created_at,
           read_only, zone_ids, expires_at)
@@ -66,25 +67,66 @@ public final class AccountStore {
       String account, Credential.Kind kind, String afterId, int limit) throws SQLException {
     String sql =
         "SELECT * FROM credentials WHERE account = ? AND kind = ? AND id > ? ORDER BY id LIMIT ?";
-    return statements.readRows(
-        shard, sql, AccountStore::readCredential, account, kind.name(), afterId, limit);
+    return readRows(sql, AccountStore::readCredential, account, kind.name(), afterId, limit);
   }
 
-  /** Deletes a credential and returns it, if the account has it. */
+  /** Records a revocation. Deletes the credential and returns it, if the account has it. */
   public Optional<Credential> revokeCredential(String account, Credential.Kind kind, String id)
       throws SQLException {
-    String sql = "DELETE FROM credentials WHERE account = ? AND kind = ? AND id = ? RETURNING *";
-    return statements.findRow(shard, sql, AccountStore::readCredential, account, kind.name(), id);
+    String sql =
+        """
+        WITH recorded AS (INSERT INTO revocations VALUES (?) ON CONFLICT DO NOTHING)
+        DELETE FROM credentials WHERE account = ? AND kind = ? AND id = ? RETURNING *
+        """;
+    String key = RevocationKeys.formatKey(account, kind, id);
+    return findRow(sql, AccountStore::readCredential, key, account, kind.name(), id);
+  }
+
+  /** Returns the stored {@link RevocationKeys}, even while the shard awaits a restore. */
+  public Set<String> readRevocations() throws SQLException {
+    return Set.copyOf(
+        statements.readRows(shard, "SELECT key FROM revocations", row -> row.getString(1)));
+  }
+
+  public int countRevocations() throws SQLException {
+    return statements
+        .readRows(shard, "SELECT count(*) FROM revocations", row -> row.getInt(1))
+        .getFirst();
+  }
+
+  /** Stores {@code keys}, and deletes the credentials that they name. */
+  public void addRevocations(Set<String> keys) throws SQLException {
+    statements.readRows(
+        shard,
+        """
+        WITH added AS (
+          INSERT INTO revocations SELECT unnest(?::text[]) ORDER BY 1 ON CONFLICT DO NOTHING RETURNING key)
+        DELETE FROM credentials USING added
+        WHERE id = split_part(key, '/', 3) AND key = concat_ws('/', account, kind, id) RETURNING id
+        """,
+        row -> row.getString(1),
+        Pipeline.toTexts(keys, key -> key));
   }
 
   public Optional<Credential> findToken(Bytes tokenHash) throws SQLException {
     String sql = "SELECT * FROM credentials WHERE secret = ? AND kind = 'TOKEN'";
-    return statements.findRow(shard, sql, AccountStore::readCredential, tokenHash.array());
+    return findRow(sql, AccountStore::readCredential, tokenHash.array());
   }
 
   public Optional<Credential> findTsigKey(String id) throws SQLException {
     String sql = "SELECT * FROM credentials WHERE id = ? AND kind = 'TSIG_KEY'";
-    return statements.findRow(shard, sql, AccountStore::readCredential, id);
+    return findRow(sql, AccountStore::readCredential, id);
+  }
+
+  /** Fails while the shard awaits a restore. */
+  private <T> List<T> readRows(String sql, Pipeline.RowMapper<T> mapper, Object... parameters)
+      throws SQLException {
+    return statements.readFencedRows(shard, IntStream.empty(), sql, mapper, parameters);
+  }
+
+  private <T> Optional<T> findRow(String sql, Pipeline.RowMapper<T> mapper, Object... parameters)
+      throws SQLException {
+    return readRows(sql, mapper, parameters).stream().findFirst();
   }
 
   private static Credential readCredential(ResultSet row) throws SQLException {

@@ -268,7 +268,7 @@ public final class PostgresSnapshot implements ZoneSnapshot {
         SnapshotSql.FIND_ABSENT_DOMAINS, row -> DnsName.parse(row.getString(1)), names);
   }
 
-  /** Returns the domain of each of {@code zoneIds} that exists or was deleted. */
+  @Override
   public Map<Long, DnsName> findZoneDomains(Collection<Long> zoneIds) {
     checkPartitions(zoneIds.stream().mapToInt(Partitions::getPartition));
     Map<Long, DnsName> domains = new HashMap<>();

@@ -399,6 +399,61 @@ class PartitionMoverTest {
   }
 
   @Test
+  void givesNoPartitionToATargetThatWentBackIntoTheMove() throws Exception {
+    String copyUrl = copyTargetDuringMove();
+    createMover().resumeMoves(false);
+
+    openShards(urls.getFirst(), copyUrl);
+    assertThatThrownBy(() -> PartitionMover.acceptMergedMap(operator))
+        .hasMessageContaining("shards abort");
+    assertThat(PartitionMover.listOutdatedShards(operator)).containsExactly(1);
+    createMover().resumeMoves(true);
+    PartitionMover.acceptMergedMap(operator);
+
+    assertThat(queryTexts(node.getShards().getLast(), "SELECT name FROM domains")).isEmpty();
+  }
+
+  @Test
+  void refusesToResumeAfterTheTargetHasLostSteps() throws Exception {
+    String copyUrl = copyTargetDuringMove();
+    assertThatThrownBy(() -> createMover(Event.DRAINED, this::crash).resumeMoves(false))
+        .isInstanceOf(Crash.class);
+
+    openShards(urls.getFirst(), copyUrl);
+
+    assertThatThrownBy(() -> createMover().resumeMoves(false)).hasMessageContaining("earlier step");
+    createMover().resumeMoves(true);
+    assertThat(new ZoneQueries(node).findZone(getZoneId(0))).isPresent();
+  }
+
+  /**
+   * Interrupts a move between a domain's row and its zone's. Returns the URL of a copy of the
+   * target.
+   */
+  private String copyTargetDuringMove() throws Exception {
+    TestPostgres server = TestPostgres.getShared();
+    String targetName = server.createDatabase();
+    openShards(createUrl(), TestPostgres.formatUrl(targetName, server));
+    insertZone(node.getShard(0), getZoneId(0));
+    MoveListener listener =
+        (_, event, detail) -> {
+          if (event == Event.COPIED_ROWS && detail.startsWith("name_segments")) {
+            crash();
+          }
+        };
+    assertThatThrownBy(
+            () ->
+                new PartitionMover(operator, listener, BYTES_PER_SECOND)
+                    .movePartitions(List.of(0), 1))
+        .isInstanceOf(Crash.class);
+    node.close();
+    operator.close();
+    server.execute("CREATE DATABASE %s_backup TEMPLATE %1$s".formatted(targetName));
+    openShards(urls.toArray(String[]::new));
+    return TestPostgres.formatUrl(targetName + "_backup", server);
+  }
+
+  @Test
   void abortsAMoveOnlyAfterItsExpiry() throws Exception {
     openShards(createUrl(), createUrl());
     crashAt(Event.COPIED_ROWS, List.of(0), 1);

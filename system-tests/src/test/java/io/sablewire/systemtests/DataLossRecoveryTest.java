@@ -1,0 +1,145 @@
+package io.sablewire.systemtests;
+
+import static io.sablewire.systemtests.harness.TestCluster.TIMEOUT;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.sablewire.api.auth.RevocationLog;
+import io.sablewire.cli.client.ApiClient;
+import io.sablewire.cli.client.ApiRequest;
+import io.sablewire.cli.client.ClientOptions;
+import io.sablewire.cli.client.DnsProbe;
+import io.sablewire.cli.client.RRsetEdit;
+import io.sablewire.systemtests.harness.CommandResult;
+import io.sablewire.systemtests.harness.TestCluster;
+import io.sablewire.systemtests.harness.TestDatabases;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.xbill.DNS.Type;
+
+/** The recovery procedures after Kafka, the edge store or the database has lost data. */
+class DataLossRecoveryTest {
+  @TempDir private Path directory;
+  @AutoClose private final TestCluster cluster = TestCluster.start("--small");
+
+  @AutoClose
+  private final ApiClient api =
+      ApiClient.forCluster(
+          cluster.readFile(),
+          cluster.readFile().apiUrls(),
+          ClientOptions.DEFAULT.withRetries(true, true));
+
+  private final DnsProbe dns = new DnsProbe(cluster.readFile().findNode("edge-1").dnsAddress());
+
+  @Test
+  void keepsARevocationThroughTheLossOfKafkaAndThenOfTheDatabase() throws Exception {
+    String zoneId = createZone("a.test");
+    setAddress(zoneId, "www.a.test", "192.0.2.1");
+    JsonNode keptToken = createToken();
+    JsonNode revokedToken = createToken();
+    cluster.runSablewire("backup", directory + "/backup").requireOutput();
+    cluster
+        .runSablewire("tokens", "revoke", "acme", revokedToken.get("id").asText())
+        .requireOutput();
+
+    for (String node : List.of("api-1", "builder-1", "edge-1", "log-1")) {
+      cluster.killNode(node);
+    }
+    cluster.emptyDataDirectory("edge-1");
+    cluster.emptyDataDirectory("log-1");
+    cluster.runSablewire("deploy", "start", "--bootstrap", "--wait", "log").requireOutput();
+    cluster.startAll();
+    await()
+        .atMost(TIMEOUT)
+        .until(
+            () ->
+                new RevocationLog(cluster.readFile().createKafkaOptions()).readKeys().size() == 2);
+
+    String serverUrl =
+        cluster
+            .readFile()
+            .databaseUrls()
+            .getFirst()
+            .replaceFirst("/sablewire(\\?|$)", "/postgres$1");
+    TestDatabases.runSql(serverUrl, "DROP DATABASE sablewire WITH (FORCE)");
+    TestDatabases.runSql(serverUrl, "CREATE DATABASE sablewire");
+    cluster.killNode("api-1");
+    assertThat(cluster.runSablewire("deploy", "start", "--wait", "api").errors())
+        .contains("shard=0 is empty");
+    cluster.runSablewire("restore", directory + "/backup", "--shard=0", "--yes").requireOutput();
+    cluster.startAll();
+
+    await().atMost(TIMEOUT).until(() -> getStatusCode(keptToken) == 200);
+    assertThat(getStatusCode(revokedToken)).isEqualTo(401);
+  }
+
+  @Test
+  void acceptsOnlyForksAndRepeatsARestoreUntilItIsServed() throws Exception {
+    String forkedZone = createZone("forked.test");
+    String intactZone = createZone("intact.test");
+    setAddress(forkedZone, "www.forked.test", "192.0.2.1");
+    Path copy = cluster.backUpDatabase("database-1");
+    setAddress(forkedZone, "www.forked.test", "192.0.2.2");
+    setAddress(createZone("lost.test"), "www.lost.test", "192.0.2.2");
+    cluster.stopNode("database-1");
+    cluster.replaceDataDirectory("database-1", copy);
+    cluster.startAll();
+    long intactVersion = setAddress(intactZone, "www.intact.test", "192.0.2.3");
+
+    assertThat(cluster.runSablewire("accept-history", "--all", "--yes").requireOutput())
+        .contains("2 domains");
+    await().atMost(TIMEOUT).until(() -> resolveAddresses("www.forked.test").contains("192.0.2.1"));
+    await().atMost(TIMEOUT).until(() -> resolveAddresses("www.lost.test").isEmpty());
+    assertThat(api.getZone(intactZone).join().get("version").asLong()).isEqualTo(intactVersion);
+
+    // As after an interrupted restore, the database equals the backup and the edge lacks a domain.
+    cluster.killNode("builder-1");
+    api.editRRsets(
+            createZone("unbuilt.test"),
+            List.of(RRsetEdit.replace("www.unbuilt.test", "A", 60, "192.0.2.4")))
+        .join();
+    cluster.runSablewire("backup", directory + "/backup").requireOutput();
+    FutureTask<CommandResult> restore =
+        new FutureTask<>(() -> cluster.runSablewire("restore", directory + "/backup", "--yes"));
+    Thread.ofPlatform().start(restore);
+    assertThatThrownBy(() -> restore.get(12, TimeUnit.SECONDS))
+        .isInstanceOf(TimeoutException.class);
+    cluster.startAll();
+    assertThat(restore.get().requireOutput()).contains("0 domains differed");
+    assertThat(resolveAddresses("www.unbuilt.test")).containsExactly("192.0.2.4");
+  }
+
+  private String createZone(String name) {
+    return api.createActiveZone(name, "acme").join().get("id").asText();
+  }
+
+  private JsonNode createToken() {
+    return api.fetchJson(new ApiRequest("POST", "/v1/accounts/acme/tokens", null)).join();
+  }
+
+  private int getStatusCode(JsonNode token) {
+    try (ApiClient client =
+        new ApiClient(cluster.readFile().apiUrls(), token.get("token").asText())) {
+      return client.send(ApiRequest.get("/v1/zones")).join().status();
+    }
+  }
+
+  private long setAddress(String zoneId, String name, String address) {
+    long version =
+        api.editRRsets(zoneId, List.of(RRsetEdit.replace(name, "A", 60, address))).join();
+    api.waitUntilInSync(zoneId, version, TIMEOUT);
+    return version;
+  }
+
+  private List<String> resolveAddresses(String name) {
+    return DnsProbe.getAnswerRdata(dns.sendQuery(name, Type.A).join());
+  }
+}
