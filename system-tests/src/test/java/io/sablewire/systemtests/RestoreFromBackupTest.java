@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.xbill.DNS.Type;
 
 /** A restore from backup forks the history of domains that changed after the backup. */
@@ -33,7 +34,8 @@ class RestoreFromBackupTest {
   private final DnsProbe dns = new DnsProbe(cluster.readFile().findNode("edge-1").dnsAddress());
 
   @Test
-  void keepsEdgeDataUntilOperatorAcceptsForkedHistory() throws Exception {
+  void keepsEdgeDataUntilOperatorAcceptsForkedHistory(@TempDir Path dumpDirectory)
+      throws Exception {
     String forkedZone = api.createActiveZone("forked.test", "a").join().get("id").asText();
     String intactZone = api.createActiveZone("intact.test", "a").join().get("id").asText();
     setAddress(forkedZone, "www.forked.test", "192.0.2.1");
@@ -61,6 +63,9 @@ class RestoreFromBackupTest {
     api.waitUntilInSync(
         intactZone, setAddress(intactZone, "www.intact.test", "192.0.2.5"), TIMEOUT);
 
+    cluster.runSablewire("backup", dumpDirectory.toString()).requireOutput();
+    assertThat(cluster.runSablewire("restore", dumpDirectory.toString(), "--yes").errors())
+        .contains("accept-history --all");
     cluster.runSablewire("accept-history", "forked.test", "--yes").requireOutput();
 
     await().atMost(TIMEOUT).until(() -> getBuildState(forkedZone).equals("in_sync"));

@@ -75,7 +75,7 @@ class WriteRulesTest {
     assertThat(stored.get(2).settingNames()).containsExactly("min_ttl", "ns_ttl");
     fixture.assertHistory(zone, 5);
     fixture.assertRefused(new Rebuild(target), Reason.NOT_FOUND, "does not exist");
-    assertThat(listDetachedGenerations(zone)).containsExactly(zone.generation() + " retired");
+    assertThat(listDetachedGenerations(zone)).containsExactly(zone.generation() + " retained");
     assertThat(fixture.createZone(zone.domain().toString()).id()).isNotEqualTo(zone.id());
   }
 
@@ -161,7 +161,7 @@ class WriteRulesTest {
     assertThat(before.get().zone().generation()).isEqualTo(zone.generation());
     assertThat(switched.get().zone().settings().toString()).isEqualTo("{\"ns_ttl\":1}");
     assertThat(fixture.countRRsets(switched.get().zone())).isEqualTo(1);
-    assertThat(listDetachedGenerations(zone)).containsExactly(zone.generation() + " retired");
+    assertThat(listDetachedGenerations(zone)).containsExactly(zone.generation() + " retained");
   }
 
   @Test
