@@ -143,7 +143,8 @@ public final class ApiCommand implements Callable<Integer> {
     node.startThread("partition-lag", lagReader::pollLog);
     OperationsRoutes.registerSiteMetrics(store, node.getMetrics());
 
-node.startThread("revocation-reconciler", new RevocationReconciler(revocations, accounts)::runChecks);
+    node.startThread(
+        "revocation-reconciler", new RevocationReconciler(revocations, accounts)::runChecks);
     ZoneQueries zones = new ZoneQueries(database);
     StatusReader statusReader = new StatusReader(store, zones);
     AccountRegistry registry = new AccountRegistry(accounts);

@@ -93,7 +93,7 @@ final class ModelSnapshot implements ZoneSnapshot {
     for (DomainImage head : images.values()) {
       for (DomainImage image : head.listHistory()) {
         zoneIds.stream()
-            .filter(image.zones::containsKey)
+            .filter(image.zones.keySet()::contains)
             .forEach(id -> domains.put(id, image.domain));
       }
     }

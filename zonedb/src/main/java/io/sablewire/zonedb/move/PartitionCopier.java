@@ -142,15 +142,16 @@ final class PartitionCopier {
   /** Locks the move on both shards, and checks that neither has lost an earlier step. */
   private void beginStep(Connection from, Connection to, boolean isLastStep) throws SQLException {
     source.lockMove(from);
-// The source's snapshot was confirmed with its lockMove, and writers may be waiting.
-((PrimaryConnection) from).suspendConfirmation();
-long step =
+    // The source's snapshot was confirmed with its lockMove, and writers may be waiting.
+    ((PrimaryConnection) from).suspendConfirmation();
+    long step =
         Pipeline.queryRows(
                 from,
                 "UPDATE partition_move SET step_count = step_count + 1 RETURNING step_count",
                 row -> row.getLong(1))
             .getFirst();
-    to.setAutoCommit(false); ((PrimaryConnection) to).suspendConfirmation();
+    to.setAutoCommit(false);
+    ((PrimaryConnection) to).suspendConfirmation();
     target.lockMove(to);
     List<Long> updated = new ArrayList<>();
     new Pipeline()
