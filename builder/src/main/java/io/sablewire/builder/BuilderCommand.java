@@ -106,7 +106,8 @@ public final class BuilderCommand implements Callable<Integer> {
     }
     database.addShardListener(shard -> startShardThreads(node, shard, scheduler, pools, metrics));
     sweeps.startThreads(node);
-    Auditor.startThreads(node, database, client, log, scheduler, metrics, auditOptions);
+    Auditor.startThreads(
+        node, database, client, store::readLatest, log, scheduler, metrics, auditOptions);
     node.startThread(
         "open-work", new OpenWorkPoller(client, log, scheduler, sweeps::scheduleSweeps, metrics));
     kafkaOptions.startLinkMonitor(node);

@@ -44,12 +44,18 @@ final class MonotonicStore implements StoreReader {
   }
 
   /** Reads outside a build, so its time is not recorded. */
+  Result readLatest(Query query) {
+    long minPosition = Math.max(query.minPosition(), getPosition());
+    return recordPosition(
+        client.read(new Query(minPosition, query.domains(), query.keys(), query.ranges())));
+  }
+
   List<DomainState> readStates(long minPosition, List<DnsName> domains) {
-    return recordPosition(client.read(Query.ofDomains(minPosition, domains))).states();
+    return readLatest(Query.ofDomains(minPosition, domains)).states();
   }
 
   AcceptedRange readAcceptedRange(long minPosition) {
-    AcceptedRange range = client.readAcceptedRange(minPosition);
+    AcceptedRange range = client.readAcceptedRange(Math.max(minPosition, getPosition()));
     position.accumulateAndGet(range.through(), Math::max);
     return range;
   }

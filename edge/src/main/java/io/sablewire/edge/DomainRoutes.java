@@ -85,7 +85,7 @@ final class DomainRoutes {
   }
 
   private void sendDomain(RoutingContext context, DnsName domain) {
-    try (ReplicaSnapshot snapshot = store.openSnapshot()) {
+    try (ReplicaSnapshot snapshot = store.openAnsweringSnapshot()) {
       State state = snapshot.readState(domain);
       byte[] owner = snapshot.getValue(EdgeKeys.getDomainKey(domain).array());
       context.json(
@@ -106,8 +106,8 @@ final class DomainRoutes {
     long minSequence = parseMinSequence(context.queryParams().get("min_sequence"));
     long deadlineNanos = System.nanoTime() + SEQUENCE_TIMEOUT.toNanos();
     while (true) {
-      long position;
-      try (ReplicaSnapshot snapshot = store.openSnapshot()) {
+      long position = store.getCursor().position();
+      try (ReplicaSnapshot snapshot = store.openAnsweringSnapshot()) {
         State state = snapshot.readState(domain);
         if (state.getSequence() >= minSequence) {
           writeKeys(context.response(), snapshot, state, listRanges(domain, state, nameKey));
@@ -120,7 +120,6 @@ final class DomainRoutes {
               "sequence=%d is below min_sequence=%d".formatted(state.getSequence(), minSequence));
           return;
         }
-        position = snapshot.getCursor().position();
       }
       store.awaitPosition(position + 1, Duration.ofNanos(deadlineNanos - System.nanoTime())).join();
     }

@@ -15,11 +15,13 @@ import io.sablewire.edge.replication.CpuMeter;
 import io.sablewire.edge.replication.DigestCoordinator;
 import io.sablewire.edge.replication.EdgeMetrics;
 import io.sablewire.edge.replication.KafkaUpstream;
+import io.sablewire.edge.replication.LossDetector;
 import io.sablewire.edge.replication.NodeStatus;
 import io.sablewire.edge.replication.ParentUpstream;
 import io.sablewire.edge.replication.PriorityLog;
 import io.sablewire.edge.replication.ReplicationService;
 import io.sablewire.edge.replication.Replicator;
+import io.sablewire.edge.replication.SiteFile;
 import io.sablewire.edge.replication.Subtree;
 import io.sablewire.edge.replication.Upstream;
 import io.sablewire.runtime.KafkaOptions;
@@ -33,6 +35,7 @@ import io.sablewire.store.AppendOptions;
 import io.sablewire.store.ClusterMonitor;
 import io.sablewire.store.KafkaLogWriter;
 import io.sablewire.store.StoreTransport;
+import io.sablewire.store.proto.StoreRpc.Site;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.channels.FileChannel;
@@ -78,8 +81,8 @@ public final class EdgeCommand implements Callable<Integer> {
     FrameCache frames = node.closeOnShutdown(new FrameCache(directory.resolve("frames"), settings));
     CachedFrameReplay replay = new CachedFrameReplay(store, frames);
     node.startThread("replay", replay::runReplay);
-    node.addReadinessCheck("caught_up", store::isReady);
-    node.addReadinessCheck("store_filled", store::isFilled);
+    node.addReadinessCheck("caught_up", () -> store.canAnswer() || store.isReady());
+    node.addReadinessCheck("store_filled", () -> store.canAnswer() || store.isFilled());
     new DomainRoutes(store).registerRoutes(node);
     DnsResponder responder = new DnsResponder(store, node.getMetrics());
     startDnsServer(node, responder);
@@ -171,7 +174,16 @@ public final class EdgeCommand implements Callable<Integer> {
         options.peers.stream()
             .filter(peer -> !peer.equals(options.getAdvertisedAddress()))
             .toList();
-    ClusterMonitor peers = node.closeOnShutdown(new ClusterMonitor(otherRoots, transport));
+    Site self =
+        Site.newBuilder()
+            .setName(nodeOptions.getName())
+            .setAddress(options.getAdvertisedAddress().toString())
+            .build();
+    ClusterMonitor peers = node.closeOnShutdown(new ClusterMonitor(otherRoots, transport, self));
+    SiteFile siteFile =
+        new SiteFile(options.dataDirectory.resolve("sites"), subtree, options.peers);
+    boolean isLoaded = siteFile.tryLoadSites();
+    node.startThread("site-file", () -> siteFile.runSaving(isLoaded, peers));
     KafkaTopics.ensureTopics(kafka);
     kafka.startLinkMonitor(node);
     KafkaLogWriter writer =
@@ -187,6 +199,7 @@ public final class EdgeCommand implements Callable<Integer> {
     node.startThread(
         "digest-coordinator",
         () -> coordinator.runRounds(Duration.ofSeconds(options.digestIntervalSeconds)));
+    node.startThread("loss-detector", new LossDetector(status, subtree, peers, writer)::runChecks);
     return new KafkaUpstream(kafka, writer, peers, options.peers, status, metrics);
   }
 }

@@ -162,6 +162,9 @@ final class StoreService extends StoreImplBase {
     return new StreamObserver<>() {
       @Override
       public void onNext(WatchRequest request) {
+        if (request.hasRoot()) {
+          subtree.rememberSite(request.getRoot());
+        }
         watcher.limitSiteRate(request.getMaxSitesPerSecond());
         watcher.requestPosition(request.getPosition());
       }

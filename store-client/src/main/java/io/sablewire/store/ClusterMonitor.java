@@ -1,8 +1,8 @@
 package io.sablewire.store;
 
-import com.google.common.base.Stopwatch;
 import com.google.common.base.Ticker;
 import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Sets;
 import com.google.common.net.HostAndPort;
 import io.grpc.Channel;
 import io.grpc.StatusRuntimeException;
@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -22,10 +23,12 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BinaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -36,9 +39,6 @@ public final class ClusterMonitor implements AutoCloseable {
 
   /** Reads leave a root that is silent for this long, or this far behind another root. */
   private static final Duration FAILOVER_TIMEOUT = Timeouts.scaleMillis(300);
-
-  /** How long status waits for the descendants of a lost node, which still answer, to reattach. */
-  private static final Duration REATTACH_TIMEOUT = Duration.ofSeconds(1);
 
   /** A relay that falls further behind is too slow to set the pace of bulk writes. */
   private static final Duration MAX_PACED_APPLY_LAG = Duration.ofSeconds(2);
@@ -61,7 +61,15 @@ public final class ClusterMonitor implements AutoCloseable {
 
   private final Object lock = new Object();
   private final ThresholdWaiters waiters = new ThresholdWaiters();
+  private final StoreTransport transport;
+  private final boolean discoversRoots;
+
+  // The configured roots, which get the reads and appends.
   private final List<RootConnection> roots = new ArrayList<>();
+
+  // The configured roots and those that they list. Status covers all of them.
+  private final List<RootConnection> watchedRoots = new CopyOnWriteArrayList<>();
+
   private final LagTracker lagTracker = new LagTracker(Ticker.systemTicker());
   private final ScheduledExecutorService timer =
       Executors.newSingleThreadScheduledExecutor(
@@ -71,16 +79,31 @@ public final class ClusterMonitor implements AutoCloseable {
   private int knownCount;
   // A node that changes parents is in both their counts until the previous one drops it.
   private int duplicateCount;
-  private int expectedServingCount;
-  // Runs while more than one of the expected nodes is missing.
-  private final Stopwatch reattachTime = Stopwatch.createUnstarted();
+  private long logId;
+  private Set<String> previousAnsweringNames = Set.of();
+
+  // When each recently disconnected node, which may still answer, begins to count as unreachable.
+  private final Map<String, Long> reconnectDeadlineNanos = new HashMap<>();
+
+  // The cluster's position before those nodes disconnected.
+  private long confirmedPosition = -1;
   private long loadWatchEndNanos = System.nanoTime();
   private boolean isClosed;
 
   public ClusterMonitor(List<HostAndPort> addresses, StoreTransport transport) {
+    this(addresses, transport, null);
+  }
+
+  /**
+   * On a root, {@code localRoot} is its name and address, which the other roots pass to their
+   * clients.
+   */
+  public ClusterMonitor(
+      List<HostAndPort> addresses, StoreTransport transport, @Nullable Site localRoot) {
+    this.transport = transport;
+    discoversRoots = localRoot == null;
     for (HostAndPort address : ImmutableSet.copyOf(addresses)) {
-      roots.add(
-          new RootConnection(address, transport, lock, this::updateMembership, this::handleChange));
+      roots.add(watchRoot(address, localRoot));
     }
     Collections.shuffle(roots);
     var _ =
@@ -88,11 +111,59 @@ public final class ClusterMonitor implements AutoCloseable {
             this::maintainStreams, 0, MAINTENANCE_PERIOD_MILLIS, TimeUnit.MILLISECONDS);
   }
 
+  private RootConnection watchRoot(HostAndPort address, @Nullable Site localRoot) {
+    RootConnection root =
+        new RootConnection(
+            address, transport, localRoot, lock, this::updateMembership, this::handleChange);
+    watchedRoots.add(root);
+    return root;
+  }
+
+  /** Watches the further roots that the configured ones list, and no others. */
+  private void updateDiscoveredRoots() {
+    Set<String> connectedNames =
+        roots.stream()
+            .filter(root -> root.report != null)
+            .flatMap(root -> root.sites.stream().limit(1))
+            .map(Site::getName)
+            .collect(Collectors.toSet());
+    Set<HostAndPort> addresses = new HashSet<>();
+    for (RootConnection root : roots) {
+      addresses.add(root.address);
+      root.sites.stream()
+          .filter(
+              site ->
+                  !site.getIsReachable()
+                      && site.getParent().isEmpty()
+                      && !connectedNames.contains(site.getName()))
+          .forEach(site -> addresses.add(HostAndPort.fromString(site.getAddress())));
+    }
+    for (RootConnection root : watchedRoots) {
+      if (!addresses.remove(root.address)) {
+        root.close();
+      }
+    }
+    watchedRoots.removeIf(root -> root.channel.isShutdown());
+    addresses.stream().filter(HostAndPort::hasPort).forEach(address -> watchRoot(address, null));
+  }
+
+  /** Returns whether {@code site} is one of the roots that this monitor was created with. */
+  boolean isConfiguredRoot(Site site) {
+    synchronized (lock) {
+      return roots.stream()
+          .anyMatch(
+              root ->
+                  root.address.toString().equals(site.getAddress())
+                      || (!root.sites.isEmpty()
+                          && root.sites.getFirst().getName().equals(site.getName())));
+    }
+  }
+
   /** Returns every known node, by name. Those below an unreachable root are unreachable too. */
   public List<Site> listSites() {
     Map<String, Site> sites = new TreeMap<>();
     synchronized (lock) {
-      for (RootConnection root : roots) {
+      for (RootConnection root : watchedRoots) {
         for (Site site : root.sites) {
           sites.merge(
               site.getName(),
@@ -107,7 +178,14 @@ public final class ClusterMonitor implements AutoCloseable {
   /** Asks each root to forget a lost site, and throws if one does not confirm that. */
   void forgetSite(String name, Duration timeout) {
     ForgetSiteRequest request = ForgetSiteRequest.newBuilder().setName(name).build();
-    for (RootConnection root : roots) {
+    List<RootConnection> targets;
+    synchronized (lock) {
+      targets =
+          watchedRoots.stream()
+              .filter(root -> roots.contains(root) || root.report != null)
+              .toList();
+    }
+    for (RootConnection root : targets) {
       try {
         var _ =
             StoreGrpc.newBlockingStub(root.channel).withDeadlineAfter(timeout).forgetSite(request);
@@ -120,9 +198,18 @@ public final class ClusterMonitor implements AutoCloseable {
     }
   }
 
-  /** Returns the highest position that a root has reported. */
+  /** Returns the highest log id that a root has reported. */
+  public long getLogId() {
+    synchronized (lock) {
+      return logId;
+    }
+  }
+
+  /** Returns the highest position that a root has reported for {@link #getLogId}. */
   public long getHeadPosition() {
-    return lagTracker.getHeadPosition();
+    synchronized (lock) {
+      return lagTracker.getHeadPosition();
+    }
   }
 
   /** Completes once every reachable node serves {@code position}, or after {@code timeout}. */
@@ -131,7 +218,7 @@ public final class ClusterMonitor implements AutoCloseable {
       if (getClusterPosition() >= position) {
         return CompletableFuture.completedFuture(getSyncStatus(position));
       }
-      roots.forEach(root -> root.requestPosition(position));
+      watchedRoots.forEach(root -> root.requestPosition(position));
       return waiters
           .addWaiter(position, timeout)
           .thenApply(
@@ -145,14 +232,18 @@ public final class ClusterMonitor implements AutoCloseable {
 
   private SyncStatus getSyncStatus(long position) {
     long inSyncCount = 0;
-    for (RootConnection root : roots) {
+    for (RootConnection root : watchedRoots) {
       Report report = root.report;
-      if (report != null) {
+      if (report != null && report.getLogId() >= logId) {
         inSyncCount +=
             report.getSubtreePosition() >= position
                 ? report.getServingCount()
                 : root.sites.stream()
-                    .filter(site -> isAnswering(site) && site.getPosition() >= position)
+                    .filter(
+                        site ->
+                            isAnswering(site)
+                                && !site.getIsOutdated()
+                                && site.getPosition() >= position)
                     .limit(Math.max(0, report.getServingCount() - 1))
                     .count();
       }
@@ -165,20 +256,27 @@ public final class ClusterMonitor implements AutoCloseable {
   }
 
   private int countServingNodes() {
-    return roots.stream()
+    return watchedRoots.stream()
             .mapToInt(root -> root.report == null ? 0 : root.report.getServingCount())
             .sum()
         - duplicateCount;
   }
 
   private void updateMembership() {
+    if (discoversRoots) {
+      updateDiscoveredRoots();
+    }
+    Set<String> reachableNames = new HashSet<>();
     Set<String> names = new HashSet<>();
     Set<String> answeringNames = new HashSet<>();
     int listedServingCount = 0;
-    for (RootConnection root : roots) {
+    for (RootConnection root : watchedRoots) {
       listedServingCount += root.report == null ? 0 : root.listedServingCount;
       for (Site site : root.sites) {
         names.add(site.getName());
+        if (root.report != null && site.getIsReachable()) {
+          reachableNames.add(site.getName());
+        }
         if (root.report != null && isAnswering(site)) {
           answeringNames.add(site.getName());
         }
@@ -189,14 +287,15 @@ public final class ClusterMonitor implements AutoCloseable {
     }
     knownCount = names.size();
     duplicateCount = Math.max(0, listedServingCount - answeringNames.size());
-    int servingCount = countServingNodes();
-    if (servingCount >= expectedServingCount - 1
-        || reattachTime.elapsed().compareTo(REATTACH_TIMEOUT) > 0) {
-      expectedServingCount = servingCount;
-      reattachTime.reset();
-    } else if (!reattachTime.isRunning()) {
-      reattachTime.start();
+    long nowNanos = System.nanoTime();
+    for (String name : Sets.difference(previousAnsweringNames, reachableNames)) {
+      reconnectDeadlineNanos.put(name, nowNanos + UNREACHABLE_TIMEOUT.toNanos());
     }
+    reconnectDeadlineNanos
+        .entrySet()
+        .removeIf(
+            entry -> reachableNames.contains(entry.getKey()) || nowNanos - entry.getValue() > 0);
+    previousAnsweringNames = answeringNames;
   }
 
   private boolean isKnownAddress(String address) {
@@ -210,18 +309,24 @@ public final class ClusterMonitor implements AutoCloseable {
     return site.getIsReachable() && site.getIsServing();
   }
 
-  /** Returns the lowest position of a reachable, serving node; -1 if that is unknown. */
+  /**
+   * Returns the lowest position of a serving node that is not unreachable; -1 if that is unknown.
+   */
   private long getClusterPosition() {
     long position = Long.MAX_VALUE;
-    for (RootConnection root : roots) {
-      if (root.isStarting || reattachTime.isRunning()) {
+    for (RootConnection root : watchedRoots) {
+      if (root.isStarting) {
         return -1;
       }
-      if (root.report != null) {
-        position = Math.min(position, root.report.getSubtreePosition());
+      Report report = root.report;
+      if (report != null && report.getSubtreePosition() != Long.MAX_VALUE) {
+        position = Math.min(position, report.getLogId() < logId ? 0 : report.getSubtreePosition());
       }
     }
-    return position == Long.MAX_VALUE ? -1 : position;
+    if (position == Long.MAX_VALUE) {
+      return -1;
+    }
+    return reconnectDeadlineNanos.isEmpty() ? position : Math.min(position, confirmedPosition);
   }
 
   StoreLoad getLoad() {
@@ -309,6 +414,7 @@ public final class ClusterMonitor implements AutoCloseable {
   private boolean isHealthy(RootConnection root) {
     return root.report != null
         && root.report.getServingCount() > 0
+        && root.report.getLogId() >= logId
         && root.getSilence().compareTo(FAILOVER_TIMEOUT) < 0
         && lagTracker.getLag(root.report.getPosition()).compareTo(FAILOVER_TIMEOUT) < 0;
   }
@@ -317,8 +423,8 @@ public final class ClusterMonitor implements AutoCloseable {
     synchronized (lock) {
       if (!isClosed) {
         boolean watchesLoad = loadWatchEndNanos - System.nanoTime() > 0;
-        roots.forEach(root -> root.limitSiteRate(watchesLoad ? 0 : MAX_SITES_PER_SECOND));
-        roots.forEach(RootConnection::maintainStream);
+        watchedRoots.forEach(root -> root.limitSiteRate(watchesLoad ? 0 : MAX_SITES_PER_SECOND));
+        watchedRoots.forEach(RootConnection::maintainStream);
         updateMembership();
       }
     }
@@ -328,12 +434,21 @@ public final class ClusterMonitor implements AutoCloseable {
   private void handleChange() {
     long clusterPosition;
     synchronized (lock) {
-      for (RootConnection root : roots) {
-        if (root.report != null) {
-          lagTracker.recordHead(root.report.getPosition());
+      for (RootConnection root : watchedRoots) {
+        Report report = root.report;
+        if (report != null && report.getLogId() > logId) {
+          logId = report.getLogId();
+          lagTracker.clear();
+          confirmedPosition = -1;
+        }
+        if (report != null && report.getLogId() == logId) {
+          lagTracker.recordHead(report.getPosition());
         }
       }
       clusterPosition = getClusterPosition();
+      if (reconnectDeadlineNanos.isEmpty()) {
+        confirmedPosition = clusterPosition;
+      }
     }
     waiters.releaseWaiters(clusterPosition);
   }
@@ -343,7 +458,7 @@ public final class ClusterMonitor implements AutoCloseable {
     timer.shutdownNow();
     synchronized (lock) {
       isClosed = true;
-      roots.forEach(RootConnection::close);
+      watchedRoots.forEach(RootConnection::close);
     }
   }
 }

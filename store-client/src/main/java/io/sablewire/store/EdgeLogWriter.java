@@ -7,6 +7,7 @@ import com.google.common.hash.Hashing;
 import com.google.protobuf.UnsafeByteOperations;
 import io.sablewire.core.store.EdgeBatch;
 import io.sablewire.store.format.Frames;
+import io.sablewire.store.format.LogIdentity;
 import io.sablewire.store.format.StoreCodec;
 import io.sablewire.store.proto.LogFormat.LogRecord;
 import io.sablewire.store.proto.StoreRpc.LogEntry;
@@ -64,6 +65,7 @@ public abstract sealed class EdgeLogWriter implements AutoCloseable
         LogRecord.newBuilder()
             .setNonce(ThreadLocalRandom.current().nextLong())
             .setBeginsFill(true)
+            .setLogId(LogIdentity.createLogId(0))
             .build());
   }
 

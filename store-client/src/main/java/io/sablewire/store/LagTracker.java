@@ -40,6 +40,11 @@ public final class LagTracker {
     }
   }
 
+  /** Forgets the positions of a previous log. */
+  public synchronized void clear() {
+    firstSeenNanos.clear();
+  }
+
   public synchronized long getHeadPosition() {
     return firstSeenNanos.isEmpty() ? 0 : firstSeenNanos.lastKey();
   }

@@ -42,6 +42,7 @@ final class RootConnection {
   /** Whether the first connection attempt is still open. */
   boolean isStarting = true;
 
+  private final @Nullable Site localRoot;
   private final Object lock;
   private final Runnable onMembershipChange;
   private final Runnable onChange;
@@ -57,12 +58,14 @@ final class RootConnection {
   RootConnection(
       HostAndPort address,
       StoreTransport transport,
+      @Nullable Site localRoot,
       Object lock,
       Runnable onMembershipChange,
       Runnable onChange) {
     this.onMembershipChange = onMembershipChange;
     this.address = address;
     this.lock = lock;
+    this.localRoot = localRoot;
     this.onChange = onChange;
     channel = transport.openChannel(address);
     bulkChannel = transport.openBulkChannel(address);
@@ -111,11 +114,14 @@ final class RootConnection {
 
   private void sendRequest() {
     if (stream != null && stream.requests != null) {
-      stream.requests.onNext(
+      WatchRequest.Builder request =
           WatchRequest.newBuilder()
               .setPosition(requestedPosition)
-              .setMaxSitesPerSecond(maxSitesPerSecond)
-              .build());
+              .setMaxSitesPerSecond(maxSitesPerSecond);
+      if (localRoot != null) {
+        request.setRoot(localRoot);
+      }
+      stream.requests.onNext(request.build());
     }
   }
 

@@ -180,7 +180,12 @@ public final class StoreClient implements StoreReader, AutoCloseable {
     return monitor.listSites();
   }
 
-  /** Removes an unreachable relay from {@link #listSites} of every client, until it connects. */
+  /** Returns whether {@code site} is one of the nodes that this client was created with. */
+  public boolean isConfiguredRoot(Site site) {
+    return monitor.isConfiguredRoot(site);
+  }
+
+  /** Removes an unreachable site from {@link #listSites} of every client, until it connects. */
   public void forgetSite(String name) {
     monitor.forgetSite(name, READ_TIMEOUT);
   }

@@ -31,6 +31,13 @@ final class RetireSiteTest {
 
       cluster.killNode("edge-2");
       await().atMost(TestCluster.TIMEOUT).until(() -> listServingSites(cluster).contains(0.0));
+      cluster.stopNode("edge-1");
+      cluster.startNode("edge-1");
+      assertThat(
+              await()
+                  .atMost(TestCluster.TIMEOUT)
+                  .until(() -> listServingSites(cluster), sites -> sites.contains(1.0)))
+          .containsExactly(1.0, 0.0);
       cluster.runSablewire("sites", "retire", "edge-2").requireOutput();
       await()
           .atMost(TestCluster.TIMEOUT)

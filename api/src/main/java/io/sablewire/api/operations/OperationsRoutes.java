@@ -125,7 +125,7 @@ public final class OperationsRoutes implements RouteGroup {
             .filter(known -> known.getName().equals(name))
             .findAny()
             .orElseThrow(() -> new ApiException(404, "No edge node has name=" + name));
-    if (site.getParent().isEmpty()) {
+    if (store.isConfiguredRoot(site)) {
       throw new ApiException(
           409,
           "Edge node name=%s is a root: remove it from --store-addresses, --peers and --parents instead"

@@ -84,13 +84,17 @@ public final class Auditor implements Node.Task, AuditListener {
       Node node,
       ZoneDatabase database,
       StoreClient store,
+      StoreReader monotonicStore,
       EdgeLogWriter log,
       BuildScheduler scheduler,
       BuilderMetrics metrics,
       AuditOptions options) {
     SnapshotSource snapshots = new SnapshotSource("audit", 3, READ_TIMEOUT);
     DatabaseScan scan = new DatabaseScan(database, snapshots, snapshots::openPreferringStandby);
-    Backfill backfill = new Backfill(scan, store, new StoreFill(store, log), scheduler, metrics);
+    // A standby's listing could lack a saved domain, whose partition would then count as filled.
+    DatabaseScan primaryScan = new DatabaseScan(database, snapshots, snapshots::openOnPrimary);
+    Backfill backfill =
+        new Backfill(primaryScan, store, new StoreFill(monotonicStore, log), scheduler, metrics);
     node.getAdminRouter()
         .post("/v1/backfill")
         .handler(node.createOperatorTokenCheck())

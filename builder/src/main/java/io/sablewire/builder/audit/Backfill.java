@@ -53,7 +53,7 @@ final class Backfill implements Node.Task {
   private static final int MAX_QUEUED_BUILDS = 8192;
 
   private final DatabaseScan scan;
-  private final StoreClient store;
+
   private final StoreFill fill;
   private final BuildScheduler scheduler;
   private final SweepPacer pacer;
@@ -71,7 +71,7 @@ final class Backfill implements Node.Task {
       BuilderMetrics metrics) {
     this.fill = fill;
     this.scan = scan;
-    this.store = store;
+
     this.scheduler = scheduler;
     pacer = new SweepPacer(store::getLoad, Integer.MAX_VALUE);
     builtDomains =
@@ -92,9 +92,9 @@ final class Backfill implements Node.Task {
   public void run() throws InterruptedException {
     while (true) {
       try {
-        BitSet unfilled = fill.readUnfilledPartitions();
-        if (!unfilled.isEmpty()) {
-          fillPartitions(unfilled);
+        StoreFill.Progress progress = fill.readProgress();
+        if (!progress.unfilled().isEmpty()) {
+          fillPartitions(progress.logId(), progress.unfilled());
           continue;
         }
         List<ListedDomain> absent = findAbsent(sampleDomains());
@@ -115,7 +115,7 @@ final class Backfill implements Node.Task {
     }
   }
 
-  private void fillPartitions(BitSet unfilled) throws InterruptedException {
+  private void fillPartitions(long logId, BitSet unfilled) throws InterruptedException {
     if (scheduler.listOwnedLogicalPartitions().stream().noneMatch(unfilled::get)) {
       Thread.sleep(FILL_INTERVAL);
       return;
@@ -125,7 +125,7 @@ final class Backfill implements Node.Task {
     if (filled.isEmpty()) {
       Thread.sleep(SAMPLE_INTERVAL);
     } else {
-      fill.markFilled(filled);
+      fill.markFilled(logId, filled);
     }
   }
 
@@ -158,7 +158,7 @@ final class Backfill implements Node.Task {
       return owned;
     }
     List<DomainState> states =
-        store
+        fill.store()
             .read(StoreReader.Query.ofDomains(0, Lists.transform(owned, ListedDomain::name)))
             .states();
     return IntStream.range(0, owned.size())

@@ -77,7 +77,7 @@ public final class DnsResponder implements DnsHandler {
   }
 
   private Response answerQuery(Query query) {
-    if (!store.isReady() || !store.isFilled()) {
+    if (!store.canAnswer()) {
       return Response.createError(Rcode.SERVFAIL);
     }
     if (query.edns() != null && query.edns().version() != 0) {

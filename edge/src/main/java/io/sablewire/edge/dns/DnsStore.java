@@ -8,6 +8,11 @@ public interface DnsStore {
   /** Returns false while builders fill a new store. Until then queries get SERVFAIL. */
   boolean isFilled();
 
+  /** Returns whether {@link #openQuerySnapshot} has a view that holds every saved domain. */
+  default boolean canAnswer() {
+    return isReady() && isFilled();
+  }
+
   /**
    * Opens a view that is at least as new as every view opened earlier and every change reported as
    * applied. Called once per query, so implementations should share one reference-counted snapshot.

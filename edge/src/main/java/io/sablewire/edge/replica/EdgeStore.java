@@ -28,6 +28,8 @@ public final class EdgeStore implements DnsStore, AutoCloseable {
   private final RocksSettings settings;
   private final ThresholdWaiters positionWaiters = new ThresholdWaiters();
   private final Map<DnsName, ThresholdWaiters> versionWaiters = new ConcurrentHashMap<>();
+  private final PreviousReplica previous;
+  private Runnable logChangeListener = () -> {};
   private volatile @Nullable Replica replica;
   // Either null or replica. It is set once that replica has applied a fresh barrier.
   private volatile @Nullable Replica servingReplica;
@@ -37,6 +39,14 @@ public final class EdgeStore implements DnsStore, AutoCloseable {
   public EdgeStore(Path directory, RocksSettings settings) {
     this.directory = directory;
     this.settings = settings;
+    previous =
+        new PreviousReplica(
+            directory.resolveSibling(directory.getFileName() + "-previous"), settings);
+  }
+
+  /** {@code listener} runs before the replica is replaced by one of another log. */
+  public void setLogChangeListener(Runnable listener) {
+    logChangeListener = listener;
   }
 
   /** Opens the replica if it is closed, and throws if a reader found it corrupt. */
@@ -116,9 +126,41 @@ public final class EdgeStore implements DnsStore, AutoCloseable {
     servingReplica = replica;
   }
 
+  /**
+   * Replaces the replica by the empty, unfilled one of the log {@code logId}, at {@code cursor}.
+   */
+  public void restartLog(long logId, LogCursor cursor) {
+    retireReplica();
+    ensureOpen();
+    requireNonNull(replica).beginLog(logId, cursor);
+  }
+
+  /** Removes the replica of a previous log. If it answers queries, it continues to. */
+  private void retireReplica() {
+    logChangeListener.run();
+    if (isReady() && isFilled()) {
+      long sequenceNumber = requireNonNull(replica).getWriterSnapshot().getSequenceNumber();
+      closeReplica();
+      previous.adoptReplica(directory, sequenceNumber);
+    }
+    discardReplica();
+    priorityPosition = 0;
+  }
+
+  /** Moves queries from the previous log's replica to the current one, once that can answer. */
+  public void releasePreviousReplica() {
+    if (isReady() && isFilled()) {
+      previous.discardReplica();
+    }
+  }
+
+  public boolean answersFromPreviousLog() {
+    return previous.isAnswering();
+  }
+
   /** Stops serving and deletes the replica. */
   public void discardReplica() {
-    close();
+    closeReplica();
     Directories.deleteDirectory(directory);
   }
 
@@ -126,16 +168,27 @@ public final class EdgeStore implements DnsStore, AutoCloseable {
    * Verifies the checkpoint in {@code source}, and moves it over the replica unless it is older.
    */
   public void installCheckpoint(Path source) {
+    boolean isLaterLog;
     try (Replica checkpoint = new Replica(source, settings)) {
       checkpoint.verifyChecksums();
-      if (checkpoint.getCursor().position() < getCursor().position()) {
+      isLaterLog = checkpoint.getLogId() > getLogId();
+      if (checkpoint.getLogId() < getLogId()
+          || (!isLaterLog && checkpoint.getCursor().position() < getCursor().position())) {
         throw new ReplicaException(
             ReplicaException.Kind.OTHER,
-            "Checkpoint position=%d is below the replica's position=%d"
-                .formatted(checkpoint.getCursor().position(), getCursor().position()));
+            "Checkpoint logId=%d position=%d is below the replica's logId=%d position=%d"
+                .formatted(
+                    checkpoint.getLogId(),
+                    checkpoint.getCursor().position(),
+                    getLogId(),
+                    getCursor().position()));
       }
     }
-    discardReplica();
+    if (isLaterLog) {
+      retireReplica();
+    } else {
+      discardReplica();
+    }
     try {
       Files.move(source, directory);
     } catch (IOException e) {
@@ -146,6 +199,19 @@ public final class EdgeStore implements DnsStore, AutoCloseable {
   public LogCursor getCursor() {
     Replica current = replica;
     return current == null ? LogCursor.START : current.getCursor();
+  }
+
+  /**
+   * Returns the id of the log that the cursor refers to; 0 while the replica is closed or empty.
+   */
+  public long getLogId() {
+    Replica current = replica;
+    return current == null ? 0 : current.getLogId();
+  }
+
+  @Override
+  public boolean canAnswer() {
+    return previous.isAnswering() || DnsStore.super.canAnswer();
   }
 
   @Override
@@ -162,8 +228,25 @@ public final class EdgeStore implements DnsStore, AutoCloseable {
 
   @Override
   public DnsSnapshot openQuerySnapshot() {
-    ReplicaSnapshot snapshot = openSnapshot();
+    ReplicaSnapshot snapshot = openAnsweringSnapshot();
     return snapshot.queryCache.createView(snapshot);
+  }
+
+  /**
+   * Like {@link #openSnapshot}, for the replica that answers queries.
+   *
+   * @throws NotServingException unless {@link #canAnswer}
+   */
+  public ReplicaSnapshot openAnsweringSnapshot() {
+    ReplicaSnapshot snapshot = previous.tryOpenSnapshot();
+    if (snapshot == null) {
+      snapshot = openSnapshot();
+    }
+    if (!snapshot.header.unfilledPartitions().isEmpty()) {
+      snapshot.close();
+      throw new NotServingException();
+    }
+    return snapshot;
   }
 
   /**
@@ -219,9 +302,14 @@ public final class EdgeStore implements DnsStore, AutoCloseable {
     }
   }
 
-  /** Stops serving and closes the replica. {@link #ensureOpen} opens it again. */
   @Override
   public void close() {
+    closeReplica();
+    previous.discardReplica();
+  }
+
+  /** Stops serving and closes the replica. {@link #ensureOpen} opens it again. */
+  public void closeReplica() {
     Replica current = replica;
     servingReplica = null;
     replica = null;

@@ -116,6 +116,17 @@ public final class FrameCache implements AutoCloseable {
     return new ReplicaException(ReplicaException.Kind.OTHER, failure.getMessage() + "; emptied it");
   }
 
+  /** Deletes all frames and closes the cache. */
+  public void deleteFrames() {
+    close();
+    Directories.deleteDirectory(directory);
+    synchronized (this) {
+      recentFrames.clear();
+      recentBytes = 0;
+      endPosition = 0;
+    }
+  }
+
   /** Waits until a frame after {@code position} was published, and returns the newest position. */
   public synchronized long awaitFrames(long position, Duration timeout)
       throws InterruptedException {

@@ -11,6 +11,7 @@ import io.sablewire.core.plan.ScopeKind;
 import io.sablewire.core.store.DomainState;
 import io.sablewire.store.format.FormatException;
 import io.sablewire.store.format.Frames;
+import io.sablewire.store.format.LogIdentity;
 import io.sablewire.store.format.UnfilledPartitions;
 import io.sablewire.store.proto.LogFormat.Batch;
 import io.sablewire.store.proto.LogFormat.LogRecord;
@@ -164,12 +165,17 @@ final class PreparedCommit implements AutoCloseable {
       stateReadCount += group.stateReadCount;
       lastRejectionPosition = Math.max(lastRejectionPosition, group.lastRejectionPosition);
     }
+    LogIdentity log =
+        cursor.position() == 1 && record.getBeginsFill()
+            ? new LogIdentity(record.getLogId(), 0)
+            : previous.log();
     replica.commitBatch(
         cursorWrites,
         new ReplicaSnapshot.Header(
+            log,
             cursor,
             UnfilledPartitions.applyRecord(
-                previous.unfilledPartitions(), record, cursor.position()),
+                previous.unfilledPartitions(), record, cursor.position(), log.logId()),
             Math.max(previous.lastRejectionPosition(), lastRejectionPosition)));
     return new AppliedCommit(
         record,

@@ -6,7 +6,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.sablewire.core.keys.EdgeKeys;
 import io.sablewire.core.keys.KeyRange;
 import io.sablewire.core.model.Bytes;
+import io.sablewire.core.model.Partitions;
 import io.sablewire.runtime.UsageException;
+import io.sablewire.store.format.LogIdentity;
 import io.sablewire.store.format.UnfilledPartitions;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -84,8 +86,10 @@ public final class Replica implements AutoCloseable {
       LogCursor cursor = readCursor(directory);
       BitSet unfilled =
           UnfilledPartitions.decodeValue(readOwnRecord(UnfilledPartitions.KEY.array()));
+      LogIdentity log = LogIdentity.decode(readOwnRecord(LogIdentity.KEY.array()));
       current =
-          createSnapshot(new ReplicaSnapshot.Header(cursor, unfilled, cursor.position()), null);
+          createSnapshot(
+              new ReplicaSnapshot.Header(log, cursor, unfilled, cursor.position()), null);
     } catch (RuntimeException e) {
       closeDatabase();
       throw e;
@@ -123,6 +127,25 @@ public final class Replica implements AutoCloseable {
 
   public LogCursor getCursor() {
     return current.getCursor();
+  }
+
+  long getLogId() {
+    return current.getLogId();
+  }
+
+  /** Makes this empty replica the unfilled store of the log {@code logId}, at {@code cursor}. */
+  void beginLog(long logId, LogCursor cursor) {
+    BitSet unfilled = new BitSet();
+    unfilled.set(0, Partitions.COUNT);
+    try (ReplicaWrites writes = new ReplicaWrites()) {
+      commitBatch(
+          writes,
+          new ReplicaSnapshot.Header(
+              new LogIdentity(logId, logId), cursor, unfilled, cursor.position()));
+    }
+    // The read positions of batches that were built on the previous log then prove nothing.
+    recentBatches.clear(cursor.position());
+    flushMemtables(true);
   }
 
   boolean isFilled() {
@@ -166,6 +189,9 @@ public final class Replica implements AutoCloseable {
       } else {
         writes.addPut(UnfilledPartitions.KEY.array(), unfilled.toByteArray());
       }
+    }
+    if (!next.log().equals(current.header.log())) {
+      writes.addPut(LogIdentity.KEY.array(), next.log().encode());
     }
     ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES).putInt(FORMAT_VERSION);
     writes.addPut(

@@ -19,6 +19,7 @@ import java.util.Arrays;
  * 0x83                        the open transfers, oldest first: id (8), fragment count (4)
  * 0x84, transfer id, index    fragment data
  * 0x85                        see UnfilledPartitions
+ * 0x86                        see LogIdentity
  * </pre>
  *
  * <p>The column family {@code builds} maps zone id and inverted sequence to a Build message.

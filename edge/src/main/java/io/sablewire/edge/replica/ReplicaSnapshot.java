@@ -15,6 +15,7 @@ import io.sablewire.core.model.DnsName;
 import io.sablewire.core.store.DomainState;
 import io.sablewire.core.store.EdgeBatch;
 import io.sablewire.edge.dns.DnsSnapshot;
+import io.sablewire.store.format.LogIdentity;
 import io.sablewire.store.format.StoreCodec;
 import io.sablewire.store.proto.LogFormat.Build;
 import io.sablewire.store.proto.LogFormat.Digest;
@@ -69,7 +70,8 @@ public final class ReplicaSnapshot implements DnsSnapshot {
   }
 
   /** What a commit records beside its batches. {@code unfilledPartitions} is never modified. */
-  record Header(LogCursor cursor, BitSet unfilledPartitions, long lastRejectionPosition) {}
+  record Header(
+      LogIdentity log, LogCursor cursor, BitSet unfilledPartitions, long lastRejectionPosition) {}
 
   final QueryCache queryCache;
   final Header header;
@@ -90,6 +92,10 @@ public final class ReplicaSnapshot implements DnsSnapshot {
 
   public LogCursor getCursor() {
     return header.cursor();
+  }
+
+  public long getLogId() {
+    return header.log().logId();
   }
 
   /** Returns a position such that every batch after it, up to the cursor, was accepted. */
@@ -186,7 +192,9 @@ public final class ReplicaSnapshot implements DnsSnapshot {
   public State readState(DnsName domain) {
     byte[] value = getValue(ReplicaKeys.getStateKey(domain).array());
     return value == null
-        ? StoreCodec.encodeState(DomainState.createEmpty(domain))
+        ? StoreCodec.encodeState(DomainState.createEmpty(domain)).toBuilder()
+            .setSequence(header.log().initialSequence())
+            .build()
         : parseValue(State.parser(), value);
   }
 

@@ -1,5 +1,7 @@
 package io.sablewire.edge.replication;
 
+import com.google.common.collect.Lists;
+import com.google.common.io.MoreFiles;
 import com.google.common.net.HostAndPort;
 import io.grpc.ManagedChannel;
 import io.grpc.StatusException;
@@ -24,6 +26,7 @@ import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ExecutionException;
@@ -74,7 +77,11 @@ public final class CheckpointInstaller {
       if (Files.exists(sourceFile)) {
         String previous = Files.readString(sourceFile);
         Files.delete(sourceFile);
-        source = CheckpointPeer.withoutUploadLimit(HostAndPort.fromString(previous));
+        HostAndPort address = HostAndPort.fromString(previous);
+        // A full disk or a power loss can truncate the file.
+        if (address.hasPort()) {
+          source = CheckpointPeer.withoutUploadLimit(address);
+        }
       }
       long startNanos = System.nanoTime();
       CheckpointManifest manifest = downloadCheckpoint(source, sourceFile, assembly);
@@ -121,6 +128,7 @@ public final class CheckpointInstaller {
               .openCheckpoint(
                   CheckpointRequest.newBuilder()
                       .setMinPosition(store.getCursor().position() + 1)
+                      .setLogId(store.getLogId())
                       .setMaxUploadCount(source.maxUploadCount())
                       .build())
               .get();
@@ -132,6 +140,7 @@ public final class CheckpointInstaller {
       Files.createDirectories(tables);
       Directories.deleteDirectory(assembly);
       Files.createDirectories(assembly);
+      deleteObsoleteTables(tables, manifest);
       Files.writeString(sourceFile, source.address().toString());
       List<Future<Path>> downloads = new ArrayList<>();
       for (CheckpointManifest.File file : manifest.getFilesList()) {
@@ -160,6 +169,18 @@ public final class CheckpointInstaller {
       channels.forEach(ManagedChannel::shutdownNow);
       workers.shutdownNow();
       workers.close();
+    }
+  }
+
+  /** Deletes the files of earlier attempts that the source has compacted since. */
+  private static void deleteObsoleteTables(Path tables, CheckpointManifest manifest)
+      throws IOException {
+    Set<String> names =
+        Set.copyOf(Lists.transform(manifest.getFilesList(), CheckpointManifest.File::getName));
+    for (Path file : MoreFiles.listFiles(tables)) {
+      if (!names.contains(file.getFileName().toString())) {
+        Files.delete(file);
+      }
     }
   }
 

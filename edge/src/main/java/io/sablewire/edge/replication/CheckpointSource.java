@@ -112,7 +112,7 @@ public final class CheckpointSource {
                   .formatted(uploadCount, request.getMaxUploadCount()))
           .asRuntimeException();
     }
-    CheckpointManifest manifest = getOrCreateCheckpoint(request.getMinPosition());
+    CheckpointManifest manifest = getOrCreateCheckpoint(request);
     lastUploadId++;
     if (computeSizeBytes(manifest) > largeUploadBytes) {
       largeUploadIds.put(lastUploadId, true);
@@ -124,12 +124,20 @@ public final class CheckpointSource {
     return manifest.getFilesList().stream().mapToLong(CheckpointManifest.File::getSizeBytes).sum();
   }
 
-  private CheckpointManifest getOrCreateCheckpoint(long minPosition) {
+  private CheckpointManifest getOrCreateCheckpoint(CheckpointRequest request) {
     try (ReplicaSnapshot snapshot = store.openSnapshot()) {
       long position = snapshot.getCursor().position();
+      long logId = snapshot.getLogId();
+      checkState(
+          logId >= request.getLogId(),
+          "logId=%s is below the caller's logId=%s",
+          logId,
+          request.getLogId());
+      long minPosition = logId == request.getLogId() ? request.getMinPosition() : 0;
       checkState(
           position >= minPosition, "position=%s is below minPosition=%s", position, minPosition);
       if (newest != null
+          && newest.getLogId() == logId
           && newest.getPosition() >= minPosition
           && System.nanoTime() - newestNanos < REUSE_PERIOD.toNanos()) {
         return newest;
@@ -139,6 +147,7 @@ public final class CheckpointSource {
       CheckpointManifest.Builder manifest =
           CheckpointManifest.newBuilder()
               .setCheckpointId(id)
+              .setLogId(logId)
               .setPosition(position)
               .setSourceId(snapshot.createCheckpoint(checkpoint));
       newestNanos = System.nanoTime();

@@ -65,13 +65,15 @@ final class ChildStream implements StreamObserver<ChildMessage> {
     String name = subscription.getName();
     Subtree.Child child =
         new Subtree.Child(name, () -> closeStream("the parent dropped the child"));
+    long logId = status.store.getLogId();
     if (!status.isEligibleParent(name)
+        || !status.sharesLog(subscription.getLogId(), subscription.getPosition())
         || !subtree.tryAddChild(child, subscription.getMaxSlotCostMicros())) {
       stream.closeStream(
           Status.RESOURCE_EXHAUSTED.withDescription("the parent is full or not eligible"));
       return;
     }
-    sender = new Sender(child, subscription);
+    sender = new Sender(child, subscription, logId);
     Thread.ofPlatform().name("child-" + name).daemon().start(sender);
   }
 
@@ -80,14 +82,17 @@ final class ChildStream implements StreamObserver<ChildMessage> {
     final SendWindow window;
 
     private final Subscription subscription;
+    private final long logId;
     // The last positions whose frame, and whose priority batches, were sent.
     private long position;
     private long priorityPosition;
 
-    Sender(Subtree.Child child, Subscription subscription) {
+    Sender(Subtree.Child child, Subscription subscription, long logId) {
+      this.logId = logId;
       this.child = child;
       this.subscription = subscription;
       position = subscription.getPosition();
+      child.isUnverified = position > status.getPosition() || hasDifferentFrame();
       window =
           new SendWindow(Duration.of(2L * subscription.getLinkDelayMicros(), ChronoUnit.MICROS));
     }
@@ -103,21 +108,27 @@ final class ChildStream implements StreamObserver<ChildMessage> {
       }
     }
 
+    private boolean hasDifferentFrame() {
+      byte[] frame = frames.findFrame(subscription.getPosition());
+      return frame != null && Frames.getChecksum(frame) != subscription.getFrameChecksum();
+    }
+
     /** Streams until that is impossible, and returns the reason. */
     private String sendMessages() throws InterruptedException {
-      boolean isChecksumPending = position > 0;
+
       long heartbeatDueNanos = System.nanoTime();
       while (status.store.isReady()) {
         boolean isLagging = lastMessage.getIsLagging();
         Duration timeout =
             isLagging ? Duration.ZERO : Duration.ofNanos(heartbeatDueNanos - System.nanoTime());
         long endPosition = Math.max(frames.awaitFrames(position, timeout), status.getPosition());
-        if (isChecksumPending && endPosition >= position) {
-          isChecksumPending = false;
-          byte[] frame = frames.findFrame(position);
-          if (frame != null && Frames.getChecksum(frame) != subscription.getFrameChecksum()) {
+        if (child.isUnverified && endPosition >= position) {
+          if (hasDifferentFrame()) {
+            status.recordLoss(logId, position);
             return "the nodes have different edge logs at position=" + position;
           }
+          child.isUnverified = false;
+          subtree.publishChange();
         }
         ParentMessage.Builder message = ParentMessage.newBuilder().setFirstPosition(position + 1);
         int byteCount = 0;
@@ -132,8 +143,11 @@ final class ChildStream implements StreamObserver<ChildMessage> {
           window.recordFrame(++position, frame.length);
           byteCount += frame.length;
         }
-        if (isLagging && !isChecksumPending) {
+        if (isLagging && !child.isUnverified) {
           byteCount += addPriorityFrames(message);
+        }
+        if (status.store.getLogId() != logId) {
+          return "the parent has left logId=" + logId;
         }
         if (byteCount > 0 || System.nanoTime() - heartbeatDueNanos >= 0) {
           message.setHeartbeat(status.createHeartbeat()).setIsDisplaced(child.isDisplaced);

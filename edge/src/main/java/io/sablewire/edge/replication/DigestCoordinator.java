@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -56,6 +57,7 @@ public final class DigestCoordinator {
       SortedMap<String, Site> sites = new TreeMap<>();
       Stream.concat(peers.listSites().stream(), subtree.listSites().stream())
           .filter(ClusterMonitor::isAnswering)
+          .filter(site -> site.getLogId() == status.store.getLogId())
           .forEach(site -> sites.put(site.getName(), site));
       Optional<Site> coordinator =
           sites.values().stream().filter(site -> site.getParent().isEmpty()).findFirst();
@@ -84,7 +86,9 @@ public final class DigestCoordinator {
       return;
     }
     // The next request repeats the verdict, for nodes that lag and have not voted.
-    LogRecord.Builder record = LogRecord.newBuilder();
+    // The nonce gives each record its own checksum, by which nodes compare their logs.
+    LogRecord.Builder record =
+        LogRecord.newBuilder().setNonce(ThreadLocalRandom.current().nextLong());
     if (hasMajority) {
       record.setDigestVerdict(leader);
       verdictPosition = position;

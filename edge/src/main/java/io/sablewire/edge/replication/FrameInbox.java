@@ -99,7 +99,7 @@ final class FrameInbox {
       byteCount -= frame.length;
       start = start.advance(frame);
     }
-    Upstream.Poll poll = new Upstream.Poll(polledFrames, List.copyOf(priorityBatches), null);
+    Upstream.Poll poll = new Upstream.Poll(polledFrames, List.copyOf(priorityBatches), null, null);
     priorityBatches.clear();
     priorityByteCount = 0;
     return poll;

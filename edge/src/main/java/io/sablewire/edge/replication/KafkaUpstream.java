@@ -1,16 +1,14 @@
 package io.sablewire.edge.replication;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.base.Stopwatch;
 import com.google.common.net.HostAndPort;
 import io.sablewire.edge.replica.LogCursor;
 import io.sablewire.runtime.KafkaOptions;
-import io.sablewire.runtime.KafkaTopics;
 import io.sablewire.runtime.Timeouts;
 import io.sablewire.store.ClusterMonitor;
 import io.sablewire.store.EdgeLogWriter;
 import io.sablewire.store.format.Frames;
+import io.sablewire.store.format.UnfilledPartitions;
 import io.sablewire.store.proto.StoreRpc.Site;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -20,11 +18,13 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Properties;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.Metric;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.InterruptException;
 import org.jspecify.annotations.Nullable;
@@ -37,10 +37,10 @@ import org.slf4j.LoggerFactory;
  */
 public final class KafkaUpstream implements Upstream {
   private static final Logger LOG = LoggerFactory.getLogger(KafkaUpstream.class);
-  private static final TopicPartition PARTITION = new TopicPartition(KafkaTopics.EDGE_LOG, 0);
+  private static final TopicPartition PARTITION = LogBounds.PARTITION;
   private static final byte[] EMPTY_FRAME = Frames.encodeFrame(new byte[0]);
   private static final int MAX_FETCH_BYTES = 4 << 20;
-  private static final Duration OFFSET_TIMEOUT = Duration.ofSeconds(3);
+
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
 
   /** A root reads a peer once that has been ahead, and Kafka silent, for this long. */
@@ -58,10 +58,19 @@ public final class KafkaUpstream implements Upstream {
   private final List<HostAndPort> peerAddresses;
   private final NodeStatus status;
   private final EdgeMetrics metrics;
+  private final Metric connectionCount;
   // The cursor after the last returned frame; null if the consumer must seek.
   private @Nullable LogCursor deliveredCursor;
   // Consecutive polls without a frame. Unlike a timer, this does not count a slow apply or a pause.
   private long emptyPollCount;
+  // Set from the detection of a loss until the replica follows a later log.
+  private @Nullable LogRestarter restarter;
+
+  // Where the last records came from. The log can have lost records only if this changes.
+  private @Nullable RecordSource lastSource;
+
+  private record RecordSource(Object connectionCount, Optional<Integer> leaderEpoch) {}
+
   // Runs while the frames come from peers.
   private final Stopwatch peerReadTime = Stopwatch.createUnstarted();
 
@@ -82,13 +91,34 @@ public final class KafkaUpstream implements Upstream {
     properties.putIfAbsent(ConsumerConfig.MAX_PARTITION_FETCH_BYTES_CONFIG, MAX_FETCH_BYTES);
     consumer = new KafkaConsumer<>(properties);
     consumer.assign(List.of(PARTITION));
+    connectionCount =
+        consumer.metrics().values().stream()
+            .filter(metric -> metric.metricName().name().equals("connection-creation-total"))
+            .findAny()
+            .orElseThrow();
   }
 
   @Override
   public Poll poll(LogCursor cursor) throws InterruptedException {
-    status.lagTracker.recordHead(peers.getHeadPosition());
+    long logId = status.store.getLogId();
+    long peerLogId = peers.getLogId();
+    long peerPosition = peers.getHeadPosition();
+    if (peerLogId == logId && cursor.position() > 0) {
+      status.lagTracker.recordHead(peerPosition);
+    } else if (peerLogId > logId && cursor.position() >= peerPosition) {
+      // This replica has passed the beginning of the later log without reading it.
+      status.recordLoss(logId, cursor.position());
+    }
     status.isCutOffFromKafka = peerReadTime.elapsed().compareTo(CUT_OFF_TIMEOUT) > 0;
     try {
+      if (status.getLostPosition(logId) > 0) {
+        return leaveLostLog(cursor, logId);
+      }
+      restarter = null;
+      if (cursor.position() == 0) {
+        // The replica may have been discarded during the peer reads.
+        peerReadTime.reset();
+      }
       if (peerReadTime.isRunning() || tryStartPeerReads(cursor)) {
         return pollPeers(cursor);
       }
@@ -104,6 +134,27 @@ public final class KafkaUpstream implements Upstream {
     } catch (KafkaException e) {
       return retryLater("Cannot read the edge log: " + e.getMessage());
     }
+  }
+
+  /** Takes the checkpoint of a node that follows a later log, or else restarts the log. */
+  private Poll leaveLostLog(LogCursor cursor, long logId) throws InterruptedException {
+    deliveredCursor = null;
+    peerReadTime.reset();
+    Optional<Poll> checkpoint = findCheckpoint(site -> site.getLogId() > logId);
+    if (checkpoint.isPresent()) {
+      restarter = null;
+      return checkpoint.get();
+    }
+    if (restarter == null) {
+      restarter =
+          new LogRestarter(
+              consumer,
+              writer,
+              logId,
+              cursor.position(),
+              Math.max(status.getLostPosition(logId), status.lagTracker.getHeadPosition()));
+    }
+    return restarter.runStep(peers.getLogId());
   }
 
   private boolean tryStartPeerReads(LogCursor cursor) {
@@ -151,19 +202,24 @@ public final class KafkaUpstream implements Upstream {
   /** Positions the consumer, or returns the outcome of the poll if the log cannot continue. */
   private @Nullable Poll seekToCursor(LogCursor cursor) throws InterruptedException {
     long position = cursor.position();
-    long startOffset =
-        requireNonNull(
-            consumer.beginningOffsets(List.of(PARTITION), OFFSET_TIMEOUT).get(PARTITION));
-    long endOffset =
-        requireNonNull(consumer.endOffsets(List.of(PARTITION), OFFSET_TIMEOUT).get(PARTITION));
-    if (position > endOffset) {
-      return reportFork("ends at position=" + endOffset, position);
+    LogBounds bounds = LogBounds.read(consumer);
+    long startOffset = bounds.startOffset();
+    if (position > bounds.endOffset()) {
+      return LogBounds.confirmLoss(writer, position)
+          ? reportLoss(position)
+          : retryLater(
+              "A broker reports endOffset=%d, below position=%d"
+                  .formatted(bounds.endOffset(), position));
     }
-    if (position < startOffset || (position == 0 && endOffset > MAX_REPLAY_RECORDS)) {
-      Optional<HostAndPort> source = findCheckpointSource(Math.max(startOffset, 1));
-      if (source.isPresent()) {
+    if (position < startOffset || (position == 0 && bounds.endOffset() > MAX_REPLAY_RECORDS)) {
+      Optional<Poll> checkpoint =
+          findCheckpoint(
+              site ->
+                  site.getLogId() >= status.store.getLogId()
+                      && site.getPosition() >= Math.max(startOffset, 1));
+      if (checkpoint.isPresent()) {
         deliveredCursor = null;
-        return new Poll(List.of(), CheckpointPeer.withoutUploadLimit(source.get()));
+        return checkpoint.get();
       }
     }
     if (position < startOffset) {
@@ -178,30 +234,61 @@ public final class KafkaUpstream implements Upstream {
     return null;
   }
 
-  private Optional<HostAndPort> findCheckpointSource(long minPosition) {
+  private Optional<Poll> findCheckpoint(Predicate<Site> isSuitable) {
     List<Site> sites = new ArrayList<>(peers.listSites());
     Collections.shuffle(sites);
     return sites.stream()
-        .filter(site -> ClusterMonitor.isAnswering(site) && site.getPosition() >= minPosition)
+        .filter(site -> ClusterMonitor.isAnswering(site) && isSuitable.test(site))
         .min(Comparator.comparing(site -> !site.getParent().isEmpty()))
-        .map(site -> HostAndPort.fromString(site.getAddress()));
+        .map(site -> HostAndPort.fromString(site.getAddress()))
+        .map(address -> new Poll(List.of(), CheckpointPeer.withoutUploadLimit(address)));
   }
 
   private Poll readFrames(LogCursor start) throws InterruptedException {
     List<byte[]> frames = new ArrayList<>();
     LogCursor cursor = start;
-    for (ConsumerRecord<byte[], byte[]> record : consumer.poll(POLL_TIMEOUT)) {
+    List<ConsumerRecord<byte[], byte[]>> records = consumer.poll(POLL_TIMEOUT).records(PARTITION);
+    if (!records.isEmpty() && records.getLast().offset() >= cursor.position()) {
+      RecordSource previousSource = lastSource;
+      lastSource = new RecordSource(connectionCount.metricValue(), records.getLast().leaderEpoch());
+      if (records.getFirst().offset() >= cursor.position()
+          && previousSource != null
+          && !lastSource.equals(previousSource)) {
+        // The next poll reads the last applied record again.
+        deliveredCursor = null;
+        return Poll.EMPTY;
+      }
+    }
+    for (ConsumerRecord<byte[], byte[]> record : records) {
+
       byte[] frame = record.value();
       if (frame == null || !Frames.isIntact(frame)) {
         LOG.warn("The record at offset={} is not a frame; skipping it", record.offset());
         metrics.batches.labelValues("malformed").inc();
         frame = EMPTY_FRAME;
       }
+      if (record.offset() == 0
+          && cursor.position() == 0
+          && !UnfilledPartitions.isValidFirstFrame(frame)) {
+        return reportLoss(1);
+      }
+      long restartLogId = Frames.getRestartLogId(frame);
+      if (restartLogId != 0) {
+        // Only roots read restart frames. One that begins no later log has no effect.
+        frame = Frames.encodePaddingFrame(restartLogId);
+      }
       if (record.offset() < cursor.position()) {
         if (Frames.getChecksum(frame) != cursor.frameChecksum()) {
-          return reportFork("has a different record", cursor.position());
+          return reportLoss(cursor.position());
         }
         continue;
+      }
+      if (restartLogId > status.store.getLogId()) {
+        // The preceding frames are applied first, because the first of a log sets its id.
+        deliveredCursor = null;
+        return frames.isEmpty()
+            ? Poll.createRestart(restartLogId, record.offset() + 1)
+            : new Poll(frames, null);
       }
       metrics.fetchTime.recordSinceEpochMillis(record.timestamp());
       // Transaction markers of a foreign producer leave gaps in the offsets.
@@ -218,11 +305,9 @@ public final class KafkaUpstream implements Upstream {
     return new Poll(frames, null);
   }
 
-  private Poll reportFork(String finding, long position) throws InterruptedException {
-    return retryLater(
-        ("The replica has position=%d, but the edge log %s. If the log was lost, empty the data"
-                + " directories of all edge nodes and restart the builders, which fill the store again")
-            .formatted(position, finding));
+  private Poll reportLoss(long position) {
+    status.recordLoss(status.store.getLogId(), position);
+    return Poll.EMPTY;
   }
 
   private Poll retryLater(String problem) throws InterruptedException {

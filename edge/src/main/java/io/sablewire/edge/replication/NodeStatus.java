@@ -25,6 +25,8 @@ public final class NodeStatus {
   /** A node asks for priority batches at this lag. */
   private static final Duration LAGGING_THRESHOLD = Duration.ofMillis(100);
 
+  private record Loss(long logId, long position) {}
+
   final String name;
   final EdgeStore store;
   final LagTracker lagTracker = new LagTracker(Ticker.systemTicker());
@@ -35,13 +37,14 @@ public final class NodeStatus {
   /** Whether this root has lost Kafka, so that it cannot append its descendants' barriers. */
   volatile boolean isCutOffFromKafka;
 
-  private final HostAndPort address;
+  final HostAndPort address;
   private final boolean isRoot;
   private final CpuMeter cpuMeter;
   private final AtomicLongMap<String> buildsByScope = AtomicLongMap.create();
   private final LagTracker receiptTracker = new LagTracker(Ticker.systemTicker());
   private volatile @Nullable Heartbeat parentHeartbeat;
   private volatile int pathDelayMicros;
+  private volatile Loss loss = new Loss(0, 0);
   private volatile Duration queueDelay = Duration.ZERO;
   private volatile long heartbeatNanos = System.nanoTime();
 
@@ -81,6 +84,44 @@ public final class NodeStatus {
 
   long getPosition() {
     return store.getCursor().position();
+  }
+
+  /**
+   * Records that a node has applied a record at {@code position} that the log {@code logId} lacks.
+   */
+  synchronized void recordLoss(long logId, long position) {
+    if (logId >= loss.logId()) {
+      loss = new Loss(logId, Math.max(position, getLostPosition(logId)));
+    }
+  }
+
+  /** Returns the highest position of {@link #recordLoss} for {@code logId}; 0 if none. */
+  long getLostPosition(long logId) {
+    Loss current = loss;
+    return current.logId() == logId ? current.position() : 0;
+  }
+
+  /**
+   * Returns whether the node counts as serving, but its answers may lack records up to its
+   * position.
+   */
+  boolean isOutdated() {
+    return store.answersFromPreviousLog()
+        || (store.isReady() && (!store.isFilled() || getLostPosition(store.getLogId()) > 0));
+  }
+
+  /**
+   * Returns whether a node at {@code position} of the log {@code logId} can apply this node's
+   * frames.
+   */
+  boolean sharesLog(long logId, long position) {
+    return position == 0 || logId == store.getLogId();
+  }
+
+  void forgetPositions() {
+    lagTracker.clear();
+    receiptTracker.clear();
+    digest = Digest.getDefaultInstance();
   }
 
   /** {@code newQueueDelay} is how long the heartbeat waited behind earlier frames. */
@@ -170,6 +211,9 @@ public final class NodeStatus {
   }
 
   Site createSite(boolean hasFreeSlot) {
+    // Read before the position, so that a position of a previous log is never reported for a later
+    // one.
+    long logId = store.getLogId();
     long position = getPosition();
     CpuMeter.Usage cpuUsage = cpuMeter.measureUsage();
     return Site.newBuilder()
@@ -181,6 +225,9 @@ public final class NodeStatus {
         .setPathDelayMicros(pathDelayMicros)
         .setHasFreeSlot(hasFreeSlot)
         .setIsReachable(true)
+        .setLogId(logId)
+        .setLostPosition(getLostPosition(logId))
+        .setIsOutdated(isOutdated())
         .setIsServing(store.isReady())
         .setCompactionDebtBytes(store.estimateCompactionDebtBytes())
         .setCpuPercent(cpuUsage.totalPercent())

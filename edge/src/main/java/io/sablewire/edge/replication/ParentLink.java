@@ -61,6 +61,7 @@ final class ParentLink implements ClientResponseObserver<ChildMessage, ParentMes
   private int linkDelayMicros;
   private long firstMessageNanos;
   private long lastProgressNanos;
+  private long lastFrameNanos = System.nanoTime();
   private long deadlineNanos = System.nanoTime() + FIRST_MESSAGE_TIMEOUT.toNanos();
   private @Nullable String failure;
   private boolean isRefused;
@@ -84,6 +85,7 @@ final class ParentLink implements ClientResponseObserver<ChildMessage, ParentMes
             .setName(status.name)
             .setPosition(cursor.position())
             .setFrameChecksum(cursor.frameChecksum())
+            .setLogId(status.store.getLogId())
             .setLinkDelayMicros(linkDelayMicros)
             .setMaxSlotCostMicros(parent.reply().getSlotCostMicros())
             .build();
@@ -148,6 +150,11 @@ final class ParentLink implements ClientResponseObserver<ChildMessage, ParentMes
     return lastMessage.getIsDisplaced() || lastMessage.getHeartbeat().getIsDegraded();
   }
 
+  /** Returns whether no frame has arrived for {@link #FRAME_TIMEOUT}. The log may be quiet. */
+  synchronized boolean isIdle() {
+    return System.nanoTime() - lastFrameNanos > FRAME_TIMEOUT.toNanos();
+  }
+
   synchronized boolean hasStreamedFor(Duration duration) {
     return lastMessage.hasHeartbeat() && System.nanoTime() - firstMessageNanos > duration.toNanos();
   }
@@ -197,6 +204,7 @@ final class ParentLink implements ClientResponseObserver<ChildMessage, ParentMes
           "no frame after position=" + cursor.position() + " for " + FRAME_TIMEOUT);
     }
     lastMessage = message;
+    lastFrameNanos = message.getFramesCount() > 0 ? nowNanos : lastFrameNanos;
     queueDelay = queueDelayMeter.measureDelay(heartbeat.getSendNanos(), nowNanos);
     updateStatus();
   }

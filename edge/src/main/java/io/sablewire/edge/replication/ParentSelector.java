@@ -50,6 +50,15 @@ final class ParentSelector {
           .thenComparing(candidate -> candidate.reply().getIsDegraded())
           .thenComparingLong(Candidate::getCostMicros);
 
+  /** Ends a search in which a node reports that another node has the caller's name. */
+  static final class NameConflictException extends RuntimeException {
+    NameConflictException(String name, String address) {
+      super(
+          "The node at address=%s already has name=%s: give this node another --name"
+              .formatted(address, name));
+    }
+  }
+
   interface Prober {
     CompletableFuture<Candidate> probeNode(
         HostAndPort address, ProbeRequest request, boolean isUrgent);
@@ -156,7 +165,7 @@ final class ParentSelector {
     }
 
     private boolean isFinished() {
-      return isUrgent && replies.stream().anyMatch(this::isSafe);
+      return isUrgent && listAvailable().stream().anyMatch(this::isSafe);
     }
 
     /** Returns whether enough near relays have replied to fill the list of fallbacks. */
@@ -196,9 +205,16 @@ final class ParentSelector {
           .toList();
     }
 
+    /** A node without a later frame has stalled if another no longer retains the next frame. */
     private List<Candidate> listAvailable() {
-      return replies.stream()
-          .filter(candidate -> candidate.isAvailable() && !isParent(candidate))
+      List<Candidate> available =
+          replies.stream()
+              .filter(candidate -> candidate.isAvailable() && !isParent(candidate))
+              .toList();
+      boolean isBeyondRetention =
+          available.stream().anyMatch(candidate -> !candidate.reply().getHasFrames());
+      return available.stream()
+          .filter(candidate -> !isBeyondRetention || !candidate.reply().getHasNoLaterFrame())
           .sorted(PREFERENCE)
           .toList();
     }
@@ -217,7 +233,10 @@ final class ParentSelector {
               ? available.stream().filter(this::isSafe).findFirst()
               : available.stream().findFirst();
       if (best.isPresent() && !best.get().reply().getHasFrames()) {
-        best = selectCheckpointSource(available);
+        // A degraded node may have a full disk, on which it cannot create a checkpoint.
+        List<Candidate> healthy =
+            available.stream().filter(node -> !node.reply().getIsDegraded()).toList();
+        best = selectCheckpointSource(healthy.isEmpty() ? available : healthy);
         // The source will have the frames after its checkpoint.
         fallbackAddresses = best.map(Candidate::address).stream().toList();
       }
@@ -294,6 +313,10 @@ final class ParentSelector {
     }
 
     private void addReply(Candidate candidate) {
+      if (!candidate.reply().getConflictingAddress().isEmpty()) {
+        throw new NameConflictException(
+            request.getName(), candidate.reply().getConflictingAddress());
+      }
       if (candidate.reply().getIsEligible()) {
         replies.add(candidate);
       }

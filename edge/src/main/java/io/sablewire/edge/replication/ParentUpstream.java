@@ -6,6 +6,7 @@ import com.google.common.net.HostAndPort;
 import io.grpc.Status;
 import io.sablewire.edge.replica.FrameCache;
 import io.sablewire.edge.replica.LogCursor;
+import io.sablewire.edge.replica.ReplicaException;
 import io.sablewire.edge.replication.ParentSelector.Selection;
 import io.sablewire.edge.rpc.Calls;
 import io.sablewire.runtime.Backoff;
@@ -173,7 +174,9 @@ public final class ParentUpstream implements Upstream {
         reviewBackoff.reset();
         scheduleReview();
       }
-      if (search == null && status.store.isReady() && System.nanoTime() - reviewDueNanos > 0) {
+      if (search == null
+          && (status.store.isReady() || current.isIdle())
+          && System.nanoTime() - reviewDueNanos > 0) {
         startSearch(false, Duration.ZERO);
       }
     }
@@ -186,7 +189,12 @@ public final class ParentUpstream implements Upstream {
     failedParent = null;
     long position = inbox.getEnd().position();
     ProbeRequest request =
-        ProbeRequest.newBuilder().setName(status.name).setPosition(position).build();
+        ProbeRequest.newBuilder()
+            .setName(status.name)
+            .setPosition(position)
+            .setLogId(status.store.getLogId())
+            .setAddress(status.address.toString())
+            .build();
     Set<HostAndPort> descendants =
         subtree.listSites().stream()
             .map(site -> HostAndPort.fromString(site.getAddress()))
@@ -220,7 +228,7 @@ public final class ParentUpstream implements Upstream {
     search = null;
     scheduleReview();
     if (finished.task().state() == Future.State.FAILED) {
-      LOG.warn("Cannot select a parent", finished.task().exceptionNow());
+      handleSearchFailure(finished.task().exceptionNow());
       return null;
     }
     Selection selection = finished.task().resultNow();
@@ -228,10 +236,11 @@ public final class ParentUpstream implements Upstream {
     ParentLink current = link;
     if (best == null) {
       return null;
-    } else if (current == null && !best.reply().getHasFrames()) {
-      return finished.position() == cursor.position()
-          ? new CheckpointPeer(best.address(), best.reply().getUploadCount())
-          : null;
+    } else if (!best.reply().getHasFrames()) {
+      if (finished.position() == cursor.position() && (current == null || current.isIdle())) {
+        closeLinks("the node needs a checkpoint");
+        return new CheckpointPeer(best.address(), best.reply().getUploadCount());
+      }
     } else if (current == null) {
       subscribe(best);
       replaceLink("the node has no parent");
@@ -241,7 +250,15 @@ public final class ParentUpstream implements Upstream {
       }
       long detourMicros = best.getCostMicros() - status.getPathDelayMicros();
       current.setDetourMicros(detourMicros);
-      if (current.needsReplacement() || detourMicros < -ParentSelector.MIN_GAIN_MICROS) {
+      // A root that is cut off from Kafka and its peers does not know that it is behind.
+      boolean hasStalled =
+          current.isIdle()
+              && selection.parent() != null
+              && selection.parent().reply().getHasNoLaterFrame()
+              && !best.reply().getHasNoLaterFrame();
+      if (hasStalled
+          || current.needsReplacement()
+          || detourMicros < -ParentSelector.MIN_GAIN_MICROS) {
         subscribe(best);
       } else if (shouldLeaveLateParent(current)
           && !best.dependsOn(current.parent.reply().getName())) {
@@ -250,6 +267,20 @@ public final class ParentUpstream implements Upstream {
       }
     }
     return null;
+  }
+
+  /** Status counts nodes by name, so a node with the name of another must not answer. */
+  private void handleSearchFailure(Throwable failure) {
+    if (!(failure instanceof ParentSelector.NameConflictException)) {
+      LOG.warn("Cannot select a parent", failure);
+      return;
+    }
+    String message = String.valueOf(failure.getMessage());
+    closeLinks(message);
+    if (status.store.isReady()) {
+      throw new ReplicaException(ReplicaException.Kind.OTHER, message);
+    }
+    LOG.error("{}", message);
   }
 
   private void subscribe(Candidate parent) {

@@ -102,6 +102,11 @@ public final class PriorityLog {
     }
   }
 
+  synchronized void clear() {
+    records.clear();
+    byteCount = 0;
+  }
+
   /** Returns the first position after {@code position}, with its encoded {@link LogRecord}. */
   synchronized Map.@Nullable Entry<Long, byte[]> findNextRecord(long position) {
     return records.higherEntry(position);

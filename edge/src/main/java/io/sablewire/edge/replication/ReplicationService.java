@@ -65,24 +65,39 @@ public final class ReplicationService extends ReplicationImplBase {
     }
     long position = status.getPosition();
     boolean prefersCheckpoint =
-        request.getPosition() == 0 && position > KafkaUpstream.MAX_REPLAY_RECORDS;
+        !status.sharesLog(request.getLogId(), request.getPosition())
+            || (request.getPosition() == 0 && position > KafkaUpstream.MAX_REPLAY_RECORDS);
     Heartbeat heartbeat = status.createHeartbeat();
     return ProbeReply.newBuilder()
         .setName(status.name)
         .addAllPath(heartbeat.getPathList())
         .setPathDelayMicros(heartbeat.getPathDelayMicros())
         .setIsDegraded(heartbeat.getIsDegraded())
-        .setIsEligible(status.isEligibleParent(request.getName()))
+        .setIsEligible(
+            status.isEligibleParent(request.getName())
+                && request.getLogId() <= status.store.getLogId())
+        .setConflictingAddress(request.getListsVacancies() ? findConflictingAddress(request) : "")
         .setSlotCostMicros(subtree.getSlotCostMicros(request.getName()))
         .setHasFrames(
             !prefersCheckpoint
                 && (request.getPosition() >= position
                     || frames.findFrame(request.getPosition() + 1) != null))
+        .setHasNoLaterFrame(!prefersCheckpoint && request.getPosition() >= position)
         .setChildCount(subtree.getChildCount())
         .setUploadCount(checkpoints.countUploads())
         .addAllRootAddresses(Lists.transform(upstream.listRootAddresses(), HostAndPort::toString))
         .addAllVacancies(request.getListsVacancies() ? listVacancies() : List.of())
         .build();
+  }
+
+  /** Returns the address of another connected node with the caller's name; empty if none. */
+  private String findConflictingAddress(ProbeRequest request) {
+    return subtree.listSites().stream()
+        .filter(site -> site.getIsReachable() && site.getName().equals(request.getName()))
+        .map(Site::getAddress)
+        .filter(address -> !request.getAddress().isEmpty() && !address.equals(request.getAddress()))
+        .findAny()
+        .orElse("");
   }
 
   private List<Vacancy> listVacancies() {

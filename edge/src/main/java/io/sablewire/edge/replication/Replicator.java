@@ -51,6 +51,7 @@ public final class Replicator {
     this.installer = installer;
     this.metrics = metrics;
     digestChecker = new DigestChecker(status, metrics);
+    store.setLogChangeListener(this::forgetLog);
     requireNewBarrier(StartupBarrier.CURRENT_TIME_AFTER_REPLAY);
   }
 
@@ -78,6 +79,16 @@ public final class Replicator {
       installCheckpoint(poll.checkpointSource());
       return;
     }
+    if (poll.restart() != null) {
+      LOG.warn(
+          "The edge log restarts with logId={} at position={}",
+          poll.restart().logId(),
+          poll.restart().cursor().position());
+      requireNewBarrier(StartupBarrier.CURRENT_TIME_AFTER_REPLAY);
+      store.restartLog(poll.restart().logId(), poll.restart().cursor());
+      subtree.publishChange();
+      return;
+    }
     for (PriorityBatches batches : poll.priorityBatches()) {
       priorityLog.recordBatches(batches.position(), batches.batches());
       if (batches.position() > cursor.position()) {
@@ -98,6 +109,14 @@ public final class Replicator {
       LOG.info("Serving at position={}", store.getCursor().position());
       installer.deleteDownloads();
     }
+    store.releasePreviousReplica();
+  }
+
+  /** Drops everything that refers to positions of the replica's log. */
+  private void forgetLog() {
+    frameCache.deleteFrames();
+    priorityLog.clear();
+    status.forgetPositions();
   }
 
   private void requireNewBarrier(Duration minCurrentTime) {
@@ -131,11 +150,12 @@ public final class Replicator {
         metrics.quarantines.inc();
         requireNewBarrier(StartupBarrier.CURRENT_TIME_AFTER_REPLAY);
         store.discardReplica();
+        forgetLog();
       }
       case OTHER -> {
         LOG.error("Reopening the replica: {}", failure.getMessage());
         requireNewBarrier(StartupBarrier.CURRENT_TIME_AFTER_REPLAY);
-        store.close();
+        store.closeReplica();
         frameCache.close();
       }
       case DISK_FULL, UNSUPPORTED_FORMAT -> LOG.error("Retrying: {}", failure.getMessage());

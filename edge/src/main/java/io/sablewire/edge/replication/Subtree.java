@@ -36,13 +36,19 @@ public final class Subtree {
   private static final Logger LOG = LoggerFactory.getLogger(Subtree.class);
   private static final Duration MIN_CLIENT_REPORT_INTERVAL = Duration.ofMillis(2);
   private static final Duration MAX_SITES_AGE = Duration.ofSeconds(2);
-  private static final Duration LOST_SITE_RETENTION = Duration.ofHours(24);
+
   private static final int MAX_REMEMBERED_SITES = 10_000;
 
   /** A connected child. */
   static final class Child {
     /** Whether another node has its slot, so that it should move. */
     volatile boolean isDisplaced;
+
+    /**
+     * Whether its last frame is still to be compared with this node's, so that its positions prove
+     * nothing.
+     */
+    volatile boolean isUnverified;
 
     private final String name;
     private final Runnable disconnect;
@@ -125,11 +131,8 @@ public final class Subtree {
   private final List<Watcher> watchers = new CopyOnWriteArrayList<>();
   // A root remembers the sites that it has seen, to report them as unreachable.
   private final Map<String, Site> rememberedSites =
-      CacheBuilder.newBuilder()
-          .expireAfterWrite(LOST_SITE_RETENTION)
-          .maximumSize(MAX_REMEMBERED_SITES)
-          .<String, Site>build()
-          .asMap();
+      CacheBuilder.newBuilder().maximumSize(MAX_REMEMBERED_SITES).<String, Site>build().asMap();
+
   private volatile int childCount;
 
   public Subtree(NodeStatus status, int maxChildCount, EdgeMetrics metrics) {
@@ -239,6 +242,11 @@ public final class Subtree {
     publishChange();
   }
 
+  /** Makes a root list {@code site} as unreachable whenever it is not a descendant. */
+  public synchronized void rememberSite(Site site) {
+    rememberedSites.put(site.getName(), site);
+  }
+
   /** Stops listing a lost descendant. */
   public synchronized void forgetSite(String name) {
     rememberedSites.remove(name);
@@ -270,19 +278,25 @@ public final class Subtree {
   }
 
   private Report createReport() {
+    long logId = status.store.getLogId();
     // Readiness is read first: the position of a node that is ready can only rise.
     boolean isServing = status.store.isReady();
     long position = status.getPosition();
-    long subtreePosition = isServing ? position : Long.MAX_VALUE;
+    long subtreePosition = status.isOutdated() ? 0 : isServing ? position : Long.MAX_VALUE;
     int servingCount = isServing ? 1 : 0;
     for (Child child : children.values()) {
-      subtreePosition = Math.min(subtreePosition, child.report.getSubtreePosition());
+      long childPosition =
+          child.isUnverified && child.report.getServingCount() > 0
+              ? 0
+              : child.report.getSubtreePosition();
+      subtreePosition = Math.min(subtreePosition, childPosition);
       servingCount += child.report.getServingCount();
     }
     return Report.newBuilder()
         .setPosition(position)
         .setSubtreePosition(subtreePosition)
         .setServingCount(servingCount)
+        .setLogId(logId)
         .build();
   }
 
@@ -290,7 +304,7 @@ public final class Subtree {
     return report.toBuilder().addAllSites(listSites()).build();
   }
 
-  /** Lists this node, its descendants and, on a root, the descendants that it has lost. */
+  /** Lists this node, its descendants and, on a root, the other sites that it remembers. */
   synchronized Collection<Site> listSites() {
     Map<String, Site> sites = new LinkedHashMap<>();
     sites.put(status.name, status.createSite(hasFreeSlot()));

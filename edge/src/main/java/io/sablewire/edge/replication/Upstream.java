@@ -4,6 +4,7 @@ import com.google.common.net.HostAndPort;
 import io.sablewire.edge.replica.LogCursor;
 import io.sablewire.edge.replica.PriorityBatches;
 import io.sablewire.runtime.Timeouts;
+import io.sablewire.store.format.Frames;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -20,17 +21,29 @@ public interface Upstream extends AutoCloseable {
    * @param frames the intact frames that follow the cursor; possibly none
    * @param priorityBatches batches to apply before {@code frames}, in the order of their positions
    * @param checkpointSource a node to bootstrap from, because the next frame is not retained
+   * @param restart the beginning of a new log, which replaces the replica
    */
   record Poll(
       List<byte[]> frames,
       List<PriorityBatches> priorityBatches,
-      @Nullable CheckpointPeer checkpointSource) {
+      @Nullable CheckpointPeer checkpointSource,
+      @Nullable Restart restart) {
     static final Poll EMPTY = new Poll(List.of(), null);
 
     Poll(List<byte[]> frames, @Nullable CheckpointPeer checkpointSource) {
-      this(frames, List.of(), checkpointSource);
+      this(frames, List.of(), checkpointSource, null);
+    }
+
+    /** Returns the outcome for a restart frame of {@code logId} that ends at {@code position}. */
+    static Poll createRestart(long logId, long position) {
+      LogCursor cursor =
+          new LogCursor(position, Frames.getChecksum(Frames.encodePaddingFrame(logId)));
+      return new Poll(List.of(), List.of(), null, new Restart(logId, cursor));
     }
   }
+
+  /** The log {@code logId} begins at {@code cursor}. */
+  record Restart(long logId, LogCursor cursor) {}
 
   /** Returns what follows {@code cursor}. Only the replication thread calls it. */
   Poll poll(LogCursor cursor) throws InterruptedException;

@@ -3,6 +3,8 @@ package io.sablewire.edge.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Iterables;
+import com.google.common.io.MoreFiles;
 import com.google.common.net.HostAndPort;
 import io.grpc.ManagedChannel;
 import io.grpc.Server;
@@ -109,6 +111,28 @@ final class CheckpointTransferTest {
     assertThat(tryInstallCheckpoint()).isTrue();
     assertThat(tableOffsets).containsExactly(0L, KEPT_BYTES, 0L);
     assertTargetEqualsSource();
+  }
+
+  @Test
+  void ignoresATruncatedSourceAddress() throws Exception {
+    Files.createFile(
+        Files.createDirectories(directory.resolve("download")).resolve("source-address"));
+
+    assertThat(tryInstallCheckpoint()).isTrue();
+  }
+
+  @Test
+  void deletesDownloadedTablesThatTheSourceNoLongerHas() throws Exception {
+    leavePartialDownload(false);
+    Path tables =
+        Iterables.find(
+            MoreFiles.listFiles(directory.resolve("download")),
+            path -> path.getFileName().toString().startsWith("tables-"));
+    Path obsoleteTable = Files.createFile(tables.resolve("999999.sst"));
+
+    assertThat(tryInstallCheckpoint()).isTrue();
+
+    assertThat(obsoleteTable).doesNotExist();
   }
 
   @Test

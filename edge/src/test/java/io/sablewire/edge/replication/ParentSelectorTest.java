@@ -2,6 +2,7 @@ package io.sablewire.edge.replication;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.net.HostAndPort;
 import io.sablewire.store.proto.ReplicationRpc.ProbeReply;
@@ -117,6 +118,31 @@ final class ParentSelectorTest {
     assertThat(selectParent(null, true)).isEqualTo("parent");
     parent.setUploadCount(1);
     assertThat(selectParent(null, true)).isEqualTo("leaf");
+  }
+
+  @Test
+  void prefersACheckpointToANodeThatHasStalledBehindTheCaller() throws InterruptedException {
+    root.setHasFrames(false).setSlotCostMicros(0);
+    addRelay("stalled", 105, 1).setHasNoLaterFrame(true);
+
+    assertThat(selectParent(null, false)).isEqualTo("root");
+    assertThat(selectParent(null, true)).isEqualTo("root");
+  }
+
+  @Test
+  void prefersAHealthyCheckpointSourceToANearOne() throws InterruptedException {
+    root.setHasFrames(false).setSlotCostMicros(0);
+    addRelay("near", 105, 1).setHasFrames(false).setIsDegraded(true);
+
+    assertThat(selectParent(null, true)).isEqualTo("root");
+  }
+
+  @Test
+  void selectsNoParentWhileAnotherNodeHasItsName() {
+    root.setSlotCostMicros(0).setConflictingAddress("other:1");
+
+    assertThatThrownBy(() -> selectParent(null, true))
+        .hasMessageContaining("address=other:1 already has name=self");
   }
 
   private String selectParent(@Nullable Candidate parent, boolean isUrgent)

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdException;
+import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.UnsafeByteOperations;
@@ -23,6 +24,9 @@ import java.util.zip.CRC32C;
  */
 public final class Frames {
   public static final int FORMAT_VERSION = 1;
+
+  /** Marks a restart frame, at which a release that cannot restart its replica must stop. */
+  private static final int RESTART_FORMAT_VERSION = 2;
 
   /** The size of each fragment of a larger batch, except the last. */
   public static final int FRAGMENT_BYTES = 500 << 10;
@@ -71,6 +75,26 @@ public final class Frames {
       frames.add(encodeFrame(LogRecord.newBuilder().setFragment(fragment).build().toByteArray()));
     }
     return frames;
+  }
+
+  /** Returns the frame that begins the log {@code logId}, with an empty and unfilled store. */
+  public static byte[] encodeRestartFrame(long logId) {
+    byte[] frame = encodeFrame(Longs.toByteArray(logId));
+    frame[VERSION_OFFSET] = RESTART_FORMAT_VERSION;
+    return ByteBuffer.wrap(frame).putInt(0, computeChecksum(frame)).array();
+  }
+
+  /** Returns the log id of an intact restart frame, and 0 for any other intact frame. */
+  public static long getRestartLogId(byte[] frame) {
+    return getFormatVersion(frame) == RESTART_FORMAT_VERSION
+            && frame.length == HEADER_BYTES + Long.BYTES
+        ? ByteBuffer.wrap(frame).getLong(HEADER_BYTES)
+        : 0;
+  }
+
+  /** Returns a frame that changes nothing, and whose checksum depends on {@code logId}. */
+  public static byte[] encodePaddingFrame(long logId) {
+    return encodeFrame(LogRecord.newBuilder().setLogId(logId).build().toByteArray());
   }
 
   /** Returns whether {@code frame} has a legal length and a matching checksum. */

@@ -21,16 +21,32 @@ public final class UnfilledPartitions {
   }
 
   /**
-   * Returns the set after {@code record}, which ends at {@code position}. A log starts with a
-   * root's barrier, because nothing else is appended before a root serves.
+   * Returns whether an empty replica may begin with {@code frame}. Only a barrier qualifies: any
+   * other first record comes from a process that ran on a previous log, and would not mark the
+   * store as unfilled.
    */
-  public static BitSet applyRecord(BitSet unfilled, LogRecord record, long position) {
+  public static boolean isValidFirstFrame(byte[] frame) {
+    try {
+      LogRecord record = Frames.decodeFrame(frame);
+      // The barriers of release 0.1.0 have only a nonce.
+      return record.getBeginsFill()
+          || (record.getNonce() != 0
+              && record.toBuilder().clearNonce().build().getSerializedSize() == 0);
+    } catch (FormatException e) {
+      return false;
+    }
+  }
+
+  /**
+   * Returns the set after {@code record}, which ends at {@code position} of the log {@code logId}.
+   */
+  public static BitSet applyRecord(BitSet unfilled, LogRecord record, long position, long logId) {
     BitSet next = (BitSet) unfilled.clone();
     if (position == 1 && record.getBeginsFill()) {
       next.set(0, Partitions.COUNT);
     }
     record.getFilledPartitionsList().stream()
-        .filter(partition -> partition >= 0)
+        .filter(partition -> partition >= 0 && record.getLogId() == logId)
         .forEach(next::clear);
     return next;
   }

@@ -1,0 +1,48 @@
+package io.sablewire.edge.replication;
+
+import io.sablewire.store.ClusterMonitor;
+import io.sablewire.store.EdgeLogWriter;
+import io.sablewire.store.proto.StoreRpc.Site;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.function.ToLongFunction;
+import org.apache.kafka.common.KafkaException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Finds out on a root that other nodes have applied records that the edge log has lost. */
+public record LossDetector(
+    NodeStatus status, Subtree subtree, ClusterMonitor peers, EdgeLogWriter writer) {
+  private static final Logger LOG = LoggerFactory.getLogger(LossDetector.class);
+  private static final Duration CHECK_PERIOD = Duration.ofSeconds(1);
+
+  /** Runs until interrupted. */
+  public void runChecks() throws InterruptedException {
+    while (true) {
+      long logId = status.store.getLogId();
+      long lostPosition = findMaximum(subtree.listSites(), logId, Site::getLostPosition);
+      if (lostPosition > 0) {
+        status.recordLoss(logId, lostPosition);
+      }
+      long appliedPosition =
+          Math.max(
+              findMaximum(subtree.listSites(), logId, Site::getPosition),
+              findMaximum(peers.listSites(), logId, Site::getPosition));
+      Thread.sleep(CHECK_PERIOD);
+      try {
+        if (status.store.isReady()
+            && appliedPosition > status.getPosition()
+            && LogBounds.confirmLoss(writer, appliedPosition)) {
+          status.recordLoss(logId, appliedPosition);
+        }
+      } catch (KafkaException e) {
+        LOG.warn(
+            "Cannot compare position={} with the edge log: {}", appliedPosition, e.getMessage());
+      }
+    }
+  }
+
+  private static long findMaximum(Collection<Site> sites, long logId, ToLongFunction<Site> field) {
+    return sites.stream().filter(site -> site.getLogId() == logId).mapToLong(field).max().orElse(0);
+  }
+}
