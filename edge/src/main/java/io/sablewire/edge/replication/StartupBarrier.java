@@ -68,12 +68,15 @@ final class StartupBarrier {
   /** Returns whether a replica at {@code position} may serve, and requests a barrier if needed. */
   boolean checkPassed(long position) {
     if (barrier != null && barrier.state() == Future.State.SUCCESS) {
-      // A barrier that the replica had passed before the request belongs to a different log.
-      if (barrier.resultNow() > position || barrier.resultNow() <= requestPosition) {
+      boolean isRecent = nanoClock.getAsLong() - requestNanos < MAX_CATCH_UP_TIME.toNanos();
+      // A barrier that the replica had passed before the request proves nothing, and is renewed. It
+      // belongs to a different log, or a new Kafka cluster took it for another producer's
+      // duplicate.
+      boolean isValid = barrier.resultNow() > requestPosition;
+      if (barrier.resultNow() > position || (!isValid && isRecent)) {
         return false;
       }
-      if (nanoClock.getAsLong() - requestNanos < MAX_CATCH_UP_TIME.toNanos()
-          || renewalCount++ == MAX_RENEWALS) {
+      if (isValid && (isRecent || renewalCount++ == MAX_RENEWALS)) {
         return true;
       }
     }
