@@ -102,12 +102,13 @@ class BrokerRecoveryTest {
     return copies;
   }
 
-  /** An edge node applies nothing from a log that has lost one of its records. */
+  /** A root would restart a log that has lost records, and then serve the edits too. */
   private static void assertEditsReplicate() throws Exception {
     cluster.startAll();
     try (EditLoad load = new EditLoad(cluster.readFile())) {
       load.assertSavedEditsVisible();
     }
+    assertThat(cluster.readLog("edge-1")).doesNotContain("has lost records");
     await().atMost(TIMEOUT).until(() -> describeEdgeLog().isr().size() == BROKERS.size());
   }
 

@@ -39,6 +39,18 @@ final class StartupBarrierTest {
   }
 
   @Test
+  void renewsABarrierThatPrecedesTheReplica() {
+    assertThat(barrier.checkPassed(10)).isFalse();
+    requests.getLast().complete(3L);
+    nowNanos += Duration.ofSeconds(1).toNanos();
+    assertThat(barrier.checkPassed(10)).isFalse();
+
+    requests.getLast().complete(11L);
+
+    assertThat(barrier.checkPassed(11)).isTrue();
+  }
+
+  @Test
   void delaysALaggingNodeForABoundedTime() {
     assertThat(barrier.checkReady(0, false)).isFalse();
     requests.getLast().complete(20L);
