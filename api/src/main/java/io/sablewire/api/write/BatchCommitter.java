@@ -1,6 +1,8 @@
 package io.sablewire.api.write;
 
 import com.google.common.util.concurrent.RateLimiter;
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.sablewire.api.auth.CredentialCheck;
 import io.sablewire.api.write.WriteException.Reason;
 import io.sablewire.api.write.WriteQueue.Release;
 import io.sablewire.api.write.WriteQueue.Slice;
@@ -16,6 +18,7 @@ import io.sablewire.changelog.ChangePublisher;
 import io.sablewire.core.build.ReadLimitException;
 import io.sablewire.core.model.Change;
 import io.sablewire.core.model.DnsName;
+import io.sablewire.core.model.NameRecords;
 import io.sablewire.zonedb.Shard;
 import io.sablewire.zonedb.SqlErrors;
 import io.sablewire.zonedb.ZoneDatabase;
@@ -28,6 +31,7 @@ import io.sablewire.zonedb.write.WorkingSet;
 import io.sablewire.zonedb.write.WriteTransaction;
 import io.sablewire.zonedb.write.ZoneRow;
 import java.sql.SQLException;
+import java.sql.SQLTransientException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -38,6 +42,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
@@ -53,10 +58,23 @@ final class BatchCommitter {
   /** Asking takes the connection's lock, which a write without delay has no reason to pay for. */
   private static final long MIN_ABANDONED_AGE_NANOS = Duration.ofMillis(100).toNanos();
 
+  private static final long MAX_LOOKUP_WAIT_NANOS = Duration.ofMillis(500).toNanos();
   private static final long MIN_STALL_NANOS = Duration.ofMillis(200).toNanos();
 
   /** A write this close to its deadline is refused, so that it cannot abort its whole batch. */
   private static final long DEADLINE_MARGIN_MILLIS = 250;
+
+  /** A write whose names hold more than this, or that takes this long, runs alone. */
+  private static final long MAX_SHARED_STORED_BYTES = 1 << 20;
+
+  private static final long SLOW_WRITE_NANOS = Duration.ofMillis(250).toNanos();
+
+  /**
+   * No further write of a flow, or of a batch, starts after this time. The idle timeout is 1.5 s.
+   */
+  private static final long FLOW_BUDGET_NANOS = Duration.ofMillis(200).toNanos();
+
+  private static final long BATCH_BUDGET_NANOS = Duration.ofMillis(600).toNanos();
 
   private final ZoneDatabase database;
   private final Shard shard;
@@ -97,6 +115,8 @@ final class BatchCommitter {
       if (SqlErrors.isLockTimeout(e)) {
         listWrites(held).forEach(write -> write.isBlocked = true);
       } else {
+        // The transaction of a large write may have reached the idle timeout.
+        listWrites(held).stream().filter(WriteQueue::isLarge).forEach(PendingWrite::markSlow);
         metrics.recordRetry();
         LOG.warn("Retrying a write transaction on shard={}: {}", shard.getIndex(), e.toString());
       }
@@ -211,6 +231,9 @@ final class BatchCommitter {
     List<Runnable> unsavedReplies = new ArrayList<>();
     long nanos;
     try (WriteTransaction transaction = new WriteTransaction(shard)) {
+      if (listWrites(held).getFirst().isSlow) {
+        transaction.extendIdleTimeout();
+      }
       WorkingSet rows = transaction.lockDomains(createLockRequest(listWrites(held)), lockTimeout);
       nanos = metrics.lock.recordSince(startNanos);
       List<Slice> skipped = held.stream().filter(slice -> isSkipped(slice, rows)).toList();
@@ -232,9 +255,15 @@ final class BatchCommitter {
       OwnerLockPlan ownerLocks = new OwnerLockPlan(listUnsavedWrites(held, rows), rows);
       ownerLocks.takeLocks(transaction, database);
       postponeSlices(held, ownerLocks::lacksLock);
-      transaction.readNames(listAddresses(listUnsavedWrites(held, rows), rows));
+      List<PendingWrite> unsavedWrites = listUnsavedWrites(held, rows);
+      transaction.readNames(listAddresses(unsavedWrites, rows));
+      postponeSlices(held, write -> detectSlowWrite(write, rows));
       nanos = metrics.read.recordSince(nanos);
-      executeWrites(listWrites(held), rows, saved, unsavedReplies);
+      RequestExecutor executor = new RequestExecutor(rows);
+      executeWithinBudgets(held, write -> executeWrite(write, executor, saved, unsavedReplies));
+      if (System.nanoTime() - startNanos > SLOW_WRITE_NANOS) {
+        recheckCredentials(unsavedWrites);
+      }
       saved.forEach((write, result) -> write.uncertainResult = result);
       nanos = metrics.validate.recordSince(nanos);
       transaction.commit(deadlineEpochMillis);
@@ -273,6 +302,26 @@ final class BatchCommitter {
     }
     removeFinishedWrites(held);
     postponeSlices(held, unverified::contains);
+  }
+
+  /**
+   * Aborts a slow transaction unless its credentials are still valid. Its retry then refuses them.
+   */
+  private static void recheckCredentials(List<PendingWrite> writes) throws SQLException {
+    long startNanos = System.nanoTime();
+    for (PendingWrite write : writes) {
+      CredentialCheck credential = write.request.guard().credential();
+      for (CredentialCheck.State state = credential.getState();
+          state != CredentialCheck.State.VALID;
+          state = credential.getState()) {
+        if (state == CredentialCheck.State.INVALID
+            || System.nanoTime() - startNanos > MAX_LOOKUP_WAIT_NANOS) {
+          throw new SQLTransientException(
+              "A credential has state=" + state + " after the validation");
+        }
+        Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(2));
+      }
+    }
   }
 
   /** Returns to the queue each slice with a write that {@code mustWait}. */
@@ -391,26 +440,57 @@ final class BatchCommitter {
     return addresses;
   }
 
-  private static void executeWrites(
-      List<PendingWrite> writes,
-      WorkingSet rows,
+  /** Marks a small request whose names hold so much data that it would delay its batch. */
+  private static boolean detectSlowWrite(PendingWrite write, WorkingSet rows) {
+    if (WriteQueue.isLarge(write)
+        || write.cost.eventCount() * NameRecords.MAX_RDATA_BYTES <= MAX_SHARED_STORED_BYTES
+        || rows.countStoredBytes(listAddresses(List.of(write), rows)) <= MAX_SHARED_STORED_BYTES) {
+      return false;
+    }
+    write.markSlow();
+    return true;
+  }
+
+  /** Leaves the writes for which no time remains to later transactions. */
+  private void executeWithinBudgets(List<Slice> held, Consumer<PendingWrite> execution) {
+    long nowNanos = System.nanoTime();
+    long batchStartNanos = nowNanos;
+    for (Slice slice : held) {
+      long flowStartNanos = nowNanos;
+      for (int index = 0; index < slice.writes().size(); index++) {
+        if (nowNanos - flowStartNanos > FLOW_BUDGET_NANOS
+            || nowNanos - batchStartNanos > BATCH_BUDGET_NANOS) {
+          queue.deferWrites(slice, index);
+          break;
+        }
+        PendingWrite write = slice.writes().get(index);
+        long writeStartNanos = nowNanos;
+        execution.accept(write);
+        nowNanos = System.nanoTime();
+        if (nowNanos - writeStartNanos > SLOW_WRITE_NANOS) {
+          write.markSlow();
+        }
+      }
+    }
+  }
+
+  private static void executeWrite(
+      PendingWrite write,
+      RequestExecutor executor,
       Map<PendingWrite, WriteResult> saved,
       List<Runnable> unsavedReplies) {
-    RequestExecutor executor = new RequestExecutor(rows);
-    for (PendingWrite write : writes) {
-      try {
-        WriteResult result =
-            write.uncertainResult != null
-                ? write.uncertainResult
-                : executor.executeRequest(write.request);
-        if (write.request instanceof DryRun) {
-          unsavedReplies.add(() -> write.future.complete(result));
-        } else {
-          saved.put(write, result);
-        }
-      } catch (RuntimeException e) {
-        unsavedReplies.add(() -> write.future.completeExceptionally(e));
+    try {
+      WriteResult result =
+          write.uncertainResult != null
+              ? write.uncertainResult
+              : executor.executeRequest(write.request);
+      if (write.request instanceof DryRun) {
+        unsavedReplies.add(() -> write.future.complete(result));
+      } else {
+        saved.put(write, result);
       }
+    } catch (RuntimeException e) {
+      unsavedReplies.add(() -> write.future.completeExceptionally(e));
     }
   }
 

@@ -21,8 +21,9 @@ public final class GroupCommitWriter implements ZoneWriter, AutoCloseable {
   static final Duration DEFAULT_COMMIT_INTERVAL = Duration.ofMillis(4);
 
   private static final int LOCK_WAIT_THREAD_COUNT = 4;
-  private static final int LARGE_THREAD_COUNT = 2;
-  private static final int OWNERSHIP_THREAD_COUNT = 2;
+  private static final int LARGE_THREAD_COUNT = WriteQueue.MAX_LARGE_FLOWS_PER_ACCOUNT + 1;
+  private static final int OWNERSHIP_THREAD_COUNT = 1;
+  private static final int ACTIVATION_THREAD_COUNT = 2;
   private static final Duration LOCK_WAIT_TIMEOUT = Duration.ofMillis(100);
   private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(5);
 
@@ -103,6 +104,7 @@ public final class GroupCommitWriter implements ZoneWriter, AutoCloseable {
     startThreads(queue, committer, Pool.LOCK_WAIT, LOCK_WAIT_THREAD_COUNT);
     startThreads(queue, committer, Pool.LARGE, LARGE_THREAD_COUNT);
     startThreads(queue, committer, Pool.OWNERSHIP, OWNERSHIP_THREAD_COUNT);
+    startThreads(queue, committer, Pool.ACTIVATION, ACTIVATION_THREAD_COUNT);
   }
 
   private Shard findShard(WriteRequest request) {

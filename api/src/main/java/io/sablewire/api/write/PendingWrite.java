@@ -32,6 +32,9 @@ final class PendingWrite {
   /** Whether the request needs a transaction of its own. */
   boolean isIsolated;
 
+  /** Whether the request needs the extended idle timeout. */
+  boolean isSlow;
+
   /** Whether an attempt found the domain locked. */
   boolean isBlocked;
 
@@ -64,6 +67,11 @@ final class PendingWrite {
       byteCount = countDataBytes(dryRun.request());
     }
     return byteCount;
+  }
+
+  void markSlow() {
+    isSlow = true;
+    isIsolated = true;
   }
 
   /** Fails the request, with {@code OUTCOME_UNKNOWN} if an earlier attempt may have committed. */

@@ -4,7 +4,11 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.LinkedListMultimap;
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Multiset;
 import io.sablewire.api.overload.Cost;
 import io.sablewire.api.overload.Flow;
 import io.sablewire.runtime.RateMeter;
@@ -42,6 +46,9 @@ final class WriteQueue {
   private static final int MIN_WRITES_PER_TURN = 32;
   private static final int HOT_FLOW_WRITES = 32;
 
+  /** The large pool has one thread more, which is therefore free for other accounts. */
+  static final int MAX_LARGE_FLOWS_PER_ACCOUNT = 2;
+
   /** The rate of events at which the interval between transactions is {@code commitInterval}. */
   private static final double REFERENCE_RATE = 1000;
 
@@ -55,8 +62,10 @@ final class WriteQueue {
   enum Pool {
     /** Many flows in a transaction that skips locked domains. */
     SHARED,
-    /** Like {@link #SHARED}, for changes of a domain's owner, which may depend on other shards. */
+    /** Like {@link #SHARED}, for changes of a domain's owner. */
     OWNERSHIP,
+    /** Like {@link #OWNERSHIP}, for the changes that depend on the shards of their ancestors. */
+    ACTIVATION,
     /** One hot or contended flow in a transaction that waits for the domain lock. */
     LOCK_WAIT,
     /** One request that is isolated or exceeds {@link #MAX_SHARED_WRITE_COST}. */
@@ -81,6 +90,7 @@ final class WriteQueue {
     long takenNanos;
     int retryDelayMs;
     boolean hasFailed;
+    boolean holdsLargeSlot;
 
     FlowQueue(Flow flow) {
       this.flow = flow;
@@ -120,8 +130,10 @@ final class WriteQueue {
   private final Map<Pool, PoolQueue> pools =
       Maps.toMap(EnumSet.allOf(Pool.class), _ -> new PoolQueue());
 
-  // Each flow here is in exactly one pool, one batch or one timer.
+  // Each flow here is in exactly one pool, one batch, one timer or waitingLargeFlows.
   private final Map<Flow, FlowQueue> flows = new HashMap<>();
+  private final Multiset<String> largeSlotAccounts = HashMultiset.create();
+  private final ListMultimap<String, FlowQueue> waitingLargeFlows = LinkedListMultimap.create();
 
   private final long commitIntervalNanos;
   private final Condition intervalTimer = lock.newCondition();
@@ -165,7 +177,7 @@ final class WriteQueue {
       Cost limit =
           switch (pool) {
             case LOCK_WAIT -> MAX_HOT_BATCH_COST;
-            case OWNERSHIP -> MAX_OWNERSHIP_BATCH_COST;
+            case OWNERSHIP, ACTIVATION -> MAX_OWNERSHIP_BATCH_COST;
             case SHARED, LARGE -> MAX_BATCH_COST;
           };
       long turnSize = Math.max(MIN_WRITES_PER_TURN, limit.eventCount() / sharingCount);
@@ -183,7 +195,8 @@ final class WriteQueue {
             && writes.size() < turnSize
             && canAddWrite(pool, queue, cost, limit));
         batch.add(new Slice(queue.flow, writes));
-      } while ((pool == Pool.SHARED || pool == Pool.OWNERSHIP)
+      } while (pool != Pool.LOCK_WAIT
+          && pool != Pool.LARGE
           && source.flowCount > 0
           && canAddWrite(pool, source.peekFlow(), cost, limit));
       if (source.flowCount > 0) {
@@ -216,16 +229,35 @@ final class WriteQueue {
   private static boolean canAddWrite(Pool pool, FlowQueue queue, Cost batchCost, Cost limit) {
     PendingWrite write = queue.writes.peekFirst();
     return write != null
-        && (pool == Pool.LOCK_WAIT ? selectPool(write) != Pool.LARGE : selectPool(write) == pool)
+        && (pool == Pool.LOCK_WAIT ? !isLarge(write) : selectPool(write) == pool)
         && batchCost.add(write.cost).fitsWithin(limit);
   }
 
   /** Returns the pool of a write whose flow is neither hot nor contended. */
   private static Pool selectPool(PendingWrite write) {
-    if (write.isIsolated || !write.cost.fitsWithin(MAX_SHARED_WRITE_COST)) {
+    if (isLarge(write)) {
       return Pool.LARGE;
     }
+    if (write.request.isUnconfirmedActivation()) {
+      return Pool.ACTIVATION;
+    }
     return write.request.mayChangeOwner() ? Pool.OWNERSHIP : Pool.SHARED;
+  }
+
+  static boolean isLarge(PendingWrite write) {
+    return write.isIsolated || !write.cost.fitsWithin(MAX_SHARED_WRITE_COST);
+  }
+
+  /** Moves the writes from {@code fromIndex} on out of a slice that is not yet released. */
+  void deferWrites(Slice slice, int fromIndex) {
+    List<PendingWrite> deferred = slice.writes().subList(fromIndex, slice.writes().size());
+    lock.lock();
+    try {
+      deferred.reversed().forEach(requireNonNull(flows.get(slice.flow())).writes::addFirst);
+    } finally {
+      lock.unlock();
+    }
+    deferred.clear();
   }
 
   /** Returns flows to the queue, with their unfinished writes at the head. */
@@ -235,6 +267,7 @@ final class WriteQueue {
     try {
       for (Slice slice : slices) {
         FlowQueue queue = requireNonNull(flows.get(slice.flow()));
+        releaseLargeSlot(queue);
         if (release != Release.EXECUTED) {
           slice.writes().reversed().forEach(queue.writes::addFirst);
         }
@@ -292,7 +325,26 @@ final class WriteQueue {
     // In a shared batch, a hot flow would slow the others and hold its lock for all of their work.
     boolean isHot = queue.writes.size() >= HOT_FLOW_WRITES && !queue.hasFailed;
     Pool pool = selectPool(queue.writes.getFirst());
-    getPool(isHot && pool != Pool.LARGE ? Pool.LOCK_WAIT : pool).addFlow(queue);
+    if (pool != Pool.LARGE) {
+      getPool(isHot ? Pool.LOCK_WAIT : pool).addFlow(queue);
+    } else if (largeSlotAccounts.count(queue.flow.account()) < MAX_LARGE_FLOWS_PER_ACCOUNT) {
+      largeSlotAccounts.add(queue.flow.account());
+      queue.holdsLargeSlot = true;
+      getPool(pool).addFlow(queue);
+    } else {
+      waitingLargeFlows.put(queue.flow.account(), queue);
+    }
+  }
+
+  private void releaseLargeSlot(FlowQueue queue) {
+    if (queue.holdsLargeSlot) {
+      queue.holdsLargeSlot = false;
+      largeSlotAccounts.remove(queue.flow.account());
+      List<FlowQueue> waiting = waitingLargeFlows.get(queue.flow.account());
+      if (!waiting.isEmpty()) {
+        scheduleFlow(waiting.removeFirst());
+      }
+    }
   }
 
   private PoolQueue getPool(Pool pool) {

@@ -8,11 +8,15 @@ import io.sablewire.api.write.WriteRequest;
 import io.sablewire.api.write.ZoneTarget;
 import io.sablewire.core.model.Zone;
 import io.sablewire.zonedb.TestPostgres;
+import io.sablewire.zonedb.outbox.OutboxSession;
+import io.sablewire.zonedb.write.SignedUpdates;
+import java.util.UUID;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.xbill.DNS.Message;
 import org.xbill.DNS.Name;
+import org.xbill.DNS.Rcode;
 import org.xbill.DNS.TSIG;
 import org.xbill.DNS.Type;
 import org.xbill.DNS.Update;
@@ -54,5 +58,19 @@ class UpdateCopyTest {
     fixture.queryTexts(zone, "DELETE FROM changes RETURNING 1");
 
     assertThatThrownBy(() -> fixture.execute(request)).hasMessageContaining("sign it again");
+  }
+
+  @Test
+  void expiresOnlyTheOutcomesThatArePastTheirDeadline() throws Exception {
+    new SignedUpdates(fixture.database)
+        .recordRefusal(
+            new SignedUpdates.Signature(UUID.randomUUID(), zone.domain(), 0),
+            new SignedUpdates.Outcome(Rcode.REFUSED, "expired"));
+
+    try (OutboxSession outbox = new OutboxSession(fixture.database.getShard(0))) {
+      assertThat(outbox.expireSignedUpdates()).isEqualTo(1);
+    }
+
+    assertThat(fixture.queryTexts(zone, "SELECT rcode FROM signed_updates")).containsExactly("0");
   }
 }

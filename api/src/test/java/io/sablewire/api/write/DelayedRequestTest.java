@@ -19,10 +19,15 @@ import io.sablewire.zonedb.query.TokenScope;
 import io.sablewire.zonedb.query.ZoneQueries;
 import io.vertx.core.Vertx;
 import io.vertx.core.http.HttpServerOptions;
+import java.io.BufferedReader;
+import java.io.InputStreamReader;
+import java.net.InetAddress;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.time.Instant;
@@ -87,6 +92,33 @@ class DelayedRequestTest {
     }
   }
 
+  @Test
+  void authenticatesAReadAgainAfterALateBody() throws Exception {
+    try (WriteFixture fixture = new WriteFixture(TestPostgres.openDatabase(1))) {
+      AtomicBoolean isRevoked = new AtomicBoolean();
+      Authenticator authenticator = createAuthenticator(fixture, _ -> isRevoked.get());
+      try (ApiServer server = startServer(fixture, authenticator, fixture.writer);
+          Socket socket = new Socket(InetAddress.getLoopbackAddress(), server.getPort())) {
+        socket.setSoTimeout(60_000);
+        BufferedReader reply =
+            new BufferedReader(
+                new InputStreamReader(socket.getInputStream(), StandardCharsets.UTF_8));
+        String headers =
+            "GET /v1 HTTP/1.1\r\nHost: api\r\nAuthorization: Bearer %s\r\nExpect: 100-continue\r\nContent-Length: 1\r\n\r\n"
+                .formatted(token);
+        socket.getOutputStream().write(headers.getBytes(StandardCharsets.UTF_8));
+        assertThat(reply.readLine() + reply.readLine()).contains("100");
+        isRevoked.set(true);
+        authenticator.evictCredential(credential);
+        Thread.sleep(1100);
+
+        socket.getOutputStream().write(' ');
+
+        assertThat(reply.readLine()).contains("401");
+      }
+    }
+  }
+
   private Authenticator createAuthenticator(WriteFixture fixture, Predicate<Credential> isRevoked)
       throws SQLException {
     AccountStore accounts = new AccountStore(fixture.database);
@@ -98,14 +130,7 @@ class DelayedRequestTest {
       WriteFixture fixture, Authenticator authenticator, ZoneWriter writer, int expectedStatus)
       throws Exception {
     Zone zone = fixture.createZone("delayed.test");
-    try (ApiServer server =
-            new ApiServer(
-                vertx,
-                new HttpServerOptions().setHost("127.0.0.1").setPort(0),
-                new PrometheusRegistry(),
-                new OverloadPolicy(Ticker.systemTicker(), new PrometheusRegistry()),
-                authenticator,
-                List.of(new RRsetRoutes(writer, new ZoneQueries(fixture.database))));
+    try (ApiServer server = startServer(fixture, authenticator, writer);
         HttpClient client = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
       String body =
           WriteFixture.parseJson("{'rrsets':[{'name':'delayed.test','type':'A','delete':true}]}")
@@ -124,5 +149,16 @@ class DelayedRequestTest {
           .isEqualTo(expectedStatus);
     }
     fixture.assertHistory(zone, 1);
+  }
+
+  private ApiServer startServer(
+      WriteFixture fixture, Authenticator authenticator, ZoneWriter writer) {
+    return new ApiServer(
+        vertx,
+        new HttpServerOptions().setHost("127.0.0.1").setPort(0),
+        new PrometheusRegistry(),
+        new OverloadPolicy(Ticker.systemTicker(), new PrometheusRegistry()),
+        authenticator,
+        List.of(new RRsetRoutes(writer, new ZoneQueries(fixture.database))));
   }
 }

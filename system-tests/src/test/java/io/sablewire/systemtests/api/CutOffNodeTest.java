@@ -8,6 +8,7 @@ import io.sablewire.cli.client.ApiClient;
 import io.sablewire.cli.client.ApiRequest;
 import io.sablewire.cli.client.ApiResponse;
 import io.sablewire.cli.client.ClientOptions;
+import io.sablewire.cli.client.DnsProbe;
 import io.sablewire.systemtests.harness.InTestNetwork;
 import io.sablewire.systemtests.harness.TestCluster;
 import io.sablewire.systemtests.harness.TestPartitions;
@@ -17,6 +18,8 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
+import org.xbill.DNS.Rcode;
+import org.xbill.DNS.Type;
 
 /** An API node that its clients reach, but that cannot save their writes. */
 @ExtendWith(InTestNetwork.class)
@@ -37,6 +40,15 @@ class CutOffNodeTest {
             client.send(ApiClient.createSettingsRequest(zoneId, Map.of("min_ttl", 60)));
         waitForReply(client, "cannot reach " + cut.getValue());
         assertThat(cluster.isNodeReady("api-1")).isFalse();
+        assertThat(
+                RawClient.createOperator(cluster, 0)
+                    .get("/v1/zones")
+                    .headers()
+                    .firstValue("Retry-After"))
+            .hasValue("1");
+        DnsProbe listener = new DnsProbe(cluster.readFile().findNode("api-1").dnsUpdateAddress());
+        assertThat(listener.sendQuery("cut.test", Type.SOA).join().getRcode())
+            .isEqualTo(Rcode.SERVFAIL);
         // Closed or refused, and not left to the node's write timeout.
         assertThat(write.handle((reply, _) -> reply == null ? "closed" : reply.body()).join())
             .containsPattern("closed|cannot reach");

@@ -122,8 +122,14 @@ public final class SegmentStore {
     return generation < 0;
   }
 
-  /** Moves {@code names} from segments to {@code rrsets}. The caller holds the domain lock. */
-  public void unpackNames(long generation, Collection<NameKey> names) throws SQLException {
+  /**
+   * Moves {@code names} from segments to {@code rrsets}. The caller holds the domain lock. *
+   *
+   * @throws ReadLimitException as soon as their RDATA exceeds {@code maxBytes}
+   */
+  public void unpackNames(long generation, Collection<NameKey> names, long maxBytes)
+      throws SQLException {
+    long totalBytes = 0;
     for (List<NameKey> slice : Iterables.partition(names, MAX_NAMES_PER_QUERY)) {
       Set<NameKey> selected = Set.copyOf(slice);
       List<Bytes> replacedKeys = new ArrayList<>();
@@ -145,6 +151,10 @@ public final class SegmentStore {
             remainders.add(remainder.build());
           }
         }
+      }
+      totalBytes += rows.stream().mapToLong(row -> row.rrset().encodedRdata().length()).sum();
+      if (totalBytes > maxBytes) {
+        throw new ReadLimitException(maxBytes);
       }
       if (!rows.isEmpty()) {
         replaceSegments(generation, replacedKeys, remainders, rows);

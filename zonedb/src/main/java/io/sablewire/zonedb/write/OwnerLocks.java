@@ -5,6 +5,7 @@ import static io.sablewire.zonedb.Pipeline.toTexts;
 import io.sablewire.core.model.DnsName;
 import io.sablewire.core.model.Partitions;
 import io.sablewire.zonedb.Pipeline;
+import io.sablewire.zonedb.PrimaryConnection;
 import io.sablewire.zonedb.SessionProfile;
 import io.sablewire.zonedb.Shard;
 import java.sql.Connection;
@@ -93,11 +94,12 @@ final class OwnerLocks implements AutoCloseable {
     if (!shard.hasPrimary()) {
       return;
     }
-    Connection connection = shard.getPrimaryConnection(PROFILE);
+    PrimaryConnection connection = shard.getUnconfirmedConnection(PROFILE);
     otherShardConnections.add(connection);
     connection.setAutoCommit(false);
     new Pipeline().addCommand(WriteTransaction.formatIdleTimeout(idleTimeout)).execute(connection);
     lockNames(shard, connection, List.of(), ancestors);
+    connection.confirmReads();
   }
 
   /**

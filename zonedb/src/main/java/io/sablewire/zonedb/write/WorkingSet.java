@@ -139,6 +139,17 @@ public final class WorkingSet {
     return new TreeMap<>(modifiedNames.getOrDefault(address, stored.rrsets()));
   }
 
+  /** Returns the size of the RDATA that was read at {@code addresses}. */
+  public long countStoredBytes(List<NameAddress> addresses) {
+    return addresses.stream()
+        .distinct()
+        .map(storedNames::get)
+        .filter(Objects::nonNull)
+        .flatMap(name -> name.rrsets().values().stream())
+        .mapToLong(rrset -> rrset.encodedRdata().length())
+        .sum();
+  }
+
   public long allocateZoneId(DnsName domain) {
     return unusedZoneIdsByPartition.get(Partitions.getPartition(domain)).removeLast();
   }

@@ -297,7 +297,7 @@ public final class WriteTransaction implements AutoCloseable {
             .filter(address -> SegmentStore.isPacked(address.generation()))
             .collect(groupingBy(NameAddress::generation, mapping(NameAddress::name, toList())));
     for (Map.Entry<Long, List<NameKey>> entry : namesByGeneration.entrySet()) {
-      new SegmentStore(connection).unpackNames(entry.getKey(), entry.getValue());
+      new SegmentStore(connection).unpackNames(entry.getKey(), entry.getValue(), MAX_READ_BYTES);
     }
   }
 

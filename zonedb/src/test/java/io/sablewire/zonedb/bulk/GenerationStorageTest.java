@@ -134,6 +134,18 @@ class GenerationStorageTest {
   }
 
   @Test
+  void stopsUnpackingAtTheReadLimit() throws Exception {
+    addRandomNames(5_000);
+    long generation = loadModel(true).getGeneration();
+
+    try (Connection connection = shard.getPrimaryConnection()) {
+      assertThatThrownBy(
+              () -> new SegmentStore(connection).unpackNames(generation, createNames(3_000), 100))
+          .isInstanceOf(ReadLimitException.class);
+    }
+  }
+
+  @Test
   void cleanerRemovesRetiredGenerationsButNotRunningImportsOrOpenSnapshots() throws Exception {
     addRandomNames(5_000);
     GenerationLoader packed = loadModel(true);
@@ -234,7 +246,7 @@ class GenerationStorageTest {
 
   private void unpackNames(long generation, Collection<NameKey> names) throws SQLException {
     try (Connection connection = shard.getPrimaryConnection()) {
-      new SegmentStore(connection).unpackNames(generation, names);
+      new SegmentStore(connection).unpackNames(generation, names, Long.MAX_VALUE);
     }
   }
 
