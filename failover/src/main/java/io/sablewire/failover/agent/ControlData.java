@@ -14,11 +14,13 @@ import org.postgresql.replication.LogSequenceNumber;
 
 /** The output of pg_controldata. */
 record ControlData(Map<String, String> fields) {
+  private static final int CONTROL_FILE_BYTES = 8192;
+
   /** Returns nothing if the control file is missing or damaged. */
   static Optional<ControlData> readFrom(AgentConfig config, Path dataDirectory)
       throws IOException, InterruptedException {
     Path file = dataDirectory.resolve("global/pg_control");
-    if (Files.notExists(file) || Files.size(file) == 0) {
+    if (Files.notExists(file) || Files.size(file) < CONTROL_FILE_BYTES) {
       return Optional.empty();
     }
     Process process =
@@ -40,6 +42,10 @@ record ControlData(Map<String, String> fields) {
 
   boolean isCleanlyShutDown() {
     return getField("Database cluster state").equals("shut down");
+  }
+
+  String getSystemId() {
+    return getField("Database system identifier");
   }
 
   long getMinRecoveryLsn() {

@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -24,6 +25,7 @@ final class DataDirectory {
   private static final long DELETED_BYTES_PER_SECOND = 256 << 20;
 
   private final AgentConfig config;
+  private final IntPredicate mayHoldUniqueCommits;
   private final Path path;
   private final Path donorMarker;
 
@@ -32,7 +34,9 @@ final class DataDirectory {
 
   private boolean isUnusable;
 
-  DataDirectory(AgentConfig config) throws IOException {
+  /** {@code mayHoldUniqueCommits} tells by its timeline id whether replaced data must be kept. */
+  DataDirectory(AgentConfig config, IntPredicate mayHoldUniqueCommits) throws IOException {
+    this.mayHoldUniqueCommits = mayHoldUniqueCommits;
     this.config = config;
     path = config.directory().resolve("data").toRealPath();
     donorMarker = path.resolve("untrusted-pages");
@@ -61,6 +65,14 @@ final class DataDirectory {
     return !isUnusable && Files.exists(path.resolve("PG_VERSION"));
   }
 
+  boolean isBootstrapData() {
+    return Files.exists(path.resolve(FailoverAgent.BOOTSTRAP_FILE));
+  }
+
+  void removeBootstrapMark() throws IOException {
+    DurableFiles.deleteFile(path.resolve(FailoverAgent.BOOTSTRAP_FILE));
+  }
+
   boolean isDonor() {
     return Files.exists(donorMarker);
   }
@@ -76,7 +88,7 @@ final class DataDirectory {
 
   /** Makes the data of an ended run that of a standby, and marks a crashed primary's. */
   void inspectStoppedData() throws IOException, InterruptedException {
-    if (!hasUsableData() && Files.exists(previousPath)) {
+    if ((!hasUsableData() || isBootstrapData()) && Files.exists(previousPath)) {
       LOG.warn("Restoring the data from before the last copy");
       discardDirectory(path);
       DurableFiles.moveFile(previousPath, path);
@@ -129,10 +141,12 @@ final class DataDirectory {
     return resolveSibling(".copy-" + UUID.randomUUID());
   }
 
-  void installCopy(Path copy) throws IOException {
+  void installCopy(Path copy) throws IOException, InterruptedException {
     // Of two directories that PostgreSQL has not opened, the older has this node's commits.
-    if (Files.exists(previousPath) || !hasUsableData()) {
+    if (Files.exists(previousPath) || isBootstrapData()) {
       discardDirectory(path);
+    } else if (!hasUsableData()) {
+      retireData(path, copy);
     } else {
       DurableFiles.moveFile(path, previousPath);
     }
@@ -140,8 +154,27 @@ final class DataDirectory {
     isUnusable = false;
   }
 
-  void discardPreviousData() throws IOException {
-    discardDirectory(previousPath);
+  void discardPreviousData() throws IOException, InterruptedException {
+    retireData(previousPath, path);
+  }
+
+  /** Deletes {@code directory}, unless it may hold commits that {@code replacement} lacks. */
+  private void retireData(Path directory, Path replacement)
+      throws IOException, InterruptedException {
+    Optional<ControlData> control = ControlData.readFrom(config, directory);
+    if (control.isPresent()
+        && (mayHoldUniqueCommits.test(control.get().getTimelineId())
+            || !control
+                .map(ControlData::getSystemId)
+                .equals(ControlData.readFrom(config, replacement).map(ControlData::getSystemId)))) {
+      Path target = resolveSibling(".kept-" + System.currentTimeMillis());
+      DurableFiles.moveFile(directory, target);
+      LOG.warn(
+          "Keeping directory={}: it may hold commits that the primary lacks. Delete it once they are not needed",
+          target);
+    } else {
+      discardDirectory(directory);
+    }
   }
 
   void discardDirectory(Path directory) throws IOException {

@@ -10,16 +10,17 @@ import io.sablewire.failover.rules.FailoverRules;
 import io.sablewire.failover.rules.History;
 import io.sablewire.failover.rules.Observation;
 import io.sablewire.failover.rules.Observation.PrimaryHealth;
+import io.sablewire.failover.rules.Observation.Request;
 import io.sablewire.failover.rules.Observation.Running;
 import io.sablewire.failover.rules.Observation.Server;
 import io.sablewire.failover.rules.Run;
 import io.sablewire.failover.rules.ShardState;
+import io.sablewire.failover.rules.StoredRecord;
 import io.sablewire.runtime.Backoff;
 import io.sablewire.runtime.Timeouts;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -34,8 +35,11 @@ import org.slf4j.LoggerFactory;
 
 /** Runs one database node: observes it, and executes what {@link FailoverRules} decides. */
 public final class FailoverAgent {
-  /** While this file exists in a node's directory, it may be promoted without an election. */
+  /** This file in a node's directory asks for its promotion without an election. */
   public static final String FORCE_PROMOTION_FILE = "force-promotion";
+
+  /** This file in a data directory marks a new database that has never been a primary. */
+  public static final String BOOTSTRAP_FILE = "bootstrap-data";
 
   /** The name of the agent's session while its server is the primary or a voter. */
   public static final String READY_SESSION_NAME = "failover-agent-ready";
@@ -49,7 +53,8 @@ public final class FailoverAgent {
   private final AgentConfig config;
   private final ShardStore store;
   private final DataDirectory data;
-  private final Path forceFile;
+  private final ForceFile forceFile;
+  private final RememberedRecord remembered;
   private final AwakeClock clock = new AwakeClock();
   private final DiskProbe disk;
   private final Semaphore events = new Semaphore(0);
@@ -68,8 +73,9 @@ public final class FailoverAgent {
   public FailoverAgent(AgentConfig config, HttpClient storeClient) throws IOException {
     this.config = config;
     store = new ShardStore(storeClient, config.storeUrls(), config.storeKey());
-    data = new DataDirectory(config);
-    forceFile = config.directory().resolve(FORCE_PROMOTION_FILE);
+    data = new DataDirectory(config, id -> store.getRecord().mayLackCommitsOf(id));
+    forceFile = new ForceFile(config.directory().resolve(FORCE_PROMOTION_FILE), clock);
+    remembered = new RememberedRecord(config.directory());
     disk = new DiskProbe(data.getPath().resolveSibling("disk-probe"), clock);
   }
 
@@ -159,6 +165,7 @@ public final class FailoverAgent {
         store.updateState(store.getState());
         hasRewrittenRecord = true;
       }
+      rememberRecord();
       if (!store.getState().equals(previous)) {
         lastChangeNanos = System.nanoTime();
       }
@@ -167,6 +174,19 @@ public final class FailoverAgent {
       logOnce(e.toString());
       return false;
     }
+  }
+
+  /** Precedes every action on a record, so that this node notices if etcd later loses it. */
+  private void rememberRecord() throws IOException, InterruptedException {
+    StoredRecord known = remembered.getRecord();
+    if (!store.getRecord().descendsFrom(known)) {
+      LOG.warn("etcd has lost updates: it has record={} after record={}", store.getRecord(), known);
+      store.updateRecord(store.getRecord().repairRollback(config.node(), known));
+      if (!store.getRecord().descendsFrom(known)) {
+        throw new IOException("Another node changed the record during its repair");
+      }
+    }
+    remembered.saveRecord(store.getRecord());
   }
 
   private Observation observeNode(ShardState state, boolean isStoreReachable)
@@ -182,19 +202,22 @@ public final class FailoverAgent {
       observed = data.hasUsableData() ? new Observation.Stopped() : new Observation.NoData();
     }
     if (observed instanceof Running running && state.trustsRun(running.run())) {
-      DurableFiles.deleteFile(forceFile);
       startupFailureCount = 0;
       restartBackoff.reset();
       copyBackoff.reset();
     }
-    boolean isForced = Files.exists(forceFile) && !data.isDonor();
+    if (data.isBootstrapData()) {
+      forceFile.discardRequest();
+    }
+    Request request =
+        data.isBootstrapData() ? Request.BOOTSTRAP : forceFile.observeRequest(isStoreReachable);
     return new Observation(
         config.node(),
         observed,
         data.isDonor(),
         startupFailureCount >= MAX_STARTUP_FAILURE_COUNT || (server != null && server.isStuck()),
-        isForced,
-        isForced || state.history() == null
+        request,
+        request != Request.NONE || state.history() == null
             ? data.getTimelineFiles().readNewestHistory()
             : History.INITIAL,
         observePrimary(state),
@@ -251,7 +274,15 @@ public final class FailoverAgent {
   private void executeAction(Action action, ShardState state, Observation local)
       throws IOException, SQLException, InterruptedException {
     switch (action) {
-      case Action.Update(ShardState next) -> store.updateState(next);
+      case Action.Update(ShardState next) -> {
+        store.updateRecord(store.getRecord().applyUpdate(config.node(), next));
+        rememberRecord();
+      }
+      case Action.DiscardForce(String reason) -> {
+        LOG.warn("Deleting the file {}: {}", FORCE_PROMOTION_FILE, reason);
+        forceFile.discardRequest();
+      }
+      case Command.ACCEPT_FORCE -> forceFile.acceptRequest();
       case Action.Stream(Run source) ->
           getServer().startStreaming(source, requireNonNull(state.history()));
       case Action.Copy request -> {
@@ -263,14 +294,17 @@ public final class FailoverAgent {
       case Action.DropSlot(String runId) -> getServer().getSlots().dropSlot(runId);
       case Command.START -> {
         Optional<ControlData> control =
-            data.prepareStart(local.isForced() ? null : state.history());
+            data.prepareStart(local.request() == Request.NONE ? state.history() : null);
         if (control.isPresent()) {
           server = new ServerRun(config, data, control.get(), clock, events::release);
         }
       }
       case Command.STOP -> stopWork();
       case Command.FENCE -> getServer().changeSource(null);
-      case Command.PROMOTE -> getServer().promoteServer(requireNonNull(state.history()));
+      case Command.PROMOTE -> {
+        data.removeBootstrapMark();
+        getServer().promoteServer(requireNonNull(state.history()));
+      }
       case Command.ACCEPT_CLIENTS -> getServer().changeClientAccess(true);
       case Command.REFUSE_CLIENTS -> getServer().changeClientAccess(false);
       case Command.TRUST_PAGES -> data.removeDonorMark();

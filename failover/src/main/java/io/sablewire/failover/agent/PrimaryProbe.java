@@ -34,8 +34,16 @@ final class PrimaryProbe {
   private static final Duration CLIENT_RECONNECT_TIME = Timeouts.scaleMillis(3000);
 
   private static final String CANNOT_CONNECT_NOW = "57P03";
+
+  /** Any role can take an advisory lock, so only one of the agent's role counts. */
   private static final String PROBE_QUERY =
-      "SELECT current_setting('%s', true), pg_is_in_recovery(), pg_try_advisory_xact_lock_shared(%d)"
+      """
+      SELECT current_setting('%s', true), pg_is_in_recovery(),
+        CASE WHEN pg_try_advisory_xact_lock_shared(%d) THEN true ELSE NOT EXISTS (
+          SELECT FROM pg_locks JOIN pg_stat_activity USING (pid)
+          WHERE locktype = 'advisory' AND mode = 'ExclusiveLock' AND usename = current_user
+            AND datname = current_database()) END
+      """
           .formatted(ServerSettings.RUN_ID_PARAMETER, DEGRADED_LOCK_KEY);
 
   private enum Answer {

@@ -4,9 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
-import java.io.BufferedReader;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.time.Duration;
+import java.util.Set;
+import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -17,9 +20,21 @@ import org.postgresql.replication.LogSequenceNumber;
  * replay has ended for good. The lines of one process arrive in order. Thread-safe.
  */
 final class ServerLog {
-  /** PostgreSQL indents continuation lines, so that a client's text cannot match. */
+  private static final int MAX_LINE_BYTES = 8192;
+  private static final int MAX_CONTINUATION_LINE_COUNT = 100;
+
+  /**
+   * The logging collector writes each message whole, and PostgreSQL puts a tab after each line feed
+   * within one. So no client's text starts a line, and the process type in the prefix is authentic.
+   */
   private static final Pattern LINE =
-      Pattern.compile("\\d[-\\d]+ [.:\\d]+ \\S+ \\[\\d+\\] v(\\d+) ((LOG|FATAL|PANIC|ERROR): +.*)");
+      Pattern.compile(
+          "\\d[-\\d]+ [.:\\d]+ \\S+ \\[\\d+\\] (?<type>[a-z ]+) v(?<version>\\d{1,9})"
+              + " (?<message>(LOG|FATAL|PANIC|ERROR): +.*)");
+
+  /** The processes that serve no client. */
+  private static final Set<String> TRUSTED_PROCESS_TYPES =
+      Set.of("postmaster", "startup", "walreceiver");
 
   private static final Pattern UNUSABLE_DATA =
       Pattern.compile(
@@ -52,25 +67,47 @@ final class ServerLog {
   }
 
   static String formatPrefix(int settingsVersion) {
-    return "%m [%p] v" + settingsVersion + " ";
+    return "%m [%p] %b v" + settingsVersion + " ";
   }
 
-  void forwardLines(Process process) {
-    try (BufferedReader reader = process.inputReader(UTF_8)) {
-      for (String line = reader.readLine(); line != null; line = reader.readLine()) {
-        Matcher matcher = LINE.matcher(line);
-        if (matcher.matches()) {
-          recordMessage(Integer.parseInt(matcher.group(1)), matcher.group(2));
-        }
-        // A standby repeats its messages at every retry.
-        if (!matcher.matches()
-            || recentMessages.asMap().putIfAbsent(matcher.group(2), true) == null) {
-          System.err.println(line);
+  /** Returns at the end of {@code log}. Truncates long lines and long messages. */
+  void forwardLines(InputStream log, Consumer<String> output) {
+    ByteArrayOutputStream line = new ByteArrayOutputStream();
+    byte[] buffer = new byte[8192];
+    long continuationCount = 0;
+    try (log) {
+      for (int length = log.read(buffer); length >= 0; length = log.read(buffer)) {
+        for (int index = 0; index < length; index++) {
+          if (buffer[index] == '\n') {
+            String text = line.toString(UTF_8);
+            line.reset();
+            continuationCount = text.startsWith("\t") ? continuationCount + 1 : 0;
+            if (continuationCount <= MAX_CONTINUATION_LINE_COUNT) {
+              forwardLine(text.replace("\r", "\\r"), output);
+            }
+          } else if (line.size() < MAX_LINE_BYTES) {
+            line.write(buffer[index]);
+          }
         }
       }
     } catch (IOException _) {
       // The server has exited.
     }
+  }
+
+  private void forwardLine(String line, Consumer<String> output) {
+    Matcher matcher = LINE.matcher(line);
+    if (matcher.matches()) {
+      String message = matcher.group("message");
+      if (TRUSTED_PROCESS_TYPES.contains(matcher.group("type"))) {
+        recordMessage(Integer.parseInt(matcher.group("version")), message);
+      }
+      // A standby repeats its messages at every retry.
+      if (recentMessages.asMap().putIfAbsent(message, true) != null) {
+        return;
+      }
+    }
+    output.accept(line);
   }
 
   synchronized void recordMessage(int settingsVersion, String message) {

@@ -91,7 +91,11 @@ final class ServerRun {
     settings.writeAuthenticationRules(false);
     process = Processes.startProgram(config, "postgres", settings.createArguments(data.getPath()));
     var _ = process.onExit().thenRun(listener);
-    logReader = Thread.ofPlatform().daemon().name("log").start(() -> log.forwardLines(process));
+    logReader =
+        Thread.ofPlatform()
+            .daemon()
+            .name("log")
+            .start(() -> log.forwardLines(process.getInputStream(), System.err::println));
   }
 
   ServerLog getLog() {
@@ -102,8 +106,9 @@ final class ServerRun {
     return slots;
   }
 
+  /** The log ends if its collector is killed, and the run cannot be observed without it. */
   boolean isAlive() {
-    return process.isAlive();
+    return process.isAlive() && logReader.isAlive();
   }
 
   boolean isStuck() {
@@ -126,7 +131,8 @@ final class ServerRun {
         clientReports, HostAndPort.fromString(other.address()));
   }
 
-  Server observeServer(ShardState state, boolean isDiskDegraded) throws IOException {
+  Server observeServer(ShardState state, boolean isDiskDegraded)
+      throws IOException, InterruptedException {
     try {
       if (!log.isConsistent()) {
         return new Observation.Recovering();
@@ -146,7 +152,8 @@ final class ServerRun {
     }
   }
 
-  private Server observeStandby(ShardState state) throws SQLException, IOException {
+  private Server observeStandby(ShardState state)
+      throws SQLException, IOException, InterruptedException {
     // Read first: only after the second wait is the position final.
     boolean hasReplayEnded = log.countWaits(settingsVersion) >= 2;
     Progress next = session.queryRow(PROGRESS_QUERY, r -> new Progress(r.getLong(1), r.getLong(2)));

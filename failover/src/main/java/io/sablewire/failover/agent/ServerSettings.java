@@ -50,7 +50,12 @@ record ServerSettings(AgentConfig config, Run run, ControlData control) {
         // ServerLog depends on these.
         "--lc_messages=C",
         "--log_destination=stderr",
-        "--logging_collector=off",
+        // Without the collector, long messages of different processes interleave in the pipe.
+        "--logging_collector=on",
+        "--log_directory=/proc/self/fd",
+        "--log_filename=2",
+        "--log_rotation_age=0",
+        "--log_rotation_size=0",
         "--log_min_messages=warning",
         "--log_error_verbosity=default");
   }

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.sablewire.failover.rules.ShardState;
+import io.sablewire.failover.rules.StoredRecord;
 import io.sablewire.runtime.Timeouts;
 import java.io.IOException;
 import java.net.URI;
@@ -12,6 +13,8 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
@@ -32,57 +35,92 @@ public final class ShardStore {
   private final HttpClient client;
   private final List<String> urls;
   private final byte[] key;
+
+  /** A key of its own, because agents of the previous release refuse unknown fields. */
+  private final byte[] ancestryKey;
+
   private int preferredIndex;
-  private ShardState state = ShardState.ABSENT;
+  private StoredRecord record = StoredRecord.ABSENT;
+  private byte @Nullable [] encodedAncestry;
   private long revision;
-  private @Nullable ShardState pendingState;
+  private @Nullable StoredRecord pendingRecord;
 
   public ShardStore(HttpClient client, List<String> urls, String key) {
     this.client = client;
     this.urls = List.copyOf(urls);
     this.key = key.getBytes(UTF_8);
+    ancestryKey = (key + "/ancestry").getBytes(UTF_8);
   }
 
   /** Returns the record as of the last successful call. */
   public ShardState getState() {
-    return state;
+    return record.state();
+  }
+
+  public StoredRecord getRecord() {
+    return record;
   }
 
   /** Replaces the record unless it has changed since the last call, and reads it. */
   public void updateState(ShardState next) throws IOException, InterruptedException {
-    pendingState = next;
+    updateRecord(new StoredRecord(next, record.ancestry()));
+  }
+
+  /** Like {@link #updateState}, and also replaces the ancestry. */
+  public void updateRecord(StoredRecord next) throws IOException, InterruptedException {
+    pendingRecord = next;
     refreshState();
   }
 
   /** Reads the record, linearizably. After a return, no earlier update can still take effect. */
   public void refreshState() throws IOException, InterruptedException {
-    JsonNode range;
-    if (pendingState == null) {
-      range = sendHedged("kv/range", Map.of("key", key));
-    } else {
-      Object read = Map.of("request_range", Map.of("key", key));
-      Object put =
-          Map.of("request_put", Map.of("key", key, "value", JSON.writeValueAsBytes(pendingState)));
-      Object comparison = Map.of("key", key, "target", "MOD", "mod_revision", revision);
-      range =
-          sendHedged(
-                  "kv/txn",
-                  Map.of(
-                      "compare", List.of(comparison),
-                      "success", List.of(put, read),
-                      "failure", List.of(read)))
-              .findValue("response_range");
-      pendingState = null;
+    Object bothKeys =
+        Map.of("key", key, "range_end", Arrays.copyOf(ancestryKey, ancestryKey.length + 1));
+    JsonNode range =
+        pendingRecord == null
+            ? sendHedged("kv/range", bothKeys)
+            : sendHedged("kv/txn", createTransaction(pendingRecord, bothKeys))
+                .findValue("response_range");
+    pendingRecord = null;
+    JsonNode stateEntry = findEntry(range, key);
+    byte[] state = stateEntry.path("value").binaryValue();
+    byte[] ancestry = findEntry(range, ancestryKey).path("value").binaryValue();
+    record =
+        new StoredRecord(
+            state == null ? ShardState.ABSENT : JSON.readValue(state, ShardState.class),
+            ancestry == null
+                ? StoredRecord.ABSENT.ancestry()
+                : JSON.readValue(ancestry, StoredRecord.Ancestry.class));
+    revision = stateEntry.path("mod_revision").asLong(0);
+    encodedAncestry = ancestry;
+  }
+
+  private static JsonNode findEntry(JsonNode range, byte[] expectedKey) throws IOException {
+    for (JsonNode entry : range.path("kvs")) {
+      if (Arrays.equals(entry.path("key").binaryValue(), expectedKey)) {
+        return entry;
+      }
     }
-    JsonNode entry = range.path("kvs").path(0);
-    long nextRevision = entry.path("mod_revision").asLong(0);
-    if (nextRevision != revision) {
-      state =
-          nextRevision == 0
-              ? ShardState.ABSENT
-              : JSON.readValue(entry.required("value").binaryValue(), ShardState.class);
-      revision = nextRevision;
+    return JSON.missingNode();
+  }
+
+  private Object createTransaction(StoredRecord next, Object range) throws IOException {
+    List<Object> comparisons = new ArrayList<>();
+    comparisons.add(Map.of("key", key, "target", "MOD", "mod_revision", revision));
+    if (encodedAncestry != null) {
+      // After a rollback of etcd, another record can have the same revision.
+      comparisons.add(Map.of("key", ancestryKey, "target", "VALUE", "value", encodedAncestry));
     }
+    Object read = Map.of("request_range", range);
+    return Map.of(
+        "compare", comparisons,
+        "success",
+            List.of(createPut(key, next.state()), createPut(ancestryKey, next.ancestry()), read),
+        "failure", List.of(read));
+  }
+
+  private static Object createPut(byte[] key, Object value) throws IOException {
+    return Map.of("request_put", Map.of("key", key, "value", JSON.writeValueAsBytes(value)));
   }
 
   /** If the member at {@code url} leads etcd, makes another member the leader. */

@@ -16,6 +16,9 @@ public sealed interface Action {
   /** Returns once the slot's standby can acknowledge no further commit. */
   record DropSlot(String runId) implements Action {}
 
+  /** Deletes the force file. */
+  record DiscardForce(String reason) implements Action {}
+
   /** The actions without parameters. */
   enum Command implements Action {
     WAIT,
@@ -28,6 +31,8 @@ public sealed interface Action {
     PROMOTE,
     ACCEPT_CLIENTS,
     REFUSE_CLIENTS,
+    /** Starts the time in which other nodes can prevent a forced promotion. */
+    ACCEPT_FORCE,
     /** Removes the donor mark. */
     TRUST_PAGES
   }

@@ -21,13 +21,14 @@ import io.sablewire.failover.rules.Observation.Fenced;
 import io.sablewire.failover.rules.Observation.NoData;
 import io.sablewire.failover.rules.Observation.Primary;
 import io.sablewire.failover.rules.Observation.PrimaryHealth;
-import io.sablewire.failover.rules.Observation.Recovering;
+import io.sablewire.failover.rules.Observation.Request;
 import io.sablewire.failover.rules.Observation.Running;
 import io.sablewire.failover.rules.Observation.Slot;
 import io.sablewire.failover.rules.Observation.Stopped;
 import io.sablewire.failover.rules.Observation.Streaming;
 import io.sablewire.failover.rules.ShardState.Standby;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -37,7 +38,7 @@ import java.util.Optional;
  * docs/failover.md explains the rules. They use no clock, and do no I/O.
  */
 public final class FailoverRules {
-  private static final int SHARD_SIZE = 3;
+  static final int SHARD_SIZE = 3;
 
   private FailoverRules() {}
 
@@ -52,13 +53,15 @@ public final class FailoverRules {
   }
 
   private static Action decideStep(ShardState state, Observation local) {
+    boolean wasPrimary = state.isPrimaryNode(local.node());
+    boolean hasPrimary = !wasPrimary && isPrimaryUsable(state, local);
+    ForcedPromotion force = new ForcedPromotion(state, local);
+    Optional<Action> discard = force.decideDiscard(hasPrimary);
+    if (discard.isPresent()) {
+      return discard.get();
+    }
     if (!local.isStoreReachable()) {
-      // A primary that may have a successor must not keep answering reads.
-      return local.server() instanceof Primary primary
-              && primary.acceptsClients()
-              && primary.slots().values().stream().allMatch(Slot::isSilent)
-          ? REFUSE_CLIENTS
-          : WAIT;
+      return local.server() instanceof Primary primary ? decideWithoutStore(primary) : WAIT;
     }
     if (local.server() instanceof Running server && server.run().equals(state.primary())) {
       return decideAsPrimary(state, server);
@@ -66,15 +69,28 @@ public final class FailoverRules {
     if (local.server() instanceof Primary) {
       return STOP;
     }
-    boolean wasPrimary = state.isPrimaryNode(local.node());
     if (wasPrimary && !state.isElecting()) {
       return new Update(state.withElection(true));
     }
-    boolean hasPrimary = !wasPrimary && isPrimaryUsable(state, local);
-    boolean isPromotable = !local.isDonor() && !(local.server() instanceof NoData);
-    if (local.isForced() && isPromotable && !hasPrimary) {
-      return forcePromotion(state, local);
+    Optional<Action> forced = hasPrimary ? Optional.empty() : force.decideAction();
+    Observation ordinary = local.request() == Request.BOOTSTRAP ? local.withoutData() : local;
+    return forced.orElseGet(() -> decideWithoutRequest(state, ordinary, hasPrimary));
+  }
+
+  /** A primary that may have a successor sends its clients away. */
+  private static Action decideWithoutStore(Primary primary) {
+    // Empty after a failed query.
+    Collection<Slot> slots = primary.slots().values();
+    if (primary.acceptsClients()) {
+      return !slots.isEmpty() && slots.stream().allMatch(Slot::isSilent) ? REFUSE_CLIENTS : WAIT;
     }
+    return slots.stream().anyMatch(slot -> slot.isCaughtUp() && !slot.isSilent())
+        ? ACCEPT_CLIENTS
+        : WAIT;
+  }
+
+  private static Action decideWithoutRequest(
+      ShardState state, Observation local, boolean hasPrimary) {
     if (state.history() == null) {
       return offerHistory(state, local);
     }
@@ -114,7 +130,10 @@ public final class FailoverRules {
       return ACCEPT_CLIENTS;
     }
     if (state.isElecting()) {
-      return WAIT;
+      // A forced node opens an election alone, and a standby's agent may be unable to cancel it.
+      return runs.stream().anyMatch(run -> isStillFollowing(state, run))
+          ? new Update(state.withElection(false))
+          : WAIT;
     }
     for (Run run : runs) {
       if (!state.trustsRun(run)) {
@@ -126,6 +145,11 @@ public final class FailoverRules {
       }
     }
     return WAIT;
+  }
+
+  private static boolean isStillFollowing(ShardState state, Run standby) {
+    return !requireNonNull(state.standbys().get(standby.node())).suspectsPrimary()
+        && !state.reports().containsKey(standby.node());
   }
 
   private static Slot findSlot(Running server, Run run) {
@@ -229,27 +253,5 @@ public final class FailoverRules {
         Maps.transformValues(next.offers(), _ -> new Standby(null, false, false));
     return new Update(
         new ShardState(newest, newest.findNewest().id(), null, standbys, true, Map.of(), Map.of()));
-  }
-
-  /** Makes this node the only member. Its data may be a backup, or outside the recorded history. */
-  private static Action forcePromotion(ShardState state, Observation local) {
-    return switch (local.server()) {
-      case Stopped _ -> START;
-      case Streaming _ -> FENCE;
-      case Copying _ -> STOP;
-      case Recovering _, NoData _, Primary _ -> WAIT;
-      case Fenced server -> {
-        if (!state.isElecting() && local.primaryHealth() != PrimaryHealth.FAILED) {
-          yield WAIT;
-        }
-        int lastId = Math.max(state.lastTimelineId(), local.localHistory().findNewest().id());
-        for (History offer : state.offers().values()) {
-          lastId = Math.max(lastId, offer.findNewest().id());
-        }
-        History history = local.localHistory().fork(lastId + 1, server.position());
-        yield new Update(
-            new ShardState(history, lastId + 1, server.run(), Map.of(), false, Map.of(), Map.of()));
-      }
-    };
   }
 }

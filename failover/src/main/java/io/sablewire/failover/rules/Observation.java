@@ -9,7 +9,6 @@ import java.util.Map;
  *
  * @param isDonor whether the data is that of a crashed primary, whose pages may be ahead of its WAL
  * @param isStuck whether the server fails to start, or to replay what its source has
- * @param isForced whether an operator has asked for this node's promotion at any loss
  * @param localHistory the newest history in the data directory
  * @param isStoreReachable false if etcd did not answer, so that an update may still take effect
  */
@@ -18,10 +17,41 @@ public record Observation(
     Server server,
     boolean isDonor,
     boolean isStuck,
-    boolean isForced,
+    Request request,
     History localHistory,
     PrimaryHealth primaryHealth,
     boolean isStoreReachable) {
+
+  /** Returns this observation as that of a node without data. */
+  Observation withoutData() {
+    return server instanceof Copying
+        ? this
+        : new Observation(
+            node,
+            new NoData(),
+            false,
+            false,
+            request,
+            localHistory,
+            primaryHealth,
+            isStoreReachable);
+  }
+
+  /** An operator's request to promote this node without an election. */
+  public enum Request {
+    NONE,
+    /** The data is a new, empty database, which counts only if no other node has any. */
+    BOOTSTRAP,
+    /** The force file exists, and the other nodes have not been asked yet. */
+    FORCE_NEW,
+    /** The other nodes have time to cancel the election or to report. */
+    FORCE_WAITING,
+    FORCE_DUE;
+
+    public boolean isForce() {
+      return this != NONE && this != BOOTSTRAP;
+    }
+  }
 
   /** The state of the node's PostgreSQL. */
   public sealed interface Server {}

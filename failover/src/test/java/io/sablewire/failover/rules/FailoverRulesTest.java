@@ -7,6 +7,8 @@ import io.sablewire.failover.rules.Action.Update;
 import io.sablewire.failover.rules.History.Position;
 import io.sablewire.failover.rules.History.Timeline;
 import io.sablewire.failover.rules.Observation.PrimaryHealth;
+import io.sablewire.failover.rules.Observation.Request;
+import io.sablewire.failover.rules.ShardState.Report;
 import io.sablewire.failover.rules.ShardState.Standby;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -48,23 +50,75 @@ class FailoverRulesTest {
 
   @Test
   void forcesBackupOntoAnUnusedTimeline() {
-    ShardState next =
-        decideUpdate(STATE, createObservation(BACKUP, false, true, PrimaryHealth.FAILED));
+    ShardState electing = decideUpdate(STATE, createRequest(BACKUP, Request.FORCE_NEW));
+    ShardState next = decideUpdate(electing, createRequest(BACKUP, Request.FORCE_DUE));
+
     assertThat(next.history().timelines()).containsExactly(new Timeline(1, 0), new Timeline(3, 50));
     assertThat(next.standbys()).isEmpty();
   }
 
   @Test
   void forcesNeitherADonorNorBesideAWorkingPrimary() {
-    ShardState electing = STATE.withElection(true);
-    assertThat(
-            decideUpdate(electing, createObservation(BACKUP, true, true, PrimaryHealth.FAILED))
-                .primary())
-        .isEqualTo(PRIMARY);
-    assertThat(
-            decideUpdate(STATE, createObservation(BACKUP, false, true, PrimaryHealth.HEALTHY))
-                .primary())
-        .isEqualTo(PRIMARY);
+    assertDiscarded(
+        STATE.withElection(true), createObservation(BACKUP, true, true, PrimaryHealth.FAILED));
+    assertDiscarded(STATE, createObservation(BACKUP, false, true, PrimaryHealth.HEALTHY));
+  }
+
+  @Test
+  void discardsForceAfterThePrimaryCancelsItsElection() {
+    ShardState electing = decideUpdate(STATE, createRequest(BACKUP, Request.FORCE_NEW));
+    assertThat(electing).isEqualTo(STATE.withElection(true));
+
+    ShardState cancelled = decideUpdate(electing, createPrimaryObservation(true, true));
+
+    assertThat(cancelled).isEqualTo(STATE);
+    assertDiscarded(cancelled, createRequest(BACKUP, Request.FORCE_DUE));
+  }
+
+  @Test
+  void discardsForceBesideAMoreAdvancedNode() {
+    ShardState state =
+        STATE.withElection(true).withReport("c", new Report(PEER, 200, false, null, 200L));
+    ShardState reported = decideUpdate(state, createRequest(BACKUP, Request.FORCE_DUE));
+
+    assertThat(reported.primary()).isEqualTo(PRIMARY);
+    assertDiscarded(reported, createRequest(BACKUP, Request.FORCE_DUE));
+  }
+
+  @Test
+  void bootstrapsOnlyIfBothPeersAreEmpty() {
+    Report empty = new Report(null, Report.NO_DATA, false, null, null);
+    Observation local = createRequest(BACKUP, Request.BOOTSTRAP);
+
+    ShardState state = decideUpdate(STATE.withElection(true).withReport("c", empty), local);
+
+    assertThat(state.primary()).isEqualTo(PRIMARY);
+    assertThat(state.reports()).containsEntry("b", empty);
+    assertThat(decideUpdate(state.withReport("a", empty), local).primary().node()).isEqualTo("b");
+  }
+
+  @Test
+  void acceptsClientsAgainWithoutEtcd() {
+    assertThat(FailoverRules.decideAction(STATE, createPrimaryObservation(false, false)))
+        .isEqualTo(Command.ACCEPT_CLIENTS);
+  }
+
+  private static void assertDiscarded(ShardState state, Observation local) {
+    assertThat(FailoverRules.decideAction(state, local)).isInstanceOf(Action.DiscardForce.class);
+  }
+
+  private static Observation createPrimaryObservation(
+      boolean acceptsClients, boolean isStoreReachable) {
+    Observation.Slot live = new Observation.Slot(true, true, false);
+    Observation.Server server =
+        new Observation.Primary(
+            PRIMARY, acceptsClients, Map.of(OWN.id(), live, PEER.id(), live), true);
+    return new Observation(
+        "a", server, false, false, Request.NONE, HISTORY, PrimaryHealth.FAILED, isStoreReachable);
+  }
+
+  private static Observation createRequest(Observation.Server server, Request request) {
+    return new Observation("b", server, false, false, request, HISTORY, PrimaryHealth.FAILED, true);
   }
 
   private static ShardState decideUpdate(ShardState state, Observation local) {
@@ -73,6 +127,14 @@ class FailoverRulesTest {
 
   private static Observation createObservation(
       Observation.Server server, boolean isDonor, boolean isForced, PrimaryHealth health) {
-    return new Observation("b", server, isDonor, false, isForced, HISTORY, health, true);
+    return new Observation(
+        "b",
+        server,
+        isDonor,
+        false,
+        isForced ? Request.FORCE_NEW : Request.NONE,
+        HISTORY,
+        health,
+        true);
   }
 }

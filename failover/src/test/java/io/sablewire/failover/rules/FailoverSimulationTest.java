@@ -24,6 +24,13 @@ class FailoverSimulationTest {
     assertThat(promotionCount).isGreaterThan(2 * RUN_COUNT);
   }
 
+  @Test
+  void losesNoSavedCommitAfterEtcdRollbacksAndOperatorMistakes() {
+    LongStream.range(0, RUN_COUNT)
+        .parallel()
+        .forEach(seed -> new ShardSimulation(seed, Defect.NONE, true).runScenario());
+  }
+
   @ParameterizedTest
   @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "NONE")
   void detectsViolatedAssumption(Defect defect) {

@@ -2,6 +2,7 @@ package io.sablewire.failover.rules;
 
 import io.sablewire.failover.rules.Action.Command;
 import io.sablewire.failover.rules.Observation.PrimaryHealth;
+import io.sablewire.failover.rules.Observation.Request;
 import io.sablewire.failover.rules.Observation.Slot;
 import io.sablewire.failover.rules.SimulatedNode.Commit;
 import io.sablewire.failover.rules.SimulatedNode.Disk;
@@ -30,16 +31,21 @@ final class ShardSimulation {
     CRASHED_PRIMARY_UNMARKED,
     COPY_ENDS_EARLY,
     COPY_SOURCE_UNCHECKED,
-    UPDATE_WITHOUT_COMPARISON
+    UPDATE_WITHOUT_COMPARISON,
+    RECORD_NOT_REMEMBERED,
+    BOOTSTRAP_FORCES_PROMOTION
   }
 
   private final long seed;
   private final Defect defect;
+  private final boolean hasControlFaults;
+  private final List<StoredRecord> oldRecords = new ArrayList<>();
   private final SplittableRandom random;
   private final List<SimulatedNode> nodes =
       List.of(new SimulatedNode("a"), new SimulatedNode("b"), new SimulatedNode("c"));
   private final List<List<Object>> trace = new ArrayList<>();
   private ShardState state = ShardState.ABSENT;
+  private StoredRecord.Ancestry ancestry = StoredRecord.ABSENT.ancestry();
   private long revision;
   private int counter;
   private List<Commit> savedCommits = List.of();
@@ -48,6 +54,15 @@ final class ShardSimulation {
   private double timeoutErrorRate;
 
   ShardSimulation(long seed, Defect defect) {
+    this(
+        seed,
+        defect,
+        defect == Defect.RECORD_NOT_REMEMBERED || defect == Defect.BOOTSTRAP_FORCES_PROMOTION);
+  }
+
+  /** {@code hasControlFaults} adds rollbacks of etcd, and mistaken force files and bootstraps. */
+  ShardSimulation(long seed, Defect defect, boolean hasControlFaults) {
+    this.hasControlFaults = hasControlFaults;
     this.seed = seed;
     this.defect = defect;
     random = new SplittableRandom(seed);
@@ -56,9 +71,9 @@ final class ShardSimulation {
   /** Returns the number of promotions. Throws {@link AssertionError} on a violation. */
   int runScenario() {
     boolean isBootstrap = random.nextBoolean();
-    nodes.getFirst().isForced = isBootstrap;
+    nodes.getFirst().request = isBootstrap ? Request.BOOTSTRAP : Request.NONE;
     for (SimulatedNode node : isBootstrap ? nodes.subList(0, 1) : nodes) {
-      node.disk = new Disk(List.of(), false, false);
+      node.disk = Disk.NEW;
     }
     recoverShard();
     for (int phase = random.nextInt(1, 30); phase > 0; phase--) {
@@ -66,7 +81,8 @@ final class ShardSimulation {
     }
     // A machine that is no member may stay away for good.
     SimulatedNode candidate = selectNode();
-    if (!state.isMember(candidate.name)
+    if (!hasControlFaults
+        && !state.isMember(candidate.name)
         && !state.reports().containsKey(candidate.name)
         && random.nextBoolean()) {
       lostNode = candidate;
@@ -103,6 +119,9 @@ final class ShardSimulation {
     timeoutErrorRate = 0;
     logEvent("recover");
     for (int step = 0; !isRecovered(); step++) {
+      if (step == MAX_RECOVERY_STEPS && needsOperator()) {
+        return;
+      }
       checkCondition(step < MAX_RECOVERY_STEPS, "no recovery");
       SimulatedNode node = selectNode();
       if (node != lostNode) {
@@ -110,6 +129,16 @@ final class ShardSimulation {
       }
       checkSafety();
     }
+  }
+
+  /** After a lost record, two nodes that are donors or have no data need a forced promotion. */
+  private boolean needsOperator() {
+    return hasControlFaults
+        && state.primary() == null
+        && state.reports().values().stream()
+                .filter(report -> report.isDonor() || report.lsn() < 0)
+                .count()
+            >= 2;
   }
 
   private boolean isRecovered() {
@@ -123,13 +152,13 @@ final class ShardSimulation {
                 node ->
                     state.trustsRun(node.run)
                         && node.acceptsClients
-                        && !node.isForced
+                        && node.request == Request.NONE
                         && (node == primary || findSource(node) == primary)
                         && node.listReplayed().equals(primary.disk.wal()));
   }
 
   private void injectFault(SimulatedNode node) {
-    int kind = random.nextInt(10);
+    int kind = random.nextInt(hasControlFaults ? 14 : 10);
     logEvent("fault", node.name, kind);
     switch (kind) {
       case 0 -> nodes.forEach(this::crashNode);
@@ -137,6 +166,20 @@ final class ShardSimulation {
       case 3 -> stopServer(node);
       case 4 -> node.stopServer(false);
       case 5 -> node.oldDisks.add(node.createCrashImage());
+      case 10, 11 -> rollBackRecord();
+      case 12 -> {
+        // The request never becomes due, because a promotion at any loss may lose commits.
+        node.request = node.request == Request.NONE ? Request.FORCE_NEW : node.request;
+      }
+      case 13 -> {
+        if (faultyNode == null || faultyNode == node) {
+          faultyNode = node;
+          crashNode(node);
+          node.disk = Disk.NEW;
+          node.request =
+              defect == Defect.BOOTSTRAP_FORCES_PROMOTION ? Request.FORCE_DUE : Request.BOOTSTRAP;
+        }
+      }
       default -> {
         if (faultyNode == null || faultyNode == node || defect == Defect.TWO_STORAGE_FAULTS) {
           faultyNode = node;
@@ -145,6 +188,32 @@ final class ShardSimulation {
         }
       }
     }
+  }
+
+  private void rollBackRecord() {
+    int count = Math.min(oldRecords.size(), random.nextBoolean() ? 4 : 40);
+    StoredRecord old = oldRecords.get(oldRecords.size() - 1 - random.nextInt(count));
+    storeRecord(old);
+    logEvent("rollback", old);
+  }
+
+  private void storeRecord(StoredRecord record) {
+    oldRecords.add(record);
+    state = record.state();
+    ancestry = record.ancestry();
+    revision++;
+  }
+
+  private void readRecord(SimulatedNode node) {
+    StoredRecord record = new StoredRecord(state, ancestry);
+    if (defect != Defect.RECORD_NOT_REMEMBERED && !record.descendsFrom(node.remembered)) {
+      record = record.repairRollback(node.name, node.remembered);
+      storeRecord(record);
+      logEvent("repair", node.name, record);
+    }
+    node.remembered = record;
+    node.readState = state;
+    node.readRevision = revision;
   }
 
   private void damageDisk(SimulatedNode node) {
@@ -160,7 +229,8 @@ final class ShardSimulation {
       int length = Math.max(0, wal.size() - 1 - random.nextInt(random.nextBoolean() ? 2 : 20));
       // The pages of a crashed primary may be ahead of what is left of its WAL.
       boolean isCorrupt = wasPrimary || node.disk.isDonor();
-      node.disk = new Disk(wal.subList(0, length), node.disk.isDonor(), isCorrupt);
+      node.disk =
+          node.disk.withWal(wal.subList(0, length)).withMarks(node.disk.isDonor(), isCorrupt);
     } else if (kind == 1 && !node.oldDisks.isEmpty()) {
       node.disk = node.oldDisks.get(random.nextInt(node.oldDisks.size()));
     } else {
@@ -203,10 +273,8 @@ final class ShardSimulation {
       node.pendingAction = null;
       node.readState = null;
     } else if (node.readState == null) {
-      node.readState = state;
-      node.readRevision = revision;
+      readRecord(node);
     } else {
-      node.isForced &= !node.readState.trustsRun(node.run);
       node.observedRun = node.run;
       node.pendingAction = FailoverRules.decideAction(node.readState, observeNode(node));
     }
@@ -251,6 +319,7 @@ final class ShardSimulation {
       if (node.copiedDisk.wal().size() >= node.copy.minLsn() || defect == Defect.COPY_ENDS_EARLY) {
         node.oldDisks.add(node.disk);
         node.disk = node.copiedDisk;
+        node.removeBootstrapMark();
         logEvent("install", node.name, node.disk);
       }
       node.stopServer(false);
@@ -271,8 +340,8 @@ final class ShardSimulation {
         observeServer(node),
         node.disk.isDonor(),
         drawChance(timeoutErrorRate / 8),
-        node.isForced,
-        History.INITIAL,
+        node.request,
+        node.disk.history(),
         health,
         !drawChance(timeoutErrorRate / 4));
   }
@@ -324,20 +393,29 @@ final class ShardSimulation {
     }
     if (action instanceof Action.Update(ShardState next)) {
       if (node.readRevision == revision || defect == Defect.UPDATE_WITHOUT_COMPARISON) {
-        state = next;
-        revision++;
+        storeRecord(node.remembered.applyUpdate(node.name, next));
+        if (node.isAgentRunning) {
+          node.remembered = oldRecords.getLast();
+        }
         logEvent("updated");
       }
+    } else if (action instanceof Action.DiscardForce) {
+      node.request = Request.NONE;
+    } else if (action == Command.ACCEPT_FORCE) {
+      node.request = Request.FORCE_WAITING;
     } else if (action instanceof Action.Copy copy) {
       stopServer(node);
       node.copy = copy;
     } else if (action == Command.START && node.disk.wal() != null) {
       String id = defect == Defect.RUN_ID_REUSED ? node.name : node.name + counter++;
       node.run = new Run(node.name, "", id);
+      if (node.request == Request.NONE) {
+        node.disk = node.disk.withHistory(node.readState.history());
+      }
     } else if (action == Command.STOP) {
       stopServer(node);
     } else if (action == Command.TRUST_PAGES) {
-      node.disk = new Disk(node.disk.wal(), false, node.disk.isCorrupt());
+      node.disk = node.disk.withMarks(false, node.disk.isCorrupt());
     } else if (node.run != null && node.run.equals(node.observedRun)) {
       executeOnServer(node, action);
     }
@@ -345,7 +423,10 @@ final class ShardSimulation {
 
   private void executeOnServer(SimulatedNode node, Action action) {
     switch (action) {
-      case Action.Stream(Run source) -> node.source = source;
+      case Action.Stream(Run source) -> {
+        node.source = source;
+        node.disk = node.disk.withHistory(node.readState.history());
+      }
       case Action.CreateSlot(String id) -> {
         node.slots.add(id);
         node.droppedSlots.remove(id);
@@ -362,6 +443,8 @@ final class ShardSimulation {
         checkCondition(
             node.isPrimary() || node.disk.wal().size() == timeline.startLsn(), "wrong fork LSN");
         node.promotedTimelineId = timeline.id();
+        node.disk = node.disk.withHistory(node.readState.history());
+        node.removeBootstrapMark();
       }
       case Command.ACCEPT_CLIENTS -> node.acceptsClients = true;
       case Command.REFUSE_CLIENTS -> {
@@ -387,7 +470,15 @@ final class ShardSimulation {
     }
     SimulatedNode primary = findNode(state.primary());
     checkCondition(
-        primary == null || isPrefix(savedCommits, primary.disk.wal()), "saved commit lost");
+        primary == null || isRolledBack() || isPrefix(savedCommits, primary.disk.wal()),
+        "saved commit lost");
+  }
+
+  /** An old record can name a former primary, which must then fail to save or serve anything. */
+  private boolean isRolledBack() {
+    StoredRecord record = new StoredRecord(state, ancestry);
+    return hasControlFaults
+        && nodes.stream().anyMatch(node -> !record.descendsFrom(node.remembered));
   }
 
   private void saveCommits(List<Commit> commits) {

@@ -1,6 +1,7 @@
 package io.sablewire.failover.rules;
 
 import io.sablewire.failover.rules.History.Position;
+import io.sablewire.failover.rules.Observation.Request;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -11,11 +12,20 @@ final class SimulatedNode {
   record Commit(int timelineId, int number) {}
 
   /** A data directory. {@code wal} is null if it is unusable. */
-  record Disk(List<Commit> wal, boolean isDonor, boolean isCorrupt) {
-    static final Disk EMPTY = new Disk(null, false, false);
+  record Disk(List<Commit> wal, boolean isDonor, boolean isCorrupt, History history) {
+    static final Disk EMPTY = new Disk(null, false, false, History.INITIAL);
+    static final Disk NEW = EMPTY.withWal(List.of());
 
     Disk withWal(List<Commit> nextWal) {
-      return new Disk(List.copyOf(nextWal), isDonor, isCorrupt);
+      return new Disk(List.copyOf(nextWal), isDonor, isCorrupt, history);
+    }
+
+    Disk withMarks(boolean isNextDonor, boolean isNextCorrupt) {
+      return new Disk(wal, isNextDonor, isNextCorrupt, history);
+    }
+
+    Disk withHistory(History next) {
+      return new Disk(wal, isDonor, isCorrupt, next);
     }
   }
 
@@ -24,7 +34,8 @@ final class SimulatedNode {
   final Set<String> slots = new TreeSet<>();
   final Set<String> droppedSlots = new TreeSet<>();
   Disk disk = Disk.EMPTY;
-  boolean isForced;
+  Request request = Request.NONE;
+  StoredRecord remembered = StoredRecord.ABSENT;
 
   // The run, if any.
   Run run;
@@ -50,6 +61,10 @@ final class SimulatedNode {
     this.name = name;
   }
 
+  void removeBootstrapMark() {
+    request = request == Request.BOOTSTRAP ? Request.NONE : request;
+  }
+
   boolean isPrimary() {
     return run != null && promotedTimelineId != 0;
   }
@@ -71,7 +86,7 @@ final class SimulatedNode {
 
   /** Returns what a crash would leave. */
   Disk createCrashImage() {
-    return isPrimary() ? new Disk(disk.wal(), true, disk.isCorrupt()) : disk;
+    return isPrimary() ? disk.withMarks(true, disk.isCorrupt()) : disk;
   }
 
   void stopServer(boolean isCrash) {

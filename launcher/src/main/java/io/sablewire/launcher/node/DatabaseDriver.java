@@ -32,7 +32,9 @@ public record DatabaseDriver(NodeContext context) implements RoleDriver {
           context.resolveFile(NodeContext.IDENTITY_FILE),
           PosixFilePermissions.fromString("rw-------"));
     }
-    if (!hasData() && isBootstrap && members.getFirst().equals(context.node())) {
+    // A damaged directory may lack PG_VERSION and still hold the only copy of the tables.
+    boolean isEmpty = !hasData() && !Files.exists(dataDirectory.resolve("base"));
+    if (isEmpty && isBootstrap && members.getFirst().equals(context.node())) {
       initializeData(members);
     } else if (!hasData() && !isManaged) {
       throw new UsageException(
@@ -52,7 +54,7 @@ public record DatabaseDriver(NodeContext context) implements RoleDriver {
     return isAlone()
         ? isPrimary()
         : queryBoolean(
-            "SELECT EXISTS (SELECT FROM pg_stat_activity WHERE application_name = '%s')"
+            "SELECT EXISTS (SELECT FROM pg_stat_activity WHERE application_name = '%s' AND usename = current_user)"
                 .formatted(FailoverAgent.READY_SESSION_NAME));
   }
 
@@ -134,7 +136,7 @@ public record DatabaseDriver(NodeContext context) implements RoleDriver {
                 "postgres")),
         "CREATE DATABASE sablewire STRATEGY file_copy\n");
     if (members.size() > 1) {
-      PrivateFiles.write(context.resolveFile(FailoverAgent.FORCE_PROMOTION_FILE), "");
+      PrivateFiles.write(newDirectory.resolve(FailoverAgent.BOOTSTRAP_FILE), "");
     }
     PrivateFiles.deleteRecursively(context.getDataDirectory());
     Files.move(newDirectory, context.getDataDirectory());

@@ -8,6 +8,7 @@ import io.sablewire.failover.agent.AgentConfig;
 import io.sablewire.failover.agent.ShardStore;
 import io.sablewire.failover.rules.ShardState;
 import io.sablewire.failover.rules.ShardState.Standby;
+import io.sablewire.failover.rules.StoredRecord;
 import io.sablewire.launcher.node.AgentProgram;
 import io.sablewire.launcher.node.Commands;
 import io.sablewire.launcher.node.DatabaseDriver;
@@ -114,11 +115,17 @@ public record TestShard(TestCluster cluster) {
   }
 
   public ShardState readState() throws Exception {
-    return updateState(null);
+    return updateRecord(null).state();
   }
 
   /** Replaces the shard's record, as an agent that then fails would. */
   public ShardState updateState(UnaryOperator<ShardState> change) throws Exception {
+    return updateRecord(record -> new StoredRecord(change.apply(record.state()), record.ancestry()))
+        .state();
+  }
+
+  /** Replaces the record with its ancestry, or only reads it if {@code change} is null. */
+  public StoredRecord updateRecord(UnaryOperator<StoredRecord> change) throws Exception {
     Path file = cluster.getContext(DATABASES.getFirst()).resolveFile(AgentProgram.CONFIG_FILE);
     AgentConfig config = JsonFiles.read(file, AgentConfig.class);
     try (HttpClient client = AgentProgram.createStoreClient(config)) {
@@ -130,13 +137,13 @@ public record TestShard(TestCluster cluster) {
           .until(
               () -> {
                 store.refreshState();
-                ShardState next = change == null ? null : change.apply(store.getState());
-                if (next != null && !next.equals(store.getState())) {
-                  store.updateState(next);
+                StoredRecord next = change == null ? null : change.apply(store.getRecord());
+                if (next != null && !next.equals(store.getRecord())) {
+                  store.updateRecord(next);
                 }
-                return next == null || next.equals(store.getState());
+                return next == null || next.equals(store.getRecord());
               });
-      return store.getState();
+      return store.getRecord();
     }
   }
 
@@ -218,6 +225,13 @@ public record TestShard(TestCluster cluster) {
       Files.writeString(file, rules);
       runSql(standby, "SELECT pg_reload_conf()");
     };
+  }
+
+  /** Suspends all processes of {@code node} until the result is closed. */
+  public AutoCloseable freezeNode(String node) throws Exception {
+    List<Long> pids = listPids(List.of(node));
+    Commands.sendSignal("STOP", pids);
+    return () -> Commands.sendSignal("CONT", pids);
   }
 
   /** Kills all processes of {@code nodes} at one instant, as a power loss would. */

@@ -1,0 +1,52 @@
+package io.sablewire.failover.agent;
+
+import io.sablewire.failover.rules.Observation.Request;
+import io.sablewire.runtime.Timeouts;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+
+/** The operator's file that forces a promotion, and the stage of that request. Not thread-safe. */
+final class ForceFile {
+  /** The time in which the other nodes can cancel the election, or report a higher LSN. */
+  private static final Duration PEER_TIMEOUT = Timeouts.scaleMillis(5000);
+
+  /** Nodes that start together with this one get longer, for their boot and their replay. */
+  private static final Duration STARTUP_TIMEOUT = Duration.ofSeconds(30);
+
+  private final Path path;
+  private final AwakeClock clock;
+  private final long startNanos;
+  private boolean isAccepted;
+  private long acceptNanos;
+
+  ForceFile(Path path, AwakeClock clock) {
+    this.path = path;
+    this.clock = clock;
+    startNanos = clock.read();
+  }
+
+  Request observeRequest(boolean isStoreReachable) {
+    boolean exists = Files.exists(path);
+    // Without etcd, no peer can answer.
+    isAccepted &= exists && isStoreReachable;
+    if (!isAccepted) {
+      return exists ? Request.FORCE_NEW : Request.NONE;
+    }
+    return clock.hasElapsed(acceptNanos, PEER_TIMEOUT)
+            && clock.hasElapsed(startNanos, STARTUP_TIMEOUT)
+        ? Request.FORCE_DUE
+        : Request.FORCE_WAITING;
+  }
+
+  void acceptRequest() {
+    isAccepted = true;
+    acceptNanos = clock.read();
+  }
+
+  void discardRequest() throws IOException {
+    DurableFiles.deleteFile(path);
+    isAccepted = false;
+  }
+}

@@ -1,0 +1,90 @@
+package io.sablewire.failover.rules;
+
+import com.google.common.collect.ImmutableSortedMap;
+import io.sablewire.failover.rules.ShardState.Standby;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+
+/** A shard's state with its ancestry, from which a node can tell that etcd has lost updates. */
+public record StoredRecord(ShardState state, Ancestry ancestry) {
+  public static final StoredRecord ABSENT =
+      new StoredRecord(ShardState.ABSENT, new Ancestry(Map.of(), 0));
+
+  /**
+   * Values that only grow. etcd's revision cannot replace them: it is reused after a rollback.
+   *
+   * @param updateCounts a version vector: the number of updates by each node
+   * @param forcedTimelineId the timeline of the last promotion without an election, or 0
+   */
+  public record Ancestry(Map<String, Long> updateCounts, int forcedTimelineId) {
+    public Ancestry {
+      updateCounts = ImmutableSortedMap.copyOf(updateCounts);
+    }
+  }
+
+  /** Returns the record after {@code node} has replaced the state with {@code next}. */
+  public StoredRecord applyUpdate(String node, ShardState next) {
+    Map<String, Long> counts = new HashMap<>(ancestry.updateCounts);
+    counts.merge(node, 1L, Long::sum);
+    boolean isForced = next.lastTimelineId() > state.lastTimelineId() && next.standbys().isEmpty();
+    return new StoredRecord(
+        next, new Ancestry(counts, isForced ? next.lastTimelineId() : ancestry.forcedTimelineId));
+  }
+
+  /** Returns whether this record includes every update that {@code other} does. */
+  public boolean descendsFrom(StoredRecord other) {
+    return other.ancestry.updateCounts.entrySet().stream()
+        .allMatch(
+            entry -> ancestry.updateCounts.getOrDefault(entry.getKey(), 0L) >= entry.getValue());
+  }
+
+  /**
+   * Returns whether data that ends on {@code timelineId} can have saved commits that the primary
+   * lacks.
+   */
+  public boolean mayLackCommitsOf(int timelineId) {
+    History history = state.history();
+    return history == null
+        || timelineId < ancestry.forcedTimelineId
+        || history.timelines().stream().noneMatch(timeline -> timeline.id() == timelineId);
+  }
+
+  /** Returns the record that replaces this one, which lacks updates of {@code remembered}. */
+  public StoredRecord repairRollback(String node, StoredRecord remembered) {
+    Map<String, Long> counts = new HashMap<>(ancestry.updateCounts);
+    remembered.ancestry.updateCounts.forEach((name, count) -> counts.merge(name, count, Math::max));
+    int forcedId = Math.max(ancestry.forcedTimelineId, remembered.ancestry.forcedTimelineId);
+    return new StoredRecord(state, new Ancestry(counts, forcedId))
+        .applyUpdate(node, selectState(remembered));
+  }
+
+  /** Records that diverge in their primary count as lost, and all nodes then create a new one. */
+  private ShardState selectState(StoredRecord remembered) {
+    ShardState known = remembered.state;
+    if (state.primary() != null
+        && state.primary().equals(known.primary())
+        && Objects.equals(state.history(), known.history())) {
+      return mergeMembers(state, known);
+    }
+    boolean isAncestor =
+        remembered.descendsFrom(this)
+            && state.history() != null
+            && state.lastTimelineId() < known.lastTimelineId();
+    return isAncestor ? known.withElection(known.isElecting()) : ShardState.ABSENT;
+  }
+
+  /** Under one primary, the union of the members includes both holders of each saved commit. */
+  private static ShardState mergeMembers(ShardState stored, ShardState remembered) {
+    ShardState merged = stored.withElection(false);
+    for (Map.Entry<String, Standby> entry : remembered.standbys().entrySet()) {
+      Standby known = entry.getValue();
+      Standby current = stored.standbys().getOrDefault(entry.getKey(), known);
+      // A run that has been a voter has replayed all that its node acknowledges afterward too.
+      boolean isVoter =
+          known.isVoter() || (current.isVoter() && Objects.equals(current.run(), known.run()));
+      merged = merged.withStandby(entry.getKey(), new Standby(known.run(), isVoter, false));
+    }
+    return merged;
+  }
+}

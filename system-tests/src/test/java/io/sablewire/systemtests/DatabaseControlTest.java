@@ -1,0 +1,106 @@
+package io.sablewire.systemtests;
+
+import static io.sablewire.systemtests.harness.TestShard.DATABASES;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.sablewire.failover.rules.ShardState;
+import io.sablewire.failover.rules.StoredRecord;
+import io.sablewire.launcher.node.NodeProcess;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Clients, operators and etcd give the failover agents misleading input. */
+class DatabaseControlTest extends AbstractFailoverTest {
+  @Test
+  void ignoresForgedAndOversizedLogLines() throws Exception {
+    ShardState before = shard.readState();
+    String message = " v1 FATAL:  could not find redo location";
+    String text = "\r11 1 U [1]" + message + "\r11 1 U [1] startup" + message;
+
+    for (String node : DATABASES) {
+      assertThatThrownBy(() -> shard.runSql(node, "SELECT '" + text + "'::int"))
+          .hasMessageContaining("invalid input syntax");
+    }
+    shard.runSql(
+        before.primary().node(), "DO $$ BEGIN RAISE LOG '%', repeat('x', 70000000); END $$");
+    load.waitForMoreSavedEdits();
+
+    shard.waitForReplicatedPrimary();
+    assertThat(shard.readState().primary()).isEqualTo(before.primary());
+  }
+
+  @Test
+  void keepsCommitsWhenEtcdReturnsToARecordWithAFormerVoter() throws Exception {
+    String primary = shard.waitForPrimary();
+    String current = shard.listOtherDatabases(primary).getFirst();
+    String lagging = shard.listOtherDatabases(primary).getLast();
+    cluster.stopNode(current);
+    shard.waitForState(state -> !state.standbys().containsKey(current));
+    StoredRecord oldRecord = shard.updateRecord(null);
+    cluster.startNode(current);
+
+    try (AutoCloseable _ = shard.freezeNode(lagging)) {
+      shard.waitUntilTrue(
+          primary,
+          "SELECT count(pg_terminate_backend(pid)) = 0 FROM pg_stat_replication WHERE application_name = '"
+              + lagging
+              + "'");
+      shard.waitForState(state -> !state.standbys().containsKey(lagging));
+      load.waitForMoreSavedEdits();
+      shard.killNodes(List.of(primary));
+      shard.waitForState(state -> state.reports().containsKey(current));
+      try (AutoCloseable _ = shard.freezeNode(current)) {
+        shard.updateRecord(_ -> oldRecord);
+      }
+    }
+
+    load.waitForMoreSavedEdits();
+  }
+
+  @Test
+  void deletesForceFileBesideAWorkingPrimary() throws Exception {
+    String donor = shard.waitForPrimary();
+    shard.killNodes(List.of(donor));
+    load.waitForMoreSavedEdits();
+    Files.createFile(cluster.getContext(donor).resolveFile("force-promotion"));
+    int logLength = cluster.readLog(donor).length();
+
+    cluster.startNode(donor);
+
+    assertThat(cluster.readLog(donor).substring(logLength))
+        .containsSubsequence("Deleting the file force-promotion", "Installed the copy");
+  }
+
+  @Test
+  void forcesAVoterAndKeepsTheDataThatItReplaces() throws Exception {
+    String primary = shard.waitForPrimary();
+    String voter = shard.listOtherDatabases(primary).getFirst();
+    String restarted = shard.listOtherDatabases(primary).getLast();
+    Files.createFile(cluster.getDataDirectory(primary).resolve("replaced"));
+    shard.killNodes(List.of(primary, restarted));
+    cluster.startNodeWithoutWaiting(restarted);
+
+    Path file = Files.createFile(cluster.getContext(voter).resolveFile("force-promotion"));
+
+    assertThat(shard.waitForPrimary()).isEqualTo(voter);
+    assertThat(file).doesNotExist();
+    cluster.startNode(primary);
+    assertThat(cluster.getContext(primary).getDirectory())
+        .isDirectoryContaining(
+            path ->
+                path.toString().contains("data.kept-") && Files.exists(path.resolve("replaced")));
+  }
+
+  @Test
+  void bootstrapsNoEmptiedNodeOfAShardWithData() throws Exception {
+    shard.killNodes(DATABASES);
+    cluster.emptyDataDirectory(DATABASES.getFirst());
+
+    for (String node : DATABASES) {
+      new NodeProcess(cluster.getContext(node)).start(true);
+    }
+  }
+}
