@@ -189,7 +189,7 @@ final class ApplyCommand implements Callable<Integer> {
             EdgeKeys.FORMAT_VERSION,
             List.of(zoneId),
             List.of(),
-            0,
+            null,
             null,
             null);
     BuildRecord build =

@@ -1,7 +1,9 @@
 package io.sablewire.builder;
 
+import com.google.common.base.Stopwatch;
 import io.sablewire.builder.sweep.SweepPacer;
 import io.sablewire.core.build.BatchBuilder;
+import io.sablewire.core.build.BuildMode;
 import io.sablewire.core.build.BuildOutcome;
 import io.sablewire.core.build.BuildRequest;
 import io.sablewire.core.queue.BuildTask;
@@ -11,6 +13,7 @@ import io.sablewire.core.store.DomainState;
 import io.sablewire.core.store.EdgeBatch;
 import io.sablewire.runtime.Backoff;
 import io.sablewire.runtime.Node;
+import io.sablewire.store.StoreUnavailableException;
 import io.sablewire.zonedb.Shard;
 import io.sablewire.zonedb.snapshot.SnapshotSource;
 import java.time.Duration;
@@ -18,6 +21,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
@@ -27,6 +31,13 @@ import org.slf4j.LoggerFactory;
 final class BuildWorker implements Node.Task {
   private static final Logger LOG = LoggerFactory.getLogger(BuildWorker.class);
 
+  private static final Duration LARGE_BUILD_RETRY_DELAY = Duration.ofMillis(50);
+
+  /** Keeps a domain whose reads time out from occupying a bulk worker all the time. */
+  private static final Duration SLOW_DOMAIN_RETRY_DELAY = Duration.ofSeconds(2);
+
+  private static final Duration MAX_HEALTHY_READ_TIME = Duration.ofSeconds(1);
+
   /** What the workers of one pool share. */
   record Pool(
       boolean isBulk,
@@ -35,6 +46,7 @@ final class BuildWorker implements Node.Task {
       SnapshotSource snapshots,
       BatchAppender appender,
       BulkWindow bulkWindow,
+      Semaphore largeBuildPermits,
       SweepPacer pacer,
       StallDetector stalls,
       BuilderMetrics metrics) {}
@@ -56,8 +68,18 @@ final class BuildWorker implements Node.Task {
   public void run() throws InterruptedException {
     while (true) {
       GroupSelector.Group group = queue.takeGroup(pool.isBulk());
+      BuildTask first = group.tasks().getFirst();
+      boolean isLarge = first.getRequest().mode() == BuildMode.LARGE;
+      if (isLarge && !pool.largeBuildPermits().tryAcquire()) {
+        queue.run(locked -> locked.retryBuild(first, LARGE_BUILD_RETRY_DELAY));
+        continue;
+      }
       try (WorkerSnapshot snapshot = new WorkerSnapshot()) {
         runBuilds(group.tasks(), standbys.readsStandby(group), snapshot);
+      } finally {
+        if (isLarge) {
+          pool.largeBuildPermits().release();
+        }
       }
     }
   }
@@ -86,8 +108,7 @@ final class BuildWorker implements Node.Task {
       }
       if (TransientErrors.isTransient(e)) {
         LOG.warn("Cannot build {} domains; retrying: {}", tasks.size(), e.toString());
-        queue.run(locked -> tasks.forEach(task -> locked.retryBuild(task, Duration.ZERO)));
-        backoff.sleep();
+        retryBuilds(tasks, e instanceof StoreUnavailableException && isStoreHealthy());
         return;
       }
       // Building each domain alone finds the one that causes the error.
@@ -101,6 +122,32 @@ final class BuildWorker implements Node.Task {
       completeBulkBuilds(tasks, outcomes);
     } else {
       completeBuilds(tasks, outcomes, BulkWindow.NO_RELEASE);
+    }
+  }
+
+  /** If one of the domains made a read time out, each is built alone, so it delays no other. */
+  private void retryBuilds(List<BuildTask> tasks, boolean hasSlowDomain)
+      throws InterruptedException {
+    queue.run(
+        locked -> {
+          for (BuildTask task : tasks) {
+            if (hasSlowDomain && task.getRequest().mode() == BuildMode.SHARED) {
+              var _ = locked.completeBuild(task, new BuildOutcome.NeedsIsolation());
+            } else {
+              locked.retryBuild(task, hasSlowDomain ? SLOW_DOMAIN_RETRY_DELAY : Duration.ZERO);
+            }
+          }
+        });
+    backoff.sleep();
+  }
+
+  private boolean isStoreHealthy() {
+    Stopwatch stopwatch = Stopwatch.createStarted();
+    try {
+      var _ = pool.store().readStates(pool.store().getPosition(), List.of());
+      return stopwatch.elapsed().compareTo(MAX_HEALTHY_READ_TIME) < 0;
+    } catch (StoreUnavailableException e) {
+      return false;
     }
   }
 

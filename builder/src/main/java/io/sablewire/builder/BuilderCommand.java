@@ -6,6 +6,7 @@ import io.sablewire.builder.sweep.SweepScheduler;
 import io.sablewire.changelog.ChangeLogProducer;
 import io.sablewire.core.build.BatchBuilder;
 import io.sablewire.core.queue.WorkQueue;
+import io.sablewire.core.store.EdgeBatch;
 import io.sablewire.runtime.KafkaOptions;
 import io.sablewire.runtime.Node;
 import io.sablewire.runtime.NodeOptions;
@@ -22,6 +23,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.Semaphore;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
@@ -29,6 +31,7 @@ import picocli.CommandLine.Mixin;
 @Command(name = "builder", description = "Runs a builder node in the foreground.")
 public final class BuilderCommand implements Callable<Integer> {
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(30);
+  private static final long HEAP_BYTES_PER_LARGE_BUILD = 16L * EdgeBatch.MAX_BYTES;
   private static final SecureRandom BATCH_IDS = new SecureRandom();
 
   @Mixin NodeOptions nodeOptions;
@@ -86,6 +89,12 @@ public final class BuilderCommand implements Callable<Integer> {
             () -> store.readStates(store.getPosition(), List.of()),
             () -> store.readStates(log.appendBarrier().get(), List.of()),
             metrics);
+    Semaphore largeBuildPermits =
+        new Semaphore(
+            Math.clamp(
+                Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_LARGE_BUILD,
+                1,
+                Math.max(1, options.bulkWorkerCount - 1)));
     List<BuildWorker.Pool> pools = new ArrayList<>();
     for (boolean isBulk : List.of(false, true)) {
       String poolName = isBulk ? "bulk-build" : "build";
@@ -98,6 +107,7 @@ public final class BuilderCommand implements Callable<Integer> {
               isBulk ? new SnapshotSource(poolName, workerCount, READ_TIMEOUT) : targetedSnapshots,
               new BatchAppender(log, store, stalls, metrics, sweeps::scheduleSweeps),
               new BulkWindow(options.sweepRangeRows),
+              largeBuildPermits,
               sweeps.getPacer(),
               stalls,
               metrics);

@@ -1,6 +1,5 @@
 package io.sablewire.builder;
 
-import com.google.common.collect.Lists;
 import io.sablewire.changelog.ChangeLogProducer;
 import io.sablewire.changelog.EventCodec;
 import io.sablewire.core.model.Change;
@@ -23,7 +22,6 @@ import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.KafkaException;
@@ -53,6 +51,7 @@ final class ChangeConsumer implements Node.Task, ConsumerRebalanceListener {
   private final GroupMember member;
   private final BuilderMetrics metrics;
   private final long maxQueueBytes;
+  private final RecordPoller poller = new RecordPoller();
   private final RecordCopier copier = new RecordCopier();
   private final PollPacer pacer = new PollPacer(System.nanoTime());
   // The offset after the last consumed record, by partition.
@@ -71,6 +70,7 @@ final class ChangeConsumer implements Node.Task, ConsumerRebalanceListener {
     properties.put(
         ConsumerConfig.PARTITION_ASSIGNMENT_STRATEGY_CONFIG, PartitionAssignor.class.getName());
     properties.put(PartitionAssignor.MEMBER_CONFIG, member);
+    properties.put(ConsumerConfig.MAX_POLL_RECORDS_CONFIG, RecordPoller.MAX_POLL_RECORDS);
     this.consumer = new KafkaConsumer<>(properties);
     this.producer = producer;
     this.scheduler = scheduler;
@@ -96,9 +96,8 @@ final class ChangeConsumer implements Node.Task, ConsumerRebalanceListener {
           } else {
             consumer.resume(consumer.paused());
           }
-          ConsumerRecords<byte[], byte[]> records = consumer.poll(POLL_TIMEOUT);
-          queueRecords(records);
-          if (member.recordPoll(records.count())) {
+          int recordCount = poller.pollRecords(consumer, POLL_TIMEOUT, this::queueRecords);
+          if (member.recordPoll(recordCount)) {
             consumer.enforceRebalance("The builder's status or the partition map changed");
           }
           if (System.nanoTime() - commitAtNanos >= 0) {
@@ -109,7 +108,7 @@ final class ChangeConsumer implements Node.Task, ConsumerRebalanceListener {
             commitAtNanos = System.nanoTime() + COMMIT_INTERVAL.toNanos();
           }
           Thread.sleep(
-              pacer.computePause(records.count(), metrics.hints.getLongValue(), System.nanoTime()));
+              pacer.computePause(recordCount, metrics.hints.getLongValue(), System.nanoTime()));
         } catch (InterruptException e) {
           return;
         } catch (KafkaException e) {
@@ -136,8 +135,7 @@ final class ChangeConsumer implements Node.Task, ConsumerRebalanceListener {
     }
   }
 
-  private void queueRecords(ConsumerRecords<byte[], byte[]> polled) {
-    List<ConsumerRecord<byte[], byte[]>> records = Lists.newArrayList(polled);
+  private void queueRecords(List<ConsumerRecord<byte[], byte[]>> records) {
     List<BuildScheduler.Event> events = new ArrayList<>(records.size());
     for (DecodedRecord decoded :
         (records.size() < MIN_PARALLEL_RECORDS ? records.stream() : records.parallelStream())
@@ -228,6 +226,7 @@ final class ChangeConsumer implements Node.Task, ConsumerRebalanceListener {
   @Override
   public void onPartitionsRevoked(Collection<TopicPartition> partitions) {
     Set<Integer> indexes = getIndexes(partitions);
+    poller.removePartitions(indexes);
     consumedOffsets.keySet().removeAll(indexes);
     committedOffsets.keySet().removeAll(indexes);
     scheduler.removePartitions(indexes);

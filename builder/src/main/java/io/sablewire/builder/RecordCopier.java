@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.Supplier;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.header.Header;
 
 /**
  * Records that are being copied to their own partition or to the dead-letter topic. Their offsets
@@ -15,6 +16,7 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 final class RecordCopier {
   private static final long MAX_PENDING_BYTES = 16 << 20;
   private static final int RECORD_OVERHEAD_BYTES = 512;
+  private static final int HEADER_OVERHEAD_BYTES = 128;
 
   private final List<Copy> copies = new ArrayList<>();
   private long pendingBytes;
@@ -22,7 +24,7 @@ final class RecordCopier {
   private record Copy(
       int partition,
       long offset,
-      int sizeBytes,
+      long sizeBytes,
       Supplier<CompletableFuture<Void>> sender,
       CompletableFuture<Void> acknowledgement) {
     Copy resendIfFailed() {
@@ -32,9 +34,19 @@ final class RecordCopier {
     }
   }
 
+  static long estimateSizeBytes(ConsumerRecord<byte[], byte[]> record) {
+    long sizeBytes =
+        (long) RECORD_OVERHEAD_BYTES + record.serializedKeySize() + record.serializedValueSize();
+    for (Header header : record.headers()) {
+      byte[] value = header.value();
+      sizeBytes +=
+          HEADER_OVERHEAD_BYTES + header.key().length() + (value == null ? 0 : value.length);
+    }
+    return sizeBytes;
+  }
+
   void startCopy(ConsumerRecord<byte[], byte[]> record, Supplier<CompletableFuture<Void>> sender) {
-    int sizeBytes =
-        RECORD_OVERHEAD_BYTES + record.serializedKeySize() + record.serializedValueSize();
+    long sizeBytes = estimateSizeBytes(record);
     copies.add(new Copy(record.partition(), record.offset(), sizeBytes, sender, sender.get()));
     pendingBytes += sizeBytes;
   }

@@ -3,6 +3,7 @@ package io.sablewire.builder;
 import com.google.common.base.Stopwatch;
 import io.sablewire.changelog.EventCodec;
 import io.sablewire.changelog.KafkaOffsetReader;
+import io.sablewire.core.build.BuildMode;
 import io.sablewire.core.build.BuildOutcome;
 import io.sablewire.core.build.BuildRequest;
 import io.sablewire.core.model.Change;
@@ -118,6 +119,7 @@ record WarmUp(
         scopes,
         List.of(),
         List.of(),
-        null);
+        null,
+        BuildMode.SHARED);
   }
 }

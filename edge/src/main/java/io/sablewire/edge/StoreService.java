@@ -231,12 +231,16 @@ final class StoreService extends StoreImplBase {
     for (ByteString domain : request.getDomainsList()) {
       reply.addStates(snapshot.readState(StoreCodec.decodeDomain(domain)));
     }
+    long maxValueBytes =
+        request.getMaxValueBytes() > 0
+            ? Math.min(request.getMaxValueBytes(), StoreClient.MAX_VALUE_BYTES)
+            : StoreClient.MAX_VALUE_BYTES;
     long valueBytes = 0;
     for (ByteString key : request.getKeysList()) {
       byte[] value = snapshot.getValue(key.toByteArray());
       if (value != null) {
         valueBytes += value.length;
-        if (valueBytes > StoreClient.MAX_VALUE_BYTES) {
+        if (valueBytes > maxValueBytes) {
           throw Status.RESOURCE_EXHAUSTED.asRuntimeException();
         }
         reply.getValuesBuilder().addKeys(key).addValues(UnsafeByteOperations.unsafeWrap(value));
@@ -250,6 +254,7 @@ final class StoreService extends StoreImplBase {
             snapshot.scanEdgeKeys(
                 new KeyRange(
                     StoreCodec.decodeBytes(range.getFrom()), StoreCodec.decodeBytes(range.getTo())),
+                request.getLimitsTombstones(),
                 (key, value) -> {
                   page.addKeys(UnsafeByteOperations.unsafeWrap(key));
                   page.addValues(UnsafeByteOperations.unsafeWrap(value));

@@ -196,7 +196,11 @@ public final class StoreClient implements StoreReader, AutoCloseable {
   }
 
   private CompletableFuture<ReadReply> sendRead(Query query) {
-    ReadRequest.Builder builder = ReadRequest.newBuilder().setMinPosition(query.minPosition());
+    ReadRequest.Builder builder =
+        ReadRequest.newBuilder()
+            .setMinPosition(query.minPosition())
+            .setMaxValueBytes(query.maxValueBytes())
+            .setLimitsTombstones(query.limitsTombstones());
     query.domains().forEach(domain -> builder.addDomains(StoreCodec.encodeDomain(domain)));
     query.keys().forEach(key -> builder.addKeys(StoreCodec.encodeBytes(key)));
     for (RangeQuery range : query.ranges()) {

@@ -11,6 +11,7 @@ import io.sablewire.core.store.EdgeBatch;
 import io.sablewire.core.store.Failure;
 import io.sablewire.core.store.Mutation;
 import io.sablewire.core.store.Pass;
+import io.sablewire.core.store.PendingActivation;
 import io.sablewire.core.store.SplitBuild;
 import io.sablewire.core.store.Sweep;
 import java.util.ArrayList;
@@ -35,7 +36,7 @@ public final class TestBatches {
         EdgeKeys.FORMAT_VERSION,
         List.of(),
         List.of(),
-        0,
+        null,
         null,
         failure);
   }
@@ -49,8 +50,8 @@ public final class TestBatches {
             9,
             10,
             Bytes.parseHex("0a"),
-            new Pass(11, Bytes.parseHex("0b"), true),
-            new Pass(12, Bytes.parseHex("0c"), false),
+            new Pass(11, Bytes.parseHex("0b"), 31),
+            new Pass(12, Bytes.parseHex("0c"), Pass.NO_IMPORT),
             13,
             build);
     DomainState state =
@@ -62,8 +63,8 @@ public final class TestBatches {
             18,
             List.of(19L, 20L),
             List.of(sweep),
-            21,
-            new SplitBuild(22, 23, 24),
+            new PendingActivation(21, 25, 26, 27),
+            new SplitBuild(22, 23, 24, List.of(new SplitBuild.ZoneRange(28, 29, 30))),
             new Failure("fork", true));
     return new EdgeBatch(
         0,

@@ -56,9 +56,10 @@ public final class Rows {
 
   /**
    * Reads {@code version, history_token, previous_token, zone_id, kind, name_keys, types,
-   * setting_names}.
+   * setting_names, zone_status}.
    */
   public static Change readChange(ResultSet row, DnsName domain) throws SQLException {
+    String status = row.getString("zone_status");
     return new Change(
         domain,
         readVersion(row),
@@ -69,6 +70,7 @@ public final class Rows {
             .map(key -> new NameKey(Bytes.wrap(key)))
             .toList(),
         List.of((Integer[]) row.getArray("types").getArray()),
-        List.of((String[]) row.getArray("setting_names").getArray()));
+        List.of((String[]) row.getArray("setting_names").getArray()),
+        status == null ? null : ZoneStatus.parse(status));
   }
 }

@@ -7,6 +7,7 @@ import io.sablewire.changelog.EventCodec;
 import io.sablewire.changelog.LogOffsets;
 import io.sablewire.core.build.StoreReader;
 import io.sablewire.core.model.Change;
+import io.sablewire.core.model.DnsName;
 import io.sablewire.core.model.Partitions;
 import io.sablewire.core.store.DomainState;
 import io.sablewire.zonedb.Shard;
@@ -189,15 +190,17 @@ public final class OutboxReconciler {
       }
     }
 
-    private List<Entry> findUnapplied(List<Entry> entries) {
+    private List<Entry> findUnapplied(List<Entry> entries) throws SQLException {
       List<DomainState> states =
           store
               .read(StoreReader.Query.ofDomains(0, entries.stream().map(Entry::domain).toList()))
               .states();
+      Set<DnsName> unproven = outbox.findUnprovenDomains(states);
       metrics.checkedDomains.inc(entries.size());
       List<Entry> unapplied = new ArrayList<>();
       for (int i = 0; i < entries.size(); i++) {
-        if (states.get(i).version().number() < entries.get(i).version()) {
+        if (states.get(i).version().number() < entries.get(i).version()
+            || unproven.contains(entries.get(i).domain())) {
           unapplied.add(entries.get(i));
         }
       }

@@ -23,12 +23,16 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.function.BooleanSupplier;
-import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Compares the database with the edge store. Methods block and are meant for virtual threads. */
 public final class StatusReader {
+  private static final Logger LOG = LoggerFactory.getLogger(StatusReader.class);
+
   /** Lets the reports of healthy nodes arrive before a caller that does not wait sees pending. */
   private static final Duration MIN_REPORT_TIMEOUT = Duration.ofMillis(100);
 
@@ -37,6 +41,10 @@ public final class StatusReader {
   private static final int MAX_CACHED_POSITIONS = 50_000;
   private static final BuildStatus STORE_UNAVAILABLE =
       new BuildStatus(BuildState.PENDING, "No root edge node is available", 0);
+
+  private static final BuildStatus UNPROVEN =
+      new BuildStatus(
+          BuildState.PENDING, "The edge's version was not found in the database's history", 0);
 
   private record ChangeKey(DnsName domain, DomainVersion version) {}
 
@@ -60,11 +68,53 @@ public final class StatusReader {
     List<DnsName> domains = Lists.transform(rows, row -> row.zone().domain());
     try {
       List<DomainState> states = store.read(StoreReader.Query.ofDomains(0, domains)).states();
-      return IntStream.range(0, rows.size())
-          .mapToObj(index -> BuildStatus.from(rows.get(index), states.get(index)))
-          .toList();
+      return computeStatuses(rows, states);
     } catch (StoreUnavailableException e) {
       return Collections.nCopies(rows.size(), STORE_UNAVAILABLE);
+    }
+  }
+
+  private List<BuildStatus> computeStatuses(List<ZoneRow> rows, List<DomainState> states) {
+    Set<DnsName> unproven = findUnprovenDomains(states);
+    List<BuildStatus> statuses = new ArrayList<>();
+    for (int i = 0; i < rows.size(); i++) {
+      BuildStatus status = BuildStatus.from(rows.get(i), states.get(i));
+      statuses.add(
+          status.state() == BuildState.IN_SYNC && unproven.contains(states.get(i).domain())
+              ? UNPROVEN
+              : status);
+    }
+    return statuses;
+  }
+
+  /** A higher version number proves nothing after a fork, and neither does a failed query. */
+  private Set<DnsName> findUnprovenDomains(List<DomainState> states) {
+    try {
+      return zones.findUnprovenDomains(states);
+    } catch (SQLException e) {
+      LOG.debug("Cannot compare the edge's versions with the database's history", e);
+      return Set.copyOf(Lists.transform(states, DomainState::domain));
+    }
+  }
+
+  /** Returns whether {@code state} is in the same history as a change that was read earlier. */
+  private boolean sharesHistory(DomainState state, Optional<Change> retainedChange) {
+    DomainVersion version = retainedChange.map(Change::version).orElse(null);
+    if (state.version().equals(version)) {
+      return true;
+    }
+    try {
+      // The database may have lost the change during the wait.
+      return findUnprovenDomains(List.of(state)).isEmpty()
+          && (version == null
+              || zones
+                  .findChange(state.domain(), version.number())
+                  .map(Change::version)
+                  .orElse(version)
+                  .equals(version));
+    } catch (SQLException e) {
+      LOG.debug("Cannot read the change again", e);
+      return false;
     }
   }
 
@@ -75,7 +125,7 @@ public final class StatusReader {
       return STORE_UNAVAILABLE;
     }
     DomainState state = result.get().states().getFirst();
-    BuildStatus status = BuildStatus.from(row, state);
+    BuildStatus status = computeStatuses(List.of(row), List.of(state)).getFirst();
     if (status.state() != BuildState.IN_SYNC) {
       return status;
     }
@@ -136,6 +186,9 @@ public final class StatusReader {
       DomainState state = result.states().getFirst();
       Change change = retainedChange.orElseGet(() -> describeExpiredChange(row, version, state));
       progress = state.getProgress(change);
+      if (progress == BuildState.IN_SYNC && !sharesHistory(state, retainedChange)) {
+        progress = BuildState.PENDING;
+      }
       if (progress == BuildState.IN_SYNC) {
         long position =
             positions.get(new ChangeKey(change.domain(), change.version()), _ -> result.position());

@@ -392,20 +392,24 @@ final class RequestExecutor {
 
   private WriteResult editNames(ZoneRow row, EditNames request) {
     Zone zone = row.zone();
+
     Map<DnsName, SortedMap<Integer, RRset>> editable = copyNames(zone, request);
     request.editor().editNames(zone, rows.getVersion(zone.domain()).number(), editable);
-    Map<DnsName, SortedMap<Integer, RRset>> edited = new TreeMap<>();
+    Map<DnsName, SortedMap<Integer, RRset>> edited = new TreeMap<>(editable);
     Set<Integer> types = new TreeSet<>();
     editable.forEach(
         (name, after) -> {
           SortedMap<Integer, RRset> before = copyRRsets(zone, name);
           for (int type : Sets.union(before.keySet(), after.keySet())) {
             if (!Objects.equals(before.get(type), after.get(type))) {
-              edited.put(name, after);
               types.add(type);
             }
           }
         });
+    // Unchanged names are listed too, because during a sweep the edge may lack their rows.
+    if (types.isEmpty() && !editable.isEmpty()) {
+      types.add(Type.ANY);
+    }
     return createEditResult(row, edited, types);
   }
 
@@ -466,7 +470,8 @@ final class RequestExecutor {
             kind,
             Lists.transform(names, NameRecords::name),
             List.copyOf(types),
-            settings);
+            settings,
+            kind == Kind.CREATE_ZONE || kind == Kind.UPDATE_STATUS ? row.zone().status() : null);
     return new WriteResult(change, row.withVersion(change.version().number()), names);
   }
 

@@ -68,6 +68,16 @@ class OutboxReconcilerTest {
   }
 
   @Test
+  void republishesAChangeBelowTheVersionOfAForkedEdge() throws Exception {
+    Change lost = fixture.execute(createEdit(zone, "lost", 1)).change();
+    appliedVersions.put(zone.domain(), new DomainVersion(5, 123));
+    try (Session session = createReconciler(NEVER, NEVER).openSession()) {
+      runPasses(session);
+    }
+    assertThat(republished).containsExactly(lost);
+  }
+
+  @Test
   void findsAChangeThatCommitsAfterLaterOnesWereScanned() throws Exception {
     try (Session session = createReconciler(NEVER, Duration.ZERO).openSession();
         Connection product = fixture.database.getShard(0).getPrimaryConnection()) {
@@ -230,7 +240,7 @@ class OutboxReconcilerTest {
     List<DomainState> states = new ArrayList<>();
     for (DnsName domain : query.domains()) {
       DomainVersion version = appliedVersions.getOrDefault(domain, DomainVersion.INITIAL);
-      states.add(new DomainState(domain, version, 0, 0, 1, List.of(), List.of(), 0, null, null));
+      states.add(new DomainState(domain, version, 0, 0, 1, List.of(), List.of(), null, null, null));
     }
     return new StoreReader.Result(0, states, Map.of(), List.of());
   }

@@ -23,6 +23,9 @@ import io.sablewire.core.model.DomainVersion;
 import io.sablewire.core.model.Partitions;
 import io.sablewire.core.model.Zone;
 import io.sablewire.core.model.ZoneStatus;
+import io.sablewire.core.plan.BuildPlanner;
+import io.sablewire.core.plan.BuildScope;
+import io.sablewire.core.plan.ScopeKind;
 import io.sablewire.zonedb.Pipeline;
 import io.sablewire.zonedb.Rows;
 import io.sablewire.zonedb.TestPostgres;
@@ -182,6 +185,19 @@ class WriteRulesTest {
                         new ZoneTarget(zone.id(), null), Set.of(patch.name()), 0, editor)))
         .hasCauseReference(refusal);
     assertThat(fixture.countRRsets(zone)).isEqualTo(1);
+  }
+
+  @Test
+  void listsTheNamesThatAnEditorLeavesUnchanged() throws Exception {
+    Zone zone = fixture.createZone("unchanged.test");
+    DnsName name = createAddress(zone, "www", 1).name();
+    Change change =
+        fixture
+            .execute(
+                new EditNames(new ZoneTarget(zone.id(), null), Set.of(name), 0, (_, _, _) -> {}))
+            .change();
+    assertThat(BuildPlanner.TARGETED.classifyChange(change))
+        .isEqualTo(new BuildScope(ScopeKind.NAMES, Set.of(zone.domain().relativize(name))));
   }
 
   @Test

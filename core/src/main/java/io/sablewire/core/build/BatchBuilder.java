@@ -41,53 +41,64 @@ public final class BatchBuilder {
    */
   public List<BuildOutcome> buildDomains(
       List<BuildRequest> requests, long minPosition, Supplier<? extends ZoneSnapshot> snapshots) {
-    if (requests.size() == 1) {
+    if (requests.size() == 1 && requests.getFirst().mode() == BuildMode.LARGE) {
       return List.of(buildAlone(requests.getFirst(), minPosition, snapshots));
     }
     try {
-      return runGroup(requests, limits, minPosition, snapshots).stream()
+      return runGroup(createGroup(requests, limits, limits, minPosition), snapshots).stream()
           .map(outcome -> isOverLimit(outcome) ? new BuildOutcome.NeedsIsolation() : outcome)
           .toList();
-    } catch (ReadLimitException e) {
+    } catch (ReadLimitException | BatchLimitException e) {
       return Collections.nCopies(requests.size(), new BuildOutcome.NeedsIsolation());
     }
   }
 
-  /** Repeats the build with fewer rows until its reads and its batch fit their byte limits. */
+  /**
+   * Repeats the build with fewer rows until its batch fits the byte limit. The owner's zone keeps
+   * its limits while lower ones for the other zones may suffice.
+   */
   private BuildOutcome buildAlone(
       BuildRequest request, long minPosition, Supplier<? extends ZoneSnapshot> snapshots) {
     BuildRequest remaining = request;
-    for (BuildLimits attempt = limits; ; attempt = attempt.reduceRows()) {
+    BuildLimits ownerLimits = limits;
+    BuildLimits otherLimits = limits;
+    while (true) {
+      GroupBuild group = createGroup(List.of(remaining), ownerLimits, otherLimits, minPosition);
       BuildOutcome outcome;
       try {
-        outcome = runGroup(List.of(remaining), attempt, minPosition, snapshots).getFirst();
-      } catch (ReadLimitException e) {
+        outcome = runGroup(group, snapshots).getFirst();
+      } catch (ReadLimitException | BatchLimitException e) {
         outcome = new BuildOutcome.Failed(e);
       }
-      if (!isOverLimit(outcome)
-          || (attempt.equals(attempt.reduceRows()) && remaining.ranges().size() <= 1)) {
+      if (!isOverLimit(outcome)) {
+        return outcome;
+      }
+      if (!group.isBuildingOwner() && !otherLimits.equals(otherLimits.reduceRows())) {
+        otherLimits = otherLimits.reduceRows();
+      } else if (!ownerLimits.equals(ownerLimits.reduceRows())) {
+        ownerLimits = ownerLimits.reduceRows();
+      } else if (remaining.ranges().size() <= 1) {
         return outcome;
       }
       remaining = remaining.halveRanges();
     }
   }
 
-  private List<BuildOutcome> runGroup(
+  private GroupBuild createGroup(
       List<BuildRequest> requests,
-      BuildLimits attempt,
-      long minPosition,
-      Supplier<? extends ZoneSnapshot> snapshots) {
-    StoredValues stored = new StoredValues(store, minPosition, requests);
-    return new GroupBuild(planner, attempt, batchIds, stored, requests)
-        .run(snapshots).stream()
-            .map(
-                outcome ->
-                    outcome instanceof BuildOutcome.Built built
-                        ? checkBatch(
-                            new BuildOutcome.Built(
-                                stored.addReadPosition(built.batch()), built.rowsRead()))
-                        : outcome)
-            .toList();
+      BuildLimits ownerLimits,
+      BuildLimits otherLimits,
+      long minPosition) {
+    StoredValues stored = new StoredValues(store, minPosition, requests, limits.maxReadBytes());
+    return new GroupBuild(
+        planner, new DomainLimits(ownerLimits, otherLimits), batchIds, stored, requests);
+  }
+
+  private List<BuildOutcome> runGroup(
+      GroupBuild group, Supplier<? extends ZoneSnapshot> snapshots) {
+    return group.run(snapshots).stream()
+        .map(outcome -> outcome instanceof BuildOutcome.Built built ? checkBatch(built) : outcome)
+        .toList();
   }
 
   /** Turns a batch that the edge log would refuse into a failure of its own domain. */

@@ -9,9 +9,11 @@ import io.sablewire.core.store.SplitBuild;
  * Bounds on one build.
  *
  * @param maxFullRows a full build of more RRsets or edge keys becomes a sweep
- * @param maxNames changed names beyond this count go to a {@link SplitBuild}
+ * @param maxNames the changed names of the owner, and of all other zones together. Zones that
+ *     exceed it go to a {@link SplitBuild}.
  * @param stepKeys the keys that one batch of a sweep or a split build writes
- * @param maxReadBytes the RDATA that one read may hold in memory
+ * @param maxReadBytes the data that one read may hold in memory, and the writes of a build that is
+ *     not {@link BuildMode#LARGE}
  * @param maxBatchBytes the budget of one batch. A build that exceeds it is repeated with fewer
  *     rows, and a sweep or a split build writes the rest.
  * @param maxPointDeletes a purge of more keys is a range delete. Many small range deletes slow
@@ -25,7 +27,7 @@ public record BuildLimits(
     long maxBatchBytes,
     int maxPointDeletes) {
   public static final BuildLimits DEFAULT =
-      new BuildLimits(20_000, 50_000, 4096, 32L << 20, EdgeBatch.MAX_BYTES, 128);
+      new BuildLimits(20_000, 50_000, 4096, 4L << 20, EdgeBatch.MAX_BYTES, 128);
 
   public BuildLimits {
     checkArgument(
@@ -40,6 +42,16 @@ public record BuildLimits(
         maxReadBytes,
         maxBatchBytes,
         EdgeBatch.MAX_BYTES);
+  }
+
+  BuildLimits limitNames(int nameCount) {
+    return new BuildLimits(
+        maxFullRows,
+        Math.min(maxNames, nameCount),
+        stepKeys,
+        maxReadBytes,
+        maxBatchBytes,
+        maxPointDeletes);
   }
 
   /** Returns limits with an eighth of the rows, for a retry after a byte limit was exceeded. */

@@ -14,7 +14,7 @@ public sealed interface BuildOutcome {
   /** The snapshot may be behind the store or the events. Read the store, and then the primary. */
   record Lagging() implements BuildOutcome {}
 
-  /** The build needs the limits of a whole group, or a store that holds all earlier batches. */
+  /** The build needs the next {@link BuildMode}, or a store that holds all earlier batches. */
   record NeedsIsolation() implements BuildOutcome {}
 
   /** The domain's data cannot be read or compiled. */

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param unconfirmedBatches this builder's appended batches whose outcome is unknown, oldest first.
  *     The build continues from the last one, so the guard rejects it if one of them is rejected.
  * @param sweepFailure why a sweep of the domain cannot advance, if so
+ * @param mode applies if the request is alone; a group is always {@link BuildMode#SHARED}
  */
 public record BuildRequest(
     DnsName domain,
@@ -31,7 +32,8 @@ public record BuildRequest(
     Map<Long, BuildScope> repairScopes,
     List<SweepRange> ranges,
     List<EdgeBatch> unconfirmedBatches,
-    @Nullable Failure sweepFailure) {
+    @Nullable Failure sweepFailure,
+    BuildMode mode) {
   /** Returns whether this is more than edits of names, as far as the first planning pass knows. */
   boolean mayNeedDomainKey() {
     return expectedVersion.isEmpty()
@@ -42,7 +44,15 @@ public record BuildRequest(
   /** Returns a request to bring {@code domain} to at least {@code eventVersion}. */
   public static BuildRequest of(DnsName domain, long eventVersion) {
     return new BuildRequest(
-        domain, eventVersion, OptionalLong.empty(), Map.of(), Map.of(), List.of(), List.of(), null);
+        domain,
+        eventVersion,
+        OptionalLong.empty(),
+        Map.of(),
+        Map.of(),
+        List.of(),
+        List.of(),
+        null,
+        BuildMode.LARGE);
   }
 
   /** Keeps the first half of the ranges, rounded up. The sweep scans the others again. */
@@ -55,6 +65,7 @@ public record BuildRequest(
         repairScopes,
         ranges.subList(0, Math.ceilDiv(ranges.size(), 2)),
         unconfirmedBatches,
-        sweepFailure);
+        sweepFailure,
+        mode);
   }
 }

@@ -53,6 +53,10 @@ public final class ChangeHistory {
     Set<Long> absentIds = new HashSet<>(state.builtZoneIds());
     row.zones().forEach(zone -> absentIds.remove(zone.id()));
     absentIds.removeAll(deletedZoneIds);
+    if (state.activation() != null) {
+      // An earlier build had the evidence or the operator's acceptance, and postponed this purge.
+      absentIds.remove(state.activation().retainedZoneId());
+    }
     return !absentIds.isEmpty()
         && !snapshot.findZoneDomains(absentIds).keySet().containsAll(absentIds);
   }

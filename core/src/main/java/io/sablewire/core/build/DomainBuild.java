@@ -1,5 +1,6 @@
 package io.sablewire.core.build;
 
+import com.google.common.collect.Lists;
 import io.sablewire.core.compile.Compiler;
 import io.sablewire.core.keys.DomainValue;
 import io.sablewire.core.keys.EdgeKeys;
@@ -10,6 +11,8 @@ import io.sablewire.core.store.DomainState;
 import io.sablewire.core.store.EdgeBatch;
 import io.sablewire.core.store.Failure;
 import io.sablewire.core.store.Mutation;
+import io.sablewire.core.store.PendingActivation;
+import io.sablewire.core.store.SplitBuild;
 import io.sablewire.core.store.Sweep;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -17,7 +20,9 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
+import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +32,8 @@ final class DomainBuild {
   private final DomainState state;
   private final ZoneSnapshot.DomainRow row;
   private final DomainPlan plan;
+  private final List<Mutation> domainKeyMutations = new ArrayList<>(1);
+  private @Nullable PendingActivation activation;
 
   DomainBuild(
       BuildRequest request, DomainState state, ZoneSnapshot.DomainRow row, DomainPlan plan) {
@@ -51,7 +58,7 @@ final class DomainBuild {
             state.keyFormatVersion(),
             state.builtZoneIds(),
             state.sweeps(),
-            state.withheldZoneId(),
+            state.activation(),
             state.splitBuild(),
             failure);
     return new BuildOutcome.Built(new EdgeBatch(state.batchId(), failed, List.of(), List.of()), 0);
@@ -79,18 +86,15 @@ final class DomainBuild {
   }
 
   BuildOutcome createOutcome(StoredValues stored, LongSupplier batchIds) {
-    List<Mutation> mutations = new ArrayList<>();
-    for (ZoneBuild zone : plan.getZoneBuilds()) {
-      mutations.addAll(zone.computeMutations(stored));
-    }
-    int zoneKeyCount = mutations.size();
-    long withheldZoneId =
-        findDomainKeyToDiff().map(key -> addDomainKey(key, stored, mutations)).orElse(0L);
-
+    List<Mutation> mutations = new ArrayList<>(domainKeyMutations);
     List<BuildRecord> records = new ArrayList<>();
     long rowsRead = 0;
     for (ZoneBuild zone : plan.getZoneBuilds()) {
-      records.addAll(zone.recordBuilds(records.isEmpty() ? mutations.size() - zoneKeyCount : 0));
+      if (activation != null && zone.isRetainedBy(activation)) {
+        continue;
+      }
+      mutations.addAll(zone.computeMutations(stored));
+      records.addAll(zone.recordBuilds(records.isEmpty() ? domainKeyMutations.size() : 0));
       rowsRead += zone.getRowsRead();
     }
     List<Sweep> sweeps = listSweeps();
@@ -98,7 +102,7 @@ final class DomainBuild {
     if (records.isEmpty()
         && mutations.isEmpty()
         && row.version().equals(state.version())
-        && withheldZoneId == state.withheldZoneId()
+        && Objects.equals(activation, state.activation())
         && Objects.equals(failure, state.failure())
         && Objects.equals(plan.getSplitBuild(), state.splitBuild())) {
       return new BuildOutcome.Unchanged(state);
@@ -110,15 +114,15 @@ final class DomainBuild {
             batchIds.getAsLong(),
             state.sequence() + 1,
             EdgeKeys.FORMAT_VERSION,
-            row.zones().stream().map(Zone::id).sorted().toList(),
+            listBuiltZoneIds(),
             sweeps,
-            withheldZoneId,
+            activation,
             plan.getSplitBuild(),
             failure);
     // StoredValues searches unconfirmed batches by key. The sort is stable, so later writes win.
     mutations.sort(Comparator.comparing(Mutation::key));
     return new BuildOutcome.Built(
-        new EdgeBatch(state.batchId(), next, mutations, records), rowsRead);
+        stored.addReadPosition(new EdgeBatch(state.batchId(), next, mutations, records)), rowsRead);
   }
 
   private List<Sweep> listSweeps() {
@@ -129,33 +133,43 @@ final class DomainBuild {
     return List.copyOf(sweeps.values());
   }
 
-  /**
-   * Diffs the domain key. It does not start serving a zone whose keys are incomplete; the id of
-   * such a zone is returned, otherwise 0.
-   */
-  private long addDomainKey(Bytes key, StoredValues stored, List<Mutation> mutations) {
-    Bytes current = stored.getValue(key);
-    Bytes expected = Compiler.compileDomain(row.zones());
-    long withheldZoneId = 0;
-    if (expected != null && !expected.equals(current)) {
-      DomainValue owner = DomainValue.decode(expected);
-      boolean isIncomplete =
-          plan.getSplitBuild() != null
-              || listSweeps().stream()
-                  .anyMatch(sweep -> sweep.zoneId() == owner.zoneId() && sweep.delaysActivation());
-      if (isIncomplete && !owner.isSuspended()) {
-        withheldZoneId = owner.zoneId();
-        expected =
-            row.zones().stream().anyMatch(zone -> pointsToZone(current, zone)) ? current : null;
-      }
+  private List<Long> listBuiltZoneIds() {
+    SortedSet<Long> zoneIds = new TreeSet<>(Lists.transform(row.zones(), Zone::id));
+    if (activation != null && activation.retainedZoneId() != 0) {
+      zoneIds.add(activation.retainedZoneId());
     }
-    KeyDiff.addDifference(key, expected, current, mutations);
-    return withheldZoneId;
+    return List.copyOf(zoneIds);
   }
 
-  /** Does not decode {@code domainValue}, which may be corrupt. */
-  private static boolean pointsToZone(@Nullable Bytes domainValue, Zone zone) {
-    return new DomainValue(zone.id(), false).encode().equals(domainValue)
-        || new DomainValue(zone.id(), true).encode().equals(domainValue);
+  /** Diffs the domain key, once the sweeps have advanced. It may read the changes again. */
+  void diffDomainKey(StoredValues stored) {
+    Bytes key = findDomainKeyToDiff().orElse(null);
+    if (key == null) {
+      return;
+    }
+    Bytes expected = Compiler.compileDomain(row.zones());
+    List<Sweep> sweeps = listSweeps();
+    if (expected != null && (!sweeps.isEmpty() || plan.getSplitBuild() != null)) {
+      OwnerSelector selector =
+          new OwnerSelector(
+              state,
+              stored.getValue(key),
+              DomainValue.decode(expected),
+              (zoneId, version) -> isComplete(sweeps, zoneId, version));
+      plan.iterateChanges().forEachRemaining(selector::replayChange);
+      selector.finishReplay(row.version().number());
+      expected = selector.getDomainKey();
+      activation = selector.getPendingActivation(row);
+    }
+    KeyDiff.addDifference(key, expected, stored.getValue(key), domainKeyMutations);
+  }
+
+  private boolean isComplete(List<Sweep> sweeps, long zoneId, long version) {
+    SplitBuild split = plan.getSplitBuild();
+    return row.findZone(zoneId).isPresent()
+        && sweeps.stream()
+            .noneMatch(sweep -> sweep.zoneId() == zoneId && sweep.hasImportThrough(version))
+        && (split == null
+            || split.findRange(zoneId).filter(range -> range.firstVersion() <= version).isEmpty());
   }
 }

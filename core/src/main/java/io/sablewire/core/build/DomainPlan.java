@@ -14,6 +14,7 @@ import io.sablewire.core.store.DomainState;
 import io.sablewire.core.store.SplitBuild;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -27,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 /** The second planning pass: the scope of each zone of a domain, from fresh state alone. */
 final class DomainPlan {
   private final BuildPlanner planner;
-  private final BuildLimits limits;
+  private final DomainLimits limits;
   private final DomainState state;
   private final ZoneSnapshot.DomainRow row;
   private final ChangeHistory history;
@@ -38,11 +39,12 @@ final class DomainPlan {
   private @Nullable SplitBuild splitBuild;
   private boolean isOverflowing;
   private boolean hasOnlyEdits = true;
-  private int nameCount;
+  // The edited names of all zones but the owner.
+  private int otherNameCount;
 
   DomainPlan(
       BuildPlanner planner,
-      BuildLimits limits,
+      DomainLimits limits,
       DomainState state,
       ZoneSnapshot.DomainRow row,
       ChangeHistory history) {
@@ -59,6 +61,9 @@ final class DomainPlan {
   boolean planZones(BuildRequest request) {
     boolean isForkAccepted = history.isForkAccepted(state);
     ChangeHistory.Chain chain = history.visitChanges(state.version(), this::addChange);
+    if (isOverflowing || splitBuild != null) {
+      extendSplitBuild();
+    }
     if (isForkAccepted) {
       rebuildAllZones("an operator accepted the database's history");
     } else if (chain == ChangeHistory.Chain.FORKED
@@ -69,7 +74,7 @@ final class DomainPlan {
     } else if (state.keyFormatVersion() != EdgeKeys.FORMAT_VERSION) {
       rebuildAllZones("the key format changed");
     }
-    if (splitBuild != null && !isOverflowing) {
+    if (splitBuild != null) {
       advanceSplitBuild(splitBuild);
     }
     request.repairScopes().forEach(this::addRepair);
@@ -90,26 +95,80 @@ final class DomainPlan {
     hasOnlyEdits &= change.kind() == Change.Kind.EDIT_RECORDS;
     BuildScope scope = planner.classifyChange(change);
     ZonePlan zone = getZonePlan(change.zoneId());
-    if (!isOverflowing && nameCount + zone.countNewNames(scope) > limits.maxNames()) {
-      isOverflowing = true;
-      long toVersion = row.version().number();
-      splitBuild =
-          splitBuild == null
-              ? new SplitBuild(change.version().number() - 1, toVersion, 0)
-              : new SplitBuild(splitBuild.afterVersion(), toVersion, splitBuild.doneNames());
-    }
-    if (isOverflowing) {
-      scope = BuildScope.of(scope.kind());
-    }
-    nameCount += zone.countNewNames(scope);
+    int previousCount = zone.countEditedNames();
     zone.addChange(change, scope);
+    if (!zone.isOwner()) {
+      otherNameCount += zone.countEditedNames() - previousCount;
+    } else if (zone.countEditedNames() > limits.owner().maxNames()) {
+      isOverflowing = true;
+      zone.deferNames();
+    }
+    while (otherNameCount > limits.others().maxNames()) {
+      ZonePlan largest =
+          zonePlans.values().stream()
+              .filter(other -> !other.isOwner())
+              .max(Comparator.comparingInt(ZonePlan::countEditedNames))
+              .orElseThrow();
+      otherNameCount -= largest.countEditedNames();
+      isOverflowing = true;
+      largest.deferNames();
+    }
+  }
+
+  /**
+   * Adds the deferred edits of this build to the split build, and removes deleted zones from it.
+   */
+  private void extendSplitBuild() {
+    SplitBuild open = splitBuild;
+    SortedMap<Long, SplitBuild.ZoneRange> ranges = new TreeMap<>();
+    if (open != null) {
+      listOpenRanges(open).forEach(range -> ranges.put(range.zoneId(), range));
+    }
+    for (ZonePlan zone : zonePlans.values()) {
+      zone.findDeferredRange()
+          .ifPresent(
+              range ->
+                  ranges.merge(
+                      zone.zoneId,
+                      range,
+                      (older, newer) ->
+                          new SplitBuild.ZoneRange(
+                              zone.zoneId, older.firstVersion(), newer.lastVersion())));
+    }
+    setSplitBuild(
+        open == null ? state.version().number() : open.afterVersion(),
+        open == null ? 0 : open.doneNames(),
+        List.copyOf(ranges.values()));
+  }
+
+  private List<SplitBuild.ZoneRange> listOpenRanges(SplitBuild open) {
+    return liveZones.keySet().stream().sorted().flatMap(id -> open.findRange(id).stream()).toList();
+  }
+
+  /**
+   * Skips the versions before the first of {@code ranges}. Without ranges, the split build ends.
+   */
+  private void setSplitBuild(long doneVersion, int doneNames, List<SplitBuild.ZoneRange> ranges) {
+    if (ranges.isEmpty()) {
+      splitBuild = null;
+      return;
+    }
+    long afterVersion =
+        ranges.stream().mapToLong(SplitBuild.ZoneRange::firstVersion).min().orElseThrow() - 1;
+    long toVersion =
+        ranges.stream().mapToLong(SplitBuild.ZoneRange::lastVersion).max().orElseThrow();
+    splitBuild =
+        new SplitBuild(
+            afterVersion, toVersion, afterVersion == doneVersion ? doneNames : 0, ranges);
   }
 
   /** A repair of more names than one build may read is a full build. */
   private void addRepair(long zoneId, BuildScope scope) {
     getZonePlan(zoneId)
         .widenScope(
-            scope.names().size() > limits.maxNames() ? BuildScope.of(ScopeKind.FULL) : scope,
+            scope.names().size() > getLimits(zoneId).maxNames()
+                ? BuildScope.of(ScopeKind.FULL)
+                : scope,
             "audit");
   }
 
@@ -117,31 +176,73 @@ final class DomainPlan {
   private void advanceSplitBuild(SplitBuild open) {
     long doneVersion = open.afterVersion();
     int doneNames = open.doneNames();
-    int remainingNames = limits.stepKeys();
+    int nameCount = 0;
+    int stepKeys = Math.min(limits.owner().stepKeys(), limits.others().stepKeys());
     Iterator<Change> changes = history.iterateChanges(doneVersion);
-    while (doneVersion < open.toVersion() && remainingNames > 0) {
+    while (doneVersion < open.toVersion() && nameCount < stepKeys) {
       Change change = Iterators.getNext(changes, null);
       if (change == null || change.version().number() != doneVersion + 1) {
         rebuildAllZones("changes are no longer retained");
         return;
       }
+      if (!open.defersChange(change)) {
+        doneVersion++;
+        doneNames = 0;
+        nameCount++;
+        continue;
+      }
       List<NameKey> names =
           change
               .names()
-              .subList(doneNames, Math.min(change.names().size(), doneNames + remainingNames));
+              .subList(
+                  doneNames, Math.min(change.names().size(), doneNames + stepKeys - nameCount));
       getZonePlan(change.zoneId())
           .widenScope(new BuildScope(ScopeKind.NAMES, Set.copyOf(names)), "backlog");
-      remainingNames -= Math.max(1, names.size());
+      nameCount += Math.max(1, names.size());
       doneNames += names.size();
       if (doneNames == change.names().size()) {
         doneVersion++;
         doneNames = 0;
       }
     }
-    splitBuild =
-        doneVersion == open.toVersion()
-            ? null
-            : new SplitBuild(doneVersion, open.toVersion(), doneNames);
+    setSplitBuild(
+        doneVersion,
+        doneNames,
+        listOpenRanges(new SplitBuild(doneVersion, open.toVersion(), doneNames, open.zones())));
+  }
+
+  /** Removes the zones that this batch builds whole from the split build. */
+  void narrowSplitBuild() {
+    SplitBuild open = splitBuild;
+    if (open != null) {
+      List<SplitBuild.ZoneRange> ranges = new ArrayList<>(open.zones());
+      zoneBuilds.stream()
+          .filter(ZoneBuild::isCompared)
+          .forEach(zone -> ranges.removeIf(range -> range.zoneId() == zone.getZoneId()));
+      setSplitBuild(open.afterVersion(), open.doneNames(), ranges);
+    }
+  }
+
+  private BuildLimits getLimits(long zoneId) {
+    return limits.selectLimits(getZonePlan(zoneId).isOwner());
+  }
+
+  private static boolean hasUnwrittenNames(@Nullable SplitBuild open, long zoneId) {
+    return open != null && open.findRange(zoneId).isPresent();
+  }
+
+  /** Returns whether the zone is part of a split build after this batch. */
+  boolean isSplit(long zoneId) {
+    return hasUnwrittenNames(splitBuild, zoneId);
+  }
+
+  /** Returns whether some zone has more edited names than its limit. */
+  boolean isOverflowing() {
+    return isOverflowing;
+  }
+
+  Iterator<Change> iterateChanges() {
+    return history.iterateChanges(state.version().number());
   }
 
   /** Also ends the split build, whose changes may be gone or belong to an abandoned history. */
@@ -160,7 +261,7 @@ final class DomainPlan {
       if (!builtZoneIds.contains(zoneId)) {
         getZonePlan(zoneId)
             .widenScope(BuildScope.of(ScopeKind.FULL), "the zone is not in the store");
-      } else if ((splitBuild == null) != (state.splitBuild() == null)) {
+      } else if (isSplit(zoneId) != hasUnwrittenNames(state.splitBuild(), zoneId)) {
         getZonePlan(zoneId).widenScope(BuildScope.of(ScopeKind.NAMES_AND_METADATA), "backlog");
       }
     }

@@ -5,8 +5,6 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
 import io.sablewire.core.keys.EdgeKeys;
-import io.sablewire.core.keys.KeyRange;
-import io.sablewire.core.keys.KeyValue;
 import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.DnsName;
 import io.sablewire.core.model.NameKey;
@@ -20,7 +18,7 @@ import io.sablewire.core.store.EdgeBatch;
 import io.sablewire.core.store.Failure;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -38,10 +36,14 @@ final class GroupBuild {
   private static final int MIN_SHARED_ROWS = 128;
 
   private static final int MAX_READ_AHEAD_NAMES = 64;
-  private static final KeyRange ALL_NAMES = new KeyRange(Bytes.EMPTY, NameKey.UPPER_BOUND);
+
+  /** More names than this in one group would cost every worker too much memory. */
+  private static final int MAX_SHARED_NAMES = 16_384;
 
   private final BuildPlanner planner;
+  private final DomainLimits domainLimits;
   private final BuildLimits limits;
+  private final BuildMode mode;
   private final LongSupplier batchIds;
   private final List<BuildRequest> requests;
   private final StoredValues stored;
@@ -49,16 +51,21 @@ final class GroupBuild {
   // The builds that have no outcome yet, by request index.
   private final Map<Integer, DomainBuild> builds = new LinkedHashMap<>();
 
+  private boolean isBuildingOwner;
+
   private record ZoneTask(int index, ZoneBuild zone) {}
 
   GroupBuild(
       BuildPlanner planner,
-      BuildLimits limits,
+      DomainLimits attemptLimits,
       LongSupplier batchIds,
       StoredValues stored,
       List<BuildRequest> requests) {
     this.planner = planner;
-    this.limits = limits;
+    this.mode = requests.size() == 1 ? requests.getFirst().mode() : BuildMode.SHARED;
+    this.domainLimits =
+        mode == BuildMode.SHARED ? attemptLimits.limitNames(MAX_SHARED_NAMES) : attemptLimits;
+    this.limits = domainLimits.owner();
     this.batchIds = batchIds;
     this.stored = stored;
     this.requests = requests;
@@ -87,24 +94,46 @@ final class GroupBuild {
     ZoneSnapshot snapshot = snapshots.get();
     List<ZoneSnapshot.DomainRow> rows = snapshot.readDomains(queries, expectedScopes);
     planDomains(snapshot, readsStoreFirst && snapshot.isPrimary(), queries, rows, states.get());
-    buildWholeZones(snapshot);
+    purgeZones();
+    if (mode == BuildMode.SHARED) {
+      compareSmallZones(snapshot);
+      listZones(_ -> true).forEach(task -> task.zone().advanceSweep());
+    } else {
+      buildInPages(snapshot);
+    }
+    builds.values().forEach(build -> build.getPlan().narrowSplitBuild());
+    List<ZoneTask> named =
+        listZones(zone -> mode == BuildMode.SHARED && !zone.getNamesToRead().isEmpty());
     List<Bytes> keys = new ArrayList<>();
-    for (ZoneTask task : listZones(_ -> true)) {
-      task.zone().advanceSweep();
-      keys.addAll(task.zone().listKeys());
+    named.forEach(task -> keys.addAll(task.zone().listNameKeys(task.zone().getNamesToRead())));
+    for (ZoneTask task : listZones(ZoneBuild::needsMetadata)) {
+      keys.add(EdgeKeys.getMetadataKey(task.zone().getZoneId()));
     }
     for (DomainBuild build : builds.values()) {
       build.findDomainKeyToDiff().ifPresent(keys::add);
     }
     Runnable awaitValues = stored.startReadingMissing(keys);
-    readTargetedRows(snapshot);
+    List<List<NameRecords>> records = readNames(snapshot, named);
+    probeTraits(snapshot);
     awaitValues.run();
+    for (int i = 0; i < named.size(); i++) {
+      ZoneBuild zone = named.get(i).zone();
+      List<NameRecords> zoneRecords = records.get(i);
+      runIsolated(
+          named.get(i).index(), () -> zone.diffNames(zone.getNamesToRead(), zoneRecords, stored));
+    }
     for (var entry : List.copyOf(builds.entrySet())) {
+      entry.getValue().diffDomainKey(stored);
       runIsolated(
           entry.getKey(),
           () -> setOutcome(entry.getKey(), entry.getValue().createOutcome(stored, batchIds)));
     }
     return Arrays.stream(outcomes).map(Objects::requireNonNull).toList();
+  }
+
+  /** Returns whether {@link #run} threw while it built the zone of the domain's owner. */
+  boolean isBuildingOwner() {
+    return isBuildingOwner;
   }
 
   private Supplier<List<DomainState>> startStateRead() {
@@ -117,9 +146,11 @@ final class GroupBuild {
       if (request.unconfirmedBatches().isEmpty()) {
         domains.add(request.domain());
       }
-      request.expectedScopes().forEach((zoneId, scope) -> addReadAheadKeys(zoneId, scope, keys));
+      if (mode == BuildMode.SHARED) {
+        request.expectedScopes().forEach((zoneId, scope) -> addReadAheadKeys(zoneId, scope, keys));
+      }
     }
-    Supplier<StoreReader.Result> pending = stored.startRead(domains, keys, List.of());
+    Supplier<StoreReader.Result> pending = stored.startRead(domains, keys);
     return () -> applyUnconfirmedStates(pending.get().states());
   }
 
@@ -163,7 +194,7 @@ final class GroupBuild {
       DomainPlan plan =
           new DomainPlan(
               planner,
-              limits,
+              domainLimits,
               state,
               row,
               new ChangeHistory(snapshot, row, queries.get(i).afterVersion()));
@@ -178,6 +209,10 @@ final class GroupBuild {
         setOutcome(i, new BuildOutcome.NeedsIsolation());
       } else if (plan.planZones(request)) {
         builds.put(i, new DomainBuild(request, state, row, plan));
+        if (mode == BuildMode.SHARED && plan.isOverflowing()) {
+          setOutcome(i, new BuildOutcome.NeedsIsolation());
+          continue;
+        }
         nameCount +=
             plan.getZoneBuilds().stream().mapToInt(zone -> zone.getNamesToRead().size()).sum();
       } else {
@@ -199,116 +234,133 @@ final class GroupBuild {
   }
 
   /**
-   * Runs purges and the full builds that fit one batch, and turns the other full builds into
-   * sweeps.
+   * Deletes the keys of deleted zones: one by one if a short scan lists them all, else as a range.
    */
-  private void buildWholeZones(ZoneSnapshot snapshot) {
-    for (ZoneTask task : listZones(zone -> zone.getKind().includes(ScopeKind.FULL))) {
+  private void purgeZones() {
+    // Most builds only postpone such a purge again, so they read nothing for it.
+    listZones(ZoneBuild::wasRetained).forEach(task -> task.zone().purgeKeys(null));
+    for (ZoneTask task :
+        listZones(zone -> zone.getKind().includes(ScopeKind.FULL) && !zone.wasRetained())) {
       DomainBuild build = builds.get(task.index());
       // A range read of the store would miss the keys of unconfirmed batches.
       if (build != null && build.hasUnconfirmedBatches()) {
         setOutcome(task.index(), new BuildOutcome.NeedsIsolation());
       }
     }
-    List<ZoneTask> purges = listZones(zone -> zone.getKind() == ScopeKind.PURGE);
-    List<@Nullable List<KeyValue>> purgedKeys = readStoredZones(purges, limits.maxPointDeletes());
-    for (int i = 0; i < purges.size(); i++) {
-      purges.get(i).zone().purgeKeys(purgedKeys.get(i));
+    List<ZoneBuild> scanned = new ArrayList<>();
+    for (ZoneTask task :
+        listZones(zone -> zone.getKind() == ScopeKind.PURGE && !zone.wasRetained())) {
+      if (task.zone().isFirstBuildOfDomain()) {
+        task.zone().purgeKeys(List.of());
+      } else {
+        scanned.add(task.zone());
+      }
     }
+    List<StoreReader.RangeQuery> queries =
+        Lists.transform(
+            scanned,
+            zone ->
+                new StoreReader.RangeQuery(
+                    EdgeKeys.getZoneRange(zone.getZoneId()), limits.maxPointDeletes() + 1));
+    List<StoreReader.Page> pages = readShortPages(queries);
+    for (int i = 0; i < pages.size(); i++) {
+      StoreReader.Page page = pages.get(i);
+      scanned
+          .get(i)
+          .purgeKeys(page.next().equals(queries.get(i).range().to()) ? page.entries() : null);
+    }
+  }
 
+  private List<StoreReader.Page> readShortPages(List<StoreReader.RangeQuery> queries) {
+    return queries.isEmpty() ? List.of() : stored.readPages(List.copyOf(queries), true);
+  }
+
+  /** Builds the zones that fit one page on both sides, and isolates the domains of the others. */
+  private void compareSmallZones(ZoneSnapshot snapshot) {
     List<ZoneTask> fulls = listZones(zone -> zone.getKind() == ScopeKind.FULL);
-    if (requests.size() > 1) {
-      int maxRows =
-          Math.min(
-              limits.maxFullRows(),
-              Math.max(MIN_SHARED_ROWS, limits.maxFullRows() / Math.max(1, fulls.size())));
-      compareWholeZones(snapshot, fulls, maxRows)
-          .forEach(task -> setOutcome(task.index(), new BuildOutcome.NeedsIsolation()));
+    int maxRows =
+        Math.min(
+            limits.maxFullRows(),
+            Math.max(MIN_SHARED_ROWS, limits.maxFullRows() / Math.max(1, fulls.size())));
+    for (ZoneTask task : fulls) {
+      if (snapshot.estimateRowCount(task.zone().getZone().generation()) > maxRows) {
+        setOutcome(task.index(), new BuildOutcome.NeedsIsolation());
+      }
+    }
+    fulls.removeIf(task -> !builds.containsKey(task.index()));
+    if (fulls.isEmpty()) {
       return;
     }
-    long remainingRows = 4L * limits.maxFullRows();
-    for (ZoneTask task : fulls) {
-      long zoneRows = snapshot.estimateRowCount(task.zone().getZone().generation());
-      if (zoneRows > 2L * limits.maxFullRows()
-          || remainingRows <= 0
-          || !compareWholeZones(snapshot, List.of(task), limits.maxFullRows()).isEmpty()) {
-        task.zone().triggerSweep(zoneRows);
-      }
-      remainingRows -= task.zone().getRowsRead();
-    }
-  }
-
-  /** Builds the zones that have at most {@code maxRows} on both sides, and returns the others. */
-  private List<ZoneTask> compareWholeZones(
-      ZoneSnapshot snapshot, List<ZoneTask> tasks, int maxRows) {
-    if (tasks.isEmpty()) {
-      return tasks;
-    }
-    List<ZoneSnapshot.Page> pages =
+    List<ZoneComparison> comparisons =
+        fulls.stream().map(task -> new ZoneComparison(task.zone(), maxRows)).toList();
+    List<ZoneSnapshot.Page> rows =
         snapshot.readRanges(
-            Lists.transform(
-                tasks,
-                task ->
-                    new ZoneSnapshot.RangeQuery(
-                        task.zone().getZone().generation(), ALL_NAMES, maxRows + 1)),
+            comparisons.stream().map(ZoneComparison::createRowQuery).toList(),
             limits.maxReadBytes());
-    // The store also holds the metadata key and the apex.
-    List<@Nullable List<KeyValue>> storedZones = readStoredZones(tasks, maxRows + 2);
-    List<ZoneTask> oversized = new ArrayList<>();
-    for (int i = 0; i < tasks.size(); i++) {
-      ZoneTask task = tasks.get(i);
-      ZoneSnapshot.Page page = pages.get(i);
-      List<KeyValue> storedKeys = storedZones.get(i);
-      if (storedKeys == null || !page.next().equals(ALL_NAMES.to())) {
-        oversized.add(task);
-      } else {
-        runIsolated(task.index(), () -> task.zone().compareWholeZone(page.names(), storedKeys));
+    Iterator<StoreReader.Page> storedPages =
+        readShortPages(
+                comparisons.stream()
+                    .filter(ZoneComparison::hasUnreadKeys)
+                    .map(ZoneComparison::createStoreQuery)
+                    .toList())
+            .iterator();
+    for (int i = 0; i < fulls.size(); i++) {
+      ZoneTask task = fulls.get(i);
+      ZoneComparison comparison = comparisons.get(i);
+      ZoneSnapshot.Page page = rows.get(i);
+      if (comparison.hasUnreadKeys()) {
+        comparison.addStoredKeys(storedPages.next());
       }
+      runIsolated(
+          task.index(),
+          () -> {
+            comparison.addRows(page);
+            if (comparison.isComplete()) {
+              task.zone().completeFullBuild(comparison);
+            } else {
+              setOutcome(task.index(), new BuildOutcome.NeedsIsolation());
+            }
+          });
     }
-    return oversized;
   }
 
-  /** Returns all stored keys of each zone, or null for one with more than {@code maxKeys}. */
-  private List<@Nullable List<KeyValue>> readStoredZones(List<ZoneTask> tasks, int maxKeys) {
-    // A backfill would otherwise cost the root one seek for each zone.
-    if (tasks.stream().allMatch(task -> task.zone().isFirstBuildOfDomain())) {
-      return Collections.nCopies(tasks.size(), List.of());
-    }
-    List<@Nullable List<KeyValue>> zones = new ArrayList<>();
-    List<StoreReader.RangeQuery> queries =
-        tasks.stream()
-            .map(
-                task ->
-                    new StoreReader.RangeQuery(
-                        EdgeKeys.getZoneRange(task.zone().getZoneId()), maxKeys + 1))
+  /** Builds the owner's zone first, so that no other zone takes its share of the batch. */
+  private void buildInPages(ZoneSnapshot snapshot) {
+    List<ZoneBuild> zones =
+        listZones(_ -> true).stream()
+            .map(ZoneTask::zone)
+            .sorted(Comparator.comparing(zone -> !zone.isOwner()))
             .toList();
-    List<StoreReader.Page> pages = stored.read(List.of(), List.of(), queries).pages();
-    for (int i = 0; i < pages.size(); i++) {
-      zones.add(
-          pages.get(i).next().equals(queries.get(i).range().to()) ? pages.get(i).entries() : null);
+    PagedBuild pages = new PagedBuild(snapshot, stored, limits, mode, zones.size());
+    for (ZoneBuild zone : zones) {
+      isBuildingOwner = zone.isOwner();
+      if (zone.getKind() == ScopeKind.FULL) {
+        pages.buildWholeZone(zone, domainLimits.selectLimits(zone.isOwner()).maxFullRows());
+      }
+      zone.advanceSweep();
+      pages.diffNames(zone);
     }
-    return zones;
+    isBuildingOwner = false;
   }
 
-  private void readTargetedRows(ZoneSnapshot snapshot) {
-    List<ZoneTask> named = listZones(zone -> !zone.getNamesToRead().isEmpty());
-    if (!named.isEmpty()) {
-      List<List<NameRecords>> records =
-          snapshot.readNames(
-              Lists.transform(
-                  named,
-                  task ->
-                      new ZoneSnapshot.NameQuery(
-                          task.zone().getZone().generation(), task.zone().getNamesToRead())),
-              limits.maxReadBytes());
-      for (int i = 0; i < named.size(); i++) {
-        named.get(i).zone().setNameRecords(records.get(i));
-      }
-    }
+  private List<List<NameRecords>> readNames(ZoneSnapshot snapshot, List<ZoneTask> tasks) {
+    List<ZoneSnapshot.NameQuery> queries =
+        Lists.transform(
+            tasks,
+            task ->
+                new ZoneSnapshot.NameQuery(
+                    task.zone().getZone().generation(), task.zone().getNamesToRead()));
+    return queries.isEmpty() ? List.of() : snapshot.readNames(queries, limits.maxReadBytes());
+  }
+
+  private void probeTraits(ZoneSnapshot snapshot) {
     List<ZoneTask> probed =
         listZones(zone -> zone.needsMetadata() && zone.getSweep() == null).stream()
             .filter(
-                task -> requireNonNull(builds.get(task.index())).getPlan().getSplitBuild() == null)
+                task ->
+                    !requireNonNull(builds.get(task.index()))
+                        .getPlan()
+                        .isSplit(task.zone().getZoneId()))
             .toList();
     if (!probed.isEmpty()) {
       List<ZoneTraits> traits =

@@ -19,8 +19,26 @@ public interface StoreReader {
     return () -> read(query);
   }
 
-  /** Domain states, keys and ranges to read together. */
-  record Query(long minPosition, List<DnsName> domains, List<Bytes> keys, List<RangeQuery> ranges) {
+  /**
+   * Domain states, keys and ranges to read together.
+   *
+   * @param maxValueBytes larger values of {@code keys} throw {@link ReadLimitException}; 0 selects
+   *     the store's own limit
+   * @param limitsTombstones whether a page ends, even without progress, at a long run of deleted
+   *     keys
+   */
+  record Query(
+      long minPosition,
+      List<DnsName> domains,
+      List<Bytes> keys,
+      List<RangeQuery> ranges,
+      long maxValueBytes,
+      boolean limitsTombstones) {
+    public Query(
+        long minPosition, List<DnsName> domains, List<Bytes> keys, List<RangeQuery> ranges) {
+      this(minPosition, domains, keys, ranges, 0, false);
+    }
+
     public static Query ofDomains(long minPosition, List<DnsName> domains) {
       return new Query(minPosition, domains, List.of(), List.of());
     }

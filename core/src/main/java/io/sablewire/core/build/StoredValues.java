@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 final class StoredValues {
   private final StoreReader store;
   private final List<BuildRequest> requests;
+  private final long maxValueBytes;
   // A key that was read and is absent maps to null.
   private final Map<Bytes, @Nullable Bytes> values = new HashMap<>();
   private final Map<DnsName, ReadState> states = new HashMap<>();
@@ -25,7 +26,9 @@ final class StoredValues {
 
   private record ReadState(DomainState state, long position) {}
 
-  StoredValues(StoreReader store, long minPosition, List<BuildRequest> requests) {
+  StoredValues(
+      StoreReader store, long minPosition, List<BuildRequest> requests, long maxValueBytes) {
+    this.maxValueBytes = maxValueBytes;
     this.store = store;
     this.position = minPosition;
     this.requests = requests;
@@ -35,15 +38,23 @@ final class StoredValues {
    * Reads at or after the position of the previous read. Values from a later position are safe: if
    * another builder changed them, it also replaced the parent batch, and the guard rejects ours.
    */
-  StoreReader.Result read(
-      List<DnsName> domains, List<Bytes> keys, List<StoreReader.RangeQuery> ranges) {
-    return startRead(domains, keys, ranges).get();
+  List<StoreReader.Page> readPages(List<StoreReader.RangeQuery> ranges, boolean limitsTombstones) {
+    return startRead(List.of(), List.of(), ranges, limitsTombstones).get().pages();
   }
 
-  Supplier<StoreReader.Result> startRead(
-      List<DnsName> domains, List<Bytes> keys, List<StoreReader.RangeQuery> ranges) {
+  Supplier<StoreReader.Result> startRead(List<DnsName> domains, List<Bytes> keys) {
+    return startRead(domains, keys, List.of(), false);
+  }
+
+  private Supplier<StoreReader.Result> startRead(
+      List<DnsName> domains,
+      List<Bytes> keys,
+      List<StoreReader.RangeQuery> ranges,
+      boolean limitsTombstones) {
     Supplier<StoreReader.Result> pending =
-        store.startRead(new StoreReader.Query(position, domains, keys, ranges));
+        store.startRead(
+            new StoreReader.Query(
+                position, domains, keys, ranges, maxValueBytes, limitsTombstones));
     return () -> recordResult(keys, pending.get());
   }
 
@@ -88,10 +99,14 @@ final class StoredValues {
     if (missing.isEmpty()) {
       return () -> {};
     }
-    Supplier<StoreReader.Result> pending = startRead(List.of(), missing, List.of());
+    Supplier<StoreReader.Result> pending = startRead(List.of(), missing);
     return () -> {
       var _ = pending.get();
     };
+  }
+
+  void releaseValues(List<Bytes> keys) {
+    keys.forEach(values::remove);
   }
 
   @Nullable Bytes getValue(Bytes key) {

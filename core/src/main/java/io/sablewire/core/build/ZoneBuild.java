@@ -3,6 +3,7 @@ package io.sablewire.core.build;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.sablewire.core.compile.Compiler;
 import io.sablewire.core.keys.EdgeKeys;
 import io.sablewire.core.keys.KeyValue;
@@ -14,14 +15,16 @@ import io.sablewire.core.model.ZoneTraits;
 import io.sablewire.core.plan.ScopeKind;
 import io.sablewire.core.store.BuildRecord;
 import io.sablewire.core.store.DomainState;
+import io.sablewire.core.store.EdgeBatch;
 import io.sablewire.core.store.Mutation;
+import io.sablewire.core.store.PendingActivation;
 import io.sablewire.core.store.Sweep;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** One zone's part of a batch: the data read for its plan, and the resulting writes. */
@@ -32,7 +35,7 @@ final class ZoneBuild {
    * <pre>
    * TARGETED     -- advanceSweep -------------------&gt; READING_NAMES
    * UNDECIDED    -- triggerSweep -------------------&gt; TARGETED
-   * UNDECIDED    -- purgeKeys, compareWholeZone ----&gt; COMPARED
+   * UNDECIDED    -- purgeKeys, completeFullBuild ---&gt; COMPARED
    * READING_NAMES, COMPARED -- computeMutations ----&gt; DIFFED
    * DIFFED       -- recordBuilds -------------------&gt; RECORDED
    * </pre>
@@ -61,7 +64,7 @@ final class ZoneBuild {
   private long rowsRead;
   private long sweepRowsRead;
   private int sweepKeyCount;
-  private List<NameRecords> nameRecords = List.of();
+
   private ZoneTraits traits = ZoneTraits.ALL;
 
   ZoneBuild(ZonePlan plan, DomainState state, long toVersion) {
@@ -95,6 +98,23 @@ final class ZoneBuild {
     return requireNonNull(plan.zone);
   }
 
+  boolean isCompared() {
+    return phase == Phase.COMPARED;
+  }
+
+  boolean isOwner() {
+    return plan.isOwner();
+  }
+
+  boolean isRetainedBy(PendingActivation activation) {
+    return plan.zone == null && zoneId == activation.retainedZoneId();
+  }
+
+  /** Returns whether the zone is deleted and an earlier batch postponed its purge. */
+  boolean wasRetained() {
+    return state.activation() != null && isRetainedBy(state.activation());
+  }
+
   ScopeKind getKind() {
     return plan.getKind();
   }
@@ -118,28 +138,22 @@ final class ZoneBuild {
   }
 
   /** Builds the whole zone in this batch, which also ends an open sweep. */
-  void compareWholeZone(List<NameRecords> allNames, List<KeyValue> stored) {
+  void completeFullBuild(ZoneComparison comparison) {
     transition(Phase.UNDECIDED, Phase.COMPARED);
     sweep = null;
-    rowsRead += KeyDiff.countRows(allNames);
-    mutations.addAll(KeyDiff.computeMutations(KeyDiff.compileZone(getZone(), allNames), stored));
+    rowsRead += comparison.getRowCount();
+    mutations.addAll(comparison.getMutations());
   }
 
   /** Opens or extends the sweep of a full build that does not fit the batch. */
   void triggerSweep(long zoneRows) {
     transition(Phase.UNDECIDED, Phase.TARGETED);
-    boolean delaysActivation =
-        switch (plan.getExtent()) {
-          case NO_NAMES -> false;
-          // An activation waits only for the triggers before it, so repeated ones cannot stall it.
-          case ANY_NAME -> sweep == null || state.withheldZoneId() != zoneId;
-          case UNLISTED_NAMES -> true;
-        };
+
     sweep =
         sweep == null
-            ? Sweep.open(createRecord(0, 0, 0), zoneRows, delaysActivation)
-            : sweep.extend(state.version().number(), toVersion, zoneRows, delaysActivation);
-    if (plan.getExtent() == ZonePlan.Extent.UNLISTED_NAMES) {
+            ? Sweep.open(createRecord(0, 0, 0), zoneRows, plan.getImportVersion())
+            : sweep.extend(state.version().number(), toVersion, zoneRows, plan.getImportVersion());
+    if (plan.hasUnlistedNames()) {
       sweep = sweep.coverUnlistedNames();
     }
     sweepRecord = sweep.build();
@@ -174,20 +188,8 @@ final class ZoneBuild {
             || (sweepRecord != null && sweep == null));
   }
 
-  /** Returns the keys whose stored values {@link #computeMutations} needs. */
-  List<Bytes> listKeys() {
-    List<Bytes> keys = new ArrayList<>();
-    getNamesToRead().forEach(name -> keys.add(EdgeKeys.getNameKey(zoneId, name)));
-    if (needsMetadata()) {
-      keys.add(EdgeKeys.getMetadataKey(zoneId));
-    }
-    return keys;
-  }
-
-  void setNameRecords(List<NameRecords> records) {
-    checkPhase(Phase.READING_NAMES);
-    nameRecords = records;
-    rowsRead += KeyDiff.countRows(records);
+  List<Bytes> listNameKeys(Collection<NameKey> names) {
+    return names.stream().map(name -> EdgeKeys.getNameKey(zoneId, name)).toList();
   }
 
   /** Replaces the default, all traits, which is the only safe value while old and new names mix. */
@@ -199,21 +201,30 @@ final class ZoneBuild {
   List<Mutation> computeMutations(StoredValues stored) {
     if (phase != Phase.COMPARED) {
       checkPhase(Phase.READING_NAMES);
-      diffNames(stored);
+      diffMetadata(stored);
     }
     phase = Phase.DIFFED;
     return mutations;
   }
 
-  private void diffNames(StoredValues stored) {
+  /** Diffs some of {@link #getNamesToRead}, and returns the size of their writes. */
+  @CanIgnoreReturnValue
+  long diffNames(Collection<NameKey> names, List<NameRecords> nameRecords, StoredValues stored) {
+    checkPhase(Phase.READING_NAMES);
+    rowsRead += KeyDiff.countRows(nameRecords);
+    int previousCount = mutations.size();
     Map<NameKey, NameRecords> recordsByName = new HashMap<>();
     nameRecords.forEach(records -> recordsByName.put(records.name(), records));
-    for (NameKey name : new TreeSet<>(getNamesToRead())) {
+    for (NameKey name : names) {
       NameRecords records = recordsByName.getOrDefault(name, new NameRecords(name, List.of()));
       Bytes key = EdgeKeys.getNameKey(zoneId, name);
       KeyDiff.addDifference(
           key, Compiler.compileOwner(getZone(), records), stored.getValue(key), mutations);
     }
+    return EdgeBatch.estimateSizeBytes(mutations.subList(previousCount, mutations.size()));
+  }
+
+  private void diffMetadata(StoredValues stored) {
     if (needsMetadata()) {
       Bytes key = EdgeKeys.getMetadataKey(zoneId);
       KeyDiff.addDifference(

@@ -1,8 +1,6 @@
 package io.sablewire.core.build;
 
 import com.google.common.base.Ascii;
-import com.google.common.collect.Comparators;
-import com.google.common.collect.Sets;
 import io.sablewire.core.keys.EdgeKeys;
 import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.Change;
@@ -11,9 +9,12 @@ import io.sablewire.core.model.Zone;
 import io.sablewire.core.plan.BuildScope;
 import io.sablewire.core.plan.ScopeKind;
 import io.sablewire.core.store.Mutation;
+import io.sablewire.core.store.Pass;
+import io.sablewire.core.store.SplitBuild;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -21,24 +22,18 @@ import org.jspecify.annotations.Nullable;
  * What one zone's build must cover. {@link DomainPlan} widens it; {@link ZoneBuild} only reads it.
  */
 final class ZonePlan {
-  /**
-   * What the triggers of a full build may have changed. Each constant includes the earlier ones.
-   */
-  enum Extent {
-    /** Nothing: there is no trigger, or only requested rebuilds. */
-    NO_NAMES,
-    /** Any name, as an import does. */
-    ANY_NAME,
-    /** Also the names of edits, whose changes are unknown. */
-    UNLISTED_NAMES
-  }
 
   final long zoneId;
   final @Nullable Zone zone;
   final Set<NameKey> names = new HashSet<>();
   final List<SweepRange> ranges = new ArrayList<>();
   private ScopeKind kind = ScopeKind.NAMES;
-  private Extent extent = Extent.NO_NAMES;
+  private long importVersion = Pass.NO_IMPORT;
+  private boolean hasUnlistedNames;
+  // The oldest and newest of the merged changes that list names; 0 if there are none.
+  private long firstEditVersion;
+  private long lastEditVersion;
+  private boolean isDeferred;
   private @Nullable String reason;
   private int eventCount;
 
@@ -54,9 +49,14 @@ final class ZonePlan {
 
   void addChange(Change change, BuildScope scope) {
     eventCount++;
+    long version = change.version().number();
+    if (!scope.names().isEmpty()) {
+      firstEditVersion = firstEditVersion == 0 ? version : firstEditVersion;
+      lastEditVersion = version;
+    }
     joinScope(
-        scope,
-        change.kind() == Change.Kind.REBUILD ? Extent.NO_NAMES : Extent.ANY_NAME,
+        isDeferred ? BuildScope.of(scope.kind()) : scope,
+        change.kind() == Change.Kind.REBUILD ? Pass.NO_IMPORT : version,
         change.settingNames().isEmpty()
             ? change.kind().toString()
             : change.kind() + ": " + String.join(", ", change.settingNames()));
@@ -64,15 +64,16 @@ final class ZonePlan {
 
   /** Joins {@code scope} into the plan. The reason of the widest scope is reported. */
   void widenScope(BuildScope scope, String scopeReason) {
-    joinScope(scope, Extent.ANY_NAME, scopeReason);
+    joinScope(scope, 0, scopeReason);
   }
 
   /** Makes the build full because it is unknown which names changed. */
   void widenToUnlistedNames(String scopeReason) {
-    joinScope(BuildScope.of(ScopeKind.FULL), Extent.UNLISTED_NAMES, scopeReason);
+    hasUnlistedNames = true;
+    joinScope(BuildScope.of(ScopeKind.FULL), 0, scopeReason);
   }
 
-  private void joinScope(BuildScope scope, Extent extentIfFull, String scopeReason) {
+  private void joinScope(BuildScope scope, long importVersionIfFull, String scopeReason) {
     if (zone == null) {
       return;
     }
@@ -82,7 +83,7 @@ final class ZonePlan {
       reason = Ascii.truncate(scopeReason, 200, "...");
     }
     if (added == ScopeKind.FULL) {
-      extent = Comparators.max(extent, extentIfFull);
+      importVersion = Math.min(importVersion, importVersionIfFull);
     }
     kind = kind.join(added);
     names.addAll(scope.names());
@@ -91,8 +92,25 @@ final class ZonePlan {
     }
   }
 
-  int countNewNames(BuildScope scope) {
-    return zone == null ? 0 : Sets.difference(scope.names(), names).size();
+  /** Leaves the names of all merged changes, earlier and later ones, to a split build. */
+  void deferNames() {
+    isDeferred = true;
+    names.removeIf(name -> !name.isApex() || !kind.includes(ScopeKind.APEX_AND_METADATA));
+  }
+
+  Optional<SplitBuild.ZoneRange> findDeferredRange() {
+    return isDeferred
+        ? Optional.of(new SplitBuild.ZoneRange(zoneId, firstEditVersion, lastEditVersion))
+        : Optional.empty();
+  }
+
+  /** Counts the names that {@link #deferNames} would remove. */
+  int countEditedNames() {
+    return names.size() - (zone != null && kind.includes(ScopeKind.APEX_AND_METADATA) ? 1 : 0);
+  }
+
+  boolean isOwner() {
+    return zone != null && zone.status().isOwner();
   }
 
   void addRange(SweepRange range, Set<Bytes> changedKeys) {
@@ -122,8 +140,13 @@ final class ZonePlan {
     return kind;
   }
 
-  Extent getExtent() {
-    return extent;
+  /** See {@link Pass#importVersion}. */
+  long getImportVersion() {
+    return importVersion;
+  }
+
+  boolean hasUnlistedNames() {
+    return hasUnlistedNames;
   }
 
   /** Returns null if the build only advances a sweep. */

@@ -48,7 +48,8 @@ public interface ZoneSnapshot extends AutoCloseable {
   /**
    * Reads the queried names that have records.
    *
-   * @throws ReadLimitException if their RDATA exceeds {@code maxBytes} in total
+   * @throws ReadLimitException if their RDATA exceeds {@code maxBytes} in total, or they have twice
+   *     as many RRsets as one name can have
    */
   List<List<NameRecords>> readNames(List<NameQuery> queries, long maxBytes);
 

@@ -1,6 +1,7 @@
 package io.sablewire.core.model;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What one write changed, without the values.
@@ -9,6 +10,8 @@ import java.util.List;
  * @param types the record types that it added, replaced or deleted
  * @param settingNames the settings that an {@code UPDATE_SETTINGS} or {@code UPDATE_STATUS} change
  *     set
+ * @param status the zone's status after a {@code CREATE_ZONE} or {@code UPDATE_STATUS} change.
+ *     Events and the rows of older programs lack it.
  */
 public record Change(
     DnsName domain,
@@ -18,11 +21,24 @@ public record Change(
     Kind kind,
     List<NameKey> names,
     List<Integer> types,
-    List<String> settingNames) {
+    List<String> settingNames,
+    @Nullable ZoneStatus status) {
   public Change {
     names = List.copyOf(names);
     types = List.copyOf(types);
     settingNames = List.copyOf(settingNames);
+  }
+
+  public Change(
+      DnsName domain,
+      DomainVersion version,
+      long previousToken,
+      long zoneId,
+      Kind kind,
+      List<NameKey> names,
+      List<Integer> types,
+      List<String> settingNames) {
+    this(domain, version, previousToken, zoneId, kind, names, types, settingNames, null);
   }
 
   /** The kind of write. */

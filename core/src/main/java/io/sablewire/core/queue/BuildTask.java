@@ -39,7 +39,8 @@ public final class BuildTask {
             Map.copyOf(work.repairScopes),
             work.ranges.stream().map(Work.QueuedRange::range).toList(),
             entry.unconfirmed.stream().map(QueueEntry.Unconfirmed::batch).toList(),
-            entry.sweepFailure);
+            entry.sweepFailure,
+            entry.attempt.mode());
   }
 
   /** A busy domain's builds run ahead of its events, whose names are then not worth reading. */

@@ -16,8 +16,6 @@ import org.jspecify.annotations.Nullable;
  * @param batchId the unique id of the last accepted batch; 0 before the first
  * @param sequence the number of accepted batches
  * @param builtZoneIds the zones that have keys, ascending
- * @param withheldZoneId the owner that the domain key switches to when its open work ends; 0 if
- *     none
  */
 public record DomainState(
     DnsName domain,
@@ -27,7 +25,7 @@ public record DomainState(
     int keyFormatVersion,
     List<Long> builtZoneIds,
     List<Sweep> sweeps,
-    long withheldZoneId,
+    @Nullable PendingActivation activation,
     @Nullable SplitBuild splitBuild,
     @Nullable Failure failure) {
   public DomainState {
@@ -45,7 +43,7 @@ public record DomainState(
         EdgeKeys.FORMAT_VERSION,
         List.of(),
         List.of(),
-        0,
+        null,
         null,
         null);
   }
@@ -60,12 +58,19 @@ public record DomainState(
    * build has completed, or one that withholds the owner has failed.
    */
   public boolean isOwnerUnknown() {
-    if (withheldZoneId == 0) {
+    if (activation == null) {
       return failure != null && version.number() == 0;
     }
     return failure != null
         || (splitBuild != null && splitBuild.afterVersion() == 0)
-        || findSweep(withheldZoneId).filter(sweep -> sweep.build().fromVersion() == 0).isPresent();
+        || findSweep(activation.zoneId())
+            .filter(sweep -> sweep.build().fromVersion() == 0)
+            .isPresent();
+  }
+
+  /** Returns the active zone that the domain key does not serve yet; 0 if none. */
+  public long withheldZoneId() {
+    return activation == null ? 0 : activation.zoneId();
   }
 
   public Optional<Sweep> findSweep(long zoneId) {
@@ -77,13 +82,17 @@ public record DomainState(
     if (failure != null) {
       return BuildState.FAILED;
     }
-    if (splitBuild != null || findSweep(zoneId).isPresent()) {
+    if (findSweep(zoneId).isPresent()
+        || (splitBuild != null && splitBuild.findRange(zoneId).isPresent())) {
       return BuildState.DELAYED;
     }
     return version.number() < zoneVersion ? BuildState.PENDING : BuildState.IN_SYNC;
   }
 
-  /** Returns whether a node with this state serves {@code change}. */
+  /**
+   * Returns whether a node with this state serves {@code change}. A higher version covers the
+   * change only if both are in the same history, which the caller must check in the database.
+   */
   public BuildState getProgress(Change change) {
     long number = change.version().number();
     BuildState progress;
@@ -100,15 +109,12 @@ public record DomainState(
 
   private boolean isDeferred(Change change) {
     long number = change.version().number();
-    if (splitBuild != null
-        && number > splitBuild.afterVersion()
-        && number <= splitBuild.toVersion()) {
+    if ((splitBuild != null && splitBuild.defersChange(change))
+        || (activation != null && activation.defersChange(change))) {
       return true;
     }
     Sweep sweep = findSweep(change.zoneId()).orElse(null);
-    if (withheldZoneId == change.zoneId()) {
-      return true;
-    }
+
     if (sweep != null && number <= sweep.unlistedVersion()) {
       return true;
     }

@@ -30,9 +30,14 @@ public record EdgeBatch(
   // Upper bounds on encoded sizes. A text has up to three bytes for each character.
   private static final int MUTATION_OVERHEAD_BYTES = 16;
   private static final int MAX_ZONE_ID_BYTES = 8;
+  private static final int MAX_ZONE_RANGE_BYTES = 40;
   private static final int MAX_BUILD_RECORD_BYTES = 768;
   private static final int MAX_SWEEP_BYTES = MAX_BUILD_RECORD_BYTES + 3 * MAX_KEY_BYTES + 128;
   private static final int STATE_OVERHEAD_BYTES = 512;
+
+  /** An upper bound on what one zone adds to a batch beside its mutations. */
+  public static final int MAX_ZONE_OVERHEAD_BYTES =
+      MAX_ZONE_ID_BYTES + MAX_ZONE_RANGE_BYTES + MAX_SWEEP_BYTES + 2 * MAX_BUILD_RECORD_BYTES;
 
   public EdgeBatch {
     mutations = List.copyOf(mutations);
@@ -61,12 +66,19 @@ public record EdgeBatch(
 
   /** Returns an upper bound on the encoded size. */
   public long estimateSizeBytes() {
-    long sizeBytes =
-        STATE_OVERHEAD_BYTES
-            + (state.failure() == null ? 0 : 3L * state.failure().reason().length())
-            + (long) MAX_ZONE_ID_BYTES * state.builtZoneIds().size()
-            + (long) MAX_SWEEP_BYTES * state.sweeps().size()
-            + (long) MAX_BUILD_RECORD_BYTES * builds.size();
+    return STATE_OVERHEAD_BYTES
+        + (state.failure() == null ? 0 : 3L * state.failure().reason().length())
+        + (long) MAX_ZONE_ID_BYTES * state.builtZoneIds().size()
+        + (state.splitBuild() == null
+            ? 0
+            : (long) MAX_ZONE_RANGE_BYTES * state.splitBuild().zones().size())
+        + (long) MAX_SWEEP_BYTES * state.sweeps().size()
+        + (long) MAX_BUILD_RECORD_BYTES * builds.size()
+        + estimateSizeBytes(mutations);
+  }
+
+  public static long estimateSizeBytes(List<Mutation> mutations) {
+    long sizeBytes = 0;
     for (Mutation mutation : mutations) {
       sizeBytes += MUTATION_OVERHEAD_BYTES + mutation.getSizeBytes();
     }

@@ -28,8 +28,8 @@ public record Sweep(
   /** The apex is written by the batch that triggers a sweep, so passes start after it. */
   public static final Bytes FIRST_KEY = NameKey.APEX.bytes().getSuccessor();
 
-  public static Sweep open(BuildRecord build, long expectedRows, boolean delaysActivation) {
-    Pass pass = new Pass(build.fromVersion() + 1, NameKey.UPPER_BOUND, delaysActivation);
+  public static Sweep open(BuildRecord build, long expectedRows, long importVersion) {
+    Pass pass = new Pass(build.fromVersion() + 1, NameKey.UPPER_BOUND, importVersion);
     return new Sweep(
         build.toVersion(), 0, build.sequence(), FIRST_KEY, pass, null, expectedRows, build);
   }
@@ -38,9 +38,10 @@ public record Sweep(
     return build.zoneId();
   }
 
-  /** Returns whether the domain key must not switch to the zone yet. */
-  public boolean delaysActivation() {
-    return pass.delaysActivation() || (nextPass != null && nextPass.delaysActivation());
+  /** Returns whether an import at or before {@code version} is unfinished. */
+  public boolean hasImportThrough(long version) {
+    return pass.importVersion() <= version
+        || (nextPass != null && nextPass.importVersion() <= version);
   }
 
   /** Returns the fraction done, below 1. */
@@ -52,18 +53,18 @@ public record Sweep(
    * Extends the sweep over all names, from its cursor on and wrapping around, for a trigger in
    * ({@code fromVersion}, {@code toVersion}].
    */
-  public Sweep extend(long fromVersion, long toVersion, long zoneRows, boolean delaysActivation) {
+  public Sweep extend(long fromVersion, long toVersion, long zoneRows, long importVersion) {
     Pass repeat =
         nextPass == null
-            ? new Pass(fromVersion + 1, cursor, delaysActivation)
+            ? new Pass(fromVersion + 1, cursor, importVersion)
             : new Pass(
-                nextPass.firstVersion(), cursor, delaysActivation || nextPass.delaysActivation());
+                nextPass.firstVersion(), cursor, Math.min(importVersion, nextPass.importVersion()));
     return new Sweep(
         toVersion,
         unlistedVersion,
         passId,
         cursor,
-        new Pass(pass.firstVersion(), NameKey.UPPER_BOUND, pass.delaysActivation()),
+        pass.withEnd(NameKey.UPPER_BOUND),
         repeat,
         build.rowsRead() + zoneRows,
         build);
@@ -78,7 +79,7 @@ public record Sweep(
   public @Nullable Sweep advance(Bytes rangeEnd, long rangeStartVersion, long sequence) {
     Pass repeat =
         nextPass != null && rangeStartVersion < startVersion
-            ? new Pass(nextPass.firstVersion(), rangeEnd, nextPass.delaysActivation())
+            ? nextPass.withEnd(rangeEnd)
             : nextPass;
     if (rangeEnd.compareTo(pass.end()) < 0) {
       return new Sweep(
@@ -87,8 +88,8 @@ public record Sweep(
     if (repeat == null || repeat.end().equals(FIRST_KEY)) {
       return null;
     }
-    // A trigger with unlisted names always delays activation, so another pass has none to write.
-    long remainingUnlistedVersion = repeat.delaysActivation() ? unlistedVersion : 0;
+    // A trigger with unlisted names has importVersion=0, so another pass has none to write.
+    long remainingUnlistedVersion = repeat.importVersion() == 0 ? unlistedVersion : 0;
     return new Sweep(
         startVersion,
         remainingUnlistedVersion,

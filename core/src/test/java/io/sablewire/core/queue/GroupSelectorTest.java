@@ -182,7 +182,7 @@ class GroupSelectorTest {
             EdgeKeys.FORMAT_VERSION,
             List.of(1L),
             List.of(),
-            0,
+            null,
             null,
             null);
     EdgeBatch batch = new EdgeBatch(0, state, List.of(), List.of());

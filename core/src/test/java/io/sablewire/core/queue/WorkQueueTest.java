@@ -256,7 +256,7 @@ class WorkQueueTest {
         EdgeKeys.FORMAT_VERSION,
         List.of(ZONE_ID),
         List.of(),
-        0,
+        null,
         null,
         failure);
   }

@@ -78,9 +78,38 @@ final class HistoryGenerator {
       Kind kind = choice < 94 ? Kind.REBUILD : Kind.UNKNOWN;
       return commitZone(head, kind, editRows(zone, zone.generation(), 2), List.of());
     }
+    return deleteZone(head, zone);
+  }
+
+  DomainImage deleteZone(DomainImage head, ZoneImage zone) {
     SortedMap<Long, ZoneImage> zones = new TreeMap<>(head.zones);
     zones.remove(zone.id());
-    return commitChange(head, createChange(head, zone.id(), Kind.DELETE_ZONE, List.of()), zones);
+    return commitChange(
+        head, createChange(head, zone.id(), Kind.DELETE_ZONE, List.of(), null), zones);
+  }
+
+  /** Commits one of the writes by which a domain passes from one zone to another. */
+  DomainImage commitHandoverWrite() {
+    DomainImage head = chooseElement(database.heads.values());
+    if (head.zones.size() < 2) {
+      long id = database.generateZoneId(head.domain);
+      return commitZone(
+          head,
+          Kind.CREATE_ZONE,
+          new ZoneImage(id, ZoneStatus.PENDING, Map.of(), id, new TreeMap<>()),
+          List.of());
+    }
+    ZoneImage zone = chooseElement(head.zones.values());
+    return switch (random.nextInt(12)) {
+      case 0, 1, 2 ->
+          commitZone(head, Kind.UPDATE_STATUS, zone.withStatus(ZoneStatus.ACTIVE), List.of());
+      case 3 ->
+          commitZone(head, Kind.UPDATE_STATUS, zone.withStatus(ZoneStatus.SUSPENDED), List.of());
+      case 4, 5, 6 ->
+          commitZone(head, Kind.IMPORT, editRows(zone, database.generateId(), 20), List.of());
+      case 7 -> deleteZone(head, zone);
+      default -> commitRandomWrite();
+    };
   }
 
   /** Accepts the database's history over that of the edge, as the operator command does. */
@@ -110,8 +139,13 @@ final class HistoryGenerator {
       editedNames.add(name);
       editedTypes.add(editRRset(names, name));
     }
+    return commitEdit(head, zone.withNames(zone.generation(), names), editedNames, editedTypes);
+  }
+
+  DomainImage commitEdit(
+      DomainImage head, ZoneImage zone, Set<NameKey> editedNames, Set<Integer> editedTypes) {
     SortedMap<Long, ZoneImage> zones = new TreeMap<>(head.zones);
-    zones.put(zone.id(), zone.withNames(zone.generation(), names));
+    zones.put(zone.id(), zone);
     Change change =
         new Change(
             head.domain,
@@ -173,18 +207,20 @@ final class HistoryGenerator {
   }
 
   /** Commits {@code zone}. If it owns the domain, the previous owner becomes moved. */
-  private DomainImage commitZone(
-      DomainImage head, Kind kind, ZoneImage zone, List<String> settingNames) {
+  DomainImage commitZone(DomainImage head, Kind kind, ZoneImage zone, List<String> settingNames) {
     SortedMap<Long, ZoneImage> zones = new TreeMap<>(head.zones);
     if (zone.status().isOwner()) {
       zones.replaceAll(
           (_, other) -> other.status().isOwner() ? other.withStatus(ZoneStatus.MOVED) : other);
     }
     zones.put(zone.id(), zone);
-    return commitChange(head, createChange(head, zone.id(), kind, settingNames), zones);
+    ZoneStatus status =
+        kind == Kind.CREATE_ZONE || kind == Kind.UPDATE_STATUS ? zone.status() : null;
+    return commitChange(head, createChange(head, zone.id(), kind, settingNames, status), zones);
   }
 
-  private Change createChange(DomainImage head, long zoneId, Kind kind, List<String> settingNames) {
+  private Change createChange(
+      DomainImage head, long zoneId, Kind kind, List<String> settingNames, ZoneStatus status) {
     return new Change(
         head.domain,
         createNextVersion(head),
@@ -193,7 +229,8 @@ final class HistoryGenerator {
         kind,
         List.of(),
         List.of(),
-        settingNames);
+        settingNames,
+        status);
   }
 
   private DomainVersion createNextVersion(DomainImage head) {

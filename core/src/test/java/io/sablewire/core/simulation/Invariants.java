@@ -6,7 +6,6 @@ import com.google.errorprone.annotations.FormatMethod;
 import com.google.errorprone.annotations.FormatString;
 import io.sablewire.core.audit.Difference;
 import io.sablewire.core.audit.FullRebuild;
-import io.sablewire.core.keys.DomainValue;
 import io.sablewire.core.keys.EdgeKeys;
 import io.sablewire.core.keys.KeyRange;
 import io.sablewire.core.keys.NameValue;
@@ -16,8 +15,6 @@ import io.sablewire.core.model.Change;
 import io.sablewire.core.model.DnsName;
 import io.sablewire.core.model.NameRecords;
 import io.sablewire.core.model.ZoneTraits;
-import io.sablewire.core.plan.BuildPlanner;
-import io.sablewire.core.plan.ScopeKind;
 import io.sablewire.core.store.BuildState;
 import io.sablewire.core.store.DomainState;
 import io.sablewire.core.store.EdgeBatch;
@@ -71,7 +68,9 @@ final class Invariants {
       mixedDomains.remove(image.domain);
     } else {
       checkOpenWork(state, image, keys);
-      checkOwner(state, image, before, keys);
+      if (!corruptKeys.contains(EdgeKeys.getDomainKey(image.domain))) {
+        new OwnerInvariants(database, before, state, keys, corruptKeys).checkAll();
+      }
     }
     if (previous.sweeps().isEmpty() && corruptKeys.isEmpty()) {
       checkNoRedundantWrites(before, batch);
@@ -128,9 +127,17 @@ final class Invariants {
         key -> {
           long zoneId = EdgeKeys.ALL_ZONE_KEYS.contains(key) ? EdgeKeys.decodeZoneId(key) : 0;
           return image.zones.containsKey(zoneId)
-              && (state.splitBuild() != null || state.findSweep(zoneId).isPresent());
+              && ((state.splitBuild() != null && state.splitBuild().findRange(zoneId).isPresent())
+                  || state.findSweep(zoneId).isPresent());
         };
-    checkExact(image, keys, key -> EdgeKeys.ALL_ZONE_KEYS.contains(key) && !isOpen.test(key));
+    long retainedZoneId = state.activation() == null ? 0 : state.activation().retainedZoneId();
+    checkExact(
+        image,
+        keys,
+        key ->
+            EdgeKeys.ALL_ZONE_KEYS.contains(key)
+                && EdgeKeys.decodeZoneId(key) != retainedZoneId
+                && !isOpen.test(key));
     List<DomainImage> history = image.listHistory();
     Set<Bytes> allKeys = new TreeSet<>(keys.keySet());
     history.forEach(old -> allKeys.addAll(old.getExpectedKeys().keySet()));
@@ -205,70 +212,6 @@ final class Invariants {
     throw new AssertionError(
         "%s: name=%s key=%s value=%s is not of a version from %d"
             .formatted(invariant, EdgeKeys.decodeName(key), key, value, minVersion));
-  }
-
-  /** The domain key names the owner, or keeps a live zone while the owner's keys are incomplete. */
-  private void checkOwner(
-      DomainState state, DomainImage image, ModelStore.Image before, Map<Bytes, Bytes> keys) {
-    Bytes key = EdgeKeys.getDomainKey(image.domain);
-    if (corruptKeys.contains(key)) {
-      return;
-    }
-    Bytes value = keys.get(key);
-    Bytes expected = image.getExpectedKeys().get(key);
-    boolean isUnchanged = Objects.equals(value, before.keys().get(key));
-    if (Objects.equals(value, expected)) {
-      DomainValue owner = value == null ? null : DomainValue.decode(value);
-      check(
-          isUnchanged
-              || owner == null
-              || owner.isSuspended()
-              || state.findSweep(owner.zoneId()).isEmpty()
-              || holdsAllImports(state, image, owner.zoneId()),
-          "CompleteOwner",
-          "%s",
-          state);
-      return;
-    }
-    check(
-        expected != null
-            && state.withheldZoneId() == DomainValue.decode(expected).zoneId()
-            && (value == null
-                || (isUnchanged && image.zones.containsKey(DomainValue.decode(value).zoneId()))),
-        "RightOwner",
-        "%s",
-        new Difference(image.domain, key, expected, value));
-    for (DomainImage old : image.listHistory().reversed()) {
-      if (!Objects.equals(old.parent.getExpectedKeys().get(key), expected)) {
-        check(
-            state.getProgress(old.change) != BuildState.IN_SYNC, "NoEarlyInSync", "%s", old.change);
-        break;
-      }
-    }
-  }
-
-  /**
-   * Returns whether every change of the zone that needs a full build, other than a rebuild, is in
-   * sync or follows the zone's activation. {@link #checkOpenName} checks what is reported in sync.
-   */
-  private static boolean holdsAllImports(DomainState state, DomainImage image, long zoneId) {
-    boolean wasOwner = false;
-    for (DomainImage old : image.listHistory()) {
-      Change change = old.change;
-      if (change != null
-          && change.zoneId() == zoneId
-          && change.kind() != Change.Kind.REBUILD
-          && BuildPlanner.TARGETED.classifyChange(change).kind() == ScopeKind.FULL
-          && !wasOwner
-          && state.getProgress(change) == BuildState.DELAYED) {
-        return false;
-      }
-      wasOwner |=
-          new DomainValue(zoneId, false)
-              .encode()
-              .equals(old.getExpectedKeys().get(EdgeKeys.getDomainKey(image.domain)));
-    }
-    return true;
   }
 
   private static void checkNoRedundantWrites(ModelStore.Image before, EdgeBatch batch) {

@@ -41,10 +41,11 @@ final class Simulation {
   record Options(
       Set<Fault> faults,
       boolean isAuditing,
+      boolean prefersHandovers,
       BuildPlanner planner,
       BiPredicate<DomainState, EdgeBatch> guard) {
     static Options withFaults(Fault... faults) {
-      return new Options(Set.of(faults), false, BuildPlanner.TARGETED, BatchGuard::accepts);
+      return new Options(Set.of(faults), false, false, BuildPlanner.TARGETED, BatchGuard::accepts);
     }
 
     /** Enables a random subset of the faults, so that no fault always hides another. */
@@ -53,15 +54,20 @@ final class Simulation {
       Set<Fault> faults = EnumSet.allOf(Fault.class);
       faults.removeIf(
           fault -> random.nextInt(100) < (fault.compareTo(Fault.RETENTION_GAPS) < 0 ? 30 : 65));
-      return new Options(faults, random.nextBoolean(), BuildPlanner.TARGETED, BatchGuard::accepts);
+      return new Options(
+          faults, random.nextBoolean(), false, BuildPlanner.TARGETED, BatchGuard::accepts);
+    }
+
+    Options withHandovers() {
+      return new Options(faults, isAuditing, true, planner, guard);
     }
 
     Options withPlanner(BuildPlanner replacement) {
-      return new Options(faults, isAuditing, replacement, guard);
+      return new Options(faults, isAuditing, prefersHandovers, replacement, guard);
     }
 
     Options withGuard(BiPredicate<DomainState, EdgeBatch> replacement) {
-      return new Options(faults, isAuditing, planner, replacement);
+      return new Options(faults, isAuditing, prefersHandovers, planner, replacement);
     }
   }
 
@@ -139,7 +145,10 @@ final class Simulation {
     if (choice < writePercent) {
       if (remainingWrites > 0) {
         remainingWrites--;
-        DomainImage image = generator.commitRandomWrite();
+        DomainImage image =
+            options.prefersHandovers()
+                ? generator.commitHandoverWrite()
+                : generator.commitRandomWrite();
         if (!ScopeOracle.coversChangedKeys(options.planner().classifyChange(image.change), image)) {
           countSituation("incomplete planned scope");
         }
@@ -274,6 +283,9 @@ final class Simulation {
         .sweeps()
         .forEach(sweep -> countSituation(sweep.nextPass() == null ? "sweep" : "extended sweep"));
     counts.add("split build", state.splitBuild() == null ? 0 : 1);
+    counts.add(
+        "retained zone",
+        state.activation() == null || state.activation().retainedZoneId() == 0 ? 0 : 1);
     counts.add("withheld owner", state.withheldZoneId() == 0 ? 0 : 1);
     if (state.failure() != null) {
       failedDomains.add(state.domain());

@@ -14,6 +14,8 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.BiPredicate;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Runs seeded fault schedules. {@code -Dsimulation.count=1000000} runs more, and {@code
@@ -23,8 +25,9 @@ class SimulationTest {
   private static final long FIRST_SEED = Long.getLong("simulation.seed", 0);
   private static final long SCHEDULE_COUNT = Long.getLong("simulation.count", 3000);
 
-  @Test
-  void keepsEveryInvariantUnderRandomFaults() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsEveryInvariantUnderRandomFaults(boolean prefersHandovers) {
     Multiset<String> counts = ConcurrentHashMultiset.create();
     Multiset<String> failures = ConcurrentHashMultiset.create();
     Map<String, AssertionError> examples = new ConcurrentSkipListMap<>();
@@ -33,7 +36,10 @@ class SimulationTest {
         .forEach(
             seed -> {
               try {
-                counts.addAll(Simulation.runSchedule(seed, Simulation.Options.chooseFaults(seed)));
+                Simulation.Options options = Simulation.Options.chooseFaults(seed);
+                counts.addAll(
+                    Simulation.runSchedule(
+                        seed, prefersHandovers ? options.withHandovers() : options));
               } catch (AssertionError e) {
                 String invariant = Ascii.truncate(e.getMessage().replaceAll("[0-9]", ""), 40, "");
                 failures.add(invariant);
@@ -56,6 +62,7 @@ class SimulationTest {
               "flagged fork",
               "pipelined batch",
               "rejected batch",
+              "retained zone",
               "withheld owner");
     }
   }

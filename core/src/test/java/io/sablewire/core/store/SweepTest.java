@@ -17,16 +17,15 @@ class SweepTest {
 
   @Test
   void finishesItsPassDespiteATriggerDuringEveryScanAndClosesOnePassLater() {
-    Sweep sweep =
-        Sweep.open(new BuildRecord(7, 1, ScopeKind.FULL, "import", 0, 1, 1, 0, 0), 0, true);
+    Sweep sweep = Sweep.open(new BuildRecord(7, 1, ScopeKind.FULL, "import", 0, 1, 1, 0, 0), 0, 1);
     long version = 1;
     for (Bytes rangeEnd : RANGE_ENDS) {
-      Sweep extended = sweep.extend(version, version + 1, 0, false);
-      assertThat(extended.delaysActivation()).isTrue();
+      Sweep extended = sweep.extend(version, version + 1, 0, version + 1);
+      assertThat(extended.hasImportThrough(1)).isTrue();
       sweep = requireNonNull(extended.advance(rangeEnd, sweep.startVersion(), ++version));
     }
-    assertThat(sweep.pass()).isEqualTo(new Pass(2, NameKey.UPPER_BOUND, false));
-    assertThat(sweep.delaysActivation()).isFalse();
+    assertThat(sweep.pass()).isEqualTo(new Pass(2, NameKey.UPPER_BOUND, 2));
+    assertThat(sweep.hasImportThrough(1)).isFalse();
     assertThat(sweep.cursor()).isEqualTo(Sweep.FIRST_KEY);
     assertThat(sweep.advance(NameKey.UPPER_BOUND, version, version + 1)).isNull();
   }

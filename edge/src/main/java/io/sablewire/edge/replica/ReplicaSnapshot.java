@@ -244,8 +244,18 @@ public final class ReplicaSnapshot implements DnsSnapshot {
 
   /** Visits the edge keys of {@code range} in order, and returns where the unread part begins. */
   public Bytes scanEdgeKeys(KeyRange range, Visitor visitor) {
+    return scanEdgeKeys(range, false, visitor);
+  }
+
+  /** With {@code limitsTombstones}, the scan also ends at a long run of tombstones. */
+  public Bytes scanEdgeKeys(KeyRange range, boolean limitsTombstones, Visitor visitor) {
     Bytes end = Comparators.min(range.to(), EdgeBatch.EDGE_KEYS_END);
-    Bytes next = scanRange(null, new KeyRange(range.from(), end), visitor);
+    Bytes next =
+        scanRange(
+            null,
+            new KeyRange(range.from(), end),
+            limitsTombstones ? SHORT_SEEK_LIMIT : 0,
+            visitor);
     return next.equals(end) ? range.to() : next;
   }
 
@@ -307,12 +317,20 @@ public final class ReplicaSnapshot implements DnsSnapshot {
   }
 
   private Bytes scanRange(@Nullable ColumnFamilyHandle family, KeyRange range, Visitor visitor) {
+    return scanRange(family, range, 0, visitor);
+  }
+
+  /** Skips at most {@code seekLimit} tombstones in a row, unless it is 0. */
+  private Bytes scanRange(
+      @Nullable ColumnFamilyHandle family, KeyRange range, long seekLimit, Visitor visitor) {
     if (!range.contains(range.from())) {
       return range.to();
     }
+    byte[] lastKey = null;
     // Scans bypass the block cache, so that they do not evict the working set of DNS queries.
     try (Slice end = new Slice(range.to().array());
-        ReadOptions options = createRangeOptions(end).setFillCache(false);
+        ReadOptions options =
+            createRangeOptions(end).setFillCache(false).setMaxSkippableInternalKeys(seekLimit);
         RocksIterator iterator =
             family == null
                 ? replica.database.newIterator(options)
@@ -325,11 +343,15 @@ public final class ReplicaSnapshot implements DnsSnapshot {
         if (!isContinuing) {
           return Bytes.wrap(iterator.key());
         }
-        isContinuing = visitor.visitEntry(iterator.key(), iterator.value());
+        lastKey = iterator.key();
+        isContinuing = visitor.visitEntry(lastKey, iterator.value());
       }
       iterator.status();
       return range.to();
     } catch (RocksDBException e) {
+      if (seekLimit > 0 && e.getStatus().getCode() == org.rocksdb.Status.Code.Incomplete) {
+        return lastKey == null ? range.from() : Bytes.wrap(lastKey).getSuccessor();
+      }
       throw replica.recordFailure("scan range=" + range, e);
     }
   }

@@ -11,6 +11,7 @@ import io.sablewire.core.store.BuildRecord;
 import io.sablewire.core.store.DomainState;
 import io.sablewire.core.store.EdgeBatch;
 import io.sablewire.core.store.Failure;
+import io.sablewire.core.store.PendingActivation;
 import io.sablewire.core.store.Sweep;
 import io.sablewire.edge.replica.EdgeStore;
 import io.sablewire.edge.replica.RocksSettings;
@@ -81,7 +82,7 @@ final class MissingDomainTest {
   }
 
   private static Sweep createSweep(long fromVersion) {
-    return Sweep.open(new BuildRecord(7, 2, ScopeKind.FULL, "", fromVersion, 2, 0, 0, 0), 0, true);
+    return Sweep.open(new BuildRecord(7, 2, ScopeKind.FULL, "", fromVersion, 2, 0, 0, 0), 0, 0);
   }
 
   private void applyState(long version, List<Sweep> sweeps, @Nullable Failure failure) {
@@ -95,7 +96,7 @@ final class MissingDomainTest {
             EdgeKeys.FORMAT_VERSION,
             List.of(),
             sweeps,
-            sweeps.isEmpty() ? 0 : 7,
+            sweeps.isEmpty() ? null : new PendingActivation(7, 2, 2, 0),
             null,
             failure);
     byte[] payload =

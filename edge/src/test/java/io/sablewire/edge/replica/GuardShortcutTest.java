@@ -178,8 +178,8 @@ final class GuardShortcutTest {
             EdgeKeys.FORMAT_VERSION,
             List.of(),
             List.of(),
-            0,
-            hasOpenWork ? new SplitBuild(1, 2, 0) : null,
+            null,
+            hasOpenWork ? new SplitBuild(1, 2, 0, List.of()) : null,
             null);
     Mutation put =
         new Mutation.Put(

@@ -62,6 +62,21 @@ final class TombstoneRunsTest {
   }
 
   @Test
+  void endsALimitedScanAtALongRunOfTombstones() {
+    int keyCount = 2 * (int) ReplicaSnapshot.SHORT_SEEK_LIMIT;
+    KeyRange range = EdgeKeys.getZoneRange(1);
+    applyMutations(createPuts(1, keyCount, 1));
+    try (ReplicaSnapshot _ = store.openSnapshot()) {
+      applyMutations(createDeletes(1, keyCount).subList(1, keyCount));
+      try (ReplicaSnapshot snapshot = store.openSnapshot()) {
+        assertThat(snapshot.scanEdgeKeys(range, true, (_, _) -> true))
+            .isEqualTo(createKey(1, 0).getSuccessor());
+        assertThat(snapshot.scanEdgeKeys(range, false, (_, _) -> true)).isEqualTo(range.to());
+      }
+    }
+  }
+
+  @Test
   void agreesWithAnUnlimitedSeekDuringConcurrentWrites() throws Exception {
     int zoneCount = 20;
     TombstoneRuns runs = new TombstoneRuns(2, Long.MAX_VALUE);

@@ -15,6 +15,7 @@ import io.sablewire.core.store.EdgeBatch;
 import io.sablewire.core.store.Failure;
 import io.sablewire.core.store.Mutation;
 import io.sablewire.core.store.Pass;
+import io.sablewire.core.store.PendingActivation;
 import io.sablewire.core.store.SplitBuild;
 import io.sablewire.core.store.Sweep;
 import io.sablewire.store.proto.LogFormat.Batch;
@@ -130,15 +131,24 @@ public final class StoreCodec {
             .setBatchId(state.batchId())
             .setSequence(state.sequence())
             .setKeyFormatVersion(state.keyFormatVersion())
-            .addAllBuiltZoneIds(state.builtZoneIds())
-            .setWithheldZoneId(state.withheldZoneId());
+            .addAllBuiltZoneIds(state.builtZoneIds());
+    PendingActivation activation = state.activation();
+    if (activation != null) {
+      message
+          .setWithheldZoneId(activation.zoneId())
+          .setActivationVersion(activation.version())
+          .setFirstUnservedVersion(activation.firstUnservedVersion())
+          .setRetainedZoneId(activation.retainedZoneId());
+    }
     state.sweeps().forEach(sweep -> message.addSweeps(encodeSweep(sweep)));
     if (state.splitBuild() != null) {
       message.setSplitBuild(
           OpenSplitBuild.newBuilder()
               .setAfterVersion(state.splitBuild().afterVersion())
               .setToVersion(state.splitBuild().toVersion())
-              .setDoneNames(state.splitBuild().doneNames()));
+              .setDoneNames(state.splitBuild().doneNames())
+              .addAllZones(
+                  Lists.transform(state.splitBuild().zones(), StoreCodec::encodeZoneRange)));
     }
     if (state.failure() != null) {
       message.setFailure(
@@ -158,16 +168,36 @@ public final class StoreCodec {
         state.getKeyFormatVersion(),
         state.getBuiltZoneIdsList(),
         Lists.transform(state.getSweepsList(), StoreCodec::decodeSweep),
-        state.getWithheldZoneId(),
+        state.getWithheldZoneId() == 0
+            ? null
+            : new PendingActivation(
+                state.getWithheldZoneId(),
+                state.getActivationVersion(),
+                state.getFirstUnservedVersion(),
+                state.getRetainedZoneId()),
         state.hasSplitBuild()
             ? new SplitBuild(
                 state.getSplitBuild().getAfterVersion(),
                 state.getSplitBuild().getToVersion(),
-                state.getSplitBuild().getDoneNames())
+                state.getSplitBuild().getDoneNames(),
+                Lists.transform(state.getSplitBuild().getZonesList(), StoreCodec::decodeZoneRange))
             : null,
         state.hasFailure()
             ? new Failure(state.getFailure().getReason(), state.getFailure().getIsFork())
             : null);
+  }
+
+  private static OpenSplitBuild.ZoneRange encodeZoneRange(SplitBuild.ZoneRange range) {
+    return OpenSplitBuild.ZoneRange.newBuilder()
+        .setZoneId(range.zoneId())
+        .setFirstVersion(range.firstVersion())
+        .setLastVersion(range.lastVersion())
+        .build();
+  }
+
+  private static SplitBuild.ZoneRange decodeZoneRange(OpenSplitBuild.ZoneRange range) {
+    return new SplitBuild.ZoneRange(
+        range.getZoneId(), range.getFirstVersion(), range.getLastVersion());
   }
 
   private static OpenSweep encodeSweep(Sweep sweep) {
@@ -202,13 +232,16 @@ public final class StoreCodec {
     return SweepPass.newBuilder()
         .setFirstVersion(pass.firstVersion())
         .setEnd(encodeBytes(pass.end()))
-        .setAllowsActivation(!pass.delaysActivation())
+        .setAllowsActivation(pass.importVersion() == Pass.NO_IMPORT)
+        .setImportVersion(pass.importVersion() == Pass.NO_IMPORT ? 0 : pass.importVersion())
         .build();
   }
 
   private static Pass decodePass(SweepPass pass) {
     return new Pass(
-        pass.getFirstVersion(), decodeBytes(pass.getEnd()), !pass.getAllowsActivation());
+        pass.getFirstVersion(),
+        decodeBytes(pass.getEnd()),
+        pass.getAllowsActivation() ? Pass.NO_IMPORT : pass.getImportVersion());
   }
 
   public static Build.Builder encodeBuild(BuildRecord build) {

@@ -16,6 +16,7 @@ import io.sablewire.core.store.EdgeBatch;
 import io.sablewire.core.store.Failure;
 import io.sablewire.core.store.Mutation;
 import io.sablewire.core.store.Pass;
+import io.sablewire.core.store.PendingActivation;
 import io.sablewire.core.store.SplitBuild;
 import io.sablewire.core.store.Sweep;
 import io.sablewire.runtime.KafkaTopics;
@@ -82,7 +83,7 @@ final class FormatTest {
     String reason = "\u20ac".repeat(200);
     BuildRecord build = new BuildRecord(-1, -1, ScopeKind.PURGE, reason, -1, -1, -1, -1, -1);
     Bytes key = Bytes.wrap(new byte[1024]);
-    Pass pass = new Pass(-1, key, false);
+    Pass pass = new Pass(-1, key, -1);
     DomainState state =
         new DomainState(
             DnsName.parse(("a".repeat(62) + ".").repeat(4)),
@@ -92,8 +93,12 @@ final class FormatTest {
             Integer.MAX_VALUE,
             Collections.nCopies(100, -1L),
             Collections.nCopies(100, new Sweep(-1, -1, -1, key, pass, pass, -1, build)),
-            -1,
-            new SplitBuild(-1, -1, Integer.MAX_VALUE),
+            new PendingActivation(-1, -1, -1, -1),
+            new SplitBuild(
+                -1,
+                -1,
+                Integer.MAX_VALUE,
+                Collections.nCopies(100, new SplitBuild.ZoneRange(-1, -1, -1))),
             new Failure(reason, true));
     List<Mutation> puts =
         Collections.nCopies(100, new Mutation.Put(key, Bytes.wrap(new byte[300_000])));

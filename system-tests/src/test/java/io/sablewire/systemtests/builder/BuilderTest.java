@@ -358,6 +358,61 @@ class BuilderTest {
     }
   }
 
+  @Test
+  void reportsNoChangeInSyncBecauseAForkedEdgeHasAHigherVersion() throws Exception {
+    TestZone zone = fixture.createZone();
+    for (int i = 0; i < 3; i++) {
+      fixture.waitUntilInSync(zone, fixture.setAddress(zone, formatHost(i), OLD_ADDRESS).join());
+    }
+    for (String builder : BUILDERS) {
+      fixture.cluster.pauseNode(builder);
+    }
+    try {
+      discardChangesAfterCreation(zone);
+      long version = fixture.setAddress(zone, "www", NEW_ADDRESS).join();
+      assertThat(fixture.api.getChangeStatus(zone.id(), version, 0).join().get("status").asText())
+          .isEqualTo("pending");
+      assertThat(
+              fixture
+                  .api
+                  .fetchJson(ApiRequest.get("/v1/zones/" + zone.id()))
+                  .join()
+                  .at("/build/state")
+                  .asText())
+          .isEqualTo("pending");
+    } finally {
+      for (String builder : BUILDERS) {
+        fixture.cluster.resumeNode(builder);
+      }
+    }
+    acceptFlaggedFork(zone);
+  }
+
+  /** Leaves the history that a physical restore would. */
+  private static void discardChangesAfterCreation(TestZone zone) throws SQLException {
+    fixture.executeSql(
+        zone,
+        """
+        DELETE FROM changes WHERE zone_id = %1$s AND version > 1;
+        UPDATE zones SET version = 1 WHERE id = %1$s;
+        UPDATE domains SET version = 1, history_token = changes.history_token
+        FROM changes WHERE zone_id = %1$s AND name = domain"""
+            .formatted(zone.id()));
+  }
+
+  private static void acceptFlaggedFork(TestZone zone) {
+    awaitCondition().until(() -> fixture.readState(zone).failure() != null);
+    fixture.waitUntilInSync(
+        zone,
+        fixture
+            .api
+            .fetchJson(
+                new ApiRequest("POST", "/v1/domains/" + zone.domain() + "/accept-history", null))
+            .join()
+            .get("version")
+            .asLong());
+  }
+
   private static List<TestZone> createZonesOnOnePartition(int zoneCount) {
     return Stream.generate(TestCluster::createDomainName)
         .filter(

@@ -41,12 +41,16 @@ public final class SegmentStore {
   /** Bounds a result, because one segment can be as large as the largest name. */
   private static final int MAX_NAMES_PER_QUERY = 256;
 
+  private static final long MAX_SEGMENT_BYTES_PER_QUERY = 4 << 20;
+  private static final int MAX_RRSETS_PER_READ = 131_072;
   private static final int TYPICAL_RRSETS_PER_SEGMENT = 64;
 
-  /** The TID scan returns each segment once. */
+  /** The TID scan returns each segment once. Those that start past the byte limit are null. */
   private static final String FIND_SEGMENTS =
       """
-      SELECT last_key, names FROM name_segments WHERE ctid = ANY (ARRAY(
+      SELECT last_key, CASE WHEN sum(octet_length(names)) OVER (ROWS UNBOUNDED PRECEDING)
+        - octet_length(names) < ? THEN names END
+      FROM name_segments WHERE ctid = ANY (ARRAY(
         SELECT found.ctid FROM unnest(?::bytea[]) query(name_key) CROSS JOIN LATERAL (
           SELECT ctid FROM name_segments WHERE generation = ? AND last_key >= query.name_key
           ORDER BY last_key LIMIT 1) found))
@@ -135,7 +139,7 @@ public final class SegmentStore {
       List<Bytes> replacedKeys = new ArrayList<>();
       List<Segment> remainders = new ArrayList<>();
       List<RRsetRow> rows = new ArrayList<>();
-      for (SegmentRow segment : findSegments(generation, slice)) {
+      for (SegmentRow segment : findSegments(generation, slice, Long.MAX_VALUE)) {
         int previousRowCount = rows.size();
         Segment.Builder remainder = new Segment.Builder();
         for (NameRecords records : segment.decodeNames()) {
@@ -199,6 +203,7 @@ public final class SegmentStore {
       return rowResults;
     }
     List<List<NameRecords>> results = new ArrayList<>(rowResults);
+    long rrsetCount = 0;
     long totalBytes =
         results.stream().flatMap(List::stream).mapToLong(NameRecords::getRdataBytes).sum();
     for (int i = 0; i < queries.size(); i++) {
@@ -211,16 +216,26 @@ public final class SegmentStore {
       List<NameKey> missing = query.names().stream().filter(n -> !found.containsKey(n)).toList();
       for (List<NameKey> slice : Iterables.partition(missing, MAX_NAMES_PER_QUERY)) {
         Set<NameKey> selected = Set.copyOf(slice);
-        for (SegmentRow segment : findSegments(query.generation(), slice)) {
-          for (NameRecords records : segment.decodeNames()) {
-            if (selected.contains(records.name())) {
-              found.put(records.name(), records);
-              totalBytes += records.getRdataBytes();
+        for (List<NameKey> unread = slice; !unread.isEmpty(); ) {
+          List<SegmentRow> segments =
+              findSegments(query.generation(), unread, MAX_SEGMENT_BYTES_PER_QUERY);
+          unread = new ArrayList<>();
+          for (SegmentRow segment : segments) {
+            if (segment.names() == null) {
+              unread.add(new NameKey(segment.lastKey()));
+              continue;
+            }
+            for (NameRecords records : segment.decodeNames()) {
+              if (selected.contains(records.name())) {
+                found.put(records.name(), records);
+                totalBytes += records.getRdataBytes();
+                rrsetCount += records.rrsets().size();
+              }
+            }
+            if (totalBytes > maxBytes || rrsetCount > MAX_RRSETS_PER_READ) {
+              throw new ReadLimitException(maxBytes);
             }
           }
-        }
-        if (totalBytes > maxBytes) {
-          throw new ReadLimitException(maxBytes);
         }
       }
       results.set(i, query.names().stream().filter(found::containsKey).map(found::get).toList());
@@ -228,9 +243,10 @@ public final class SegmentStore {
     return results;
   }
 
-  private List<SegmentRow> findSegments(long generation, List<NameKey> names) throws SQLException {
+  private List<SegmentRow> findSegments(long generation, List<NameKey> names, long maxBytes)
+      throws SQLException {
     return querySegments(
-        FIND_SEGMENTS, toByteArrays(names, name -> name.bytes().array()), generation);
+        FIND_SEGMENTS, maxBytes, toByteArrays(names, name -> name.bytes().array()), generation);
   }
 
   private List<SegmentRow> querySegments(String sql, Object... parameters) throws SQLException {

@@ -7,6 +7,8 @@ import static io.sablewire.zonedb.Pipeline.toTexts;
 import com.google.common.collect.Sets;
 import io.sablewire.core.model.Change;
 import io.sablewire.core.model.DnsName;
+import io.sablewire.core.store.DomainState;
+import io.sablewire.zonedb.HistoryQuery;
 import io.sablewire.zonedb.Pipeline;
 import io.sablewire.zonedb.Rows;
 import io.sablewire.zonedb.SessionProfile;
@@ -54,7 +56,7 @@ public final class OutboxSession implements AutoCloseable {
       INSERT INTO outbox_backlog AS old (domain, version, log_partition, log_offset)
       SELECT * FROM unnest(?::text[], ?::bigint[], ?::int[], ?::bigint[])
       ON CONFLICT (domain) DO UPDATE SET version = excluded.version, log_offset = excluded.log_offset,
-        attempt_count = 0, retry_at = least(old.retry_at, now())
+        log_partition = excluded.log_partition, attempt_count = 0, retry_at = least(old.retry_at, now())
       WHERE excluded.version > old.version
       """;
   private static final String READ_PASSED_BACKLOG =
@@ -67,9 +69,10 @@ public final class OutboxSession implements AutoCloseable {
       """;
   private static final String POSTPONE_BACKLOG =
       """
-      UPDATE outbox_backlog SET log_offset = new.log_offset, attempt_count = attempt_count + 1,
+      UPDATE outbox_backlog SET log_partition = new.log_partition, log_offset = new.log_offset,
+        attempt_count = attempt_count + 1,
         retry_at = now() + interval '2 seconds' * power(2, least(attempt_count, 5))
-      FROM unnest(?::text[], ?::bigint[]) AS new(domain, log_offset)
+      FROM unnest(?::text[], ?::int[], ?::bigint[]) AS new(domain, log_partition, log_offset)
       WHERE outbox_backlog.domain = new.domain
       """;
   private static final String EXPIRE_CHANGES =
@@ -89,7 +92,7 @@ public final class OutboxSession implements AutoCloseable {
   /** Returns the entries of a page that must go to the backlog. */
   @FunctionalInterface
   public interface PageFilter {
-    List<LoggedEntry> selectUnapplied(List<Entry> page) throws InterruptedException;
+    List<LoggedEntry> selectUnapplied(List<Entry> page) throws SQLException, InterruptedException;
   }
 
   private final Connection connection;
@@ -190,6 +193,15 @@ public final class OutboxSession implements AutoCloseable {
     }
   }
 
+  /** Returns the domains of those {@code states} whose version may belong to a forked history. */
+  public Set<DnsName> findUnprovenDomains(List<DomainState> states) throws SQLException {
+    return Set.copyOf(
+        queryRows(
+            HistoryQuery.FIND_UNPROVEN,
+            HistoryQuery::readDomain,
+            HistoryQuery.createParameters(states)));
+  }
+
   /** Counts the backlog's domains, up to {@code limit}. */
   public int countBacklog(int limit) throws SQLException {
     return queryRows(
@@ -237,6 +249,7 @@ public final class OutboxSession implements AutoCloseable {
     executeCommand(
         POSTPONE_BACKLOG,
         toTexts(entries, logged -> logged.entry().domain()),
+        toInts(entries, LoggedEntry::logPartition),
         toLongs(entries, LoggedEntry::logOffset));
   }
 
@@ -247,7 +260,7 @@ public final class OutboxSession implements AutoCloseable {
   public List<Change> readChanges(List<Entry> entries, int maxListLength) throws SQLException {
     return queryRows(
         """
-        SELECT domain, version, history_token, previous_token, zone_id, kind, setting_names,
+        SELECT domain, version, history_token, previous_token, zone_id, kind, setting_names, zone_status,
           name_keys[1:?] AS name_keys, types[1:?] AS types
         FROM unnest(?::text[], ?::bigint[]) AS entry(domain, version) JOIN changes USING (domain, version)
         """,

@@ -8,6 +8,8 @@ import com.google.common.primitives.Longs;
 import io.sablewire.core.model.Change;
 import io.sablewire.core.model.DnsName;
 import io.sablewire.core.model.Partitions;
+import io.sablewire.core.store.DomainState;
+import io.sablewire.zonedb.HistoryQuery;
 import io.sablewire.zonedb.Pipeline;
 import io.sablewire.zonedb.Pipeline.RowMapper;
 import io.sablewire.zonedb.Rows;
@@ -23,9 +25,11 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -131,6 +135,27 @@ public final class ZoneQueries {
                 _ -> true,
                 requestId.id())
             .isPresent();
+  }
+
+  /** Returns the domains of those {@code states} whose version may belong to a forked history. */
+  public Set<DnsName> findUnprovenDomains(List<DomainState> states) throws SQLException {
+    return database.runWithRerouting(
+        () -> {
+          Set<DnsName> unproven = new HashSet<>();
+          for (var entry :
+              Multimaps.asMap(Multimaps.index(states, state -> database.getShard(state.domain())))
+                  .entrySet()) {
+            unproven.addAll(
+                STATEMENTS.readFencedRows(
+                    entry.getKey(),
+                    entry.getValue().stream()
+                        .mapToInt(state -> Partitions.getPartition(state.domain())),
+                    HistoryQuery.FIND_UNPROVEN,
+                    HistoryQuery::readDomain,
+                    HistoryQuery.createParameters(entry.getValue())));
+          }
+          return unproven;
+        });
   }
 
   /** Returns when each of {@code versions} was written, unless retention has removed it. */

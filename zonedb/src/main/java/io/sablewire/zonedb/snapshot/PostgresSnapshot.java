@@ -143,10 +143,12 @@ public final class PostgresSnapshot implements ZoneSnapshot {
       List<NameQuery> queries, Iterator<List<RRset>> rrsetsByName, long maxBytes) {
     List<List<NameRecords>> results = new ArrayList<>(queries.size());
     long totalBytes = 0;
+    long rowCount = 0;
     for (NameQuery query : queries) {
       List<NameRecords> names = new ArrayList<>(query.names().size());
       for (NameKey name : query.names()) {
         List<RRset> rrsets = rrsetsByName.next();
+        rowCount += rrsets.size();
         for (RRset rrset : rrsets) {
           totalBytes += rrset.encodedRdata().length();
         }
@@ -156,7 +158,7 @@ public final class PostgresSnapshot implements ZoneSnapshot {
       }
       results.add(names);
     }
-    if (totalBytes > maxBytes) {
+    if (totalBytes > maxBytes || rowCount >= SnapshotSql.MAX_RANGE_ROWS) {
       throw new ReadLimitException(maxBytes);
     }
     return results;

@@ -33,6 +33,7 @@ final class ReadAhead {
   private final Map<Long, Long> zoneIdsByGeneration = new HashMap<>();
   private final List<Long> namedZoneIds = new ArrayList<>();
   private long rdataBytes;
+  private int rowCount;
 
   /** Adds the reads for {@code expectedScopes}, by zone id, to {@code pipeline}. */
   void addQueries(Pipeline pipeline, Map<Long, BuildScope> expectedScopes) {
@@ -56,6 +57,7 @@ final class ReadAhead {
           SnapshotSql.READ_ZONE_NAMES,
           row -> {
             RRset rrset = Rows.readRRset(row);
+            rowCount++;
             rdataBytes += rrset.encodedRdata().length();
             names.get(row.getInt(1) - 1).rrsets().add(rrset);
           },
@@ -89,7 +91,7 @@ final class ReadAhead {
 
   /** Returns the RRsets of a name, or null unless they were read. */
   @Nullable List<RRset> findRRsets(long generation, NameKey name) {
-    return rdataBytes > MAX_RDATA_BYTES
+    return rdataBytes > MAX_RDATA_BYTES || rowCount >= SnapshotSql.MAX_RANGE_ROWS
         ? null
         : namesByZoneId.getOrDefault(zoneIdsByGeneration.get(generation), Map.of()).get(name);
   }

@@ -28,16 +28,20 @@ final class SnapshotSql {
   static final int MAX_DOMAIN_CHANGES = 4096;
   static final int MAX_CHANGE_BYTES = 1 << 20;
 
-  /** Stops at the limit of changes of a domain, at 16,384 in all, or at the limit of name keys. */
+  /**
+   * Stops at the limit of changes of a domain, at 16,384 in all, or at the limit of uncompressed
+   * bytes.
+   */
   static final String READ_CHANGES =
       """
       SELECT * FROM (
-        SELECT q.ordinal, c.*, pg_column_size(name_keys) AS row_bytes,
-          sum(pg_column_size(name_keys)) OVER (ROWS UNBOUNDED PRECEDING) AS total_bytes
+        SELECT q.ordinal, c.*, sum(row_bytes) OVER (ROWS UNBOUNDED PRECEDING) AS total_bytes
         FROM unnest(?::text[], ?::bigint[]) WITH ORDINALITY q(name, after_version, ordinal)
         CROSS JOIN LATERAL (
           SELECT version, history_token, previous_token, zone_id, kind, name_keys, types,
-            setting_names
+            setting_names, zone_status,
+            octet_length(array_send(name_keys)) + octet_length(array_send(types))
+              + octet_length(array_send(setting_names)) AS row_bytes
           FROM changes WHERE domain = q.name AND version > q.after_version
           ORDER BY version LIMIT %d) c
         LIMIT 16384) page
@@ -50,7 +54,10 @@ final class SnapshotSql {
   private static final String ZONE_GENERATIONS =
       "ARRAY(SELECT (SELECT generation FROM zones WHERE id = z.id) FROM unnest(?::bigint[]) z(id))";
 
-  /** Includes the first row that exceeds the byte limit, so that the caller can tell. */
+  /**
+   * Includes the first row that exceeds the byte limit, so that the caller can tell. A result of
+   * {@link #MAX_RANGE_ROWS} may be incomplete too.
+   */
   private static final String NAMES_TEMPLATE =
       """
       SELECT ordinal, type, ttl, rdata FROM (
@@ -61,7 +68,8 @@ final class SnapshotSql {
         CROSS JOIN LATERAL (
           SELECT type, ttl, rdata FROM rrsets
           WHERE generation = q.generation AND name_key = q.name_key OFFSET 0) r) page
-      WHERE preceding_bytes <= ?""";
+      WHERE preceding_bytes <= ? LIMIT\s"""
+          + MAX_RANGE_ROWS;
 
   static final String READ_NAMES = NAMES_TEMPLATE.replace("%s", GENERATIONS);
 

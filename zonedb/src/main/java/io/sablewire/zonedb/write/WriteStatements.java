@@ -47,14 +47,15 @@ final class WriteStatements {
       """
       INSERT INTO changes
         (domain, version, history_token, previous_token, zone_id, kind, name_keys, types, setting_names,
-          request_id, request_fingerprint)
+          zone_status, request_id, request_fingerprint)
       SELECT domain, version, token, previous, zone_id, kind, coalesce(names::bytea[], ARRAY[name]),
-        coalesce(types::int[], ARRAY[type]), coalesce(settings::text[], '{}'),
+        coalesce(types::int[], ARRAY[type]), coalesce(settings::text[], '{}'), zone_status,
         request_id::uuid, CASE WHEN request_id IS NOT NULL THEN fingerprint END
       FROM (SELECT unnest(?::text[]) AS domain, unnest(?::bigint[]) AS version,
         unnest(?::bigint[]) AS token, unnest(?::bigint[]) AS previous, unnest(?::bigint[]) AS zone_id,
         unnest(?::text[]) AS kind, unnest(?::text[]) AS names, unnest(?::bytea[]) AS name,
         unnest(?::text[]) AS types, unnest(?::int[]) AS type, unnest(?::text[]) AS settings,
+        unnest(?::text[]) AS zone_status,
         unnest(?::text[]) AS request_id, unnest(?::int[]) AS fingerprint) AS new
       """;
 
@@ -203,6 +204,7 @@ final class WriteStatements {
                 change.settingNames().isEmpty()
                     ? null
                     : formatArray(change.settingNames(), name -> name)),
+        toOptionalTexts(changes, change -> Objects.toString(change.status(), null)),
         toOptionalTexts(requestIds, found -> found.map(id -> id.id().toString()).orElse(null)),
         toInts(requestIds, found -> found.map(RequestId::getStoredFingerprint).orElse(0)));
   }

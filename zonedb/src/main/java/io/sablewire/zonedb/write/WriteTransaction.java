@@ -104,7 +104,7 @@ public final class WriteTransaction implements AutoCloseable {
   private static final String FIND_REQUESTS =
       """
       SELECT epoch_ms, request_id, request_fingerprint, domain, version, history_token,
-        previous_token, zone_id, kind, name_keys, types, setting_names
+        previous_token, zone_id, kind, name_keys, types, setting_names, zone_status
       FROM (SELECT (date_part('epoch', statement_timestamp()) * 1000)::bigint AS epoch_ms) AS clock
         LEFT JOIN changes ON request_id = ANY (?::text[]::uuid[])
       """;

@@ -130,6 +130,20 @@ class PostgresSnapshotTest {
   }
 
   @Test
+  void limitsAPageOfChangesByItsUncompressedSize() throws Exception {
+    executeSql(
+        shard,
+        """
+        INSERT INTO changes (domain, version, history_token, previous_token, zone_id, kind,
+          name_keys) SELECT 'compressed.test.', v, 0, 0, 1, 'edit_records',
+          array_fill(repeat('a', 200)::bytea, ARRAY[10000]) FROM generate_series(1, 8) v""");
+    try (ZoneSnapshot snapshot = SOURCE.openOnPrimary(shard)) {
+      assertThat(snapshot.readChanges(new ChangeQuery(DnsName.parse("compressed.test"), 0)).size())
+          .isEqualTo(1);
+    }
+  }
+
+  @Test
   void readsNamesFromOneSnapshotUpToTheByteLimit() throws Exception {
     NameRecords apex = createName(NameKey.APEX, 10, 20);
     NameRecords large = createName(parseName("large"), 60_000);

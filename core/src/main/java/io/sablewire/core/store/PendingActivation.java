@@ -1,0 +1,27 @@
+package io.sablewire.core.store;
+
+import io.sablewire.core.model.Change;
+import io.sablewire.core.model.ZoneStatus;
+
+/**
+ * An activation that the domain key does not show yet, because earlier changes of its zone are
+ * unfinished.
+ *
+ * @param version the version since which {@code zoneId} has been active; 0 if unknown
+ * @param firstUnservedVersion the domain key shows no change of ownership from this version on
+ * @param retainedZoneId a deleted zone that is served, and keeps its keys, until then; 0 if none
+ */
+public record PendingActivation(
+    long zoneId, long version, long firstUnservedVersion, long retainedZoneId) {
+  boolean defersChange(Change change) {
+    boolean mayChangeOwner =
+        switch (change.kind()) {
+          case UPDATE_STATUS, UNKNOWN -> true;
+          case CREATE_ZONE -> change.status() == ZoneStatus.ACTIVE;
+          case EDIT_RECORDS, UPDATE_SETTINGS, IMPORT, REBUILD, DELETE_ZONE -> false;
+        };
+    return change.zoneId() == zoneId
+        || change.zoneId() == retainedZoneId
+        || (mayChangeOwner && change.version().number() >= firstUnservedVersion);
+  }
+}

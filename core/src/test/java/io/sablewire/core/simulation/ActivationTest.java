@@ -1,0 +1,112 @@
+package io.sablewire.core.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sablewire.core.build.BuildLimits;
+import io.sablewire.core.keys.DomainValue;
+import io.sablewire.core.model.Change;
+import io.sablewire.core.model.ZoneStatus;
+import io.sablewire.core.store.BuildState;
+import io.sablewire.core.store.DomainState;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** What the domain key shows while a new owner waits for its import. */
+class ActivationTest {
+  private final ScriptedDomain domain =
+      new ScriptedDomain(new BuildLimits(10, 10, 2, 1 << 20, 1 << 20, 8));
+  private final long oldZone = domain.createZone(ZoneStatus.ACTIVE);
+  private final long newZone = domain.createZone(ZoneStatus.PENDING);
+
+  @BeforeEach
+  void buildZones() {
+    domain.editNames(oldZone, 3, 4);
+    domain.applyBatch();
+  }
+
+  @Test
+  void servesASuspensionThatIsMergedWithAnActivation() {
+    domain.importNames(newZone, 20, 4);
+    Change suspension = domain.setStatus(oldZone, ZoneStatus.SUSPENDED);
+    Change activation = domain.setStatus(newZone, ZoneStatus.ACTIVE);
+    DomainState state = domain.applyBatch();
+    assertThat(domain.findServedOwner()).contains(new DomainValue(oldZone, true));
+    assertThat(state.getProgress(suspension)).isEqualTo(BuildState.IN_SYNC);
+    assertThat(state.getProgress(activation)).isEqualTo(BuildState.DELAYED);
+  }
+
+  @Test
+  void makesASecondActivationWaitForTheImportAfterTheFirst() {
+    activateAfterImport();
+    domain.advanceSweep(newZone);
+    Change correction = domain.importNames(newZone, 20, 4);
+    domain.applyBatch();
+    domain.setStatus(oldZone, ZoneStatus.ACTIVE);
+    domain.setStatus(newZone, ZoneStatus.ACTIVE);
+    assertSwitchesAfter(correction);
+  }
+
+  @Test
+  void doesNotWaitForALaterImport() {
+    Change first = activateAfterImport();
+    domain.advanceSweep(newZone);
+    Change later = domain.importNames(newZone, 20, 4);
+    assertSwitchesAfter(first);
+    assertThat(domain.getState().getProgress(later)).isEqualTo(BuildState.DELAYED);
+  }
+
+  @Test
+  void servesADeletedZoneUntilItsSuccessorIsComplete() {
+    Change imported = activateAfterImport();
+    Change deletion = domain.deleteZone(oldZone);
+    assertThat(domain.applyBatch().getProgress(deletion)).isEqualTo(BuildState.DELAYED);
+    assertSwitchesAfter(imported);
+    assertThat(domain.getState().builtZoneIds()).containsExactly(newZone);
+  }
+
+  @Test
+  void stopsServingAnOwnerThatIsDeletedBeforeTheActivation() {
+    domain.deleteZone(oldZone);
+    activateAfterImport();
+    assertThat(domain.findServedOwner()).isEmpty();
+  }
+
+  @Test
+  void doesNotWaitForTheSplitBuildOfTheFormerOwner() {
+    domain.editNames(oldZone, 30, 4);
+    domain.applyBatch();
+    domain.setStatus(newZone, ZoneStatus.ACTIVE);
+    assertThat(domain.applyBatch().splitBuild()).isNotNull();
+    assertThat(domain.findServedOwner()).contains(new DomainValue(newZone, false));
+  }
+
+  @Test
+  void keepsTheOwnerOutOfAnotherZonesSplitBuild() {
+    Change bulkEdit = domain.editNames(newZone, 30, 4);
+    Change edit = domain.editNames(oldZone, 10, 4);
+    DomainState state = domain.applyBatch();
+    assertThat(state.getProgress(bulkEdit)).isEqualTo(BuildState.DELAYED);
+    assertThat(state.getProgress(edit)).isEqualTo(BuildState.IN_SYNC);
+    assertThat(state.getZoneProgress(oldZone, edit.version().number()))
+        .isEqualTo(BuildState.IN_SYNC);
+  }
+
+  private Change activateAfterImport() {
+    Change imported = domain.importNames(newZone, 20, 4);
+    domain.setStatus(newZone, ZoneStatus.ACTIVE);
+    domain.applyBatch();
+    return imported;
+  }
+
+  private void assertSwitchesAfter(Change imported) {
+    while (domain
+        .getState()
+        .findSweep(newZone)
+        .filter(sweep -> sweep.pass().firstVersion() <= imported.version().number())
+        .isPresent()) {
+      assertThat(domain.findServedOwner()).contains(new DomainValue(oldZone, false));
+      domain.advanceSweep(newZone);
+    }
+    assertThat(domain.findServedOwner()).contains(new DomainValue(newZone, false));
+  }
+}

@@ -1,0 +1,160 @@
+package io.sablewire.core.simulation;
+
+import static io.sablewire.core.simulation.Invariants.check;
+
+import io.sablewire.core.keys.DomainValue;
+import io.sablewire.core.keys.EdgeKeys;
+import io.sablewire.core.keys.KeyRange;
+import io.sablewire.core.model.Bytes;
+import io.sablewire.core.model.Change;
+import io.sablewire.core.model.NameKey;
+import io.sablewire.core.store.BuildState;
+import io.sablewire.core.store.DomainState;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Set;
+
+/** Checks the domain key after a batch that leaves a sweep or a split build open. */
+final class OwnerInvariants {
+  private final ModelStore.Image before;
+  private final DomainState state;
+  private final NavigableMap<Bytes, Bytes> keys;
+  private final Bytes domainKey;
+  private final DomainImage image;
+  private final DomainValue served;
+  private final DomainValue previouslyServed;
+  // The versions that changed the owner, newest first.
+  private final List<DomainImage> handovers;
+  private final boolean hasAllChanges;
+  private final Set<Bytes> corruptKeys;
+
+  OwnerInvariants(
+      ModelDatabase database,
+      ModelStore.Image before,
+      DomainState state,
+      NavigableMap<Bytes, Bytes> keys,
+      Set<Bytes> corruptKeys) {
+    this.corruptKeys = corruptKeys;
+    this.before = before;
+    this.state = state;
+    this.keys = keys;
+    domainKey = EdgeKeys.getDomainKey(state.domain());
+    image = database.findImage(state);
+    served = findOwner(keys);
+    previouslyServed = findOwner(before.keys());
+    handovers =
+        image.listHistory().reversed().stream()
+            .filter(
+                old -> old.parent != null && !Objects.equals(findOwner(old), findOwner(old.parent)))
+            .toList();
+    hasAllChanges =
+        !database.droppedVersions.containsKey(state.domain())
+            && !database.restoredDomains.contains(state.domain());
+  }
+
+  private DomainValue findOwner(Map<Bytes, Bytes> values) {
+    return values.containsKey(domainKey) ? DomainValue.decode(values.get(domainKey)) : null;
+  }
+
+  private DomainValue findOwner(DomainImage version) {
+    return findOwner(version.getExpectedKeys());
+  }
+
+  private static boolean isActive(DomainValue owner) {
+    return owner != null && !owner.isSuspended();
+  }
+
+  void checkAll() {
+    DomainValue owner = findOwner(image);
+    if (state.withheldZoneId() == 0) {
+      check(Objects.equals(served, owner), "RightOwner", "%s in %s", served, state);
+      check(
+          !isActive(owner)
+              || (!hasAllChanges && owner.equals(previouslyServed))
+              || hasNoReplacedName(owner.zoneId(), handovers.getFirst()),
+          "CompleteOwner",
+          "%s",
+          state);
+      return;
+    }
+    check(new DomainValue(state.withheldZoneId(), false).equals(owner), "RightOwner", "%s", state);
+    check(
+        state.getProgress(handovers.getFirst().change) != BuildState.IN_SYNC,
+        "NoEarlyInSync",
+        "%s",
+        state);
+    if (isActive(served) && !image.zones.containsKey(served.zoneId())) {
+      KeyRange range = EdgeKeys.getZoneRange(served.zoneId());
+      check(
+          served.equals(previouslyServed)
+              && keys.subMap(range.from(), range.to())
+                  .equals(before.keys().subMap(range.from(), range.to())),
+          "WholeRetainedZone",
+          "%s",
+          state);
+    }
+    if (hasAllChanges) {
+      checkUnservedHandovers();
+      long previousVersion = before.getState(state.domain()).version().number();
+      check(
+          isActive(served)
+              || !isActive(previouslyServed)
+              || handovers.stream()
+                  .anyMatch(
+                      old -> old.version.number() > previousVersion && !isActive(findOwner(old))),
+          "ContinuousService",
+          "%s",
+          state);
+    }
+    check(
+        state.findSweep(owner.zoneId()).isPresent()
+            || (state.splitBuild() != null
+                && state.splitBuild().findRange(owner.zoneId()).isPresent()),
+        "PromptActivation",
+        "%s",
+        state);
+  }
+
+  /** The key shows a former owner, and only activations that are reported as delayed follow it. */
+  private void checkUnservedHandovers() {
+    for (DomainImage handover : handovers.subList(1, handovers.size())) {
+      if (Objects.equals(findOwner(handover), served)) {
+        return;
+      }
+      check(isActive(findOwner(handover)), "PromptSuspension", "%s in %s", served, state);
+      check(
+          state.getProgress(handover.change) != BuildState.IN_SYNC,
+          "NoEarlyInSync",
+          "%s",
+          handover.change);
+    }
+    check(served == null, "RightOwner", "%s never owned %s", served, state);
+  }
+
+  /** Returns whether each name is of the activation's version or later, or was changed by hand. */
+  private boolean hasNoReplacedName(long zoneId, DomainImage activation) {
+    List<DomainImage> history = image.listHistory();
+    for (NameKey name : HistoryGenerator.NAMES) {
+      Bytes key = EdgeKeys.getNameKey(zoneId, name);
+      if (!corruptKeys.contains(key)
+          && history.stream()
+              .noneMatch(
+                  old ->
+                      isChangedByHand(old, key)
+                          || (old.version.number() >= activation.version.number()
+                              && Objects.equals(old.getExpectedKeys().get(key), keys.get(key))))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static boolean isChangedByHand(DomainImage version, Bytes key) {
+    return version.change != null
+        && version.change.kind() == Change.Kind.REBUILD
+        && !Objects.equals(
+            version.getExpectedKeys().get(key), version.parent.getExpectedKeys().get(key));
+  }
+}

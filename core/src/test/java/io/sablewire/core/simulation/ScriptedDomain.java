@@ -1,0 +1,177 @@
+package io.sablewire.core.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Lists;
+import io.sablewire.core.build.BatchBuilder;
+import io.sablewire.core.build.BuildLimits;
+import io.sablewire.core.build.BuildMode;
+import io.sablewire.core.build.BuildOutcome;
+import io.sablewire.core.build.BuildRequest;
+import io.sablewire.core.build.RangeScanner;
+import io.sablewire.core.build.ReadLimitException;
+import io.sablewire.core.build.StoreReader;
+import io.sablewire.core.build.SweepRange;
+import io.sablewire.core.build.ZoneSnapshot;
+import io.sablewire.core.keys.DomainValue;
+import io.sablewire.core.keys.EdgeKeys;
+import io.sablewire.core.keys.KeyRange;
+import io.sablewire.core.model.Bytes;
+import io.sablewire.core.model.Change;
+import io.sablewire.core.model.DnsName;
+import io.sablewire.core.model.NameKey;
+import io.sablewire.core.model.NameRecords;
+import io.sablewire.core.model.RRset;
+import io.sablewire.core.model.ZoneStatus;
+import io.sablewire.core.plan.BuildPlanner;
+import io.sablewire.core.store.BatchGuard;
+import io.sablewire.core.store.DomainState;
+import io.sablewire.core.store.EdgeBatch;
+import io.sablewire.core.store.Sweep;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeMap;
+import org.xbill.DNS.Type;
+
+/**
+ * One domain whose writes and builds a test runs step by step, under the simulation's invariants.
+ */
+final class ScriptedDomain {
+  final List<StoreReader.Query> storeQueries = new ArrayList<>();
+  private final Random random = new Random(0);
+  private final ModelDatabase database = new ModelDatabase(1);
+  private final DnsName domain = database.heads.firstKey();
+  private final HistoryGenerator generator = new HistoryGenerator(database, random);
+  private final ModelStore store = new ModelStore();
+  private final Invariants invariants = new Invariants(database);
+  private final BatchBuilder builder;
+
+  ScriptedDomain(BuildLimits limits) {
+    builder =
+        new BatchBuilder(BuildPlanner.TARGETED, limits, this::readStore, database::generateId);
+  }
+
+  /** Returns short pages, as a root does for large values. */
+  private StoreReader.Result readStore(StoreReader.Query query) {
+    storeQueries.add(query);
+    List<StoreReader.RangeQuery> ranges =
+        Lists.transform(
+            query.ranges(),
+            range -> new StoreReader.RangeQuery(range.range(), Math.min(4, range.maxKeys())));
+    StoreReader.Result result =
+        store.read(
+            new StoreReader.Query(query.minPosition(), query.domains(), query.keys(), ranges),
+            0,
+            random);
+    if (query.maxValueBytes() > 0
+        && result.values().values().stream().mapToLong(Bytes::length).sum()
+            > query.maxValueBytes()) {
+      throw new ReadLimitException(query.maxValueBytes());
+    }
+    return result;
+  }
+
+  private ZoneSnapshot openSnapshot() {
+    return new ModelSnapshot(database, true, random, () -> {});
+  }
+
+  private DomainImage getHead() {
+    return database.heads.get(domain);
+  }
+
+  long createZone(ZoneStatus status) {
+    long id = database.generateZoneId(domain);
+    commitZone(
+        Change.Kind.CREATE_ZONE,
+        new DomainImage.ZoneImage(id, status, Map.of(), id, new TreeMap<>()));
+    return id;
+  }
+
+  Change setStatus(long zoneId, ZoneStatus status) {
+    return commitZone(Change.Kind.UPDATE_STATUS, getHead().zones.get(zoneId).withStatus(status));
+  }
+
+  Change importNames(long zoneId, int nameCount, int rdataBytes) {
+    return commitZone(
+        Change.Kind.IMPORT,
+        getHead()
+            .zones
+            .get(zoneId)
+            .withNames(database.generateId(), createNames(nameCount, rdataBytes)));
+  }
+
+  Change editNames(long zoneId, int nameCount, int rdataBytes) {
+    DomainImage.ZoneImage zone = getHead().zones.get(zoneId);
+    NavigableMap<NameKey, NameRecords> edited = createNames(nameCount, rdataBytes);
+    NavigableMap<NameKey, NameRecords> names = new TreeMap<>(zone.names());
+    names.putAll(edited);
+    return generator.commitEdit(
+            getHead(), zone.withNames(zone.generation(), names), edited.keySet(), Set.of(Type.TXT))
+        .change;
+  }
+
+  Change deleteZone(long zoneId) {
+    return generator.deleteZone(getHead(), getHead().zones.get(zoneId)).change;
+  }
+
+  private Change commitZone(Change.Kind kind, DomainImage.ZoneImage zone) {
+    return generator.commitZone(getHead(), kind, zone, List.of()).change;
+  }
+
+  private NavigableMap<NameKey, NameRecords> createNames(int nameCount, int rdataBytes) {
+    NavigableMap<NameKey, NameRecords> names = new TreeMap<>();
+    RRset rrset =
+        new RRset(Type.TXT, (int) database.generateId(), List.of(Bytes.wrap(new byte[rdataBytes])));
+    for (int i = 0; i < nameCount; i++) {
+      NameKey name = DnsName.parse("n" + i).key();
+      names.put(name, new NameRecords(name, List.of(rrset)));
+    }
+    return names;
+  }
+
+  BuildOutcome computeOutcome(BuildMode mode, List<SweepRange> ranges) {
+    BuildRequest request =
+        new BuildRequest(
+            domain, 0, OptionalLong.empty(), Map.of(), Map.of(), ranges, List.of(), null, mode);
+    return builder.buildDomains(List.of(request), 0, this::openSnapshot).getFirst();
+  }
+
+  /** Builds all unbuilt changes as one batch. */
+  DomainState applyBatch(SweepRange... ranges) {
+    BuildOutcome outcome = computeOutcome(BuildMode.LARGE, List.of(ranges));
+    assertThat(outcome).isInstanceOf(BuildOutcome.Built.class);
+    EdgeBatch batch = ((BuildOutcome.Built) outcome).batch();
+    ModelStore.Image before = store.getHead();
+    assertThat(store.applyBatch(batch, BatchGuard::accepts)).isTrue();
+    invariants.checkBatch(before, batch, store.getHead());
+    return batch.state();
+  }
+
+  DomainState advanceSweep(long zoneId) {
+    Sweep sweep = getState().findSweep(zoneId).orElseThrow();
+    RangeScanner.Result result =
+        new RangeScanner(this::readStore, 4)
+            .scanRange(
+                domain,
+                zoneId,
+                new KeyRange(sweep.cursor(), sweep.pass().end()),
+                0,
+                this::openSnapshot);
+    return applyBatch(((RangeScanner.Result.Scanned) result).range());
+  }
+
+  DomainState getState() {
+    return store.getHead().getState(domain);
+  }
+
+  Optional<DomainValue> findServedOwner() {
+    return Optional.ofNullable(store.getHead().keys().get(EdgeKeys.getDomainKey(domain)))
+        .map(DomainValue::decode);
+  }
+}
