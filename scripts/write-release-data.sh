@@ -1,20 +1,19 @@
 #!/usr/bin/env bash
-# Usage: write-release-data.sh [BASE_PORT]
+# Usage: write-release-data.sh NAME [BASE_PORT]
 # Saves the data of a small cluster of this version, which ReleaseTest opens in every later version.
 # Run it once for each release. The database is dumped, so that any PostgreSQL version can load it.
 set -euo pipefail
 cd "$(dirname "$(readlink -f "$0")")/.."
 
 sablewire=$PWD/bin/sablewire
-version=$("$sablewire" --version | cut -d' ' -f2)
-archive=$PWD/system-tests/src/test/resources/release-data/$version.tar.gz
+archive=$PWD/system-tests/src/test/resources/release-data/${1:?Give the name of the release}.tar.gz
 postgres_directory=$(scripts/find-postgres.sh)
 work_directory=$(mktemp -d)
 export SABLEWIRE_DIR=$work_directory/cluster
 trap '"$sablewire" local down; rm -rf "$work_directory"' EXIT
 cd "$work_directory"
 
-"$sablewire" local up --small --base-port "${1:-8000}"
+"$sablewire" local up --small --base-port "${2:-8000}"
 cat >zone.txt <<'ZONE'
 $TTL 30
 @ MX 10 mail
@@ -32,6 +31,10 @@ done
 "$sablewire" settings set release.test min_ttl=120
 "$sablewire" records set release.test www.release.test A 192.0.2.1 --ttl 30 --wait
 "$sablewire" tokens create customer --json >token.json
+"$sablewire" tokens create customer --read-only --json >read-only-token.json
+"$sablewire" tokens create customer --json >revoked-token.json
+"$sablewire" backup backup
+"$sablewire" tokens revoke customer "$(jq -r .id revoked-token.json)"
 "$sablewire" verify
 
 "$sablewire" local stop builder-1
@@ -47,5 +50,5 @@ mv cluster/nodes/log-1/data log-1
 # Kafka rebuilds its indexes, and RocksDB's diagnostic files name this machine's paths.
 find log-1 edge-1 \( -name '*index' -o -name 'LOG*' -o -name 'OPTIONS-*' \) -delete
 mkdir -p "$(dirname "$archive")"
-tar --owner=0 --group=0 -czf "$archive" -C cluster layout.json -C .. token.json database.sql edge-1 log-1
+tar --owner=0 --group=0 -czf "$archive" -C cluster layout.json -C .. ./*token.json backup database.sql edge-1 log-1
 echo "Wrote $archive"

@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.io.MoreFiles;
 import io.sablewire.cli.client.ApiClient;
+import io.sablewire.cli.client.ApiRequest;
 import io.sablewire.cli.client.DnsProbe;
 import io.sablewire.cli.client.RRsetEdit;
 import io.sablewire.launcher.node.ClusterLayout;
@@ -81,8 +82,16 @@ class ReleaseTest {
         .endsWith("192.0.2.2");
     assertThat(dns.sendQuery("deleted.test", Type.MX).join().getRcode()).isEqualTo(Rcode.REFUSED);
     cluster.assertVerified();
+    // The first release had neither backups nor rollback points.
+    boolean hasBackup = !archive.endsWith("0.1.0.tar.gz");
+    if (hasBackup) {
+      runRelease("zones", "rollback", "deleted.test", "--wait");
+      assertThat(resolveRecords(dns, "deleted.test", Type.MX))
+          .containsExactly("30 10 mail.deleted.test.");
+      assertTokenLimits(data);
+    }
 
-    runRelease("backup", data + "/backup");
+    runRelease("backup", data + "/new-backup");
     runRelease("local", "up", "--shards=2");
     runRelease("shards", "add");
     runRelease("shards", "move", "0-255", "--to=1");
@@ -90,9 +99,29 @@ class ReleaseTest {
     cluster.assertVerified();
 
     // The backup has the release's generation ids, which are valid only on shard 0.
-    runRelease("restore", data + "/backup", "--yes");
+    runRelease("restore", data + "/new-backup", "--yes");
     assertThat(resolveRecords(dns, "moved.release.test", Type.A)).isEmpty();
     assertThat(resolveRecords(dns, "www.release.test", Type.A)).containsExactly("120 192.0.2.1");
+
+    if (hasBackup) {
+      runRelease("restore", data + "/backup", "--yes");
+      assertThat(resolveRecords(dns, "new.release.test", Type.A)).isEmpty();
+      assertThat(resolveRecords(dns, "www.release.test", Type.A)).containsExactly("120 192.0.2.1");
+      assertTokenLimits(data);
+      runRelease("zones", "rollback", "deleted.test", "--wait");
+      assertThat(resolveRecords(dns, "deleted.test", Type.MX)).hasSize(1);
+      cluster.assertVerified();
+    }
+  }
+
+  private void assertTokenLimits(Path data) throws IOException {
+    for (var expected : Map.of("read-only-token.json", 403, "revoked-token.json", 401).entrySet()) {
+      String token = JSON.readTree(data.resolve(expected.getKey()).toFile()).get("token").asText();
+      try (ApiClient api = new ApiClient(cluster.readFile().apiUrls(), token)) {
+        ApiRequest request = new ApiRequest("POST", "/v1/zones", Map.of("name", "refused.test"));
+        assertThat(api.send(request).join().status()).isEqualTo(expected.getValue());
+      }
+    }
   }
 
   private void replaceClusterData(Path data) throws Exception {
