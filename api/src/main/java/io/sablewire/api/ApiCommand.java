@@ -111,6 +111,7 @@ public final class ApiCommand implements Callable<Integer> {
     StoreClient store = node.closeOnShutdown(storeOptions.createClient(nodeOptions));
     ZoneDatabase database = node.closeOnShutdown(databaseOptions.open("api"));
     database.migrateSchema(new DeploymentHistory(kafkaOptions, store)::hasSavedChanges);
+    defaultSettings.publishDefaults(node, database);
     node.startThread("move-cleaner", new AbandonedMoveCleaner(database)::runCleanup);
     AccountStore accounts = new AccountStore(database);
     RevocationLog revocations = new RevocationLog(kafkaOptions);

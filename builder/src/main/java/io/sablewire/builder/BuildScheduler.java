@@ -117,7 +117,7 @@ public final class BuildScheduler {
     runIfOwned(domain, (queue, partition) -> queue.addSweepFailure(domain, partition, reason));
   }
 
-  void addOpenWork(DnsName domain) {
+  public void addOpenWork(DnsName domain) {
     runIfOwned(domain, (queue, partition) -> queue.addOpenWork(domain, partition));
   }
 

@@ -14,6 +14,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Properties;
 import java.util.Set;
 import java.util.TreeSet;
@@ -56,6 +57,8 @@ final class ChangeConsumer implements Node.Task, ConsumerRebalanceListener {
   private final PollPacer pacer = new PollPacer(System.nanoTime());
   // The offset after the last consumed record, by partition.
   private final Map<Integer, Long> consumedOffsets = new HashMap<>();
+  // With the last consumed epoch, Kafka resumes where a log was truncated instead of at its start.
+  private final Map<Integer, Integer> leaderEpochs = new HashMap<>();
   private final Map<Integer, Long> committedOffsets = new HashMap<>();
   private volatile Map<Integer, Long> lagByPartition = Map.of();
 
@@ -144,6 +147,7 @@ final class ChangeConsumer implements Node.Task, ConsumerRebalanceListener {
       ConsumerRecord<byte[], byte[]> record = decoded.record();
       Change change = decoded.change();
       consumedOffsets.put(record.partition(), record.offset() + 1);
+      record.leaderEpoch().ifPresent(epoch -> leaderEpochs.put(record.partition(), epoch));
       if (change == null) {
         LOG.warn(
             "Unreadable event at partition={} offset={}: {}",
@@ -199,7 +203,10 @@ final class ChangeConsumer implements Node.Task, ConsumerRebalanceListener {
           partition.partition(),
           unfinishedCount + (offset == null ? 0 : consumer.currentLag(partition).orElse(0)));
       if (offset != null && !offset.equals(committedOffsets.get(partition.partition()))) {
-        commits.put(partition, new OffsetAndMetadata(offset));
+        commits.put(
+            partition,
+            new OffsetAndMetadata(
+                offset, Optional.ofNullable(leaderEpochs.get(partition.partition())), ""));
       }
     }
     lagByPartition = lags;

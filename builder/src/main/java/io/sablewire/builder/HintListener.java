@@ -22,8 +22,11 @@ record HintListener(Shard shard, BuildScheduler scheduler, BuilderMetrics metric
   private static final Logger LOG = LoggerFactory.getLogger(HintListener.class);
   private static final Duration RECONNECT_DELAY = Duration.ofMillis(250);
 
-  /** A builder with more queued domains is behind, and gains nothing from hints. */
-  private static final int MAX_QUEUED_DOMAINS = 1000;
+  /**
+   * A builder with more queued events (about 1,000 domains) is behind, and gains nothing from
+   * hints.
+   */
+  private static final long MAX_QUEUED_BYTES = 900_000;
 
   @Override
   public void run() throws InterruptedException {
@@ -44,7 +47,7 @@ record HintListener(Shard shard, BuildScheduler scheduler, BuilderMetrics metric
     if (!scheduler.ownsPartitionOf(shard.getIndex())) {
       throw new CancellationException("No owned partition is on shard=" + shard.getIndex());
     }
-    if (hints.isEmpty() || scheduler.getDomainCount() > MAX_QUEUED_DOMAINS) {
+    if (hints.isEmpty() || scheduler.getSizeBytes() > MAX_QUEUED_BYTES) {
       return;
     }
     List<Change> changes = new ArrayList<>();

@@ -1,6 +1,7 @@
 package io.sablewire.builder;
 
 import io.sablewire.core.model.DnsName;
+import io.sablewire.core.queue.WorkQueue;
 import io.sablewire.core.store.DomainState;
 import io.sablewire.core.store.Sweep;
 import io.sablewire.runtime.Node;
@@ -22,9 +23,6 @@ final class OpenWorkPoller implements Node.Task {
   private static final Logger LOG = LoggerFactory.getLogger(OpenWorkPoller.class);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
   private static final int PAGE_DOMAINS = 2000;
-
-  /** No more open work is queued above this; the rest stays listed in the store. */
-  private static final int MAX_QUEUED_DOMAINS = 50_000;
 
   private final StoreClient store;
   private final EdgeLogWriter log;
@@ -105,7 +103,7 @@ final class OpenWorkPoller implements Node.Task {
         counted = counted.add(state);
         sweepStarter.accept(state);
         if ((state.splitBuild() != null || state.failure() != null)
-            && scheduler.getDomainCount() < MAX_QUEUED_DOMAINS) {
+            && scheduler.getDomainCount() < WorkQueue.MAX_DOMAINS_FOR_RETRY) {
           scheduler.addOpenWork(state.domain());
         }
       }

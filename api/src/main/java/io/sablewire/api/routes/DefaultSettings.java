@@ -9,7 +9,10 @@ import io.sablewire.api.write.ZoneWriter;
 import io.sablewire.core.model.InvalidInputException;
 import io.sablewire.core.model.Setting;
 import io.sablewire.core.model.ZoneSettings;
+import io.sablewire.runtime.Node;
 import io.sablewire.runtime.UsageException;
+import io.sablewire.zonedb.SettingDefaults;
+import io.sablewire.zonedb.ZoneDatabase;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -42,6 +45,16 @@ public final class DefaultSettings {
     ObjectNode defaults = parseDefaults();
     return writer ->
         defaults.isEmpty() ? writer : request -> writer.submit(addDefaults(request, defaults));
+  }
+
+  /** Makes the defaults known to the database's {@code update_zone_settings}. */
+  public void publishDefaults(Node node, ZoneDatabase database) {
+    ObjectNode defaults = parseDefaults();
+    SettingDefaults stored = new SettingDefaults(database, defaults.toString());
+    stored.storeDefaults();
+    if (!defaults.isEmpty()) {
+      node.startThread("setting-defaults", stored::refreshDefaults);
+    }
   }
 
   private ObjectNode parseDefaults() {

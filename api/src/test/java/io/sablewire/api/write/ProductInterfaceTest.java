@@ -16,6 +16,7 @@ import io.sablewire.core.model.Setting;
 import io.sablewire.core.model.Zone;
 import io.sablewire.zonedb.Pipeline;
 import io.sablewire.zonedb.Rows;
+import io.sablewire.zonedb.SettingDefaults;
 import io.sablewire.zonedb.TestPostgres;
 import java.sql.Connection;
 import java.util.ArrayList;
@@ -60,6 +61,17 @@ class ProductInterfaceTest {
     assertThat(fixture.execute(createEdit(zone, "www", 1)).zone().settings())
         .hasToString("{\"new\":[1],\"min_ttl\":6}");
     fixture.assertHistory(zone, 4);
+  }
+
+  @Test
+  void resetsToTheDeploymentsDefaultAndConvertsAnEmailAddress() throws Exception {
+    Zone zone = fixture.createZone("defaults.test");
+    new SettingDefaults(fixture.database, "{\"nameservers\": [\"ns.host.test.\"]}").storeDefaults();
+    fixture.queryTexts(
+        zone, UPDATE, zone.id(), "{\"nameservers\": null, \"soa_rname\": \"a.b@host.test\"}");
+    JsonNode stored = fixture.execute(createEdit(zone, "www", 1)).zone().settings().toStoredJson();
+    assertThat(stored.at("/nameservers/0").asText()).isEqualTo("ns.host.test.");
+    assertThat(stored.get("soa_rname").asText()).isEqualTo("a\\.b.host.test");
   }
 
   @Test

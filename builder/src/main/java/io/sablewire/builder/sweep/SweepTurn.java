@@ -73,13 +73,20 @@ final class SweepTurn {
     DomainState state = stored.states().getFirst();
     Sweep sweep = state.findSweep(zoneId).orElse(null);
     Long generation = context.reader().findGeneration(domain, zoneId).orElse(null);
-    if (sweep == null
-        || generation == null
-        || (state.failure() != null && state.failure().isFork())) {
+    if (sweep == null || (state.failure() != null && state.failure().isFork())) {
+
+      return End.CLOSED;
+    }
+    // Only a build can tell a deletion from a fork, or flag a primary that is behind the sweep.
+    if (generation == null) {
+      context.scheduler().addOpenWork(domain);
       return End.CLOSED;
     }
     try {
       End end = scanPass(sweep, generation, shouldYield);
+      if (end == End.STANDBY_LAGS && readsPrimary) {
+        context.scheduler().addOpenWork(domain);
+      }
       while (!commits.isEmpty()) {
         end = awaitCommit() ? end : End.RANGE_DISCARDED;
       }

@@ -7,6 +7,7 @@ import io.sablewire.core.plan.BuildPlanner;
 import io.sablewire.core.store.DomainState;
 import io.sablewire.core.store.Failure;
 import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -49,7 +50,16 @@ public final class BatchBuilder {
           .map(outcome -> isOverLimit(outcome) ? new BuildOutcome.NeedsIsolation() : outcome)
           .toList();
     } catch (ReadLimitException | BatchLimitException e) {
-      return Collections.nCopies(requests.size(), new BuildOutcome.NeedsIsolation());
+      // Small edits get a group of their own, so that they do not follow large ones to the bulk
+      // lane.
+      List<BuildRequest> small = requests.stream().filter(BuildRequest::isSmall).toList();
+      if (small.isEmpty() || small.size() == requests.size()) {
+        return Collections.nCopies(requests.size(), new BuildOutcome.NeedsIsolation());
+      }
+      Iterator<BuildOutcome> outcomes = buildDomains(small, minPosition, snapshots).iterator();
+      return requests.stream()
+          .map(request -> request.isSmall() ? outcomes.next() : new BuildOutcome.NeedsIsolation())
+          .toList();
     }
   }
 

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -17,7 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The settings stored for a zone, which may include names that this program does not know. */
 public final class ZoneSettings {
-  private static final ObjectMapper MAPPER = new ObjectMapper();
+  private static final ObjectMapper MAPPER =
+      new ObjectMapper().enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS);
   private static final Pattern EMAIL_ADDRESS = Pattern.compile("([^@\\\\]+)@([^@]+)");
   private static final Map<Setting, JsonNode> DEFAULT_VALUES =
       Maps.toMap(List.of(Setting.values()), setting -> readJson(setting.getDefaultJson()));

@@ -46,6 +46,10 @@ public final class WorkQueue {
   private static final int MAX_GROUP_WEIGHT = 2048;
   private static final int MAX_FINISHED_HINTS = 4096;
   private static final int ENTRY_BYTES = 800;
+
+  /** A longer queue keeps no retry of a failed domain. The store still lists it as open work. */
+  public static final int MAX_DOMAINS_FOR_RETRY = 50_000;
+
   private static final Duration FIRST_RETRY_DELAY = Duration.ofMillis(50);
   private static final Duration MAX_RETRY_DELAY = Duration.ofSeconds(15);
 
@@ -330,7 +334,7 @@ public final class WorkQueue {
       finishedHints.removeFirst();
     }
     boolean isBlocked = state.failure() != null && !state.failure().equals(entry.sweepFailure);
-    if (isBlocked || state.splitBuild() != null) {
+    if (isBlocked ? entries.size() <= MAX_DOMAINS_FOR_RETRY : state.splitBuild() != null) {
       Work followUp = new Work(nanoClock.getAsLong());
       if (isBlocked) {
         followUp.repairScopes.putAll(work.repairScopes);
@@ -376,7 +380,7 @@ public final class WorkQueue {
     long oldestOffset = Long.MAX_VALUE;
     for (Work work : remaining) {
       oldestOffset = Math.min(oldestOffset, work.firstOffset);
-      entryBytes += ENTRY_BYTES + work.sizeBytes;
+      entryBytes += work.eventCount == 0 ? 0 : ENTRY_BYTES + work.sizeBytes;
     }
     if (oldestOffset != entry.accountedOffset) {
       SortedMultiset<Long> offsets =

@@ -31,4 +31,10 @@ class ZoneSettingsTest {
         .get(name)
         .asText();
   }
+
+  @Test
+  void keepsTheDigitsOfAnUnknownSetting() {
+    String json = "{\"ratio\":0.12345678901234567890123}";
+    assertThat(ZoneSettings.parse(json)).hasToString(json);
+  }
 }

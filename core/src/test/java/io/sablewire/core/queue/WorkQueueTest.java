@@ -55,6 +55,17 @@ class WorkQueueTest {
   }
 
   @Test
+  void countsNoMemoryForTheRetryOfAFailedDomain() {
+    addEdit(1);
+    var _ =
+        queue.completeBuild(
+            startBuild(Lane.EDITS),
+            new BuildOutcome.Unchanged(createState(5, 5, new Failure("fork", true))));
+    assertThat(queue.getDomainCount()).isEqualTo(1);
+    assertThat(queue.getSizeBytes()).isZero();
+  }
+
+  @Test
   void holdsOffsetUntilBatchIsConfirmed() {
     addEdit(5);
     EdgeBatch batch = completeBuild(startBuild(Lane.EDITS), 5);

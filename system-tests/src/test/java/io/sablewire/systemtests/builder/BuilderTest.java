@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Lists;
+import io.sablewire.changelog.ChangeLogProducer;
 import io.sablewire.cli.client.ApiRequest;
 import io.sablewire.cli.client.RRsetEdit;
 import io.sablewire.core.model.Bytes;
@@ -33,6 +34,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.Admin;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -388,13 +390,48 @@ class BuilderTest {
     acceptFlaggedFork(zone);
   }
 
+  @Test
+  void flagsASweepWhoseImportTheDatabaseHasLost() throws Exception {
+    TestZone zone = fixture.createZone();
+    fixture.importHosts(zone, 60_000, OLD_ADDRESS);
+    awaitCondition().until(() -> !fixture.readState(zone).sweeps().isEmpty());
+    for (String builder : BUILDERS) {
+      fixture.cluster.killNode(builder);
+    }
+    discardChangesAfterCreation(zone);
+    for (String builder : BUILDERS) {
+      fixture.cluster.startNode(builder);
+    }
+    acceptFlaggedFork(zone);
+  }
+
+  @Test
+  void commitsOffsetsWithTheLeaderEpochThatDetectsATruncatedLog() throws Exception {
+    fixture.createZone();
+    try (Admin admin =
+        Admin.create(
+            fixture.cluster.readFile().createKafkaOptions().createAdminProperties("test"))) {
+      assertThat(
+              awaitCondition()
+                  .until(
+                      () ->
+                          admin
+                              .listConsumerGroupOffsets(ChangeLogProducer.CONSUMER_GROUP)
+                              .partitionsToOffsetAndMetadata()
+                              .get()
+                              .values(),
+                      offsets -> !offsets.isEmpty()))
+          .allMatch(offset -> offset.leaderEpoch().isPresent());
+    }
+  }
+
   /** Leaves the history that a physical restore would. */
   private static void discardChangesAfterCreation(TestZone zone) throws SQLException {
     fixture.executeSql(
         zone,
         """
         DELETE FROM changes WHERE zone_id = %1$s AND version > 1;
-        UPDATE zones SET version = 1 WHERE id = %1$s;
+        UPDATE zones SET version = 1, generation = id WHERE id = %1$s;
         UPDATE domains SET version = 1, history_token = changes.history_token
         FROM changes WHERE zone_id = %1$s AND name = domain"""
             .formatted(zone.id()));
