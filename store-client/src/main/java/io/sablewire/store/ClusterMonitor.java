@@ -108,7 +108,10 @@ public final class ClusterMonitor implements AutoCloseable {
     Collections.shuffle(roots);
     var _ =
         timer.scheduleWithFixedDelay(
-            this::maintainStreams, 0, MAINTENANCE_PERIOD_MILLIS, TimeUnit.MILLISECONDS);
+            new PeriodicTask(this::maintainStreams),
+            0,
+            MAINTENANCE_PERIOD_MILLIS,
+            TimeUnit.MILLISECONDS);
   }
 
   private RootConnection watchRoot(HostAndPort address, @Nullable Site localRoot) {

@@ -106,7 +106,10 @@ final class RemoteLogWriter extends EdgeLogWriter {
     this.appendTimeout = appendTimeout;
     var _ =
         timer.scheduleWithFixedDelay(
-            this::maintainStream, 0, CHECK_PERIOD.toMillis(), TimeUnit.MILLISECONDS);
+            new PeriodicTask(this::maintainStream),
+            0,
+            CHECK_PERIOD.toMillis(),
+            TimeUnit.MILLISECONDS);
   }
 
   @Override

@@ -28,6 +28,7 @@ import io.sablewire.store.StoreClient;
 import io.sablewire.store.StoreTransport;
 import io.sablewire.store.SyncStatus;
 import io.sablewire.store.proto.StoreRpc.Site;
+import io.sablewire.systemtests.harness.CommandResult;
 import io.sablewire.systemtests.harness.TestCluster;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -131,6 +132,30 @@ final class EdgeTreeTest {
     }
     waitForSyncStatus(appendZone(25_000), EDGE_COUNT);
     awaitCondition().until(() -> readMetric(RELAY, "keys_written_total") == keysBefore + 25_000);
+  }
+
+  /** Like an exhausted quota, a file size limit fails writes with another error than ENOSPC. */
+  @Test
+  void keepsAnsweringWhileItsDiskRefusesWrites() throws Exception {
+    setFileSizeLimit(RELAY, "4096");
+    try {
+      // The zones exceed the write buffers of the replica and the frame cache.
+      for (int index = 0; index < 8; index++) {
+        long position = appendZone(25_000);
+        store.read(StoreReader.Query.ofDomains(position, List.of()));
+      }
+      await()
+          .during(Duration.ofSeconds(5))
+          .atMost(Duration.ofMinutes(1))
+          .until(() -> cluster.isNodeReady(RELAY));
+    } finally {
+      setFileSizeLimit(RELAY, "unlimited");
+    }
+  }
+
+  private static void setFileSizeLimit(String node, String limit) throws Exception {
+    String pid = "--pid=" + cluster.readFile().findNode(node).pid();
+    CommandResult.runProgram(List.of("prlimit", pid, "--fsize=" + limit + ":"), "").requireOutput();
   }
 
   @Test

@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.sablewire.api.http.ApiException;
 import io.sablewire.runtime.Backoff;
+import io.sablewire.runtime.DamagedBatches;
 import io.sablewire.runtime.KafkaOptions;
 import io.sablewire.runtime.KafkaTopics;
 import io.sablewire.zonedb.query.Credential;
@@ -62,6 +63,7 @@ public final class RevocationLog {
         throw new InterruptedException();
       } catch (KafkaException e) {
         LOG.warn("Cannot read topic={}; retrying: {}", PARTITION.topic(), e.toString());
+        DamagedBatches.tryMoveLeadership(kafka, e);
         backoff.sleep();
       }
     }

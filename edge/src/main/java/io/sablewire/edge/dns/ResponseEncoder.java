@@ -22,6 +22,9 @@ final class ResponseEncoder {
   private static final int MAX_POINTER_OFFSET = 0x3fff;
   private static final int MAX_COMPRESSION_TARGETS = 256;
 
+  /** Clients limit the pointers that they follow in one name; dnspython to 16. */
+  private static final int MAX_POINTERS_PER_NAME = 8;
+
   // The size limit is checked after each record, so the buffer has room for one more.
   private final ByteBuffer buffer = ByteBuffer.allocate(2 * MAX_TCP_BYTES);
   private final int[] recordCounts = new int[4];
@@ -31,6 +34,7 @@ final class ResponseEncoder {
   private final int[] targetStarts = new int[MAX_COMPRESSION_TARGETS];
   private final int[] targetLengths = new int[MAX_COMPRESSION_TARGETS];
   private final int[] targetOffsets = new int[MAX_COMPRESSION_TARGETS];
+  private final int[] targetPointerCounts = new int[MAX_COMPRESSION_TARGETS];
   private int targetCount;
 
   /** Returns the buffer that holds the last encoded message. */
@@ -137,15 +141,19 @@ final class ResponseEncoder {
       end += source[end] + 1;
     }
     end++;
+    int firstNewTarget = targetCount;
     for (int label = start; source[label] != 0; label += source[label] + 1) {
-      int targetOffset = findTargetOffset(source, label, end - label);
-      if (targetOffset >= 0) {
-        buffer.putChar((char) (Query.POINTER_TAG << 8 | targetOffset));
+      int target = findTargetIndex(source, label, end - label);
+      if (target >= 0) {
+        buffer.putChar((char) (Query.POINTER_TAG << 8 | targetOffsets[target]));
+        Arrays.fill(
+            targetPointerCounts, firstNewTarget, targetCount, targetPointerCounts[target] + 1);
         return end;
       }
       if (targetCount < MAX_COMPRESSION_TARGETS && buffer.position() <= MAX_POINTER_OFFSET) {
         targetSources[targetCount] = source;
         targetStarts[targetCount] = label;
+        targetPointerCounts[targetCount] = 0;
         targetLengths[targetCount] = end - label;
         targetOffsets[targetCount++] = buffer.position();
       }
@@ -155,13 +163,14 @@ final class ResponseEncoder {
     return end;
   }
 
-  private int findTargetOffset(byte[] source, int start, int length) {
+  private int findTargetIndex(byte[] source, int start, int length) {
     for (int index = 0; index < targetCount; index++) {
       int from = targetStarts[index];
       if (targetLengths[index] == length
+          && targetPointerCounts[index] < MAX_POINTERS_PER_NAME
           && Arrays.equals(
               source, start, start + length, targetSources[index], from, from + length)) {
-        return targetOffsets[index];
+        return index;
       }
     }
     return -1;

@@ -10,6 +10,7 @@ import io.sablewire.store.ThresholdWaiters;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  * replaces and writes it; the read methods are thread-safe.
  */
 public final class EdgeStore implements DnsStore, AutoCloseable {
+  private static final int PROBE_BYTES = 8 << 20;
+
   private final Path directory;
   private final RocksSettings settings;
   private final ThresholdWaiters positionWaiters = new ThresholdWaiters();
@@ -119,6 +122,21 @@ public final class EdgeStore implements DnsStore, AutoCloseable {
       if (waiters != null) {
         waiters.releaseWaiters(state.version().number());
       }
+    }
+  }
+
+  /** Returns whether a file of {@link #PROBE_BYTES} can be written beside the replica. */
+  public boolean isDiskWritable() {
+    Path file = directory.resolveSibling(directory.getFileName() + "-probe");
+    try {
+      Files.write(
+          file,
+          new byte[PROBE_BYTES],
+          StandardOpenOption.CREATE,
+          StandardOpenOption.DELETE_ON_CLOSE);
+      return true;
+    } catch (IOException e) {
+      return false;
     }
   }
 

@@ -3,6 +3,7 @@ package io.sablewire.edge.replication;
 import com.google.common.base.Stopwatch;
 import com.google.common.net.HostAndPort;
 import io.sablewire.edge.replica.LogCursor;
+import io.sablewire.runtime.DamagedBatches;
 import io.sablewire.runtime.KafkaOptions;
 import io.sablewire.runtime.Timeouts;
 import io.sablewire.store.ClusterMonitor;
@@ -53,6 +54,7 @@ public final class KafkaUpstream implements Upstream {
   static final long MAX_REPLAY_RECORDS = 20_000;
 
   private final KafkaConsumer<byte[], byte[]> consumer;
+  private final KafkaOptions kafka;
   private final EdgeLogWriter writer;
   private final ClusterMonitor peers;
   private final List<HostAndPort> peerAddresses;
@@ -81,6 +83,7 @@ public final class KafkaUpstream implements Upstream {
       List<HostAndPort> peerAddresses,
       NodeStatus status,
       EdgeMetrics metrics) {
+    this.kafka = kafka;
     this.writer = writer;
     this.peers = peers;
     this.peerAddresses = List.copyOf(peerAddresses);
@@ -132,6 +135,10 @@ public final class KafkaUpstream implements Upstream {
     } catch (InterruptException e) {
       throw new InterruptedException();
     } catch (KafkaException e) {
+      if (DamagedBatches.tryMoveLeadership(kafka, e)) {
+        consumer.unsubscribe();
+        consumer.assign(List.of(PARTITION));
+      }
       return retryLater("Cannot read the edge log: " + e.getMessage());
     }
   }

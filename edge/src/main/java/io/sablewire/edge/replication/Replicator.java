@@ -144,7 +144,12 @@ public final class Replicator {
   }
 
   private void recoverReplica(ReplicaException failure) {
-    switch (failure.getKind()) {
+    // Under an exhausted quota or on a read-only disk, a closed replica could not be opened again.
+    boolean mustStayOpen =
+        failure.getKind() == ReplicaException.Kind.OTHER
+            && store.isReady()
+            && !store.isDiskWritable();
+    switch (mustStayOpen ? ReplicaException.Kind.DISK_FULL : failure.getKind()) {
       case CORRUPTION -> {
         LOG.error("Discarding the replica to bootstrap again: {}", failure.getMessage());
         metrics.quarantines.inc();

@@ -4,7 +4,9 @@ import static io.sablewire.store.TestBatches.createBatch;
 import static io.sablewire.store.TestBatches.createKey;
 import static io.sablewire.store.TestBatches.createPuts;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
+import io.sablewire.core.KnownBug;
 import io.sablewire.core.keys.EdgeKeys;
 import io.sablewire.core.keys.KeyRange;
 import io.sablewire.core.model.Bytes;
@@ -72,6 +74,24 @@ final class TombstoneRunsTest {
         assertThat(snapshot.scanEdgeKeys(range, true, (_, _) -> true))
             .isEqualTo(createKey(1, 0).getSuccessor());
         assertThat(snapshot.scanEdgeKeys(range, false, (_, _) -> true)).isEqualTo(range.to());
+      }
+    }
+  }
+
+  @Test
+  @KnownBug("K13")
+  void answersTheFirstQueryAfterADeletionBeyondTheSeekLimit() {
+    int keyCount = 2 * (int) ReplicaSnapshot.LONG_SEEK_LIMIT;
+    applyMutations(createPuts(1, keyCount, 1));
+    try (ReplicaSnapshot _ = store.openSnapshot()) {
+      applyMutations(createDeletes(1, keyCount));
+      try (DnsSnapshot view = store.openQuerySnapshot()) {
+        // After a later commit this view starts no scan, so the result does not depend on timing.
+        applyMutations(List.of());
+
+        assertThatCode(
+                () -> view.containsKeyWithPrefix(EdgeKeys.getNameKey(1, NameKey.APEX).array()))
+            .doesNotThrowAnyException();
       }
     }
   }
