@@ -125,7 +125,8 @@ public final class BuilderCommand implements Callable<Integer> {
     GroupMember member = new GroupMember(database, scheduler, stalls);
     ChangeConsumer consumer =
         new ChangeConsumer(
-            kafkaOptions.createConsumerProperties(name),
+            kafkaOptions,
+            name,
             producer,
             scheduler,
             member,

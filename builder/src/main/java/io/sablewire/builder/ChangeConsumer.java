@@ -5,6 +5,8 @@ import io.sablewire.changelog.EventCodec;
 import io.sablewire.core.model.Change;
 import io.sablewire.core.model.InvalidInputException;
 import io.sablewire.core.model.Partitions;
+import io.sablewire.runtime.DamagedBatches;
+import io.sablewire.runtime.KafkaOptions;
 import io.sablewire.runtime.KafkaTopics;
 import io.sablewire.runtime.Node;
 import io.sablewire.runtime.Timeouts;
@@ -47,6 +49,7 @@ final class ChangeConsumer implements Node.Task, ConsumerRebalanceListener {
   private static final int MIN_PARALLEL_RECORDS = 1000;
 
   private final KafkaConsumer<byte[], byte[]> consumer;
+  private final KafkaOptions kafka;
   private final ChangeLogProducer producer;
   private final BuildScheduler scheduler;
   private final GroupMember member;
@@ -63,12 +66,15 @@ final class ChangeConsumer implements Node.Task, ConsumerRebalanceListener {
   private volatile Map<Integer, Long> lagByPartition = Map.of();
 
   ChangeConsumer(
-      Properties properties,
+      KafkaOptions kafka,
+      String clientId,
       ChangeLogProducer producer,
       BuildScheduler scheduler,
       GroupMember member,
       BuilderMetrics metrics,
       long maxQueueBytes) {
+    this.kafka = kafka;
+    Properties properties = kafka.createConsumerProperties(clientId);
     properties.put(ConsumerConfig.GROUP_ID_CONFIG, ChangeLogProducer.CONSUMER_GROUP);
     properties.put(
         ConsumerConfig.PARTITION_ASSIGNMENT_STRATEGY_CONFIG, PartitionAssignor.class.getName());
@@ -116,6 +122,10 @@ final class ChangeConsumer implements Node.Task, ConsumerRebalanceListener {
           return;
         } catch (KafkaException e) {
           LOG.warn("Cannot read the change log; retrying", e);
+          if (DamagedBatches.tryMoveLeadership(kafka, e)) {
+            consumer.unsubscribe();
+            consumer.subscribe(List.of(KafkaTopics.CHANGES), this);
+          }
           Thread.sleep(COMMIT_INTERVAL);
         }
       }

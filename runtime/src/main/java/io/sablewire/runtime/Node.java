@@ -68,6 +68,7 @@ public final class Node implements AutoCloseable {
     // Caffeine and gRPC use java.util.logging, whose own handler does not write JSON.
     SLF4JBridgeHandler.removeHandlersForRootLogger();
     SLF4JBridgeHandler.install();
+    KafkaClock.installClock();
     Thread.setDefaultUncaughtExceptionHandler(
         (thread, error) -> halt("Uncaught exception in thread=" + thread.getName(), error));
     Node node = new Node(options);

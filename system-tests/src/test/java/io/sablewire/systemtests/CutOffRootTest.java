@@ -3,10 +3,20 @@ package io.sablewire.systemtests;
 import static io.sablewire.systemtests.harness.TestCluster.TIMEOUT;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.collect.Iterables;
+import com.google.common.io.MoreFiles;
+import io.sablewire.store.EdgeLogWriter;
+import io.sablewire.store.KafkaLogWriter;
+import io.sablewire.store.TestBatches;
 import io.sablewire.systemtests.harness.EditLoad;
 import io.sablewire.systemtests.harness.InTestNetwork;
 import io.sablewire.systemtests.harness.TestCluster;
 import io.sablewire.systemtests.harness.TestPartitions;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
@@ -15,6 +25,48 @@ import org.junit.jupiter.api.extension.ExtendWith;
 @ExtendWith(InTestNetwork.class)
 class CutOffRootTest {
   private static final String CHILD_COUNT = "sablewire_edge_children";
+
+  @Test
+  void bootstrapsAgainAfterAQuarantineDuringPeerReads() throws Exception {
+    try (TestCluster cluster =
+        TestCluster.start("--small", "--edges=2", "--set=edge:digest-interval-seconds=1")) {
+      try (EdgeLogWriter writer =
+          new KafkaLogWriter(cluster.readFile().createKafkaOptions(), "test", 1, Duration.ZERO)) {
+        cluster.killNode("builder-1");
+        long position =
+            writer
+                .append(
+                    List.of(
+                        TestBatches.createBatch("a.test", 1, TestBatches.createPuts(1, 400, 1000))))
+                .join();
+        await()
+            .atMost(TIMEOUT)
+            .until(() -> cluster.readMetric("sablewire_edge_position", "edge-2") >= position);
+      }
+      // A clean stop flushes the keys to a table file.
+      cluster.stopNode("edge-2");
+      cluster.startNode("edge-2");
+      TestPartitions partitions = new TestPartitions(cluster);
+      partitions.cutLinks("edge-2", List.of("log-1"));
+      await()
+          .atMost(TIMEOUT)
+          .until(() -> cluster.readLog("edge-2").contains("reading other roots"));
+
+      Path table =
+          Iterables.find(
+              MoreFiles.listFiles(cluster.getDataDirectory("edge-2").resolve("replica")),
+              file -> file.toString().endsWith(".sst") && file.toFile().length() > 400_000);
+      try (FileChannel file = FileChannel.open(table, StandardOpenOption.WRITE)) {
+        file.write(ByteBuffer.allocate(16), 200_000);
+      }
+      await()
+          .atMost(TIMEOUT)
+          .until(() -> cluster.readLog("edge-2").contains("Discarding the replica"));
+      partitions.healLinks();
+
+      await().atMost(TIMEOUT).until(() -> cluster.isNodeReady("edge-2"));
+    }
+  }
 
   @Test
   void readsAnotherRootAndLosesItsRelayUntilKafkaReturns() throws Exception {
