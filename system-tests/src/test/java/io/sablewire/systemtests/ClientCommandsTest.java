@@ -157,6 +157,14 @@ final class ClientCommandsTest {
   }
 
   @Test
+  void resetsASettingWithNull() throws IOException {
+    JsonNode defaults = runJson("settings", "show", domain);
+    runCommand("settings", "set", domain, "nameservers=a.example").requireOutput();
+    runCommand("settings", "set", domain, "nameservers=null").requireOutput();
+    assertThat(runJson("settings", "show", domain)).isEqualTo(defaults);
+  }
+
+  @Test
   void explainSavesNothing() throws IOException {
     JsonNode edit = runJson("explain", "set", domain, "www", "A", "192.0.2.1");
     assertThat(edit.path("scope").asText()).isEqualTo("names");

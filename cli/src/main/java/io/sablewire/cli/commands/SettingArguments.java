@@ -1,5 +1,6 @@
 package io.sablewire.cli.commands;
 
+import com.fasterxml.jackson.databind.node.NullNode;
 import com.google.common.base.Ascii;
 import com.google.common.base.Splitter;
 import com.google.common.collect.Maps;
@@ -40,6 +41,9 @@ final class SettingArguments {
                 () ->
                     new UsageException(
                         "Unknown setting %s: expected one of %s", name, List.of(Setting.values())));
+    if (Ascii.equalsIgnoreCase(text, "null")) {
+      return NullNode.getInstance();
+    }
     return switch (setting.getFormat()) {
       case SECONDS -> Objects.<Object>requireNonNullElse(Longs.tryParse(text), text);
       case BOOLEAN ->
