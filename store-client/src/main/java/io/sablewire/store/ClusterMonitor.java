@@ -70,7 +70,8 @@ public final class ClusterMonitor implements AutoCloseable {
   // The configured roots and those that they list. Status covers all of them.
   private final List<RootConnection> watchedRoots = new CopyOnWriteArrayList<>();
 
-  private final LagTracker lagTracker = new LagTracker(Ticker.systemTicker());
+  private final Ticker ticker;
+  private final LagTracker lagTracker;
   private final ScheduledExecutorService timer =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("store-monitor").daemon().factory());
@@ -100,6 +101,17 @@ public final class ClusterMonitor implements AutoCloseable {
    */
   public ClusterMonitor(
       List<HostAndPort> addresses, StoreTransport transport, @Nullable Site localRoot) {
+    this(addresses, transport, localRoot, Ticker.systemTicker());
+  }
+
+  /** {@code ticker} measures the silence and the lag of nodes. */
+  ClusterMonitor(
+      List<HostAndPort> addresses,
+      StoreTransport transport,
+      @Nullable Site localRoot,
+      Ticker ticker) {
+    this.ticker = ticker;
+    lagTracker = new LagTracker(ticker);
     this.transport = transport;
     discoversRoots = localRoot == null;
     for (HostAndPort address : ImmutableSet.copyOf(addresses)) {
@@ -117,7 +129,13 @@ public final class ClusterMonitor implements AutoCloseable {
   private RootConnection watchRoot(HostAndPort address, @Nullable Site localRoot) {
     RootConnection root =
         new RootConnection(
-            address, transport, localRoot, lock, this::updateMembership, this::handleChange);
+            address,
+            transport,
+            localRoot,
+            ticker,
+            lock,
+            this::updateMembership,
+            this::handleChange);
     watchedRoots.add(root);
     return root;
   }
@@ -290,7 +308,7 @@ public final class ClusterMonitor implements AutoCloseable {
     }
     knownCount = names.size();
     duplicateCount = Math.max(0, listedServingCount - answeringNames.size());
-    long nowNanos = System.nanoTime();
+    long nowNanos = ticker.read();
     for (String name : Sets.difference(previousAnsweringNames, reachableNames)) {
       reconnectDeadlineNanos.put(name, nowNanos + UNREACHABLE_TIMEOUT.toNanos());
     }

@@ -2,6 +2,7 @@ package io.sablewire.store;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Ticker;
 import com.google.common.net.HostAndPort;
 import io.grpc.ManagedChannel;
 import io.grpc.stub.ClientCallStreamObserver;
@@ -43,6 +44,7 @@ final class RootConnection {
   boolean isStarting = true;
 
   private final @Nullable Site localRoot;
+  private final Ticker ticker;
   private final Object lock;
   private final Runnable onMembershipChange;
   private final Runnable onChange;
@@ -59,11 +61,13 @@ final class RootConnection {
       HostAndPort address,
       StoreTransport transport,
       @Nullable Site localRoot,
+      Ticker ticker,
       Object lock,
       Runnable onMembershipChange,
       Runnable onChange) {
     this.onMembershipChange = onMembershipChange;
     this.address = address;
+    this.ticker = ticker;
     this.lock = lock;
     this.localRoot = localRoot;
     this.onChange = onChange;
@@ -73,7 +77,7 @@ final class RootConnection {
   }
 
   Duration getSilence() {
-    return Duration.ofNanos(System.nanoTime() - lastActivityNanos);
+    return Duration.ofNanos(ticker.read() - lastActivityNanos);
   }
 
   /** Opens the watch stream if it is closed, and replaces the connections if they are silent. */
@@ -89,7 +93,7 @@ final class RootConnection {
     if (stream == null) {
       channel.resetConnectBackoff();
       bulkChannel.resetConnectBackoff();
-      lastActivityNanos = System.nanoTime();
+      lastActivityNanos = ticker.read();
       stream = new WatchStream();
       var _ = StoreGrpc.newStub(channel).watch(stream);
       sendRequest();
@@ -160,7 +164,7 @@ final class RootConnection {
           () -> {
             report = newReport;
             isStarting = false;
-            lastActivityNanos = System.nanoTime();
+            lastActivityNanos = ticker.read();
             if (newReport.getSitesCount() > 0) {
               sites = newReport.getSitesList();
               listedServingCount = newReport.getServingCount();

@@ -61,6 +61,10 @@ public final class StoreClient implements StoreReader, AutoCloseable {
     monitor = new ClusterMonitor(addresses, transport);
   }
 
+  StoreClient(ClusterMonitor monitor) {
+    this.monitor = monitor;
+  }
+
   /** Returns a writer that appends through the roots. Close it before this client. */
   EdgeLogWriter openLogWriter(Token appendToken) {
     return new RemoteLogWriter(monitor, appendToken, APPEND_TIMEOUT);

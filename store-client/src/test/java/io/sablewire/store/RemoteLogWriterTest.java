@@ -51,13 +51,14 @@ final class RemoteLogWriterTest {
   private final ScheduledExecutorService executor = Executors.newScheduledThreadPool(2);
   private final Token appendToken = Token.generate();
   private final AtomicLong position = new AtomicLong();
+  private final PausedTicker ticker = new PausedTicker();
   private final List<FakeRoot> roots =
       Stream.generate(FakeRoot::new)
           .limit(3)
           .sorted(Comparator.comparing(root -> root.getAddress().toString()))
           .toList();
   private final ClusterMonitor monitor =
-      new ClusterMonitor(Lists.transform(roots, FakeRoot::getAddress), transport);
+      new ClusterMonitor(Lists.transform(roots, FakeRoot::getAddress), transport, null, ticker);
   private final List<EdgeLogWriter> writers = new ArrayList<>();
 
   /** Records the entries that arrive, and holds their replies while it is stalled. */
@@ -100,6 +101,7 @@ final class RemoteLogWriterTest {
 
     private void sendReport(StreamObserver<Report> responses) {
       if (!isSilent) {
+        ticker.countReport();
         responses.onNext(Report.newBuilder().setServingCount(1).build());
       }
     }
@@ -183,6 +185,7 @@ final class RemoteLogWriterTest {
       failedRoot.server.shutdownNow();
     }
     failedRoot.isSilent = fault.equals("paused");
+    ticker.resumeTicks();
     List<FakeRoot> otherRoots = roots.stream().filter(root -> !root.equals(failedRoot)).toList();
     otherRoots.forEach(root -> root.setStalled(false));
 

@@ -37,9 +37,12 @@ final class StoreClientTest {
 
   private final StoreTransport transport = new StoreTransport(Token.generate(), null);
   private final ScheduledExecutorService executor = Executors.newScheduledThreadPool(2);
+  private final PausedTicker ticker = new PausedTicker();
   private final List<FakeRoot> roots = List.of(new FakeRoot("root-1"), new FakeRoot("root-2"));
   private final StoreClient client =
-      new StoreClient(Lists.transform(roots, FakeRoot::getAddress), transport);
+      new StoreClient(
+          new ClusterMonitor(
+              Lists.transform(roots, FakeRoot::getAddress), transport, null, ticker));
 
   /** A root with one child. It leaves a read open while it is frozen or behind. */
   private final class FakeRoot extends StoreImplBase {
@@ -97,6 +100,7 @@ final class StoreClientTest {
       List<Site> adoptedSites =
           Lists.transform(adoptedChildren, child -> site.toBuilder().setName(child).build());
       if (!isFrozen) {
+        ticker.countReport();
         responses.onNext(
             Report.newBuilder()
                 .setPosition(position)
@@ -132,12 +136,14 @@ final class StoreClientTest {
   @Test
   void leavesAFrozenRoot() {
     findPreferredRoot().isFrozen = true;
+    ticker.resumeTicks();
     assertThat(readPosition(client, 10)).isEqualTo(10);
   }
 
   @Test
   void leavesALaggingRoot() {
     roots.get(1 - roots.indexOf(findPreferredRoot())).position = 11;
+    ticker.resumeTicks();
     assertThat(readPosition(client, 11)).isEqualTo(11);
   }
 
@@ -158,6 +164,7 @@ final class StoreClientTest {
     assertThat(client.awaitPosition(11, Duration.ofSeconds(1)).join())
         .isEqualTo(new SyncStatus(false, 3, 4, 0));
     roots.get(1).isFrozen = true;
+    ticker.resumeTicks();
     assertThat(client.awaitPosition(11, LONG_TIMEOUT).join())
         .isEqualTo(new SyncStatus(true, 2, 4, 2));
     roots.get(0).server.shutdownNow();
@@ -175,6 +182,7 @@ final class StoreClientTest {
       Thread.onSpinWait();
     }
     roots.get(0).adoptedChildren = List.of("root-2-child");
+    ticker.resumeTicks();
     assertThat(status.join()).isEqualTo(new SyncStatus(true, 3, 4, 1));
   }
 
