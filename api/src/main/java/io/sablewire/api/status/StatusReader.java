@@ -5,6 +5,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
+import io.sablewire.core.build.StaleCutFinder;
 import io.sablewire.core.build.StoreReader;
 import io.sablewire.core.model.Change;
 import io.sablewire.core.model.DnsName;
@@ -17,12 +18,14 @@ import io.sablewire.store.StoreUnavailableException;
 import io.sablewire.store.SyncStatus;
 import io.sablewire.zonedb.query.ZoneQueries;
 import io.sablewire.zonedb.query.ZoneRow;
+import io.sablewire.zonedb.snapshot.SnapshotException;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.function.BooleanSupplier;
@@ -189,9 +192,14 @@ public final class StatusReader {
       if (progress == BuildState.IN_SYNC && !sharesHistory(state, retainedChange)) {
         progress = BuildState.PENDING;
       }
-      if (progress == BuildState.IN_SYNC) {
+      OptionalLong visiblePosition =
+          progress == BuildState.IN_SYNC
+              ? findVisiblePosition(change, result)
+              : OptionalLong.empty();
+      if (visiblePosition.isPresent()) {
         long position =
-            positions.get(new ChangeKey(change.domain(), change.version()), _ -> result.position());
+            positions.get(
+                new ChangeKey(change.domain(), change.version()), _ -> visiblePosition.getAsLong());
         Duration remaining =
             Comparators.max(MIN_REPORT_TIMEOUT, timeout.minus(stopwatch.elapsed()));
         SyncStatus sync = store.awaitPosition(position, remaining).join();
@@ -201,9 +209,20 @@ public final class StatusReader {
             sync.totalCount(),
             sync.unreachableCount());
       }
+      progress = progress == BuildState.IN_SYNC ? BuildState.DELAYED : progress;
     }
     SyncStatus nodes = store.awaitPosition(0, Duration.ZERO).join();
     return new ChangeStatus(progress, 0, nodes.totalCount(), nodes.unreachableCount());
+  }
+
+  private OptionalLong findVisiblePosition(Change change, StoreReader.Result result) {
+    try {
+      return new StaleCutFinder(store, zones::openSnapshot)
+          .findVisiblePosition(change, result.states().getFirst(), result.position());
+    } catch (StoreUnavailableException | SnapshotException e) {
+      LOG.debug("Cannot compare the delegations above the edited names", e);
+      return OptionalLong.empty();
+    }
   }
 
   /** Stands in for a change that retention removed. Its scope is unknown, so it counts as full. */

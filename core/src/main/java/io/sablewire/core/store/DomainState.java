@@ -77,13 +77,18 @@ public record DomainState(
     return sweeps.stream().filter(sweep -> sweep.zoneId() == zoneId).findAny();
   }
 
+  /** Returns whether the zone has an open sweep or is part of a split build. */
+  public boolean isDelayed(long zoneId) {
+    return findSweep(zoneId).isPresent()
+        || (splitBuild != null && splitBuild.findRange(zoneId).isPresent());
+  }
+
   /** Returns the build state of a zone whose last change is {@code zoneVersion}. */
   public BuildState getZoneProgress(long zoneId, long zoneVersion) {
     if (failure != null) {
       return BuildState.FAILED;
     }
-    if (findSweep(zoneId).isPresent()
-        || (splitBuild != null && splitBuild.findRange(zoneId).isPresent())) {
+    if (isDelayed(zoneId)) {
       return BuildState.DELAYED;
     }
     return version.number() < zoneVersion ? BuildState.PENDING : BuildState.IN_SYNC;

@@ -56,6 +56,14 @@ class ActivationTest {
   }
 
   @Test
+  void servesAnActivationThatIsMergedWithALaterImport() {
+    domain.setStatus(newZone, ZoneStatus.ACTIVE);
+    domain.importNames(newZone, 20, 4);
+    domain.applyBatch();
+    assertThat(domain.findServedOwner()).contains(new DomainValue(newZone, false));
+  }
+
+  @Test
   void servesADeletedZoneUntilItsSuccessorIsComplete() {
     Change imported = activateAfterImport();
     Change deletion = domain.deleteZone(oldZone);

@@ -3,6 +3,7 @@ package io.sablewire.core.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import io.sablewire.core.build.BatchBuilder;
 import io.sablewire.core.build.BuildLimits;
 import io.sablewire.core.build.BuildMode;
@@ -10,6 +11,7 @@ import io.sablewire.core.build.BuildOutcome;
 import io.sablewire.core.build.BuildRequest;
 import io.sablewire.core.build.RangeScanner;
 import io.sablewire.core.build.ReadLimitException;
+import io.sablewire.core.build.StaleCutFinder;
 import io.sablewire.core.build.StoreReader;
 import io.sablewire.core.build.SweepRange;
 import io.sablewire.core.build.ZoneSnapshot;
@@ -106,9 +108,31 @@ final class ScriptedDomain {
             .withNames(database.generateId(), createNames(nameCount, rdataBytes)));
   }
 
+  /** Imports 20 ordinary names and {@code records}. */
+  Change importRecords(long zoneId, NameRecords... records) {
+    NavigableMap<NameKey, NameRecords> names = createNames(20, 4);
+    names.putAll(Maps.uniqueIndex(List.of(records), NameRecords::name));
+    return commitZone(
+        Change.Kind.IMPORT, getHead().zones.get(zoneId).withNames(database.generateId(), names));
+  }
+
+  boolean hasName(long zoneId, NameKey name) {
+    return store.getHead().keys().containsKey(EdgeKeys.getNameKey(zoneId, name));
+  }
+
+  boolean isVisible(Change edit) {
+    return new StaleCutFinder(this::readStore, _ -> openSnapshot())
+        .findVisiblePosition(edit, getState(), 0)
+        .isPresent();
+  }
+
   Change editNames(long zoneId, int nameCount, int rdataBytes) {
+    return editRecords(zoneId, createNames(nameCount, rdataBytes));
+  }
+
+  Change editRecords(long zoneId, Map<NameKey, NameRecords> edited) {
     DomainImage.ZoneImage zone = getHead().zones.get(zoneId);
-    NavigableMap<NameKey, NameRecords> edited = createNames(nameCount, rdataBytes);
+
     NavigableMap<NameKey, NameRecords> names = new TreeMap<>(zone.names());
     names.putAll(edited);
     return generator.commitEdit(

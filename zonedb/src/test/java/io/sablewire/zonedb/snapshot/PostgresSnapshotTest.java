@@ -144,6 +144,20 @@ class PostgresSnapshotTest {
   }
 
   @Test
+  void countsTheTypesInAPageOfChanges() throws Exception {
+    executeSql(
+        shard,
+        """
+        INSERT INTO changes (domain, version, history_token, previous_token, zone_id, kind, types)
+        SELECT 'types.test.', v, 0, 0, 1, 'edit_records', array_fill(1, ARRAY[10000])
+        FROM generate_series(1, 100) v""");
+    try (ZoneSnapshot snapshot = SOURCE.openOnPrimary(shard)) {
+      assertThat(snapshot.readChanges(new ChangeQuery(DnsName.parse("types.test"), 0)).size())
+          .isBetween(1, 30);
+    }
+  }
+
+  @Test
   void readsNamesFromOneSnapshotUpToTheByteLimit() throws Exception {
     NameRecords apex = createName(NameKey.APEX, 10, 20);
     NameRecords large = createName(parseName("large"), 60_000);

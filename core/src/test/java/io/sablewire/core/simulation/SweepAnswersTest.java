@@ -1,0 +1,78 @@
+package io.sablewire.core.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sablewire.core.KnownBug;
+import io.sablewire.core.build.BuildLimits;
+import io.sablewire.core.model.Bytes;
+import io.sablewire.core.model.Change;
+import io.sablewire.core.model.DnsName;
+import io.sablewire.core.model.NameRecords;
+import io.sablewire.core.model.RRset;
+import io.sablewire.core.model.ZoneStatus;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.xbill.DNS.Type;
+
+/** Answers that depend on several names, while a sweep has written only some of them. */
+class SweepAnswersTest {
+  private final ScriptedDomain domain =
+      new ScriptedDomain(new BuildLimits(10, 10, 2, 1 << 20, 1 << 20, 8));
+  private final long zoneId = domain.createZone(ZoneStatus.ACTIVE);
+
+  @ParameterizedTest
+  @ValueSource(ints = {Type.NS, Type.DNAME})
+  void findsAnEditBelowACutThatTheImportRemoved(int type) {
+    NameRecords keptCut = createName("y", type);
+    replaceImport(List.of(createName("x", type), keptCut), keptCut);
+    NameRecords hidden = createName("a.b.x", Type.TXT);
+    NameRecords glue = createName("a.y", Type.TXT);
+    Change hiddenEdit = domain.editRecords(zoneId, Map.of(hidden.name(), hidden));
+    Change glueEdit = domain.editRecords(zoneId, Map.of(glue.name(), glue));
+    domain.applyBatch();
+    assertThat(domain.isVisible(hiddenEdit)).isFalse();
+    assertThat(domain.isVisible(glueEdit)).isTrue();
+  }
+
+  @Test
+  void keepsAWildcardUntilTheNamesThatReplaceItAreWritten() {
+    NameRecords wildcard = createName("*", Type.TXT);
+    NameRecords host = createName("www", Type.TXT);
+    replaceImport(List.of(wildcard), host);
+    while (domain.advanceSweep(zoneId).hasOpenWork()) {
+      assertThat(domain.hasName(zoneId, wildcard.name()) || domain.hasName(zoneId, host.name()))
+          .isTrue();
+    }
+  }
+
+  @Test
+  @KnownBug("core-3")
+  void writesTheTargetOfANewAliasFirst() {
+    NameRecords alias = createName("alias", Type.CNAME);
+    NameRecords target = createName("www", Type.TXT);
+    replaceImport(List.of(), alias, target);
+    while (domain.advanceSweep(zoneId).hasOpenWork()) {
+      assertThat(!domain.hasName(zoneId, alias.name()) || domain.hasName(zoneId, target.name()))
+          .isTrue();
+    }
+  }
+
+  /** Builds one import completely, and opens the sweep of another. */
+  private void replaceImport(List<NameRecords> oldRecords, NameRecords... newRecords) {
+    domain.importRecords(zoneId, oldRecords.toArray(NameRecords[]::new));
+    domain.applyBatch();
+    while (domain.getState().hasOpenWork()) {
+      domain.advanceSweep(zoneId);
+    }
+    domain.importRecords(zoneId, newRecords);
+    domain.applyBatch();
+  }
+
+  private static NameRecords createName(String name, int type) {
+    Bytes rdata = Bytes.wrap(DnsName.parse("www.d0.test").toName().toWire());
+    return new NameRecords(DnsName.parse(name).key(), List.of(new RRset(type, 60, List.of(rdata))));
+  }
+}
