@@ -11,7 +11,13 @@ Known from the design, and shown by an independent test (model-run) that paused 
 `OwnerLocks` holds locks on other shards in further transactions. They are renewed just before the commit, whose deadline
 precedes their idle timeout. No lock is waited for; a write that misses one is queued again. These writes have their own pools, so that another shard's outage delays no edit.
 
-Test: `TakeoverRaceTest`, which needs the new locks to stage the race and so cannot run on the old code.
+Test: `TakeoverRaceTest`, which fails without the shared locks.
+
+## What the first version missed
+
+- A node that froze within a round trip kept its owner locks. A write that misses one now ends stalled sessions (`StalledSessionTest`).
+- The reproducer's pauses now last until the locks expire, and its node began to refuse every write. `ArrivalClock` restarted
+  its 2 s of draining at each pause, so pauses less than 2 s apart added up without limit. It now counts 2 s of running time for each (`RetryGuardTest`).
 
 ## Cost and remainder
 

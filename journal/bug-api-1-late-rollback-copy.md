@@ -16,7 +16,7 @@ Adding the version to the claim would have fixed api-1 alone; it was not built.
 
 ## Tests
 
-`RollbackTransactionTest`. It uses the new requests, so it cannot run on the old code; the reproducers show the failures there.
+`RollbackTransactionTest`. It uses the new requests, so it cannot run on the old code. It fails if the version is not compared, or the restore lacks the key.
 `RollbackRetentionTest` lost its step with a claim, which no longer exists.
 
 ## Cost

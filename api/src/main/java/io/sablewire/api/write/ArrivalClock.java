@@ -3,6 +3,8 @@ package io.sablewire.api.write;
 import com.google.common.base.Ticker;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * Dates requests. One that is read just after a pause of this process may have waited in a socket
@@ -18,13 +20,28 @@ public final class ArrivalClock {
 
   private static final ArrivalClock SHARED = startClock();
 
-  private record State(long tickNanos, long pauseStartNanos, long drainEndNanos) {
+  private static final int MAX_PAUSE_COUNT = 64;
+
+  private record Pause(long startNanos, long drainEndNanos) {}
+
+  /** {@code pauses} are in the order of time. */
+  private record State(long tickNanos, List<Pause> pauses) {
     State advance(long nowNanos) {
-      if (nowNanos - tickNanos < MIN_PAUSE_NANOS) {
+      long pauseNanos = nowNanos - tickNanos;
+      if (pauseNanos < MIN_PAUSE_NANOS) {
         return this;
       }
-      boolean wasDraining = tickNanos - drainEndNanos < 0;
-      return new State(nowNanos, wasDraining ? pauseStartNanos : tickNanos, nowNanos + DRAIN_NANOS);
+      // A pause suspends the draining of earlier ones, but does not restart it.
+      List<Pause> draining = new ArrayList<>();
+      for (Pause pause : pauses) {
+        if (tickNanos - pause.drainEndNanos() < 0) {
+          draining.add(new Pause(pause.startNanos(), pause.drainEndNanos() + pauseNanos));
+        }
+      }
+      long startNanos =
+          draining.size() < MAX_PAUSE_COUNT ? tickNanos : draining.removeLast().startNanos();
+      draining.add(new Pause(startNanos, nowNanos + DRAIN_NANOS));
+      return new State(nowNanos, draining);
     }
   }
 
@@ -34,7 +51,7 @@ public final class ArrivalClock {
   ArrivalClock(Ticker ticker) {
     this.ticker = ticker;
     long nowNanos = ticker.read();
-    state = new State(nowNanos, nowNanos, nowNanos);
+    state = new State(nowNanos, List.of());
   }
 
   /** Returns the clock of this process, which detects pauses from the first call on. */
@@ -59,13 +76,18 @@ public final class ArrivalClock {
   void recordTick() {
     long nowNanos = ticker.read();
     State current = state.advance(nowNanos);
-    state = new State(nowNanos, current.pauseStartNanos(), current.drainEndNanos());
+    state = new State(nowNanos, current.pauses());
   }
 
   /** Returns the earliest time at which a request that is read now may have arrived. */
   public long getArrivalNanos() {
     long nowNanos = ticker.read();
     State current = state.advance(nowNanos);
-    return nowNanos - current.drainEndNanos() < 0 ? current.pauseStartNanos() : nowNanos;
+    for (Pause pause : current.pauses()) {
+      if (nowNanos - pause.drainEndNanos() < 0) {
+        return pause.startNanos();
+      }
+    }
+    return nowNanos;
   }
 }

@@ -155,15 +155,20 @@ final class BatchCommitter {
 
   private void freeStalledLocks(List<Slice> slices) throws SQLException {
     long nowNanos = System.nanoTime();
-    if (listWrites(slices).stream()
-            .anyMatch(write -> write.isBlocked && nowNanos - write.submitNanos > MIN_STALL_NANOS)
-        && stallChecks.tryAcquire()) {
-      int sessionCount = StalledSessions.terminateSessions(shard);
+    List<PendingWrite> blocked = listWrites(slices);
+    blocked.removeIf(write -> !write.isBlocked || nowNanos - write.submitNanos <= MIN_STALL_NANOS);
+    if (blocked.isEmpty() || !stallChecks.tryAcquire()) {
+      return;
+    }
+    boolean needsAncestors =
+        blocked.stream().anyMatch(write -> write.request.isUnconfirmedActivation());
+    for (Shard holder : needsAncestors ? database.getShards() : List.of(shard)) {
+      int sessionCount = holder.hasPrimary() ? StalledSessions.terminateSessions(holder) : 0;
       if (sessionCount > 0) {
         LOG.warn(
             "Ended session_count={} of a stalled API node on shard={}",
             sessionCount,
-            shard.getIndex());
+            holder.getIndex());
       }
     }
   }
@@ -254,6 +259,7 @@ final class BatchCommitter {
       removeFinishedWrites(held);
       OwnerLockPlan ownerLocks = new OwnerLockPlan(listUnsavedWrites(held, rows), rows);
       ownerLocks.takeLocks(transaction, database);
+      listWrites(held).forEach(write -> write.isBlocked |= ownerLocks.lacksLock(write));
       postponeSlices(held, ownerLocks::lacksLock);
       List<PendingWrite> unsavedWrites = listUnsavedWrites(held, rows);
       transaction.readNames(listAddresses(unsavedWrites, rows));

@@ -171,6 +171,24 @@ class RetryGuardTest {
   }
 
   @Test
+  void drainsAPauseAcrossLaterOnes() {
+    AtomicLong tickCount = new AtomicLong();
+    ArrivalClock clock = new ArrivalClock(createTicker(() -> tickCount.get() * 1_000_000_000 / 4));
+    // The process alternates between a pause of 1 s and 1 s of work.
+    for (int cycle = 0; cycle < 100; cycle++) {
+      tickCount.addAndGet(3);
+      for (int tick = 0; tick < 5; tick++) {
+        tickCount.incrementAndGet();
+        clock.recordTick();
+      }
+    }
+
+    assertThat(clock.getArrivalNanos()).isEqualTo(198_000_000_000L);
+    tickCount.addAndGet(4);
+    assertThat(clock.getArrivalNanos()).isEqualTo(198_000_000_000L);
+  }
+
+  @Test
   void keepsTheTimePrefixOfAVersion7Uuid() {
     String key = "019a1b2c-3d4e-7abc-8def-0123456789ab";
     assertThat(RetryGuard.createRequestId(key, "alice", 0).id().toString())

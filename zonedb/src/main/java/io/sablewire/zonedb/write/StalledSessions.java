@@ -19,9 +19,9 @@ public final class StalledSessions {
       """
       SELECT pg_terminate_backend(pid) FROM pg_stat_activity
       WHERE datname = current_database() AND usename = current_user
-        AND backend_xid IS NOT NULL
+        AND (backend_xid IS NOT NULL OR application_name = 'sablewire-owner-locks')
         AND (application_name IN ('sablewire-import', 'sablewire-cleanup', 'sablewire-record-ids')
-          OR application_name = 'sablewire-write' AND state = 'active')
+          OR application_name IN ('sablewire-write', 'sablewire-owner-locks') AND state = 'active')
         AND wait_event IN ('ClientRead', 'ClientWrite')
         AND state_change < clock_timestamp() - interval '1500 milliseconds'
       """;
