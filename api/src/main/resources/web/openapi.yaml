@@ -698,6 +698,17 @@ components:
           minItems: 1
           description: RDATA in zone file syntax, with fully qualified names
           items: {type: string, examples: [192.0.2.1]}
+    RRsetUpdate:
+      type: object
+      additionalProperties: false
+      required: [name, type, ttl, records]
+      properties:
+        name: {$ref: "#/components/schemas/RRset/properties/name"}
+        type: {$ref: "#/components/schemas/RRset/properties/type"}
+        ttl: {$ref: "#/components/schemas/RRset/properties/ttl"}
+        records: {$ref: "#/components/schemas/RRset/properties/records"}
+        keep_ttl: {type: boolean, description: An existing RRset keeps its TTL}
+        keep_records: {type: boolean, description: An existing RRset also keeps its records}
     RRsetDeletion:
       type: object
       additionalProperties: false
@@ -712,7 +723,7 @@ components:
       maxItems: 10000
       items:
         oneOf:
-          - $ref: "#/components/schemas/RRset"
+          - $ref: "#/components/schemas/RRsetUpdate"
           - $ref: "#/components/schemas/RRsetDeletion"
     Build:
       type: object

@@ -17,6 +17,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -52,6 +56,31 @@ final class ClientCommandsTest {
 
     runCommand("records", "delete", domain, "www", "A", "--wait").requireOutput();
     assertThat(queryAddresses("www")).isEmpty();
+  }
+
+  @Test
+  void keepsConcurrentEditsOfTheSameRRset() throws IOException {
+    for (int ttl = 1; ttl <= 10; ttl++) {
+      String ttlFlag = "--ttl=" + ttl;
+      runConcurrently(
+          4,
+          index ->
+              runCommand(
+                  "records",
+                  "set",
+                  domain,
+                  "www",
+                  "A",
+                  "192.0.2.0",
+                  index == 0 ? ttlFlag : "--json"));
+
+      assertThat(runJson("records", "list", domain).path("ttl").asInt()).isEqualTo(ttl);
+    }
+
+    runConcurrently(
+        16, index -> runCommand("records", "add", domain, "www", "A", "192.0.2." + index));
+
+    assertThat(runJson("records", "list", domain).path("records")).hasSize(16);
   }
 
   @Test
@@ -233,6 +262,15 @@ final class ClientCommandsTest {
     assertThat(
             CommandResult.runProgram(List.of("bash"), script + completion).requireOutput().strip())
         .isEqualTo("import");
+  }
+
+  private static void runConcurrently(int commandCount, IntFunction<CommandResult> command) {
+    try (ExecutorService executor = Executors.newFixedThreadPool(commandCount)) {
+      IntStream.range(0, commandCount)
+          .mapToObj(index -> CompletableFuture.supplyAsync(() -> command.apply(index), executor))
+          .toList()
+          .forEach(result -> result.join().requireOutput());
+    }
   }
 
   private static void assertFailure(CommandResult result, int exitCode, String message) {

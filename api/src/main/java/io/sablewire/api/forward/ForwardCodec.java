@@ -60,6 +60,9 @@ final class ForwardCodec {
     }
     int byteCount = 0;
     for (RRsetPatch patch : edit.patches()) {
+      if (patch.keepsTtl() || patch.keepsRecords()) {
+        return false;
+      }
       byteCount += patch.rrset() == null ? 0 : patch.rrset().encodedRdata().length();
     }
     return edit.patches().size() <= MAX_PATCH_COUNT && byteCount <= MAX_RDATA_BYTES;

@@ -71,7 +71,10 @@ final class WriteParser {
     }
     List<RRsetPatch> patches = new ArrayList<>(elements.size());
     for (JsonInput element : elements) {
-      patches.add(parseRRsetPatch(element.allowOnly("name", "type", "ttl", "records", "delete")));
+      patches.add(
+          parseRRsetPatch(
+              element.allowOnly(
+                  "name", "type", "ttl", "records", "delete", "keep_ttl", "keep_records")));
     }
     return new WriteRequest.PatchRRsets(request.getZoneTarget(), patches);
   }
@@ -79,7 +82,12 @@ final class WriteParser {
   private static RRsetPatch parseRRsetPatch(JsonInput input) {
     DnsName name = input.getMember("name").parseText(DnsName::parse);
     int type = input.getMember("type").parseText(RecordTypes::parseType);
+    boolean keepsTtl = input.isMemberTrue("keep_ttl");
+    boolean keepsRecords = input.isMemberTrue("keep_records");
     if (input.isMemberTrue("delete")) {
+      if (keepsTtl || keepsRecords) {
+        throw input.createError("\"delete\" excludes \"keep_ttl\" and \"keep_records\"");
+      }
       if (input.findMember("records") != null) {
         throw input.createError("\"delete\" removes the whole RRset, so omit \"records\"");
       }
@@ -95,7 +103,7 @@ final class WriteParser {
       throw records.createError("expected at least one record; use \"delete\": true to delete");
     }
     try {
-      return new RRsetPatch(name, type, new RRset(type, ttl, rdata));
+      return new RRsetPatch(name, type, new RRset(type, ttl, rdata), keepsTtl, keepsRecords);
     } catch (InvalidInputException e) {
       throw records.createError(String.valueOf(e.getMessage()));
     }

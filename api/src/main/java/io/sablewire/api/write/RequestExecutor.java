@@ -376,7 +376,7 @@ final class RequestExecutor {
       SortedMap<Integer, RRset> rrsets =
           edited.computeIfAbsent(patch.name(), name -> copyRRsets(row.zone(), name));
       if (patch.rrset() != null) {
-        rrsets.put(patch.type(), patch.rrset());
+        rrsets.merge(patch.type(), patch.rrset(), patch::mergeRRsets);
       } else if (patch.name().equals(row.zone().domain())
           && (patch.type() == Type.SOA || patch.type() == Type.NS)) {
         throw new InvalidInputException(

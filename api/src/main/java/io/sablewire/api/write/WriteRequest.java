@@ -10,6 +10,7 @@ import io.sablewire.zonedb.recordid.RecordIdUpdates;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -149,8 +150,26 @@ public sealed interface WriteRequest {
   /** Replaces or deletes whole RRsets. Each name and type may appear once. */
   record PatchRRsets(ZoneTarget target, List<RRsetPatch> patches) implements ZoneWrite {}
 
-  /** The new content of one RRset; a null {@code rrset} deletes it. */
-  record RRsetPatch(DnsName name, int type, @Nullable RRset rrset) {}
+  /**
+   * The new content of one RRset; a null {@code rrset} deletes it.
+   *
+   * @param keepsTtl whether an existing RRset keeps its TTL
+   * @param keepsRecords whether the records of an existing RRset stay beside the new ones
+   */
+  record RRsetPatch(
+      DnsName name, int type, @Nullable RRset rrset, boolean keepsTtl, boolean keepsRecords) {
+    public RRsetPatch(DnsName name, int type, @Nullable RRset rrset) {
+      this(name, type, rrset, false, false);
+    }
+
+    RRset mergeRRsets(RRset stored, RRset given) {
+      int ttl = keepsTtl ? stored.ttl() : given.ttl();
+      return keepsRecords
+          ? new RRset(
+              type, ttl, Stream.concat(stored.rdata().stream(), given.rdata().stream()).toList())
+          : new RRset(type, ttl, given.encodedRdata());
+    }
+  }
 
   /**
    * Reads {@code names} and lets {@code editor} modify them, under the domain lock.

@@ -1,6 +1,7 @@
 package io.sablewire.cli.client;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -11,7 +12,18 @@ public record RRsetEdit(
     String type,
     @Nullable Long ttl,
     @Nullable List<String> records,
-    @Nullable Boolean delete) {
+    @Nullable Boolean delete,
+    @JsonProperty("keep_ttl") @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean keepsTtl,
+    @JsonProperty("keep_records") @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+        boolean keepsRecords) {
+  public RRsetEdit(
+      String name,
+      String type,
+      @Nullable Long ttl,
+      @Nullable List<String> records,
+      @Nullable Boolean delete) {
+    this(name, type, ttl, records, delete, false, false);
+  }
 
   public static RRsetEdit replace(String name, String type, long ttl, String... records) {
     return new RRsetEdit(name, type, ttl, List.of(records), null);

@@ -6,7 +6,7 @@ import io.sablewire.cli.client.ApiRequest;
 import io.sablewire.cli.client.RRsetEdit;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BiFunction;
+import java.util.function.Function;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -19,15 +19,12 @@ import picocli.CommandLine.Parameters;
 public final class ExplainCommand {
   @Command(name = "set", description = "Explains 'records set'.")
   int explainReplacement(@Mixin SessionOptions options, @Mixin RecordArguments rrset) {
-    return explainEdit(
-        options,
-        rrset,
-        (session, zone) -> rrset.createReplacement(zone, rrset.fetchCurrentPage(session, zone)));
+    return explainEdit(options, rrset, rrset::createReplacement);
   }
 
   @Command(name = "delete", description = "Explains 'records delete'.")
   int explainDeletion(@Mixin SessionOptions options, @Mixin RRsetArguments rrset) {
-    return explainEdit(options, rrset, (_, zone) -> rrset.createDeletion(zone));
+    return explainEdit(options, rrset, rrset::createDeletion);
   }
 
   @Command(name = "settings", description = "Explains 'settings set'.")
@@ -61,12 +58,11 @@ public final class ExplainCommand {
   private static int explainEdit(
       SessionOptions options,
       RRsetArguments rrset,
-      BiFunction<Session, ZoneReference, RRsetEdit> editFactory) {
+      Function<ZoneReference, RRsetEdit> editFactory) {
     return options.runSession(
         session -> {
           ZoneReference zone = rrset.findZone(session);
-          printExplanation(
-              session, zone, Map.of("rrsets", List.of(editFactory.apply(session, zone))));
+          printExplanation(session, zone, Map.of("rrsets", List.of(editFactory.apply(zone))));
         });
   }
 

@@ -1,10 +1,6 @@
 package io.sablewire.cli.commands;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import io.sablewire.cli.client.ApiClient;
-import io.sablewire.cli.client.ApiRequest;
 import io.sablewire.cli.client.RRsetEdit;
-import java.util.Map;
 import picocli.CommandLine.Parameters;
 
 /** The arguments that name one RRset. */
@@ -24,14 +20,5 @@ sealed class RRsetArguments permits RecordArguments {
 
   RRsetEdit createDeletion(ZoneReference zone) {
     return RRsetEdit.remove(zone.qualifyName(name), type);
-  }
-
-  /** Returns the page of the RRset listing that holds this RRset, if it exists. */
-  JsonNode fetchCurrentPage(Session session, ZoneReference zone) {
-    return session.fetchJson(
-        ApiRequest.get(
-            zone.getPath()
-                + "/rrsets"
-                + ApiClient.formatQuery(Map.of("name", zone.qualifyName(name), "type", type))));
   }
 }

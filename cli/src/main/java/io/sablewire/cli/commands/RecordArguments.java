@@ -1,9 +1,8 @@
 package io.sablewire.cli.commands;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import io.sablewire.cli.client.RRsetEdit;
 import java.util.List;
-import java.util.stream.Stream;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -26,24 +25,22 @@ final class RecordArguments extends RRsetArguments {
       description = "Default: the RRset's current TTL, or 300.")
   private @Nullable Long ttl;
 
-  RRsetEdit createReplacement(ZoneReference zone, JsonNode currentPage) {
-    return createEdit(zone, currentPage, qualifyRecords(zone).toList());
+  RRsetEdit createReplacement(ZoneReference zone) {
+    return createEdit(zone, false);
   }
 
-  RRsetEdit createAddition(ZoneReference zone, JsonNode currentPage) {
-    Stream<String> current =
-        currentPage.at("/rrsets/0/records").valueStream().map(JsonNode::asText);
-    return createEdit(
-        zone, currentPage, Stream.concat(current, qualifyRecords(zone)).distinct().toList());
+  RRsetEdit createAddition(ZoneReference zone) {
+    return createEdit(zone, true);
   }
 
-  private Stream<String> qualifyRecords(ZoneReference zone) {
-    return records.stream().map(rdata -> RdataQualifier.qualifyNames(type, rdata, zone));
-  }
-
-  private RRsetEdit createEdit(ZoneReference zone, JsonNode currentPage, List<String> newRecords) {
-    long effectiveTtl =
-        ttl != null ? ttl : currentPage.at("/rrsets/0/ttl").asLong(DEFAULT_TTL_SECONDS);
-    return new RRsetEdit(zone.qualifyName(name), type, effectiveTtl, newRecords, null);
+  private RRsetEdit createEdit(ZoneReference zone, boolean keepsRecords) {
+    return new RRsetEdit(
+        zone.qualifyName(name),
+        type,
+        Objects.requireNonNullElse(ttl, DEFAULT_TTL_SECONDS),
+        records.stream().map(rdata -> RdataQualifier.qualifyNames(type, rdata, zone)).toList(),
+        null,
+        ttl == null,
+        keepsRecords);
   }
 }

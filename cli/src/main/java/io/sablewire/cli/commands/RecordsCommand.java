@@ -1,11 +1,9 @@
 package io.sablewire.cli.commands;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import io.sablewire.cli.client.ApiClient;
-import io.sablewire.cli.client.ApiRequest;
-import io.sablewire.cli.client.ApiResponse;
 import io.sablewire.cli.client.RRsetEdit;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -15,8 +13,6 @@ import picocli.CommandLine.Parameters;
 /** The {@code records} commands. */
 @Command(name = "records", description = "Lists and edits a zone's records.")
 public final class RecordsCommand {
-  private static final int MAX_ADD_ATTEMPTS = 10;
-  private static final int PRECONDITION_FAILED = 412;
 
   @Command(name = "list", description = "Lists RRsets in canonical order.")
   int listRRsets(
@@ -48,47 +44,33 @@ public final class RecordsCommand {
   @Command(name = "set", description = "Creates an RRset or replaces all its records.")
   int replaceRRset(
       @Mixin SessionOptions options, @Mixin WaitOptions wait, @Mixin RecordArguments rrset) {
-    return options.runSession(
-        session -> {
-          ZoneReference zone = rrset.findZone(session);
-          RRsetEdit edit = rrset.createReplacement(zone, rrset.fetchCurrentPage(session, zone));
-          session.reportWrite(
-              zone.getId(),
-              session.fetchJson(ApiClient.createEditRequest(zone.getId(), List.of(edit))),
-              wait);
-        });
+    return sendEdit(options, wait, rrset, rrset::createReplacement);
   }
 
   @Command(name = "add", description = "Adds records to an RRset without losing concurrent edits.")
   int addRecords(
       @Mixin SessionOptions options, @Mixin WaitOptions wait, @Mixin RecordArguments rrset) {
-    return options.runSession(
-        session -> {
-          ZoneReference zone = rrset.findZone(session);
-          for (int attempt = 1; ; attempt++) {
-            JsonNode page = rrset.fetchCurrentPage(session, zone);
-            ApiRequest request =
-                ApiClient.createEditRequest(zone.getId(), List.of(rrset.createAddition(zone, page)))
-                    .withHeader("If-Match", page.required("version").asText());
-            ApiResponse response = session.client().send(request).join();
-            if (response.status() != PRECONDITION_FAILED || attempt == MAX_ADD_ATTEMPTS) {
-              session.reportWrite(zone.getId(), response.requireSuccess(request).parseJson(), wait);
-              return;
-            }
-          }
-        });
+    return sendEdit(options, wait, rrset, rrset::createAddition);
   }
 
   @Command(name = "delete", description = "Deletes an RRset.")
   int deleteRRset(
       @Mixin SessionOptions options, @Mixin WaitOptions wait, @Mixin RRsetArguments rrset) {
+    return sendEdit(options, wait, rrset, rrset::createDeletion);
+  }
+
+  private static int sendEdit(
+      SessionOptions options,
+      WaitOptions wait,
+      RRsetArguments rrset,
+      Function<ZoneReference, RRsetEdit> editFactory) {
     return options.runSession(
         session -> {
           ZoneReference zone = rrset.findZone(session);
           session.reportWrite(
               zone.getId(),
               session.fetchJson(
-                  ApiClient.createEditRequest(zone.getId(), List.of(rrset.createDeletion(zone)))),
+                  ApiClient.createEditRequest(zone.getId(), List.of(editFactory.apply(zone)))),
               wait);
         });
   }
