@@ -10,6 +10,7 @@ import static org.awaitility.Awaitility.await;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.net.HostAndPort;
+import io.grpc.ManagedChannel;
 import io.sablewire.cli.client.ApiRequest;
 import io.sablewire.cli.client.ApiResponse;
 import io.sablewire.core.build.StoreReader;
@@ -27,6 +28,8 @@ import io.sablewire.store.KafkaLogWriter;
 import io.sablewire.store.StoreClient;
 import io.sablewire.store.StoreTransport;
 import io.sablewire.store.SyncStatus;
+import io.sablewire.store.proto.ReplicationGrpc;
+import io.sablewire.store.proto.ReplicationRpc.ProbeRequest;
 import io.sablewire.store.proto.StoreRpc.Site;
 import io.sablewire.systemtests.harness.CommandResult;
 import io.sablewire.systemtests.harness.TestCluster;
@@ -156,6 +159,30 @@ final class EdgeTreeTest {
   private static void setFileSizeLimit(String node, String limit) throws Exception {
     String pid = "--pid=" + cluster.readFile().findNode(node).pid();
     CommandResult.runProgram(List.of("prlimit", pid, "--fsize=" + limit + ":"), "").requireOutput();
+  }
+
+  @Test
+  void reportsANameConflictOnEveryRoot() {
+    StoreTransport transport =
+        new StoreTransport(new Token(cluster.readFile().clusterToken()), null);
+    ProbeRequest request =
+        ProbeRequest.newBuilder()
+            .setName(RELAY)
+            .setAddress("other:1")
+            .setListsVacancies(true)
+            .build();
+    for (String root : cluster.readFile().storeAddresses()) {
+      ManagedChannel channel = transport.openChannel(HostAndPort.fromString(root));
+      try {
+        awaitCondition()
+            .until(
+                () ->
+                    ReplicationGrpc.newBlockingStub(channel).probe(request).getConflictingAddress(),
+                findSite(RELAY).getAddress()::equals);
+      } finally {
+        channel.shutdownNow();
+      }
+    }
   }
 
   @Test

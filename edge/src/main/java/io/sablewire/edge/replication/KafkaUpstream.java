@@ -336,6 +336,11 @@ public final class KafkaUpstream implements Upstream {
   }
 
   @Override
+  public List<Site> listPeerSites() {
+    return peers.listSites();
+  }
+
+  @Override
   public void close() {
     consumer.close(CloseOptions.timeout(Duration.ZERO));
   }

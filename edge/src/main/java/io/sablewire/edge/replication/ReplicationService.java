@@ -27,6 +27,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /** What a node offers to its children and to nodes that bootstrap. */
 public final class ReplicationService extends ReplicationImplBase {
@@ -92,7 +93,7 @@ public final class ReplicationService extends ReplicationImplBase {
 
   /** Returns the address of another connected node with the caller's name; empty if none. */
   private String findConflictingAddress(ProbeRequest request) {
-    return subtree.listSites().stream()
+    return Stream.concat(subtree.listSites().stream(), upstream.listPeerSites().stream())
         .filter(site -> site.getIsReachable() && site.getName().equals(request.getName()))
         .map(Site::getAddress)
         .filter(address -> !request.getAddress().isEmpty() && !address.equals(request.getAddress()))

@@ -5,6 +5,7 @@ import io.sablewire.edge.replica.LogCursor;
 import io.sablewire.edge.replica.PriorityBatches;
 import io.sablewire.runtime.Timeouts;
 import io.sablewire.store.format.Frames;
+import io.sablewire.store.proto.StoreRpc.Site;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -53,6 +54,11 @@ public interface Upstream extends AutoCloseable {
 
   /** Returns the known store addresses of roots. Thread-safe. */
   List<HostAndPort> listRootAddresses();
+
+  /** Returns the sites that other roots report to this one; none on a relay. Thread-safe. */
+  default List<Site> listPeerSites() {
+    return List.of();
+  }
 
   @Override
   void close();
