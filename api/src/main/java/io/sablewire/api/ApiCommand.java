@@ -88,7 +88,8 @@ public final class ApiCommand implements Callable<Integer> {
       names = "--data-directory",
       required = true,
       paramLabel = "DIRECTORY",
-      description = "Directory for the temporary files of zone file imports.")
+      description =
+          "Directory for the temporary files of zone file imports, and the addresses of added shards.")
   Path dataDirectory;
 
   @Option(
@@ -111,6 +112,7 @@ public final class ApiCommand implements Callable<Integer> {
     StoreClient store = node.closeOnShutdown(storeOptions.createClient(nodeOptions));
     ZoneDatabase database = node.closeOnShutdown(databaseOptions.open("api"));
     database.migrateSchema(new DeploymentHistory(kafkaOptions, store)::hasSavedChanges);
+database.trackAddedShards(dataDirectory);
     defaultSettings.publishDefaults(node, database);
     node.startThread("move-cleaner", new AbandonedMoveCleaner(database)::runCleanup);
     AccountStore accounts = new AccountStore(database);

@@ -31,8 +31,12 @@ final class Schema {
   private static final Logger LOG = LoggerFactory.getLogger(Schema.class);
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(100);
   private static final int RETRIES_PER_WARNING = 50;
+
+  /** Writers queue behind a migration that waits for a lock. An autovacuum yields after 1 s. */
   private static final SessionProfile MIGRATION_PROFILE =
-      new SessionProfile("migration", 2, Duration.ZERO, Map.of());
+      new SessionProfile("migration", 2, Duration.ZERO, Map.of("lock_timeout", "1200ms"));
+
+  private static final Duration LOCK_RETRY_INTERVAL = Duration.ofSeconds(3);
 
   /** {@code shardCount} is the number of shards when this one was created. */
   private record Identity(int formatVersion, UUID deploymentId, int shardIndex, int shardCount) {}
@@ -74,11 +78,28 @@ final class Schema {
   }
 
   void awaitMigration() throws InterruptedException {
-    retryUntilAvailable(this::checkMigration);
+    retryUntilAvailable(
+        () -> {
+          List<Integer> missing = findMissingShards();
+          // A configured shard has no partitions before it is added, so a node need not wait for
+          // it.
+          int addedCount = directory.getStoredAddresses().size();
+          missing.removeIf(index -> addedCount > 0 && index >= addedCount);
+          loadMap(missing);
+        });
   }
 
   void checkMigration() throws SQLException {
-    List<Integer> missing = findMissingShards();
+    loadMap(findMissingShards());
+  }
+
+  UUID readDeploymentId() throws InterruptedException {
+    List<UUID> ids = new ArrayList<>();
+    retryUntilAvailable(() -> findDeploymentId(directory.getShards()).ifPresent(ids::add));
+    return ids.getFirst();
+  }
+
+  private void loadMap(List<Integer> missing) throws SQLException {
     if (!missing.isEmpty()) {
       throw new SQLException(
           "shards=%s have no schema: start an API node or run 'sablewire shards add'"
@@ -165,10 +186,10 @@ final class Schema {
         if (!SqlErrors.isTransient(e)) {
           throw new IllegalStateException("Cannot open the database: " + e.getMessage(), e);
         }
-        if (retryCount % RETRIES_PER_WARNING == 1) {
+        if (retryCount % RETRIES_PER_WARNING == 1 || SqlErrors.isLockTimeout(e)) {
           LOG.info("Waiting for the database: {}", e.getMessage());
         }
-        Thread.sleep(RETRY_INTERVAL);
+        Thread.sleep(SqlErrors.isLockTimeout(e) ? LOCK_RETRY_INTERVAL : RETRY_INTERVAL);
       }
     }
   }

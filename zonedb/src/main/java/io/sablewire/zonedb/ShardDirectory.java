@@ -37,6 +37,11 @@ final class ShardDirectory implements AutoCloseable {
   private volatile List<Shard> shards = List.of();
   private volatile PartitionMap map;
 
+  /**
+   * The longest list that any shard has stored. It lacks configured shards that are not added yet.
+   */
+  private volatile List<String> storedAddresses = List.of();
+
   /** Assumes the map of a new deployment until it has read a shard. */
   ShardDirectory(List<DatabaseUrl> configuredUrls, @Nullable String nodeRole) {
     this.nodeRole = nodeRole;
@@ -58,6 +63,10 @@ final class ShardDirectory implements AutoCloseable {
     return urls.stream().map(DatabaseUrl::formatAddress).toList();
   }
 
+  List<String> getStoredAddresses() {
+    return storedAddresses;
+  }
+
   synchronized void addShardListener(Consumer<Shard> listener) {
     shards.forEach(listener);
     shardListeners.add(listener);
@@ -68,9 +77,9 @@ final class ShardDirectory implements AutoCloseable {
     mapListeners.add(listener);
   }
 
-  /** Reads every shard, including those that it discovers meanwhile. */
+  /** Reads every added shard, including those that it discovers meanwhile. */
   void loadMap() throws SQLException {
-    for (int index = 0; index < shards.size(); index++) {
+    for (int index = 0; index < Math.clamp(storedAddresses.size(), 1, shards.size()); index++) {
       synchronizeMap(shards.get(index));
     }
   }
@@ -85,6 +94,10 @@ final class ShardDirectory implements AutoCloseable {
         confirmedMaps.put(shard, stored);
       }
       mergeMap(stored);
+      if (stored.shardAddresses().size() < storedAddresses.size()) {
+        // The shard may have gone back to before an addition.
+        new StoredMap(stored.map(), storedAddresses).register(connection);
+      }
     }
   }
 
@@ -93,6 +106,9 @@ final class ShardDirectory implements AutoCloseable {
       return;
     }
     List<String> addresses = stored.shardAddresses();
+    if (addresses.size() > storedAddresses.size()) {
+      storedAddresses = addresses;
+    }
     while (shards.size() < addresses.size()) {
       DatabaseUrl url = urls.getFirst().withAddress(addresses.get(shards.size()));
       LOG.info("Discovered database shard={} at {}", shards.size(), url);

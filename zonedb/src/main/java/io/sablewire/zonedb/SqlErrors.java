@@ -25,6 +25,12 @@ public final class SqlErrors {
     return "55P03".equals(error.getSQLState());
   }
 
+  /** Returns whether {@code error} is a lock timeout or a deadlock. */
+  public static boolean isLockConflict(Throwable error) {
+    return error instanceof SQLException sql
+        && (isLockTimeout(sql) || "40P01".equals(sql.getSQLState()));
+  }
+
   /** Returns whether the fence of {@link Pipeline#addFence} caused {@code error}. */
   public static boolean isPartitionMoved(Throwable error) {
     return Throwables.getCausalChain(error).stream()

@@ -6,6 +6,8 @@ import io.sablewire.core.model.DnsName;
 import io.sablewire.core.model.PartitionMap;
 import io.sablewire.core.model.Partitions;
 import io.sablewire.runtime.Backoff;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
@@ -71,6 +73,23 @@ public final class ZoneDatabase implements AutoCloseable {
    */
   public void migrateSchemaForRestore() throws InterruptedException {
     new Schema(directory).migrate(true, () -> true);
+  }
+
+  /**
+   * Opens the shards that this node has recorded in {@code dataDirectory}, and records later ones.
+   * A shard 0 that went back to before an addition would otherwise serve its old copy of moved
+   * partitions. Call it after {@link #migrateSchema()}.
+   */
+  public void trackAddedShards(Path dataDirectory) throws IOException, InterruptedException {
+    ShardAddressFile file =
+        new ShardAddressFile(
+            dataDirectory.resolve("shards-" + new Schema(directory).readDeploymentId()));
+    List<String> addresses = file.readAddresses();
+    if (addresses.size() > getShards().size()) {
+      directory.mergeMap(new StoredMap(getPartitionMap(), addresses));
+      migrateSchema();
+    }
+    addShardListener(_ -> file.extendAddresses(directory.getStoredAddresses()));
   }
 
   /** Returns whether no known shard has been initialized. */

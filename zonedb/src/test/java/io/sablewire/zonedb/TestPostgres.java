@@ -196,7 +196,7 @@ public final class TestPostgres implements AutoCloseable {
   }
 
   /** Returns the program of the newest Debian package, or else its name for a PATH search. */
-  private static String findProgram(String program) throws IOException {
+  public static String findProgram(String program) throws IOException {
     Path versions = Path.of("/usr/lib/postgresql");
     if (!Files.isDirectory(versions)) {
       return program;

@@ -10,12 +10,18 @@ import io.sablewire.core.model.Partitions;
 import io.sablewire.zonedb.move.PartitionMover;
 import io.sablewire.zonedb.query.AccountStore;
 import io.sablewire.zonedb.query.ZoneQueries;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.Statement;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.FutureTask;
+import org.flywaydb.core.Flyway;
+import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class ZoneDatabaseTest {
   @Test
@@ -115,6 +121,83 @@ class ZoneDatabaseTest {
     }
     assertThatThrownBy(() -> migrateSchema(createUrl(), second))
         .hasMessageContaining("shard=0 is empty");
+  }
+
+  @Test
+  void doesNotWaitForAConfiguredShardThatIsNotAddedYet() throws Exception {
+    String first = createUrl();
+    migrateSchema(first);
+    try (ZoneDatabase builder = ZoneDatabase.open(List.of(first, createUrl()))) {
+      Assertions.assertTimeoutPreemptively(Duration.ofSeconds(30), builder::awaitSchema);
+      assertThat(builder.getPartitionMap()).isEqualTo(PartitionMap.createInitial(1));
+    }
+  }
+
+  @Test
+  void returnsTheAddressOfAnAddedShardToAShardThatLostIt() throws Exception {
+    try (ZoneDatabase database = TestPostgres.openDatabase(2);
+        Connection connection = database.getShard(0).getPrimaryConnection()) {
+      new Pipeline()
+          .addCommand("UPDATE partition_map SET shard_addresses = shard_addresses[1:1]")
+          .execute(connection);
+      PartitionMover.acceptMergedMap(database);
+      assertThat(StoredMap.read(connection).shardAddresses()).hasSize(2);
+    }
+  }
+
+  @Test
+  void letsWritersPassWhileAMigrationWaitsForALock() throws Exception {
+    TestPostgres server = TestPostgres.getShared();
+    String name = server.createDatabase();
+    try (Connection holder = server.connect(name);
+        Connection writer = server.connect(name)) {
+      Flyway.configure()
+          .dataSource(holder.getMetaData().getURL(), "postgres", "")
+          .placeholderReplacement(false)
+          .target("4")
+          .load()
+          .migrate();
+      holder.setAutoCommit(false);
+      new Pipeline().addCommand("TABLE changes").execute(holder);
+      FutureTask<Boolean> migration =
+          new FutureTask<>(
+              () -> {
+                migrateSchema(TestPostgres.formatUrl(name, server));
+                return true;
+              });
+      Thread.ofPlatform().start(migration);
+      String sql = "SELECT FROM pg_locks WHERE relation = 'changes'::regclass AND NOT granted";
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .until(() -> !Pipeline.queryRows(writer, sql, _ -> true).isEmpty());
+
+      new Pipeline()
+          .addCommand("SET lock_timeout = '20s'")
+          .addCommand("DELETE FROM changes")
+          .execute(writer);
+
+      holder.commit();
+      assertThat(migration.get()).isTrue();
+    }
+  }
+
+  @Test
+  void opensARecordedShardThatShard0NoLongerLists(@TempDir Path dataDirectory) throws Exception {
+    String name = TestPostgres.getShared().createDatabase();
+    String first = TestPostgres.formatUrl(name, TestPostgres.getShared());
+    migrateSchema(first, createUrl());
+    for (int start = 0; start < 2; start++) {
+      try (ZoneDatabase node = ZoneDatabase.open(List.of(first))) {
+        node.migrateSchema();
+        node.trackAddedShards(dataDirectory);
+        assertThat(node.getShards()).hasSize(2);
+      }
+      try (Connection connection = TestPostgres.getShared().connect(name)) {
+        new Pipeline()
+            .addCommand("UPDATE partition_map SET shard_addresses = shard_addresses[1:1]")
+            .execute(connection);
+      }
+    }
   }
 
   private static String createUrl() throws Exception {

@@ -1,5 +1,7 @@
 package io.sablewire.api.forward;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.net.HostAndPort;
 import io.sablewire.api.auth.Authenticator;
 import io.sablewire.api.write.GroupCommitWriter;
@@ -16,10 +18,17 @@ import io.sablewire.zonedb.query.AccountStore;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Option;
 
 /** The flags with which API nodes divide the logical partitions among themselves. */
 public final class ForwardOptions {
+  private static final Logger LOG = LoggerFactory.getLogger(ForwardOptions.class);
+  private static final Duration TOKEN_REFRESH_INTERVAL = Duration.ofSeconds(10);
+
   @Option(
       names = "--api-peers",
       split = ",",
@@ -58,8 +67,19 @@ public final class ForwardOptions {
       ZoneDatabase database,
       Authenticator authenticator,
       GroupCommitWriter localWriter)
-      throws SQLException, InterruptedException {
-    Token token = awaitToken(new AccountStore(database));
+      throws InterruptedException {
+    AccountStore accounts = new AccountStore(database);
+    AtomicReference<Token> latestToken = new AtomicReference<>(awaitToken(accounts));
+    // A shard 0 that replaces a lost one has another token.
+    node.startThread(
+        "api-token",
+        () -> {
+          while (true) {
+            Thread.sleep(TOKEN_REFRESH_INTERVAL);
+            latestToken.set(awaitToken(accounts));
+          }
+        });
+    Supplier<Token> token = () -> requireNonNull(latestToken.get());
     new ForwardServer(localWriter, token, node::isReady, authenticator::createTokenCheck)
         .registerRoute(node.getAdminRouter());
     if (addresses.size() < 2) {
@@ -71,14 +91,14 @@ public final class ForwardOptions {
     return new ForwardingWriter(localWriter, database, peers, minRate, node.getMetrics());
   }
 
-  private static Token awaitToken(AccountStore accounts) throws SQLException, InterruptedException {
+  private static Token awaitToken(AccountStore accounts) throws InterruptedException {
     Backoff backoff = new Backoff(Duration.ofMillis(100), Duration.ofSeconds(1));
     while (true) {
       try {
         return new Token(accounts.readApiToken());
       } catch (SQLException e) {
         if (!SqlErrors.isTransient(e)) {
-          throw e;
+          LOG.warn("Cannot read the API nodes' token; retrying: {}", e.toString());
         }
         backoff.sleep();
       }

@@ -16,6 +16,7 @@ import io.vertx.ext.web.RoutingContext;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,7 +27,7 @@ import org.slf4j.LoggerFactory;
  */
 record ForwardServer(
     ZoneWriter writer,
-    Token token,
+    Supplier<Token> token,
     BooleanSupplier isNodeReady,
     Function<Bytes, CredentialCheck> tokenChecks) {
   private static final Logger LOG = LoggerFactory.getLogger(ForwardServer.class);
@@ -40,7 +41,7 @@ record ForwardServer(
 
   private void upgradeRequest(RoutingContext context) {
     String header = context.request().getHeader(HttpHeaders.AUTHORIZATION);
-    if (token.matches(Token.parseBearerHeader(header))) {
+    if (token.get().matches(Token.parseBearerHeader(header))) {
       context.request().toWebSocket().onSuccess(this::serveSocket);
     } else {
       Problems.sendProblem(context.response(), 401, "The token of the API nodes is required");

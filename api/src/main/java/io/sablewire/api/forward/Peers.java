@@ -15,6 +15,7 @@ import io.vertx.core.net.OpenSSLEngineOptions;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 
 /**
  * The API nodes, and the means to connect to them.
@@ -27,7 +28,7 @@ record Peers(
     HostAndPort self,
     Context context,
     WebSocketClient client,
-    Token token) {
+    Supplier<Token> token) {
   private static final int MAX_CONNECTIONS = 1024;
 
   static Peers create(
@@ -35,7 +36,7 @@ record Peers(
       HostAndPort self,
       Vertx vertx,
       Optional<TlsFiles> tls,
-      Token token) {
+      Supplier<Token> token) {
     WebSocketClientOptions options =
         new WebSocketClientOptions()
             .setMaxConnections(MAX_CONNECTIONS)
@@ -73,6 +74,6 @@ record Peers(
             .setPort(address.getPort())
             .setURI(ForwardCodec.PATH)
             .setTimeout(PeerChannel.STALL_TIMEOUT.multipliedBy(2).toMillis())
-            .putHeader(HttpHeaders.AUTHORIZATION, token.toBearerHeader()));
+            .putHeader(HttpHeaders.AUTHORIZATION, token.get().toBearerHeader()));
   }
 }

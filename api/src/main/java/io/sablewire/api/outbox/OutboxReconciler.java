@@ -144,7 +144,8 @@ public final class OutboxReconciler {
         scanned = outbox.scanChanges(scanned, target, page -> addOffsets(findUnapplied(page), 0));
       }
       drainBacklog();
-      if (scanned.containsAll(target)) {
+      // A session's first pass has an empty target, and so proves nothing.
+      if (!target.equals(TransactionSet.EMPTY) && scanned.containsAll(target)) {
         metrics.lastPassTime.labelValues(shardLabel).set(System.currentTimeMillis() / 1e3);
       }
       stopwatch.reset().start();

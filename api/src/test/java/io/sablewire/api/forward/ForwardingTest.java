@@ -59,7 +59,7 @@ class ForwardingTest {
     Router router = Router.router(vertx);
     new ForwardServer(
             this::submitToOwner,
-            token,
+            () -> token,
             () -> isOwnerReady,
             hash -> new CredentialCheck(hash, () -> CredentialCheck.State.INVALID))
         .registerRoute(router);
@@ -185,7 +185,7 @@ class ForwardingTest {
         HostAndPort.fromParts("entry.invalid", 1),
         vertx,
         Optional.empty(),
-        token);
+        () -> token);
   }
 
   private WriteResult execute(WriteRequest request) throws Exception {

@@ -175,7 +175,7 @@ public final class RestoreCommand implements Callable<Integer> {
     ParallelTasks.runAll(
         restores,
         restore -> domainCount.add(restore.replaceDomains(knowsRevocations || trustsCredentials)));
-    ParallelTasks.runAll(restores, ShardRestore::commit);
+    new AccountStore(database).addZoneAccounts(database.getShards());
     getOutput().printf("The database is restored: %d domains differed%n", domainCount.sum());
     long omittedCount = restores.stream().mapToLong(ShardRestore::getOmittedCredentialCount).sum();
     if (omittedCount > 0) {

@@ -42,8 +42,7 @@ public record DumpTools(UnaryOperator<String> locator) {
             "--no-password",
             "--snapshot=" + snapshotId,
             "--schema=public",
-            // The history has no values, and a restore builds each domain in full.
-            "--exclude-table-data=changes|outbox_*|" + MovedTable.CAPTURE_PREFIX + "*",
+            "--exclude-table-data=outbox_*|" + MovedTable.CAPTURE_PREFIX + "*",
             "--encoding=UTF8",
             "--format=custom",
             "--compress=1",
@@ -79,15 +78,22 @@ public record DumpTools(UnaryOperator<String> locator) {
   void loadTable(
       Connection connection, Path file, String table, String targetTable, String condition)
       throws IOException, SQLException {
+    if (!loadTableIfPresent(connection, file, table, targetTable, condition)) {
+      throw new IOException("file=%s has no data of table=%s".formatted(file, table));
+    }
+  }
+
+  /** Like {@link #loadTable}, but returns false if the dump omits the table's data. */
+  boolean loadTableIfPresent(
+      Connection connection, Path file, String table, String targetTable, String condition)
+      throws IOException, SQLException {
     AtomicBoolean isComplete = new AtomicBoolean();
     runProgram(
         "pg_restore",
         List.of("--data-only", "--table=" + table, "--file=-", file.toAbsolutePath().toString()),
         "",
         script -> isComplete.set(copyRows(script, connection, targetTable, condition)));
-    if (!isComplete.get()) {
-      throw new IOException("file=%s has no data of table=%s".formatted(file, table));
-    }
+    return isComplete.get();
   }
 
   /** Executes no statement of {@code script}. Returns whether it has a whole COPY block. */

@@ -33,27 +33,38 @@ final class RestoreSql {
         GROUP BY generation, point.rrset_count HAVING coalesce(sum(size), 0) < point.rrset_count)
       """;
 
-  /** Blocks writers, in the order in which they take their locks. Readers continue. */
+  /**
+   * Blocks writers; readers continue. The first statement blocks neither, and waits for a vacuum.
+   * Writers and imports lock in different orders, so the second yields before a deadlock is
+   * detected.
+   */
   static final String LOCK_TABLES =
       """
-      LOCK TABLE partition_move, domains, detached_generations, zones, rrsets, name_segments,
-        record_ids IN EXCLUSIVE MODE
-      """;
+      LOCK TABLE %s IN SHARE UPDATE EXCLUSIVE MODE;
+      SET LOCAL lock_timeout = '800ms';
+      LOCK TABLE %1$s IN EXCLUSIVE MODE;
+      SET LOCAL lock_timeout TO DEFAULT
+      """
+          .formatted(
+              "partition_move, domains, detached_generations, zones, rrsets, name_segments, record_ids, changes");
 
   /**
    * A domain keeps the backup's version if neither the shard nor the edge has another. Otherwise it
    * skips a number above all of them. That gap makes a builder compare every name and discard
-   * earlier scans, from whichever version the edge has reached by then.
+   * earlier scans, from whichever version the edge has reached by then. A split build needs the gap
+   * too, because its changes are lost.
    */
   static final String SELECT_DOMAINS =
       """
       CREATE TEMPORARY TABLE restored_domains AS
-      SELECT name, partition, keeps_version, edge_token,
+      SELECT name, partition, keeps_version, staged_version,
+        CASE WHEN keeps_version THEN 0 ELSE edge_token END AS edge_token,
         CASE WHEN keeps_version THEN max_version ELSE max_version + 2 END AS version,
         CASE WHEN keeps_version THEN staged_token
           ELSE hashtextextended(gen_random_uuid()::text, 0) | 1 END AS history_token
       FROM (
         SELECT name, partition, greatest(staged.version, live.version, edge.version) AS max_version,
+          coalesce(staged.version, 0) AS staged_version, has_split_build,
           coalesce(staged.history_token, 0) AS staged_token,
           coalesce(live.history_token, 0) AS live_token,
           coalesce(edge.history_token, 0) AS edge_token
@@ -61,7 +72,8 @@ final class RestoreSql {
         FULL JOIN domains AS live USING (name, partition)
         FULL JOIN edge_versions AS edge USING (name, partition)) AS known
       LEFT JOIN altered_domains AS altered USING (name),
-      LATERAL (SELECT live_token = 0 AND edge_token IN (0, staged_token)) AS rule(keeps_version)
+      LATERAL (SELECT live_token = 0 AND edge_token IN (0, staged_token)
+        AND has_split_build IS NOT TRUE) AS rule(keeps_version)
       WHERE partition = ANY ((SELECT get_owned_partitions())::int[]) AND (live_token <> staged_token
         OR edge_token NOT IN (0, staged_token) OR altered.name IS NOT NULL);
       ANALYZE restored_domains
@@ -110,6 +122,34 @@ final class RestoreSql {
         SELECT * FROM staged_name_segments WHERE generation IN (SELECT generation FROM retained);
       INSERT INTO record_ids
         SELECT * FROM staged_record_ids WHERE zone_id IN (SELECT zone_id FROM retained)
+      """;
+
+  /**
+   * A write that the restore undoes loses its idempotency key, so that it can be applied again. The
+   * parameter lists the partitions whose dump has the changes, from which the other keys return.
+   */
+  static final String CLEAR_REQUEST_IDS =
+      """
+      UPDATE changes SET request_id = NULL FROM restored_domains AS restored
+      WHERE name = domain AND request_id IS NOT NULL
+        AND (changes.version > staged_version OR partition = ANY (?::int[]))
+      """;
+
+  /**
+   * Takes the list of columns. It adds no row that would contradict the history that the edge
+   * serves.
+   */
+  static final String INSERT_REQUEST_IDS =
+      """
+      UPDATE changes SET request_id = staged.request_id
+        FROM staged_changes AS staged JOIN restored_domains ON name = staged.domain
+        WHERE (changes.domain, changes.version, changes.history_token)
+          = (staged.domain, staged.version, staged.history_token);
+      INSERT INTO changes (%s) SELECT %1$s FROM staged_changes AS staged
+        WHERE domain IN (SELECT name FROM restored_domains) AND NOT EXISTS (
+          SELECT FROM domains AS live WHERE name = domain AND (staged.version <= live.version
+            OR staged.version = live.version + 1 AND previous_token <> live.history_token))
+        ON CONFLICT DO NOTHING
       """;
 
   /** The outbox publishes these changes. A move reads a change's partition from its zone id. */

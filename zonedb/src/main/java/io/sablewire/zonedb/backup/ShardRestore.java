@@ -2,17 +2,22 @@ package io.sablewire.zonedb.backup;
 
 import io.sablewire.core.model.Partitions;
 import io.sablewire.core.store.DomainState;
+import io.sablewire.runtime.Backoff;
 import io.sablewire.runtime.UsageException;
 import io.sablewire.zonedb.Pipeline;
 import io.sablewire.zonedb.Shard;
+import io.sablewire.zonedb.SqlErrors;
 import io.sablewire.zonedb.StoredMap;
 import io.sablewire.zonedb.move.Move;
 import io.sablewire.zonedb.move.MovedTable;
+import io.sablewire.zonedb.write.StalledSessions;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -24,9 +29,13 @@ import java.util.Set;
  */
 public final class ShardRestore implements AutoCloseable {
 
+  private static final Duration STALL_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration LOCK_RETRY_TIMEOUT = Duration.ofMinutes(5);
+
   private final Shard shard;
   private final Connection connection;
   private final List<Integer> partitions;
+  private final List<Integer> partitionsWithChanges = new ArrayList<>();
   private long omittedCredentialCount;
 
   public ShardRestore(Shard shard) throws SQLException {
@@ -56,6 +65,7 @@ public final class ShardRestore implements AutoCloseable {
       createStagingTable(table.name());
       createDifferenceView(table);
     }
+    createStagingTable("changes");
     for (ShardDump dump : dumps) {
       if (!schemaVersion.canLoad(dump.schemaVersion())) {
         throw new UsageException(
@@ -66,6 +76,7 @@ public final class ShardRestore implements AutoCloseable {
       List<Integer> common = dump.partitions().stream().filter(partitions::contains).toList();
       if (!common.isEmpty()) {
         stagePartitions(tools, file, tables, common);
+        stageRequestIds(tools, file, common);
         if (!dump.schemaVersion().protectsRollbackPoints()) {
           omitIncompletePoints(tools, file, common);
         }
@@ -81,7 +92,8 @@ public final class ShardRestore implements AutoCloseable {
       executeSql("ANALYZE staged_" + table.name());
     }
     executeSql(RestoreSql.FIND_ALTERED_DOMAINS);
-    executeSql("CREATE TEMPORARY TABLE edge_versions (LIKE domains INCLUDING DEFAULTS)");
+    executeSql(
+        "CREATE TEMPORARY TABLE edge_versions (LIKE domains INCLUDING DEFAULTS, has_split_build boolean)");
   }
 
   /** Records the versions of those {@code states} that belong to this shard. */
@@ -94,25 +106,28 @@ public final class ShardRestore implements AutoCloseable {
     new Pipeline()
         .addCommand(
             """
-            INSERT INTO edge_versions (name, partition, version, history_token)
-            SELECT * FROM unnest(?::text[], ?::int[], ?::bigint[], ?::bigint[])
+            INSERT INTO edge_versions (name, partition, version, history_token, has_split_build)
+            SELECT * FROM unnest(?::text[], ?::int[], ?::bigint[], ?::bigint[], ?::text[]::boolean[])
             """,
             Pipeline.toTexts(rows, DomainState::domain),
             Pipeline.toInts(rows, state -> Partitions.getPartition(state.domain())),
             Pipeline.toLongs(rows, state -> state.version().number()),
-            Pipeline.toLongs(rows, state -> state.version().historyToken()))
+            Pipeline.toLongs(rows, state -> state.version().historyToken()),
+            Pipeline.toTexts(rows, state -> state.splitBuild() != null))
         .execute(connection);
   }
 
   /**
-   * Blocks the shard's writers until {@link #commit}. Returns the number of replaced domains.
+   * Blocks the shard's writers until it has committed. Returns the number of replaced domains.
    *
    * @param addsCredentials whether credentials that the shard lacks return, unless they are revoked
    */
   public long replaceDomains(boolean addsCredentials) throws SQLException {
-    executeSql("ANALYZE edge_versions");
+    executeSql("ANALYZE edge_versions, staged_changes");
+    String changeColumns = String.join(", ", readChangesTable().columns());
     connection.setAutoCommit(false);
-    executeSql(RestoreSql.LOCK_TABLES);
+    new Backoff(Duration.ofMillis(200), Duration.ofSeconds(2))
+        .runWithRetries(LOCK_RETRY_TIMEOUT, SqlErrors::isLockConflict, this::lockTables);
     if (!readStablePartitions().equals(partitions)) {
       throw new UsageException(
           "Partitions of shard=%d moved meanwhile; repeat the restore", shard.getIndex());
@@ -120,6 +135,12 @@ public final class ShardRestore implements AutoCloseable {
     executeSql(RestoreSql.SELECT_DOMAINS);
     executeSql(RestoreSql.DELETE_ROWS);
     executeSql(RestoreSql.INSERT_ROWS);
+    new Pipeline()
+        .addCommand(
+            RestoreSql.CLEAR_REQUEST_IDS,
+            Pipeline.toInts(partitionsWithChanges, partition -> partition))
+        .execute(connection);
+    executeSql(RestoreSql.INSERT_REQUEST_IDS.formatted(changeColumns));
     executeSql(RestoreSql.APPEND_CHANGES);
     if (shard.getIndex() == 0) {
       executeSql(RestoreSql.OMIT_REVOKED_CREDENTIALS);
@@ -129,14 +150,11 @@ public final class ShardRestore implements AutoCloseable {
       executeSql(RestoreSql.REPLACE_CREDENTIALS);
     }
     executeSql("UPDATE shard_identity SET awaits_restore = false WHERE awaits_restore");
-    return queryValue(Long.class, "SELECT count(*) FROM restored_domains");
-  }
-
-  /** Commits, and frees the staged rows. */
-  public void commit() throws SQLException {
+    long domainCount = queryValue(Long.class, "SELECT count(*) FROM restored_domains");
     connection.commit();
     connection.setAutoCommit(true);
     executeSql("DISCARD TEMPORARY");
+    return domainCount;
   }
 
   /** Returns how many credentials were left out because they may have been revoked. */
@@ -148,6 +166,39 @@ public final class ShardRestore implements AutoCloseable {
   @Override
   public void close() throws SQLException {
     connection.abort(Runnable::run);
+  }
+
+  private boolean lockTables() throws SQLException {
+    try {
+      executeSql(StalledSessions.formatStallTimeout(STALL_TIMEOUT) + ";" + RestoreSql.LOCK_TABLES);
+      return true;
+    } catch (SQLException e) {
+      if (SqlErrors.isLockConflict(e)) {
+        connection.rollback();
+        StalledSessions.terminateSessions(shard);
+      }
+      throw e;
+    }
+  }
+
+  private MovedTable readChangesTable() throws SQLException {
+    return MovedTable.readTables(connection).stream()
+        .filter(table -> table.name().equals("changes"))
+        .findAny()
+        .orElseThrow();
+  }
+
+  /**
+   * Loads the changes that hold an idempotency key. A restore needs no others, as it builds in
+   * full.
+   */
+  private void stageRequestIds(DumpTools tools, Path file, List<Integer> selected)
+      throws IOException, SQLException {
+    String condition =
+        "request_id IS NOT NULL AND " + readChangesTable().formatPartitionFilter(selected);
+    if (tools.loadTableIfPresent(connection, file, "changes", "staged_changes", condition)) {
+      partitionsWithChanges.addAll(selected);
+    }
   }
 
   private List<Integer> readStablePartitions() throws SQLException {

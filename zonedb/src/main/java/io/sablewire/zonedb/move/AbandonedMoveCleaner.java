@@ -1,8 +1,10 @@
 package io.sablewire.zonedb.move;
 
 import io.sablewire.runtime.UsageException;
+import io.sablewire.zonedb.Pipeline;
 import io.sablewire.zonedb.ZoneDatabase;
 import io.sablewire.zonedb.move.MoveListener.Event;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.time.Instant;
@@ -30,13 +32,22 @@ public record AbandonedMoveCleaner(ZoneDatabase database) {
 
   void abortAbandonedMoves() throws SQLException, InterruptedException {
     for (Move move : PartitionMover.listMoves(database)) {
-      if (move.updateTime().isBefore(Instant.now().minus(EXPIRY))) {
+      if (move.updateTime().isBefore(readSourceTime(move).minus(EXPIRY))) {
         LOG.warn("The move of {} has made no step since {}", move, move.updateTime());
         // A move that only the target has may hold the only recent rows, and is left to an
         // operator.
         new MoveRunner(database, move.withMoverId(UUID.randomUUID()), this::logEnd, Long.MAX_VALUE)
             .resumeOnSource(true);
       }
+    }
+  }
+
+  /** Reads the clock that set the move's update time. This node's may be wrong. */
+  private Instant readSourceTime(Move move) throws SQLException {
+    try (Connection connection =
+        database.getShards().get(move.sourceShard()).getPrimaryConnection()) {
+      return Pipeline.queryRows(connection, "SELECT now()", row -> row.getTimestamp(1).toInstant())
+          .getFirst();
     }
   }
 

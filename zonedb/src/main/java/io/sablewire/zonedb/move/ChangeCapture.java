@@ -3,6 +3,7 @@ package io.sablewire.zonedb.move;
 import static java.util.stream.Collectors.joining;
 
 import io.sablewire.zonedb.Pipeline;
+import io.sablewire.zonedb.write.StalledSessions;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -107,7 +108,7 @@ final class ChangeCapture {
     }
   }
 
-  private static boolean hasTriggers(Connection connection, MovedTable table) throws SQLException {
+  static boolean hasTriggers(Connection connection, MovedTable table) throws SQLException {
     return Pipeline.queryRows(
             connection,
             "SELECT to_regclass(?) IS NOT NULL",
@@ -124,6 +125,7 @@ final class ChangeCapture {
       Connection transaction, MovedTable table, Duration lockTimeout, String sql)
       throws SQLException {
     try (Statement statement = transaction.createStatement()) {
+      statement.execute(StalledSessions.formatStallTimeout(MoveSession.BLOCKING_STALL_TIMEOUT));
       // Otherwise each attempt would block the writers behind a backup's table locks.
       statement.execute(
           "SELECT pg_advisory_xact_lock(%d)".formatted(MovedTable.ALTERATION_LOCK_KEY));

@@ -1,5 +1,6 @@
 package io.sablewire.zonedb.move;
 
+import com.google.common.base.Stopwatch;
 import io.sablewire.core.model.PartitionMap;
 import io.sablewire.runtime.UsageException;
 import io.sablewire.zonedb.Pipeline;
@@ -110,18 +111,31 @@ final class MoveRunner {
       }
       new PartitionCopier(move, tables, source, target, listener, bytesPerSecond).copyAndSwitch();
     }
-    finishMove();
+    finishMove(aborts);
   }
 
   private void prepareMove() throws SQLException, InterruptedException {
     // No map can change for these partitions now that the source has the move.
+    PartitionMap latest =
+        source.runWithRetries(
+            _ -> {
+              database.loadPartitionMap();
+              return database.getPartitionMap();
+            });
     StoredMap stored = source.runWithRetries(StoredMap::read);
     if (!stored.map().listPartitions(move.sourceShard()).containsAll(move.partitions())
+        || !latest.listPartitions(move.sourceShard()).containsAll(move.partitions())
         || stored.shardAddresses().size() <= move.targetShard()) {
       abortMove();
       throw new UsageException(
           "Cannot move %s: the source does not have them all or does not know the target", move);
     }
+    // A source that went back in time may have lower epochs than the others, which its switch must
+    // exceed.
+    source.commitWithRetries(
+        transaction ->
+            StoredMap.updateMap(
+                transaction, own -> own.merge(latest, move.partitions()::contains)));
     if (target.runWithRetries(move::register).isEmpty()) {
       abortMove();
       throw createBusyError(target);
@@ -135,7 +149,7 @@ final class MoveRunner {
     listener.onEvent(move, Event.CAPTURING, "");
   }
 
-  private void finishMove() throws SQLException, InterruptedException {
+  private void finishMove(boolean aborts) throws SQLException, InterruptedException {
     PartitionMap switched = source.runWithRetries(StoredMap::read).map();
     PartitionMap activated =
         target
@@ -146,10 +160,14 @@ final class MoveRunner {
     for (int partition : move.partitions()) {
       if (switched.getShardIndex(partition) == move.targetShard()
           && activated.epochs().get(partition) < switched.epochs().get(partition)) {
-        cleanTarget();
-        throw new UsageException(
-            "The target has lost the move of %s, so the source keeps its rows", move);
+        undoSwitch(aborts);
+        return;
       }
+    }
+    if (!activated.listPartitions(move.targetShard()).containsAll(move.partitions())
+        && target.takeOver(move)) {
+      throw new UsageException(
+          "The target's map contradicts the move of %s, so the source keeps its rows", move);
     }
     listener.onEvent(move, Event.ACTIVATED, "");
     publishMap(switched);
@@ -161,6 +179,31 @@ final class MoveRunner {
     deleteRows(source, this::reportDeletion);
     source.deleteMove();
     listener.onEvent(move, Event.FINISHED, "");
+  }
+
+  /**
+   * Returns the partitions to the source, because the target has gone back to before the switch.
+   */
+  private void undoSwitch(boolean aborts) throws SQLException, InterruptedException {
+    if (!aborts) {
+      throw new UsageException("The target has lost the move of %s; abort it", move);
+    }
+    cleanTarget();
+    // The source deletes no row before it has dropped the last triggers.
+    if (!source.runWithRetries(
+        connection -> ChangeCapture.hasTriggers(connection, tables.getLast()))) {
+      throw new UsageException(
+          "Neither shard has all rows of the move of %s; run 'shards accept-map', and abort it again",
+          move);
+    }
+    source.commitWithRetries(
+        transaction -> {
+          StoredMap.updateMap(
+              transaction, map -> map.movePartitions(move.partitions(), move.sourceShard()));
+          MoveSession.updateState(transaction, State.ABORTED);
+        });
+    publishMap(source.runWithRetries(StoredMap::read).map());
+    abortMove();
   }
 
   private void abortMove() throws SQLException, InterruptedException {
@@ -217,7 +260,13 @@ final class MoveRunner {
   private static boolean awaitFencedTransactions(Connection connection)
       throws SQLException, InterruptedException {
     Set<String> remaining = listFencedTransactions(connection);
+    Stopwatch waiting = Stopwatch.createStarted();
     while (!remaining.isEmpty()) {
+      if (waiting.elapsed().compareTo(MoveSession.RETRY_TIMEOUT) > 0) {
+        throw new UsageException(
+            "virtual_transactions=%s of the source are open since before the switch; end them, and run 'shards resume'",
+            remaining);
+      }
       Thread.sleep(POLL_INTERVAL);
       remaining.retainAll(listFencedTransactions(connection));
     }

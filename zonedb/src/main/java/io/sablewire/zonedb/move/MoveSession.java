@@ -20,7 +20,10 @@ import java.util.function.Consumer;
  * {@code partition_move}, and fails if another process has taken the move over.
  */
 record MoveSession(Shard shard, UUID moverId, Consumer<String> warningListener) {
-  private static final Duration RETRY_TIMEOUT = Duration.ofMinutes(5);
+  /** The stall timeout of a transaction that blocks writers. */
+  static final Duration BLOCKING_STALL_TIMEOUT = Duration.ofSeconds(2);
+
+  static final Duration RETRY_TIMEOUT = Duration.ofMinutes(5);
   private static final SessionProfile PROFILE =
       SessionProfile.createIndexed(
           "move",

@@ -49,6 +49,7 @@ public record MovedTable(String name, List<String> keyColumns, List<String> colu
           "legacy_generations",
           "outbox_backlog",
           "outbox_cursor",
+          "partition_fences",
           "partition_map",
           "partition_move",
           "revocations",

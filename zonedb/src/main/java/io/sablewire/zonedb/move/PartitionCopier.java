@@ -1,6 +1,7 @@
 package io.sablewire.zonedb.move;
 
 import com.google.common.base.Stopwatch;
+import com.google.common.collect.Comparators;
 import com.google.common.util.concurrent.RateLimiter;
 import io.sablewire.runtime.UsageException;
 import io.sablewire.zonedb.Pipeline;
@@ -8,6 +9,7 @@ import io.sablewire.zonedb.PrimaryConnection;
 import io.sablewire.zonedb.StoredMap;
 import io.sablewire.zonedb.bulk.StandbyPacer;
 import io.sablewire.zonedb.move.MoveListener.Event;
+import io.sablewire.zonedb.write.StalledSessions;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.SQLTransientException;
@@ -36,7 +38,11 @@ final class PartitionCopier {
   private static final Duration CAUGHT_UP_STEP_DURATION = Duration.ofMillis(100);
 
   private static final int MAX_CATCH_UP_STEPS = 10;
-  private static final Duration MAX_DRAIN_DURATION = Duration.ofSeconds(2);
+
+  /** Leaves a blocked write the time to commit on the target before its own 15 s have passed. */
+  private static final Duration MAX_DRAIN_DURATION = Duration.ofSeconds(8);
+
+  private static final Duration STEP_STALL_TIMEOUT = Duration.ofMinutes(1);
 
   /** The timeouts release the lock if the mover or the target stalls. */
   private static final String LOCK_WRITERS =
@@ -58,6 +64,7 @@ final class PartitionCopier {
   private final MoveListener listener;
   private final RateLimiter byteRate;
   private final Stopwatch sinceVacuum = Stopwatch.createStarted();
+  private Duration drainTimeout = MAX_DRAIN_DURATION.dividedBy(4);
   private int stepPageCount = 8;
   private long totalBytes;
   private String progress = "";
@@ -144,17 +151,22 @@ final class PartitionCopier {
     source.lockMove(from);
     // The source's snapshot was confirmed with its lockMove, and writers may be waiting.
     ((PrimaryConnection) from).suspendConfirmation();
-    long step =
-        Pipeline.queryRows(
-                from,
-                "UPDATE partition_move SET step_count = step_count + 1 RETURNING step_count",
-                row -> row.getLong(1))
-            .getFirst();
+    List<Long> steps = new ArrayList<>();
+    new Pipeline()
+        .addCommand(
+            StalledSessions.formatStallTimeout(
+                isLastStep ? MoveSession.BLOCKING_STALL_TIMEOUT : STEP_STALL_TIMEOUT))
+        .addQuery(
+            "UPDATE partition_move SET step_count = step_count + 1 RETURNING step_count",
+            row -> steps.add(row.getLong(1)))
+        .execute(from);
+    long step = steps.getFirst();
     to.setAutoCommit(false);
     ((PrimaryConnection) to).suspendConfirmation();
     target.lockMove(to);
     List<Long> updated = new ArrayList<>();
     new Pipeline()
+        .addCommand(StalledSessions.formatStallTimeout(STEP_STALL_TIMEOUT))
         .addCommand("SET CONSTRAINTS ALL DEFERRED")
         .addQuery(RECORD_TARGET_STEP, row -> updated.add(row.getLong(1)), step, isLastStep, step)
         .execute(to);
@@ -172,8 +184,10 @@ final class PartitionCopier {
     RowCopier copier = new RowCopier(from, to);
     for (MovedTable table : ChangeCapture.listChangedTables(from, tables)) {
       if (System.nanoTime() - startNanos > timeoutNanos) {
-        throw new SQLTransientException(
-            "The last changes took over " + MAX_DRAIN_DURATION + " to copy");
+        String message = "The last changes took over " + drainTimeout + " to copy";
+        // On a slow link, the round trips alone would exceed the same timeout in every attempt.
+        drainTimeout = Comparators.min(drainTimeout.multipliedBy(2), MAX_DRAIN_DURATION);
+        throw new SQLTransientException(message);
       }
       copier.copyCapturedRows(table);
     }
@@ -232,7 +246,7 @@ final class PartitionCopier {
           // None of these statements fixes the snapshot, so it includes every earlier writer.
           new Pipeline().addCommand(LOCK_WRITERS).execute(from);
           beginStep(from, to, true);
-          copyCapturedRows(from, to, MAX_DRAIN_DURATION.minus(pause.elapsed()).toNanos());
+          copyCapturedRows(from, to, drainTimeout.minus(pause.elapsed()).toNanos());
           commit(to);
           listener.onEvent(move, Event.DRAINED, "");
           StoredMap.updateMap(

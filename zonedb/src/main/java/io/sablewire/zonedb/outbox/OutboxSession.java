@@ -75,12 +75,16 @@ public final class OutboxSession implements AutoCloseable {
       FROM unnest(?::text[], ?::int[], ?::bigint[]) AS new(domain, log_partition, log_offset)
       WHERE outbox_backlog.domain = new.domain
       """;
+
+  /** Skips moving partitions, whose rows the source refuses to change after the switch. */
   private static final String EXPIRE_CHANGES =
       """
       DELETE FROM changes
       WHERE transaction_id >= ?::text::xid8 AND transaction_id < ?::text::xid8
         AND created_at < now() - ? * interval '1 millisecond'
         AND NOT EXISTS (SELECT FROM outbox_backlog WHERE domain = changes.domain)
+        AND NOT EXISTS (
+          SELECT FROM partition_move WHERE is_singleton AND zone_id & 255 = ANY (partitions))
       """;
 
   /** The highest version of a domain among some changes. */

@@ -7,6 +7,7 @@ import io.sablewire.zonedb.Shard;
 import io.sablewire.zonedb.ZoneDatabase;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.SQLTransientException;
 import java.sql.Timestamp;
 import java.util.List;
 import java.util.Objects;
@@ -28,13 +29,31 @@ public final class AccountStore {
   public String readApiToken() throws SQLException {
     return statements
         .findRow(shard, "SELECT api_token FROM shard_identity", row -> row.getString(1))
-        .orElseThrow();
+        .orElseThrow(() -> new SQLTransientException("Database shard=0 has no identity yet"));
   }
 
   /** Returns false if the account already exists. */
   public boolean createAccount(String name) throws SQLException {
     String sql = "INSERT INTO accounts (name) VALUES (?) ON CONFLICT DO NOTHING RETURNING name";
     return findRow(sql, row -> row.getString(1), name).isPresent();
+  }
+
+  /**
+   * Creates the accounts that have zones on {@code shards}, which may be newer than shard 0's data.
+   */
+  public void addZoneAccounts(List<Shard> shards) throws SQLException {
+    String selectSql =
+        "SELECT DISTINCT account FROM zones WHERE NOT deleted AND account > ? ORDER BY 1 LIMIT 10000";
+    String insertSql =
+        "INSERT INTO accounts (name) SELECT unnest(?::text[]) ON CONFLICT DO NOTHING RETURNING name";
+    for (Shard source : shards) {
+      List<String> page = List.of("");
+      while (!page.isEmpty()) {
+        page = statements.readRows(source, selectSql, row -> row.getString(1), page.getLast());
+        statements.readRows(
+            shard, insertSql, row -> row.getString(1), Pipeline.toTexts(page, name -> name));
+      }
+    }
   }
 
   public List<String> listAccounts(String afterName, int limit) throws SQLException {

@@ -4,31 +4,56 @@ import io.sablewire.zonedb.Pipeline;
 import io.sablewire.zonedb.Shard;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 
 /**
- * Frees the locks of an API node that is frozen or cut off. Whoever waits for a lock calls it.
- * PostgreSQL's idle timeout runs only between round trips, and its keepalives only while all its
- * replies are acknowledged.
+ * Frees the locks of any node or command that is frozen or cut off. Whoever waits for a lock calls
+ * it. PostgreSQL's idle timeout runs only between round trips, and its keepalives only while all
+ * its replies are acknowledged.
  */
 public final class StalledSessions {
+  /** The first key of a shared advisory lock whose second key is its holder's timeout in ms. */
+  private static final int TIMEOUT_LOCK_CLASS = 0x5AB1F;
+
   /**
    * A session that commits waits for its standby, never for its client, and so is not ended. An
-   * idle write has its own timeout, which is longer for a large one.
+   * idle write has its own timeout, which is longer for a large one. The default pool commits each
+   * statement.
    */
   private static final String TERMINATE_SESSIONS =
       """
-      SELECT pg_terminate_backend(pid) FROM pg_stat_activity
+      SELECT pg_terminate_backend(pid) FROM pg_stat_activity AS holder
       WHERE datname = current_database() AND usename = current_user
-        AND (backend_xid IS NOT NULL OR application_name = 'sablewire-owner-locks')
-        AND (application_name IN ('sablewire-import', 'sablewire-cleanup', 'sablewire-record-ids')
-          OR application_name IN ('sablewire-write', 'sablewire-owner-locks') AND state = 'active')
+        AND starts_with(application_name, 'sablewire-')
+        AND CASE state WHEN 'active'
+          THEN backend_xid IS NOT NULL OR pid IN (SELECT pid FROM pg_locks WHERE locktype = 'advisory')
+          ELSE backend_xid IS NOT NULL AND application_name NOT IN ('sablewire-write', 'sablewire-default') END
         AND wait_event IN ('ClientRead', 'ClientWrite')
-        AND state_change < clock_timestamp() - interval '1500 milliseconds'
-      """;
+        AND state_change < clock_timestamp() - interval '1 millisecond' * (
+          SELECT coalesce(max(objid::bigint), 1500) FROM pg_locks
+          WHERE pid = holder.pid AND locktype = 'advisory' AND classid = %d AND objsubid = 2)
+      """
+          .formatted(TIMEOUT_LOCK_CLASS);
 
   private StalledSessions() {}
 
-  /** Ends the writing sessions that have waited for their client for 1.5 s. Returns their count. */
+  /**
+   * Returns a statement that sets how long its transaction may wait for its client. The server
+   * enforces that between round trips and for unacknowledged replies, and {@link
+   * #terminateSessions} otherwise.
+   */
+  public static String formatStallTimeout(Duration timeout) {
+    return """
+        SELECT set_config('idle_in_transaction_session_timeout', '%d', true),
+          set_config('tcp_user_timeout', '%1$d', true), pg_advisory_xact_lock_shared(%2$d, %1$d),
+          pg_current_xact_id()"""
+        .formatted(timeout.toMillis(), TIMEOUT_LOCK_CLASS);
+  }
+
+  /**
+   * Ends the writing sessions that have waited for their client for their stall timeout, by default
+   * 1.5 s. Returns their count.
+   */
   public static int terminateSessions(Shard shard) throws SQLException {
     try (Connection connection = shard.getUnconfirmedConnection(WriteTransaction.PROFILE)) {
       return Pipeline.queryRows(connection, TERMINATE_SESSIONS, row -> row.getBoolean(1)).size();

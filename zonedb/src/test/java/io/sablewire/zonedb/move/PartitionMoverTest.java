@@ -21,9 +21,11 @@ import io.sablewire.zonedb.ZoneDatabase;
 import io.sablewire.zonedb.bulk.GenerationCleaner;
 import io.sablewire.zonedb.bulk.GenerationLoader;
 import io.sablewire.zonedb.move.MoveListener.Event;
+import io.sablewire.zonedb.outbox.OutboxSession;
 import io.sablewire.zonedb.query.ZoneQueries;
 import io.sablewire.zonedb.snapshot.PostgresSnapshot;
 import io.sablewire.zonedb.snapshot.SnapshotSource;
+import io.sablewire.zonedb.write.StalledSessions;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -31,6 +33,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.flywaydb.core.Flyway;
 import org.junit.jupiter.api.AfterEach;
@@ -40,6 +43,7 @@ import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.PGConnection;
 import org.postgresql.ds.PGSimpleDataSource;
 
 /** Partition 0 starts on shard 0 of 2. The mover and the writers are different nodes. */
@@ -451,6 +455,110 @@ class PartitionMoverTest {
     server.execute("CREATE DATABASE %s_backup TEMPLATE %1$s".formatted(targetName));
     openShards(urls.toArray(String[]::new));
     return TestPostgres.formatUrl(targetName + "_backup", server);
+  }
+
+  @Test
+  void returnsThePartitionsToASourceThatHasTheirOnlyCopy() throws Exception {
+    String copyUrl = copyTargetDuringMove();
+    assertThatThrownBy(() -> createMover(Event.SWITCHED, this::crash).resumeMoves(false))
+        .isInstanceOf(Crash.class);
+    openShards(urls.getFirst(), copyUrl);
+
+    createMover().resumeMoves(true);
+
+    assertThat(new ZoneQueries(node).findZone(getZoneId(0))).isPresent();
+    assertThat(PartitionMover.listMoves(node)).isEmpty();
+  }
+
+  @Test
+  void movesFromASourceWhoseEpochsAreOutdated() throws Exception {
+    openShards(createUrl(), createUrl());
+    insertZone(node.getShard(0), getZoneId(0));
+    executeSql(node.getShard(1), "UPDATE partition_map SET epochs[1] = 2");
+
+    createMover().movePartitions(List.of(0), 1);
+
+    assertThat(new ZoneQueries(node).findZone(getZoneId(0))).isPresent();
+  }
+
+  @Test
+  void movesBesideRepeatableReadWritersOfOtherPartitions() throws Exception {
+    openShards(createUrl(), createUrl());
+    insertZone(node.getShard(0), getZoneId(0));
+    try (Connection product = node.getShard(0).getPrimaryConnection()) {
+      product.setAutoCommit(false);
+      product.setTransactionIsolation(Connection.TRANSACTION_REPEATABLE_READ);
+      updateSettings(product);
+
+      MoveListener listener = (_, _, detail) -> assertThat(detail).doesNotContain("lock timeout");
+      crashAt(Event.SWITCHED, List.of(1), 0);
+      new PartitionMover(operator, listener, BYTES_PER_SECOND).resumeMoves(false);
+
+      assertThat(new ZoneQueries(node).listZones(null, 0, 10)).hasSize(1);
+    }
+  }
+
+  @Test
+  void takesOverFromAMoverThatStalledWithinACopy() throws Exception {
+    openShards(createUrl(), createUrl());
+    crashAt(Event.COPIED_ROWS, List.of(0), 1);
+    Connection stalled = node.getShard(1).getPrimaryConnection();
+    new Pipeline()
+        .addCommand("BEGIN")
+        .addCommand("SET application_name = 'sablewire-move'")
+        .addCommand("SELECT FROM partition_move FOR UPDATE")
+        .execute(stalled);
+    stalled.unwrap(PGConnection.class).getCopyAPI().copyIn("COPY accounts FROM STDIN");
+
+    await()
+        .atMost(Duration.ofSeconds(30))
+        .until(() -> StalledSessions.terminateSessions(node.getShard(1)) > 0);
+
+    createMover().resumeMoves(false);
+    assertThat(PartitionMover.listMoves(node)).isEmpty();
+  }
+
+  @Test
+  void expiresNoChangeOfASwitchedPartitionOnTheSource() throws Exception {
+    openShards(createUrl(), createUrl());
+    Shard source = node.getShard(0);
+    insertZone(source, getZoneId(0));
+    try (Connection product = source.getPrimaryConnection()) {
+      updateSettings(product);
+    }
+    crashAt(Event.SWITCHED, List.of(0), 1);
+
+    try (OutboxSession outbox = new OutboxSession(source)) {
+      outbox.expireChanges(0, outbox.readSnapshot(), Duration.ZERO);
+    }
+
+    assertThat(queryTexts(source, "SELECT domain FROM changes")).hasSize(1);
+  }
+
+  @Test
+  void switchesAlthoughEachLastStepTakesOverTwoSeconds() throws Exception {
+    openShards(createUrl(), createUrl());
+    MirroredLoad load = closeLater(new MirroredLoad(node));
+    executeSql(
+        node.getShard(0),
+        """
+        CREATE FUNCTION delay_last_step() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+          PERFORM pg_sleep(CASE current_setting('lock_timeout') WHEN '500ms' THEN 2.1 ELSE 0.03 END);
+          RETURN NULL;
+        END $$;
+        CREATE TRIGGER delay AFTER UPDATE OF step_count ON partition_move
+          EXECUTE FUNCTION delay_last_step()""");
+    AtomicInteger retryCount = new AtomicInteger();
+    MoveListener listener =
+        (_, _, detail) -> {
+          if (detail.contains("The last changes took")) {
+            assertThat(retryCount.incrementAndGet()).isLessThan(5);
+          }
+        };
+
+    new PartitionMover(operator, listener, BYTES_PER_SECOND).movePartitions(List.of(0, 2), 1);
+
+    load.assertShardsEqualMirror();
   }
 
   @Test

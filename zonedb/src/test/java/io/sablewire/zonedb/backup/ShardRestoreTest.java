@@ -1,0 +1,116 @@
+package io.sablewire.zonedb.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.sablewire.zonedb.Pipeline;
+import io.sablewire.zonedb.TestPostgres;
+import io.sablewire.zonedb.ZoneDatabase;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The database's side of a backup and a restore, with one shard and the domain {@code a.}. */
+class ShardRestoreTest {
+  private static final String REQUEST_IDS =
+      "SELECT version FROM changes WHERE request_id IS NOT NULL";
+
+  @TempDir private Path directory;
+  @AutoClose private ZoneDatabase database;
+  private DumpTools tools;
+  private ShardDump dump;
+
+  @BeforeEach
+  void writeDump() throws Exception {
+    Map<String, String> programs =
+        Map.of(
+            "pg_dump",
+            TestPostgres.findProgram("pg_dump"),
+            "pg_restore",
+            TestPostgres.findProgram("pg_restore"));
+    tools = new DumpTools(programs::get);
+    database = TestPostgres.openDatabase(1);
+    executeSql(
+        "INSERT INTO domains VALUES ('a.', 0); INSERT INTO zones VALUES (256, 'a.', 'acme', 'active', '{}', 256, 0, 0)");
+    saveKeyedWrite();
+    try (DatabaseDump dumper = new DatabaseDump()) {
+      dumper.exportSnapshots(database.getShards());
+      dump = dumper.writeDump(database.getShard(0), tools, directory);
+    }
+    reopenDatabase();
+  }
+
+  @Test
+  void clearsOnlyTheIdempotencyKeysOfUndoneWrites() throws Exception {
+    saveKeyedWrite();
+    restoreDump(database);
+    assertThat(queryNumbers(database, REQUEST_IDS)).containsExactly(1);
+  }
+
+  @Test
+  void givesAnEmptyShardTheIdempotencyKeysOfTheBackup() throws Exception {
+    try (ZoneDatabase empty = TestPostgres.openDatabase(1)) {
+      restoreDump(empty);
+      assertThat(queryNumbers(empty, REQUEST_IDS)).containsExactly(1);
+    }
+  }
+
+  @Test
+  void yieldsToAnImportThatLocksInTheOppositeOrder() throws Exception {
+    saveKeyedWrite();
+    FutureTask<Long> restore = new FutureTask<>(() -> restoreDump(database));
+    try (Connection importer = database.getShard(0).getPrimaryConnection()) {
+      importer.setAutoCommit(false);
+      new Pipeline()
+          .addCommand("SET LOCAL deadlock_timeout = '1min'")
+          .addCommand("DELETE FROM rrsets")
+          .execute(importer);
+      Thread.ofPlatform().start(restore);
+      String sql = "SELECT 1 FROM pg_locks WHERE relation = 'rrsets'::regclass AND NOT granted";
+      await().atMost(Duration.ofMinutes(1)).until(() -> !queryNumbers(database, sql).isEmpty());
+      new Pipeline().addCommand("DELETE FROM detached_generations").execute(importer);
+      importer.commit();
+    }
+    assertThat(restore.get()).isOne();
+  }
+
+  private long restoreDump(ZoneDatabase target) throws Exception {
+    try (ShardRestore restore = new ShardRestore(target.getShard(0))) {
+      restore.stageDumps(List.of(dump), tools, directory);
+      return restore.replaceDomains(true);
+    }
+  }
+
+  /** A command aborts its only backup connection, and does not return it to the pool. */
+  private void reopenDatabase() throws IOException {
+    String url =
+        TestPostgres.formatUrl(
+            database.getShard(0).getUrl().databaseName(), TestPostgres.getShared());
+    database.close();
+    database = ZoneDatabase.open(List.of(url));
+  }
+
+  private void saveKeyedWrite() throws SQLException {
+    executeSql(
+        "SELECT update_zone_settings(256, '{}'); UPDATE changes SET request_id = gen_random_uuid() WHERE request_id IS NULL");
+  }
+
+  private void executeSql(String sql) throws SQLException {
+    queryNumbers(database, "SELECT 1;" + sql);
+  }
+
+  private static List<Integer> queryNumbers(ZoneDatabase target, String sql) throws SQLException {
+    try (Connection connection = target.getShard(0).getPrimaryConnection()) {
+      return Pipeline.queryRows(connection, sql, row -> row.getInt(1));
+    }
+  }
+}
