@@ -11,7 +11,7 @@ live row was deleted. The copy had the `domains` rows and no `zones` rows, so ve
 ## Fix
 
 - The target records `has_all_rows` in the transaction of the last step, and only then can it be activated. An abort clears it before it deletes.
-- Both shards count the steps. A mover refuses to continue if either has gone back; before, a resumed move would have switched with a hole.
+- Both shards count the steps. The copy [starts again](bug-operator-1-move-after-lost-commits.md) if either has gone back; before, a resumed move would have switched with a hole.
 - `accept-map` refuses an outdated shard that still has a move, because it would adopt the partial rows.
 - A builder purges a zone only with its `delete_zone` change, its tombstone or an accepted fork. Otherwise it flags a fork. The tombstone is
   read only when the change is not among those of the build, so an ordinary deletion costs no further read.
@@ -20,5 +20,5 @@ The marker alone would have fixed the script. The builder's rule also covers row
 
 ## Tests
 
-`PartitionMoverTest.givesNoPartitionToATargetThatWentBackIntoTheMove` and `refusesToResumeAfterTheTargetHasLostSteps`, and `PurgeEvidenceTest`.
-All three failed before the fix.
+`PartitionMoverTest.givesNoPartitionToATargetThatWentBackIntoTheMove` and `PurgeEvidenceTest`.
+Both failed before the fix.

@@ -13,6 +13,7 @@ import io.sablewire.zonedb.move.MoveListener.Event;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -24,6 +25,7 @@ final class MoveRunner {
   private static final Duration MAX_LOCK_TIMEOUT = Duration.ofMillis(800);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
 
+  private static final String INVALIDATE_COPY = "has_all_rows = false, step_count = -1";
   private static final String LIST_FENCED_TRANSACTIONS =
       """
       SELECT virtualtransaction FROM pg_locks
@@ -109,9 +111,36 @@ final class MoveRunner {
       if (!target.takeOver(move)) {
         throw new UsageException("The target has lost the move of %s; abort it", move);
       }
-      new PartitionCopier(move, tables, source, target, listener, bytesPerSecond).copyAndSwitch();
+      copyAndSwitch();
     }
     finishMove(aborts);
+  }
+
+  private void copyAndSwitch() throws SQLException, InterruptedException {
+    while (true) {
+      try {
+        new PartitionCopier(move, tables, source, target, listener, bytesPerSecond).copyAndSwitch();
+        return;
+      } catch (PartitionCopier.DivergedCopyException _) {
+        listener.onEvent(
+            move, Event.RETRYING, "a shard may have lost commits, so the copy starts again");
+        resetCopy();
+      }
+    }
+  }
+
+  /** The target's step count is invalid until the end, so an interrupted reset is repeated. */
+  private void resetCopy() throws SQLException, InterruptedException {
+    target.updateMove(INVALIDATE_COPY);
+    List<Integer> owned =
+        target.runWithRetries(StoredMap::read).map().listPartitions(move.targetShard());
+    if (!Collections.disjoint(owned, move.partitions())) {
+      throw new UsageException(
+          "The source has lost the switch of %s; run 'shards abort' and 'shards accept-map'", move);
+    }
+    deleteRows(target, _ -> {});
+    source.updateMove("step_count = 0, cursor_table = '', cursor_file_node = 0, cursor_page = 0");
+    target.updateMove("step_count = 0");
   }
 
   private void prepareMove() throws SQLException, InterruptedException {
@@ -216,11 +245,7 @@ final class MoveRunner {
 
   private void cleanTarget() throws SQLException, InterruptedException {
     if (target.takeOver(move)) {
-      target.commitWithRetries(
-          transaction ->
-              new Pipeline()
-                  .addCommand("UPDATE partition_move SET has_all_rows = false")
-                  .execute(transaction));
+      target.updateMove(INVALIDATE_COPY);
       deleteRows(target, this::reportDeletion);
       target.deleteMove();
     }

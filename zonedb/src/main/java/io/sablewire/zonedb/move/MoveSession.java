@@ -117,6 +117,14 @@ record MoveSession(Shard shard, UUID moverId, Consumer<String> warningListener) 
     runWithRetries(connection -> Move.queryMove(connection, sql, moverId));
   }
 
+  void updateMove(String assignments) throws SQLException, InterruptedException {
+    commitWithRetries(
+        transaction ->
+            new Pipeline()
+                .addCommand("UPDATE partition_move SET " + assignments)
+                .execute(transaction));
+  }
+
   static void updateState(Connection transaction, Move.State state) throws SQLException {
     new Pipeline()
         .addCommand("UPDATE partition_move SET state = ?", state.toString())

@@ -3,7 +3,6 @@ package io.sablewire.zonedb.move;
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Comparators;
 import com.google.common.util.concurrent.RateLimiter;
-import io.sablewire.runtime.UsageException;
 import io.sablewire.zonedb.Pipeline;
 import io.sablewire.zonedb.PrimaryConnection;
 import io.sablewire.zonedb.StoredMap;
@@ -51,11 +50,27 @@ final class PartitionCopier {
       SET LOCAL tcp_user_timeout = '2s'; LOCK TABLE partition_move IN EXCLUSIVE MODE
       """;
 
+  private static final String RECORD_SOURCE_STEP =
+      """
+      UPDATE partition_move SET step_count = step_count + 1
+      RETURNING step_count, (extract(epoch FROM pg_postmaster_start_time()) * 1e6)::bigint
+      """;
+
+  /**
+   * Only the same run of the source's server may repeat a step. Another may lack rows that it
+   * copied.
+   */
   private static final String RECORD_TARGET_STEP =
       """
-      UPDATE partition_move SET step_count = ?, has_all_rows = ?
-      WHERE ? - step_count IN (0, 1) RETURNING step_count
+      UPDATE partition_move SET step_count = number, source_start_time = start_time, has_all_rows = ?
+      FROM (VALUES (?::bigint, ?::bigint)) AS step(number, start_time)
+      WHERE (number = step_count + 1 OR number = step_count AND start_time = source_start_time)
+        AND NOT partitions && get_owned_partitions()
+      RETURNING step_count
       """;
+
+  /** The target's rows may not be those that the source's cursor and captured keys assume. */
+  static final class DivergedCopyException extends RuntimeException {}
 
   private final Move move;
   private final List<MovedTable> tables;
@@ -151,16 +166,15 @@ final class PartitionCopier {
     source.lockMove(from);
     // The source's snapshot was confirmed with its lockMove, and writers may be waiting.
     ((PrimaryConnection) from).suspendConfirmation();
-    List<Long> steps = new ArrayList<>();
+    record Step(long number, long sourceStartTime) {}
+    List<Step> steps = new ArrayList<>();
     new Pipeline()
         .addCommand(
             StalledSessions.formatStallTimeout(
                 isLastStep ? MoveSession.BLOCKING_STALL_TIMEOUT : STEP_STALL_TIMEOUT))
-        .addQuery(
-            "UPDATE partition_move SET step_count = step_count + 1 RETURNING step_count",
-            row -> steps.add(row.getLong(1)))
+        .addQuery(RECORD_SOURCE_STEP, row -> steps.add(new Step(row.getLong(1), row.getLong(2))))
         .execute(from);
-    long step = steps.getFirst();
+    Step step = steps.getFirst();
     to.setAutoCommit(false);
     ((PrimaryConnection) to).suspendConfirmation();
     target.lockMove(to);
@@ -168,11 +182,15 @@ final class PartitionCopier {
     new Pipeline()
         .addCommand(StalledSessions.formatStallTimeout(STEP_STALL_TIMEOUT))
         .addCommand("SET CONSTRAINTS ALL DEFERRED")
-        .addQuery(RECORD_TARGET_STEP, row -> updated.add(row.getLong(1)), step, isLastStep, step)
+        .addQuery(
+            RECORD_TARGET_STEP,
+            row -> updated.add(row.getLong(1)),
+            isLastStep,
+            step.number(),
+            step.sourceStartTime())
         .execute(to);
     if (updated.isEmpty()) {
-      throw new UsageException(
-          "A shard has gone back to an earlier step of the move of %s; abort it", move);
+      throw new DivergedCopyException();
     }
   }
 

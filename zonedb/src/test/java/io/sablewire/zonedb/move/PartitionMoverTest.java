@@ -418,15 +418,14 @@ class PartitionMoverTest {
   }
 
   @Test
-  void refusesToResumeAfterTheTargetHasLostSteps() throws Exception {
+  void copiesAgainAfterTheTargetHasLostSteps() throws Exception {
     String copyUrl = copyTargetDuringMove();
     assertThatThrownBy(() -> createMover(Event.DRAINED, this::crash).resumeMoves(false))
         .isInstanceOf(Crash.class);
 
     openShards(urls.getFirst(), copyUrl);
 
-    assertThatThrownBy(() -> createMover().resumeMoves(false)).hasMessageContaining("earlier step");
-    createMover().resumeMoves(true);
+    createMover().resumeMoves(false);
     assertThat(new ZoneQueries(node).findZone(getZoneId(0))).isPresent();
   }
 
@@ -559,6 +558,22 @@ class PartitionMoverTest {
     new PartitionMover(operator, listener, BYTES_PER_SECOND).movePartitions(List.of(0, 2), 1);
 
     load.assertShardsEqualMirror();
+  }
+
+  @Test
+  void keepsNoRowOfACommitThatTheSourceLostWithTheLastStep() throws Exception {
+    TestPostgres server = closeLater(TestPostgres.startPrimary());
+    openShards(TestPostgres.formatUrl(server.createDatabase(), server), createUrl());
+    insertZone(node.getShard(0), getZoneId(0));
+    crashAt(Event.DRAINED, List.of(0), 1);
+    executeSql(node.getShard(1), "INSERT INTO domains VALUES ('lost.', 0)");
+    server.crash();
+    server.start();
+
+    openShards(urls.toArray(String[]::new));
+    createMover().resumeMoves(false);
+
+    assertThat(queryTexts(node.getShard(1), "SELECT name FROM domains")).containsExactly("a.");
   }
 
   @Test

@@ -1,0 +1,3 @@
+# A restore exited with 0 early if its partitions moved
+
+Found by an independent test (model-run). Cause and fix are in [backup-3](bug-backup-3-repeated-restore-exits-early.md).
