@@ -13,6 +13,8 @@ Every session of the product that holds a transaction id now has a stall timeout
 and publishes the value as the key of a shared advisory lock, because a session cannot read another's settings. A restore declares 10 s, a mover 2 s while it blocks writers and 1 minute
 otherwise. Idle sessions of the write pool, which has its own timeout, and of the auto-commit default pool are left alone.
 
+A first version overlooked that the load into temporary tables also has a transaction id and waits for its client. That phase is exempt.
+
 Each shard of a restore now commits by itself. Before, all held their locks until the slowest had finished. A mover waits at most 5 minutes for transactions from before its switch.
 
 ## Tests

@@ -112,7 +112,7 @@ public final class ApiCommand implements Callable<Integer> {
     StoreClient store = node.closeOnShutdown(storeOptions.createClient(nodeOptions));
     ZoneDatabase database = node.closeOnShutdown(databaseOptions.open("api"));
     database.migrateSchema(new DeploymentHistory(kafkaOptions, store)::hasSavedChanges);
-database.trackAddedShards(dataDirectory);
+    database.trackAddedShards(dataDirectory);
     defaultSettings.publishDefaults(node, database);
     node.startThread("move-cleaner", new AbandonedMoveCleaner(database)::runCleanup);
     AccountStore accounts = new AccountStore(database);

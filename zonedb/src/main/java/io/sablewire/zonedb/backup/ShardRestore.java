@@ -56,6 +56,7 @@ public final class ShardRestore implements AutoCloseable {
   /** Loads this shard's partitions from whichever dumps have them. */
   public void stageDumps(List<ShardDump> dumps, DumpTools tools, Path directory)
       throws IOException, SQLException {
+    executeSql(StalledSessions.EXEMPT_SESSION);
     SchemaVersion schemaVersion = SchemaVersion.read(connection);
     List<MovedTable> tables =
         MovedTable.readTables(connection).stream()
@@ -124,6 +125,7 @@ public final class ShardRestore implements AutoCloseable {
    */
   public long replaceDomains(boolean addsCredentials) throws SQLException {
     executeSql("ANALYZE edge_versions, staged_changes");
+    executeSql("SELECT pg_advisory_unlock_all()");
     String changeColumns = String.join(", ", readChangesTable().columns());
     connection.setAutoCommit(false);
     new Backoff(Duration.ofMillis(200), Duration.ofSeconds(2))

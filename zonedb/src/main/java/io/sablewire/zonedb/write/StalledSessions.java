@@ -15,6 +15,10 @@ public final class StalledSessions {
   /** The first key of a shared advisory lock whose second key is its holder's timeout in ms. */
   private static final int TIMEOUT_LOCK_CLASS = 0x5AB1F;
 
+  /** Exempts a session that blocks no writer, until it releases its advisory locks. */
+  public static final String EXEMPT_SESSION =
+      "SELECT pg_advisory_lock_shared(%d, %d)".formatted(TIMEOUT_LOCK_CLASS, Integer.MAX_VALUE);
+
   /**
    * A session that commits waits for its standby, never for its client, and so is not ended. An
    * idle write has its own timeout, which is longer for a large one. The default pool commits each

@@ -6,7 +6,9 @@ import static org.awaitility.Awaitility.await;
 import io.sablewire.zonedb.Pipeline;
 import io.sablewire.zonedb.TestPostgres;
 import io.sablewire.zonedb.ZoneDatabase;
+import io.sablewire.zonedb.write.StalledSessions;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -81,6 +83,29 @@ class ShardRestoreTest {
       importer.commit();
     }
     assertThat(restore.get()).isOne();
+  }
+
+  @Test
+  void isNotTakenForStalledWhileItLoadsTheDump() throws Exception {
+    Path script =
+        Files.writeString(
+            directory.resolve("slow-restore"),
+            """
+            #!/bin/sh
+            %s "$@" | awk '{ print } /^COPY public.zones / { fflush(); system("sleep 3") }'
+            """
+                .formatted(TestPostgres.findProgram("pg_restore")));
+    assertThat(script.toFile().setExecutable(true)).isTrue();
+    tools = new DumpTools(_ -> script.toString());
+    FutureTask<Long> restore = new FutureTask<>(() -> restoreDump(database));
+    Thread.ofPlatform().start(restore);
+
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(
+            () -> StalledSessions.terminateSessions(database.getShard(0)) > 0 || restore.isDone());
+
+    assertThat(restore.get()).isZero();
   }
 
   private long restoreDump(ZoneDatabase target) throws Exception {
