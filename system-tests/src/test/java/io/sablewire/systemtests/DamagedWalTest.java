@@ -6,6 +6,7 @@ import static io.sablewire.systemtests.harness.TestShard.QUORUM_SIZE_QUERY;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.sablewire.core.KnownBug;
 import io.sablewire.launcher.node.Commands;
 import io.sablewire.systemtests.harness.TestDatabases;
 import io.sablewire.systemtests.harness.TestShard;
@@ -44,6 +45,40 @@ class DamagedWalTest extends AbstractFailoverTest {
     assertThat(shard.waitForPrimary()).isNotEqualTo(stuck);
     shard.waitUntilReplayed(stuck);
     assertThat(cluster.readLog(stuck).substring(logLength)).contains("Replay is stuck");
+  }
+
+  @KnownBug("K8")
+  @Test
+  void keepsReplayedWalWhenAStreamRestartsFromADamagedSource() throws Throwable {
+    String primary = shard.waitForReplicatedPrimary();
+    String standby = shard.listOtherDatabases(primary).getFirst();
+    String emit = "SELECT pg_logical_emit_message(true, '', repeat('x', 20000))";
+
+    // Without writes, the damaged record stays in the current segment.
+    shard.runWhilePaused(
+        List.of("api-1"),
+        () -> {
+          shard.runSql(primary, "SELECT pg_switch_wal()");
+          String recordEnd = shard.runSql(primary, emit);
+          shard.runSql(primary, emit);
+          shard.waitUntilReplayed(standby);
+          TestShard.WalByte expected = shard.damageWal(primary, recordEnd);
+          long receiverPid = shard.findPid(standby, "walreceiver");
+          Commands.sendSignal("TERM", List.of(receiverPid));
+          shard.waitUntilTrue(
+              standby, "SELECT pid <> %d FROM pg_stat_wal_receiver".formatted(receiverPid));
+          shard.runSql(primary, emit);
+          shard.waitUntilReplayed(standby);
+          TestShard.WalByte actual =
+              shard.readWalByte(standby, "'%s'::pg_lsn - 8".formatted(recordEnd));
+          // A second inversion repairs the byte.
+          shard.damageWal(primary, recordEnd);
+          if (!actual.equals(expected)) {
+            shard.damageWal(standby, recordEnd);
+          }
+
+          assertThat(actual).isEqualTo(expected);
+        });
   }
 
   @Test

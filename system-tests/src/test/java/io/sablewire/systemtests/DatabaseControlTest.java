@@ -1,12 +1,15 @@
 package io.sablewire.systemtests;
 
+import static io.sablewire.systemtests.harness.TestCluster.TIMEOUT;
 import static io.sablewire.systemtests.harness.TestShard.DATABASES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import io.sablewire.failover.rules.ShardState;
 import io.sablewire.failover.rules.StoredRecord;
 import io.sablewire.launcher.node.NodeProcess;
+import io.sablewire.launcher.node.PrivateFiles;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -92,6 +95,82 @@ class DatabaseControlTest extends AbstractFailoverTest {
         .isDirectoryContaining(
             path ->
                 path.toString().contains("data.kept-") && Files.exists(path.resolve("replaced")));
+  }
+
+  @Test
+  void repairsStandbyWithoutWalDirectoryOrWithDamagedHistory() throws Exception {
+    String standby = shard.listOtherDatabases(shard.waitForPrimary()).getFirst();
+    Path walDirectory = cluster.getDataDirectory(standby).resolve("pg_wal");
+    String historyName = "%08X.history".formatted(shard.readState().lastTimelineId());
+
+    shard.killNodes(List.of(standby));
+    Files.write(walDirectory.resolve(historyName), new byte[] {-1, -1});
+    cluster.startNode(standby);
+    shard.killNodes(List.of(standby));
+    PrivateFiles.deleteRecursively(walDirectory);
+    cluster.startNode(standby);
+  }
+
+  @Test
+  void retainsWalFromTheEndOfACopyUntilItsNodeIsAVoter() throws Exception {
+    String primary = shard.waitForPrimary();
+    String standby = shard.listOtherDatabases(primary).getFirst();
+    String slotCount =
+        "SELECT count(restart_lsn) FROM pg_replication_slots WHERE slot_name = 'copy_%s'"
+            .formatted(standby.replace('-', '_'));
+    shard.killNodes(List.of(standby));
+    cluster.emptyDataDirectory(standby);
+
+    // Without the primary's agent, the node gets no slot to stream from.
+    cluster.pauseNode(primary);
+    try {
+      cluster.startNodeWithoutWaiting(standby);
+      shard.waitUntilTrue(standby, "SELECT pg_is_in_recovery()");
+      assertThat(shard.runSql(primary, slotCount)).isEqualTo("1");
+    } finally {
+      cluster.resumeNode(primary);
+    }
+
+    shard.waitUntilTrue(primary, "SELECT (" + slotCount + ") = 0");
+  }
+
+  @Test
+  void restartsStandbyWhosePrimaryHasHigherLimits() throws Exception {
+    String primary = shard.waitForPrimary();
+    String raised = shard.listOtherDatabases(primary).getFirst();
+    String other = shard.listOtherDatabases(primary).getLast();
+    shard.runSql(raised, "ALTER SYSTEM SET max_locks_per_transaction = 128");
+    cluster.stopNode(raised);
+    shard.waitForState(state -> !state.standbys().containsKey(raised));
+    cluster.stopNode(primary);
+    shard.waitForState(state -> state.reports().containsKey(other));
+
+    // The node that catches up last is elected.
+    cluster.startNodeWithoutWaiting(raised);
+
+    assertThat(shard.waitForPrimary()).isEqualTo(raised);
+    shard.waitUntilTrue(other, "SELECT current_setting('max_locks_per_transaction') = '128'");
+  }
+
+  @Test
+  void replacesEtcdMemberOnlyIfItsDataIsUnusable() throws Exception {
+    String node = "coordinator-1";
+    Path data = cluster.getDataDirectory(node);
+    Path mountFile = Files.createFile(data.resolve("lost+found"));
+    Path memberFile = Files.createFile(data.resolve("member/marker"));
+
+    cluster.stopNode(node);
+    cluster.startNode(node);
+    assertThat(memberFile).exists();
+
+    cluster.stopNode(node);
+    Files.write(data.resolve("member/snap/db"), new byte[1 << 16]);
+    await()
+        .atMost(TIMEOUT)
+        .until(() -> cluster.isNodeReady("coordinator-2") && cluster.isNodeReady("coordinator-3"));
+    cluster.startNode(node);
+    assertThat(memberFile).doesNotExist();
+    assertThat(mountFile).exists();
   }
 
   @Test

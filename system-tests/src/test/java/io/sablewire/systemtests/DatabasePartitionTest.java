@@ -3,7 +3,9 @@ package io.sablewire.systemtests;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.net.HostAndPort;
 import io.sablewire.failover.rules.Run;
+import io.sablewire.runtime.ReachabilityReports;
 import io.sablewire.systemtests.harness.EditLoad;
 import io.sablewire.systemtests.harness.InTestNetwork;
 import io.sablewire.systemtests.harness.TestCluster;
@@ -51,6 +53,24 @@ class DatabasePartitionTest {
         load.waitForMoreSavedEdits();
         partitions.healLinks();
       }
+
+      String lostByApis = shard.waitForReplicatedPrimary();
+      List<String> successors = shard.listOtherDatabases(lostByApis);
+      partitions.cutLinks(successors.getFirst(), List.of("builder-1"));
+      String address = cluster.getContext(successors.getFirst()).node().formatAddress("client");
+      String report =
+          ReachabilityReports.formatReport("builder", List.of(HostAndPort.fromString(address)));
+      shard.waitUntilTrue(
+          lostByApis,
+          "SELECT bool_or(application_name = '%s') FROM pg_stat_activity".formatted(report));
+      partitions.cutLinks(lostByApis, List.of("api-1", "api-2"));
+      assertThat(
+              shard
+                  .waitForState(state -> !state.primary().node().equals(lostByApis))
+                  .primary()
+                  .node())
+          .isEqualTo(successors.getLast());
+      partitions.healLinks();
       load.assertSavedEditsVisible();
     }
   }

@@ -1,5 +1,7 @@
 package io.sablewire.systemtests;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.sablewire.launcher.node.ClusterLayout;
 import io.sablewire.launcher.node.NodeGroup;
 import io.sablewire.launcher.node.Role;
@@ -47,12 +49,15 @@ class MachineReplacementTest {
   @Test
   void replacesDatabaseBrokerAndCoordinatorAtANewAddress() throws Exception {
     try (EditLoad load = new EditLoad(workspace.readFile())) {
-      nodesByHost.remove("127.0.0.2").killAll();
+      NodeGroup replaced = nodesByHost.get("127.0.0.2");
+      replaced.killAll();
       load.waitForMoreSavedEdits();
       generateDeployment(List.of("127.0.0.5", "127.0.0.3", "127.0.0.4"), "--replace=127.0.0.2");
       restartHost(CLIENT_HOST);
       restartHost("127.0.0.5");
       load.waitForMoreSavedEdits();
+
+      assertFenced(replaced);
 
       // The database, Kafka and etcd now all depend on the new machine.
       openNodes("127.0.0.3").killAll();
@@ -87,6 +92,18 @@ class MachineReplacementTest {
       load.assertSavedEditsVisible();
     }
     workspace.assertVerified();
+  }
+
+  private static void assertFenced(NodeGroup replaced) throws Exception {
+    for (Role role : List.of(Role.COORDINATOR, Role.DATABASE)) {
+      NodeGroup nodes = replaced.selectRoles(role::equals);
+      assertThatThrownBy(
+              () -> {
+                nodes.startAll(false);
+                nodes.waitUntilAllReady();
+              })
+          .hasMessageContaining("was replaced by");
+    }
   }
 
   private void generateDeployment(List<String> servers, String... flags) throws Exception {

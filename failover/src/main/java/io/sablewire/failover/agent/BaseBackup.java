@@ -95,6 +95,9 @@ final class BaseBackup {
         throw new SQLException("the source has restarted");
       }
       boolean isStandby = row.getBoolean(2);
+      if (isBeforeCopy) {
+        statement.execute(CopySlots.formatDropStatement(CopySlots.formatSlotName(config.node())));
+      }
       if (isStandby && isBeforeCopy) {
         // The backup's own restartpoint moves the minimum recovery point to the end of replay only
         // if it has no checkpoint left to process.
@@ -130,6 +133,8 @@ final class BaseBackup {
                 "--dbname=" + config.formatConnectionString(request.source().address()),
                 "--pgdata=" + directory,
                 "--checkpoint=fast",
+                "--create-slot",
+                "--slot=" + CopySlots.formatSlotName(config.node()),
                 "--no-manifest",
                 "--progress"));
     return process;

@@ -63,8 +63,14 @@ record ControlData(Map<String, String> fields) {
     return getNumber("Bytes per WAL segment");
   }
 
-  int getMaxConnections() {
-    return getNumber("max_connections setting");
+  /** Returns the parameters that a standby must set at least as high as the writer of its WAL. */
+  Map<String, Integer> getMinimumLimits() {
+    return Map.of(
+        "max_connections", getNumber("max_connections setting"),
+        "max_worker_processes", getNumber("max_worker_processes setting"),
+        "max_wal_senders", getNumber("max_wal_senders setting"),
+        "max_prepared_transactions", getNumber("max_prepared_xacts setting"),
+        "max_locks_per_transaction", getNumber("max_locks_per_xact setting"));
   }
 
   private int getNumber(String name) {

@@ -65,6 +65,11 @@ final class DataDirectory {
     return !isUnusable && Files.exists(path.resolve("PG_VERSION"));
   }
 
+  /** Returns whether a server has run on this data, unlike on a new backup. */
+  boolean hasUsedData() {
+    return hasUsableData() && !isBootstrapData() && !Files.exists(path.resolve("backup_label"));
+  }
+
   boolean isBootstrapData() {
     return Files.exists(path.resolve(FailoverAgent.BOOTSTRAP_FILE));
   }
@@ -118,7 +123,8 @@ final class DataDirectory {
       return control;
     }
     Files.deleteIfExists(path.resolve("postmaster.pid"));
-    for (Path slot : MoreFiles.listFiles(path.resolve("pg_replslot"))) {
+    Files.createDirectories(path.resolve("pg_wal"));
+    for (Path slot : MoreFiles.listFiles(Files.createDirectories(path.resolve("pg_replslot")))) {
       MoreFiles.deleteRecursively(slot, RecursiveDeleteOption.ALLOW_INSECURE);
     }
     // pg_basebackup --write-recovery-conf puts these here, where they override the agent's.

@@ -16,8 +16,10 @@ import io.sablewire.failover.rules.Observation.Server;
 import io.sablewire.failover.rules.Run;
 import io.sablewire.failover.rules.ShardState;
 import io.sablewire.failover.rules.StoredRecord;
+import io.sablewire.failover.rules.StoredRecord.Claim;
 import io.sablewire.runtime.Backoff;
 import io.sablewire.runtime.Timeouts;
+import io.sablewire.runtime.UsageException;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -64,6 +66,7 @@ public final class FailoverAgent {
   private @Nullable ServerRun server;
   private @Nullable BaseBackup backup;
   private @Nullable PrimaryProbe probe;
+  private @Nullable Run failedCopySource;
   private int startupFailureCount;
   private boolean hasRewrittenRecord;
   private long lastChangeNanos = System.nanoTime();
@@ -186,7 +189,26 @@ public final class FailoverAgent {
         throw new IOException("Another node changed the record during its repair");
       }
     }
+    claimNodeName(known);
     remembered.saveRecord(store.getRecord());
+  }
+
+  /** A new machine takes over its node's name, and the machine that it replaces must not run. */
+  private void claimNodeName(StoredRecord known) throws IOException, InterruptedException {
+    Claim claim = store.getRecord().findClaim(config.node());
+    if (claim != null && claim.address().equals(config.address())) {
+      return;
+    }
+    Claim ownClaim = known.findClaim(config.node());
+    if (claim != null && (ownClaim == null ? data.hasUsedData() : !ownClaim.equals(claim))) {
+      throw new UsageException(
+          "node=%s was replaced by the machine with address=%s", config.node(), claim.address());
+    }
+    StoredRecord claimed = store.getRecord().applyClaim(config.node(), config.address());
+    store.updateRecord(claimed);
+    if (!store.getRecord().equals(claimed)) {
+      throw new IOException("Another node changed the record before this one claimed its name");
+    }
   }
 
   private Observation observeNode(ShardState state, boolean isStoreReachable)
@@ -221,11 +243,16 @@ public final class FailoverAgent {
             ? data.getTimelineFiles().readNewestHistory()
             : History.INITIAL,
         observePrimary(state),
-        isStoreReachable);
+        isStoreReachable,
+        failedCopySource,
+        probe != null && probe.isOwnNodeCutOff());
   }
 
   private void collectEndedWork() throws IOException, InterruptedException {
-    if (server != null && (!server.isAlive() || server.getLog().findUnusableReason() != null)) {
+    if (server != null
+        && (!server.isAlive()
+            || server.getLog().needsHigherLimits()
+            || server.getLog().findUnusableReason() != null)) {
       ServerLog log = server.getLog();
       stopWork();
       startupFailureCount += log.hasStartupFailed() ? 1 : 0;
@@ -236,6 +263,7 @@ public final class FailoverAgent {
       restartBackoff.sleep();
     }
     if (backup != null && backup.isFinished()) {
+      failedCopySource = backup.isComplete() ? null : backup.observeProgress().source();
       if (backup.isComplete()) {
         Path copy = backup.getDirectory();
         backup = null;
@@ -292,13 +320,7 @@ public final class FailoverAgent {
       }
       case Action.CreateSlot(String runId) -> getServer().getSlots().createSlot(runId);
       case Action.DropSlot(String runId) -> getServer().getSlots().dropSlot(runId);
-      case Command.START -> {
-        Optional<ControlData> control =
-            data.prepareStart(local.request() == Request.NONE ? state.history() : null);
-        if (control.isPresent()) {
-          server = new ServerRun(config, data, control.get(), clock, events::release);
-        }
-      }
+      case Command.START -> startServer(local.request() == Request.NONE ? state.history() : null);
       case Command.STOP -> stopWork();
       case Command.FENCE -> getServer().changeSource(null);
       case Command.PROMOTE -> {
@@ -309,6 +331,19 @@ public final class FailoverAgent {
       case Command.REFUSE_CLIENTS -> getServer().changeClientAccess(false);
       case Command.TRUST_PAGES -> data.removeDonorMark();
       case Command.WAIT -> {}
+    }
+  }
+
+  private void startServer(@Nullable History history) throws IOException, InterruptedException {
+    Optional<ControlData> control;
+    try {
+      control = data.prepareStart(history);
+    } catch (IOException e) {
+      startupFailureCount += disk.isFull() ? 0 : 1;
+      throw e;
+    }
+    if (control.isPresent()) {
+      server = new ServerRun(config, data, control.get(), clock, events::release);
     }
   }
 

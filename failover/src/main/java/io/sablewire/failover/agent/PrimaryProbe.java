@@ -1,8 +1,10 @@
 package io.sablewire.failover.agent;
 
+import com.google.common.net.HostAndPort;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.sablewire.failover.rules.Observation.PrimaryHealth;
 import io.sablewire.failover.rules.Run;
+import io.sablewire.runtime.ReachabilityReports;
 import io.sablewire.runtime.Timeouts;
 import java.net.ConnectException;
 import java.sql.Connection;
@@ -11,6 +13,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
 
@@ -42,9 +45,10 @@ final class PrimaryProbe {
         CASE WHEN pg_try_advisory_xact_lock_shared(%d) THEN true ELSE NOT EXISTS (
           SELECT FROM pg_locks JOIN pg_stat_activity USING (pid)
           WHERE locktype = 'advisory' AND mode = 'ExclusiveLock' AND usename = current_user
-            AND datname = current_database()) END
+            AND datname = current_database()) END,
+        ARRAY(%s)
       """
-          .formatted(ServerSettings.RUN_ID_PARAMETER, DEGRADED_LOCK_KEY);
+          .formatted(ServerSettings.RUN_ID_PARAMETER, DEGRADED_LOCK_KEY, ServerRun.REPORTS_QUERY);
 
   private enum Answer {
     NONE,
@@ -65,6 +69,7 @@ final class PrimaryProbe {
   private long responsiveNanos; // Since then, every answer was the same and on time.
   private long healthyNanos;
   private volatile boolean isSwitchRequested;
+  private volatile boolean isOwnNodeCutOff;
   private volatile boolean isClosed;
 
   PrimaryProbe(AgentConfig config, AwakeClock clock, Run primary, Runnable listener) {
@@ -74,6 +79,11 @@ final class PrimaryProbe {
     this.listener = listener;
     answerNanos = clock.read();
     changeNanos = answerNanos;
+  }
+
+  /** Returns whether a whole role of the primary's clients last reported this node as lost. */
+  boolean isOwnNodeCutOff() {
+    return isOwnNodeCutOff;
   }
 
   Run getPrimary() {
@@ -158,6 +168,10 @@ final class PrimaryProbe {
       if (row.getBoolean(2)) {
         return Answer.PROMOTING;
       }
+      isOwnNodeCutOff =
+          ReachabilityReports.isAnyRoleCutOff(
+              List.of((String[]) row.getArray(4).getArray()),
+              HostAndPort.fromString(config.address()));
       return row.getBoolean(3) ? Answer.PRIMARY : Answer.DEGRADED;
     }
   }

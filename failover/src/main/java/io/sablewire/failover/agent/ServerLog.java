@@ -30,7 +30,7 @@ final class ServerLog {
   private static final Pattern LINE =
       Pattern.compile(
           "\\d[-\\d]+ [.:\\d]+ \\S+ \\[\\d+\\] (?<type>[a-z ]+) v(?<version>\\d{1,9})"
-              + " (?<message>(LOG|FATAL|PANIC|ERROR): +.*)");
+              + " (?<message>(LOG|WARNING|FATAL|PANIC|ERROR): +.*)");
 
   /** The processes that serve no client. */
   private static final Set<String> TRUSTED_PROCESS_TYPES =
@@ -56,6 +56,7 @@ final class ServerLog {
   private boolean hasStartupFailed;
   private boolean hasReceiverFailed;
   private boolean isAheadOfSource;
+  private boolean needsHigherLimits;
   private @Nullable String unusableReason;
   private int waitingVersion;
   private int waitCount;
@@ -132,6 +133,10 @@ final class ServerLog {
     } else if (message.matches("FATAL: .*is ahead of the WAL flush position.*")) {
       isAheadOfSource = true;
       listener.run();
+    } else if (message.startsWith(
+        "WARNING:  hot standby is not possible because of insufficient")) {
+      needsHigherLimits = true;
+      listener.run();
     } else if (UNUSABLE_DATA.matcher(message).lookingAt()) {
       unusableReason = message;
     } else if (STREAM_ATTEMPT.matcher(message).lookingAt()) {
@@ -143,6 +148,11 @@ final class ServerLog {
 
   synchronized boolean isConsistent() {
     return isConsistent;
+  }
+
+  /** Returns whether replay has paused for good, because the primary has a higher limit. */
+  synchronized boolean needsHigherLimits() {
+    return needsHigherLimits;
   }
 
   synchronized boolean hasStartupFailed() {

@@ -38,7 +38,7 @@ final class ServerRun {
       """;
 
   /** The session of a node that has lost power stays open, so only recent probes count. */
-  private static final String REPORTS_QUERY =
+  static final String REPORTS_QUERY =
       """
       SELECT application_name FROM pg_stat_activity
       WHERE usename = current_user AND starts_with(application_name, '%s')
@@ -55,6 +55,7 @@ final class ServerRun {
   private final ServerLog log;
   private final AgentSession session;
   private final ReplicationSlots slots;
+  private final CopySlots copySlots;
   private final Process process;
   private final Thread logReader;
   private final Stopwatch replayIdleTime;
@@ -86,6 +87,7 @@ final class ServerRun {
     log = new ServerLog(listener);
     session = new AgentSession(config);
     slots = new ReplicationSlots(session, clock, id);
+    copySlots = new CopySlots(session, clock);
     replayIdleTime = Stopwatch.createStarted(clock);
     settings.writeParameters(null, settingsVersion);
     settings.writeAuthenticationRules(false);
@@ -139,7 +141,12 @@ final class ServerRun {
       }
       reloadSettings();
       Server server = promotedHistory == null ? observeStandby(state) : observePrimary(state);
-      session.publishStatus(acceptsClients && state.trustsRun(run), isDiskDegraded);
+      boolean lacksStandby =
+          server instanceof Observation.Primary primary
+              && primary.slots().values().stream().allMatch(Observation.Slot::isSilent);
+      session.publishStatus(
+          acceptsClients && state.trustsRun(run) && !lacksStandby, isDiskDegraded);
+      copySlots.dropUnneededSlots(state);
       return server;
     } catch (SQLException e) {
       if (hasOpened) {

@@ -64,8 +64,14 @@ record ServerSettings(AgentConfig config, Run run, ControlData control) {
   void writeParameters(@Nullable Run source, int version) throws IOException {
     Map<String, String> parameters = new LinkedHashMap<>(config.parameters());
     // A standby refuses a lower value than the one with which its WAL was written.
-    int maxConnections = Integer.parseInt(parameters.getOrDefault("max_connections", "100"));
-    parameters.put("max_connections", "" + Math.max(maxConnections, control.getMaxConnections()));
+    control
+        .getMinimumLimits()
+        .forEach(
+            (name, minimum) ->
+                parameters.merge(
+                    name,
+                    minimum.toString(),
+                    (value, _) -> "" + Math.max(Integer.parseInt(value), minimum)));
     parameters.put("log_line_prefix", ServerLog.formatPrefix(version));
     if (source != null) {
       // A restartpoint then follows each checkpoint promptly, which shortens a crash recovery.

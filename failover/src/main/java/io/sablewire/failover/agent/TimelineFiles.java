@@ -1,6 +1,7 @@
 package io.sablewire.failover.agent;
 
-import com.google.common.base.Splitter;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import com.google.common.collect.Iterables;
 import io.sablewire.failover.rules.History;
 import io.sablewire.failover.rules.History.Timeline;
@@ -16,6 +17,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.postgresql.replication.LogSequenceNumber;
 
 /**
@@ -23,6 +26,9 @@ import org.postgresql.replication.LogSequenceNumber;
  * id that it reaches without a gap, so an id outside the history has an empty file.
  */
 record TimelineFiles(Path walDirectory) {
+  private static final Pattern HISTORY_LINE =
+      Pattern.compile("(\\d{1,9})\t(\\p{XDigit}{1,8}/\\p{XDigit}{1,8})(\t|$)");
+
   /** The size and the field offsets of PostgreSQL's XLogLongPageHeaderData. */
   private static final int HEADER_BYTES = 40;
 
@@ -31,23 +37,31 @@ record TimelineFiles(Path walDirectory) {
   private static final int ADDRESS_OFFSET = 8;
   private static final short LONG_HEADER_FLAG = 2;
 
+  /** Skips damaged files, which the next start rewrites from the shard's record. */
   History readNewestHistory() throws IOException {
     for (var entry : listFiles().descendingMap().entrySet()) {
-      List<Timeline> timelines = new ArrayList<>();
-      long startLsn = 0;
-      for (String line : Files.readAllLines(entry.getValue())) {
-        if (!line.isBlank() && !line.startsWith("#")) {
-          List<String> fields = Splitter.on('\t').splitToList(line);
-          timelines.add(new Timeline(Integer.parseInt(fields.get(0)), startLsn));
-          startLsn = LogSequenceNumber.valueOf(fields.get(1)).asLong();
-        }
-      }
-      if (!timelines.isEmpty()) {
-        timelines.add(new Timeline(entry.getKey(), startLsn));
+      List<Timeline> timelines = parseFile(entry.getKey(), entry.getValue());
+      if (timelines.size() > 1) {
         return new History(timelines);
       }
     }
     return History.INITIAL;
+  }
+
+  private static List<Timeline> parseFile(int timelineId, Path file) throws IOException {
+    List<Timeline> timelines = new ArrayList<>();
+    long startLsn = 0;
+    for (String line : Files.readAllLines(file, ISO_8859_1)) {
+      Matcher fields = HISTORY_LINE.matcher(line);
+      if (fields.lookingAt()) {
+        timelines.add(new Timeline(Integer.parseInt(fields.group(1)), startLsn));
+        startLsn = LogSequenceNumber.valueOf(fields.group(2)).asLong();
+      } else if (!line.isBlank() && !line.startsWith("#")) {
+        return List.of();
+      }
+    }
+    timelines.add(new Timeline(timelineId, startLsn));
+    return List.copyOf(timelines);
   }
 
   /** Makes the files up to {@code lastId} match {@code history}. */
@@ -63,7 +77,7 @@ record TimelineFiles(Path walDirectory) {
         index++;
       }
       Path file = walDirectory.resolve("%08X.history".formatted(id));
-      if (!Files.exists(file) || !Files.readString(file).equals(content)) {
+      if (!Files.exists(file) || !Files.readString(file, ISO_8859_1).equals(content)) {
         DurableFiles.writeFile(file, content);
       }
     }

@@ -117,26 +117,32 @@ record Election(ShardState state, Observation local) {
     return reports.stream().mapToLong(Report::lsn).filter(lsn -> lsn != NO_DATA).max();
   }
 
-  /** Returns the record that makes this node the primary, if another has the same WAL. */
+  /** Returns the record that promotes this node or another with the same WAL, if there is one. */
   private Optional<ShardState> electPair(Report own, Fenced server, long target) {
     if (own.isDonor() || own.lsn() < target) {
       return Optional.empty();
     }
-    int timelineId = state.lastTimelineId() + 1;
     return state.reports().values().stream()
         .filter(report -> report.isCandidateAt(own.lsn()) && !report.equals(own))
         .findFirst()
         .map(partner -> requireNonNull(partner.run()))
         .map(
             partner ->
-                new ShardState(
-                    requireNonNull(state.history()).fork(timelineId, server.position()),
-                    timelineId,
-                    own.run(),
-                    Map.of(partner.node(), new Standby(partner, true, false)),
-                    false,
-                    Map.of(),
-                    Map.of()));
+                local.isCutOffFromClients()
+                    ? createState(partner, server.run(), server.position())
+                    : createState(server.run(), partner, server.position()));
+  }
+
+  private ShardState createState(Run primary, Run voter, History.Position position) {
+    int timelineId = state.lastTimelineId() + 1;
+    return new ShardState(
+        requireNonNull(state.history()).fork(timelineId, position),
+        timelineId,
+        primary,
+        Map.of(voter.node(), new Standby(voter, true, false)),
+        false,
+        Map.of(),
+        Map.of());
   }
 
   /** Returns the member to stream or copy from, or null if this node should keep its data. */

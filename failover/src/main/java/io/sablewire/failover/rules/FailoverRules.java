@@ -206,13 +206,29 @@ public final class FailoverRules {
       }
       return state.reports().containsKey(local.node())
           ? new Update(state.withReport(local.node(), null))
-          : new Copy(primary, requireNonNull(state.history()).findNewest().startLsn());
+          : new Copy(
+              selectCopySource(state, local, primary),
+              requireNonNull(state.history()).findNewest().startLsn());
     }
     if (!(local.server() instanceof Running server)) {
       return local.server() instanceof Stopped ? START : WAIT;
     }
     return reconcileSlots(server, List.of())
         .orElseGet(() -> followPrimary(state, server, primary, hasPrimary));
+  }
+
+  /**
+   * A member copies only the primary, because a voter may lack what the member has acknowledged.
+   */
+  private static Run selectCopySource(ShardState state, Observation local, Run primary) {
+    if (state.isMember(local.node()) || !primary.equals(local.failedCopySource())) {
+      return primary;
+    }
+    return state.standbys().values().stream()
+        .filter(Standby::isVoter)
+        .findFirst()
+        .map(Standby::run)
+        .orElse(primary);
   }
 
   private static Action followPrimary(
@@ -226,6 +242,11 @@ public final class FailoverRules {
     Run run = server.run();
     Standby entry = state.standbys().get(run.node());
     if (entry == null || !run.equals(entry.run())) {
+      if (server instanceof Streaming streaming
+          && streaming.replayedLsn() <= requireNonNull(state.history()).findNewest().startLsn()) {
+        // A stream from before the promotion may wait within a record that the fork has dropped.
+        return FENCE;
+      }
       return hasPrimary
           ? new Update(state.withStandby(run.node(), new Standby(run, false, false)))
           : WAIT;

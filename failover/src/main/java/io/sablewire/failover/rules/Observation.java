@@ -2,6 +2,7 @@ package io.sablewire.failover.rules;
 
 import io.sablewire.failover.rules.History.Position;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What an agent knows about its own node. Whatever derives from a timeout affects only liveness:
@@ -10,6 +11,8 @@ import java.util.Map;
  * @param isDonor whether the data is that of a crashed primary, whose pages may be ahead of its WAL
  * @param isStuck whether the server fails to start, or to replay what its source has
  * @param localHistory the newest history in the data directory
+ * @param failedCopySource the source of the last copy, if that failed
+ * @param isCutOffFromClients whether all API nodes, or all builders, have lost this node
  * @param isStoreReachable false if etcd did not answer, so that an update may still take effect
  */
 public record Observation(
@@ -20,7 +23,9 @@ public record Observation(
     Request request,
     History localHistory,
     PrimaryHealth primaryHealth,
-    boolean isStoreReachable) {
+    boolean isStoreReachable,
+    @Nullable Run failedCopySource,
+    boolean isCutOffFromClients) {
 
   /** Returns this observation as that of a node without data. */
   Observation withoutData() {
@@ -34,7 +39,9 @@ public record Observation(
             request,
             localHistory,
             primaryHealth,
-            isStoreReachable);
+            isStoreReachable,
+            failedCopySource,
+            isCutOffFromClients);
   }
 
   /** An operator's request to promote this node without an election. */

@@ -1,15 +1,19 @@
 package io.sablewire.failover.rules;
 
+import static java.util.Comparator.comparingInt;
+import static java.util.function.BinaryOperator.maxBy;
+
 import com.google.common.collect.ImmutableSortedMap;
 import io.sablewire.failover.rules.ShardState.Standby;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** A shard's state with its ancestry, from which a node can tell that etcd has lost updates. */
 public record StoredRecord(ShardState state, Ancestry ancestry) {
   public static final StoredRecord ABSENT =
-      new StoredRecord(ShardState.ABSENT, new Ancestry(Map.of(), 0));
+      new StoredRecord(ShardState.ABSENT, new Ancestry(Map.of(), 0, Map.of()));
 
   /**
    * Values that only grow. etcd's revision cannot replace them: it is reused after a rollback.
@@ -17,10 +21,28 @@ public record StoredRecord(ShardState state, Ancestry ancestry) {
    * @param updateCounts a version vector: the number of updates by each node
    * @param forcedTimelineId the timeline of the last promotion without an election, or 0
    */
-  public record Ancestry(Map<String, Long> updateCounts, int forcedTimelineId) {
+  public record Ancestry(
+      Map<String, Long> updateCounts, int forcedTimelineId, Map<String, Claim> claims) {
     public Ancestry {
       updateCounts = ImmutableSortedMap.copyOf(updateCounts);
+      claims = ImmutableSortedMap.copyOf(claims);
     }
+  }
+
+  /** The machine that has a node's name. Each replacement raises {@code generation}. */
+  public record Claim(String address, int generation) {}
+
+  public @Nullable Claim findClaim(String node) {
+    return ancestry.claims.get(node);
+  }
+
+  /** Returns the record after the machine at {@code address} has taken the name {@code node}. */
+  public StoredRecord applyClaim(String node, String address) {
+    Map<String, Claim> claims = new HashMap<>(ancestry.claims);
+    claims.compute(node, (_, old) -> new Claim(address, old == null ? 1 : old.generation + 1));
+    return new StoredRecord(
+            state, new Ancestry(ancestry.updateCounts, ancestry.forcedTimelineId, claims))
+        .applyUpdate(node, state);
   }
 
   /** Returns the record after {@code node} has replaced the state with {@code next}. */
@@ -29,7 +51,9 @@ public record StoredRecord(ShardState state, Ancestry ancestry) {
     counts.merge(node, 1L, Long::sum);
     boolean isForced = next.lastTimelineId() > state.lastTimelineId() && next.standbys().isEmpty();
     return new StoredRecord(
-        next, new Ancestry(counts, isForced ? next.lastTimelineId() : ancestry.forcedTimelineId));
+        next,
+        new Ancestry(
+            counts, isForced ? next.lastTimelineId() : ancestry.forcedTimelineId, ancestry.claims));
   }
 
   /** Returns whether this record includes every update that {@code other} does. */
@@ -55,7 +79,10 @@ public record StoredRecord(ShardState state, Ancestry ancestry) {
     Map<String, Long> counts = new HashMap<>(ancestry.updateCounts);
     remembered.ancestry.updateCounts.forEach((name, count) -> counts.merge(name, count, Math::max));
     int forcedId = Math.max(ancestry.forcedTimelineId, remembered.ancestry.forcedTimelineId);
-    return new StoredRecord(state, new Ancestry(counts, forcedId))
+    Map<String, Claim> claims = new HashMap<>(ancestry.claims);
+    remembered.ancestry.claims.forEach(
+        (name, claim) -> claims.merge(name, claim, maxBy(comparingInt(Claim::generation))));
+    return new StoredRecord(state, new Ancestry(counts, forcedId, claims))
         .applyUpdate(node, selectState(remembered));
   }
 

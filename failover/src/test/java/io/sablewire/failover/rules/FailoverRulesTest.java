@@ -103,6 +103,56 @@ class FailoverRulesTest {
         .isEqualTo(Command.ACCEPT_CLIENTS);
   }
 
+  @Test
+  void copiesAVoterAfterAFailedCopyOfThePrimaryUnlessItIsAMember() {
+    Observation local =
+        new Observation(
+            "b",
+            new Observation.NoData(),
+            false,
+            false,
+            Request.NONE,
+            HISTORY,
+            PrimaryHealth.HEALTHY,
+            true,
+            PRIMARY,
+            false);
+
+    assertThat(FailoverRules.decideAction(STATE, local)).isEqualTo(new Action.Copy(PRIMARY, 100));
+    assertThat(FailoverRules.decideAction(STATE.withStandby("b", null), local))
+        .isEqualTo(new Action.Copy(PEER, 100));
+  }
+
+  @Test
+  void promotesThePartnerOfANodeThatClientsCannotReach() {
+    Observation.Server server = new Observation.Fenced(OWN, true, Map.of(), new Position(2, 200));
+    Observation local =
+        new Observation(
+            "b",
+            server,
+            false,
+            false,
+            Request.NONE,
+            HISTORY,
+            PrimaryHealth.DEGRADED,
+            true,
+            null,
+            true);
+    ShardState state =
+        STATE.withElection(true).withReport("c", new Report(PEER, 200, false, null, 200L));
+
+    assertThat(decideUpdate(state, local).primary()).isEqualTo(PEER);
+  }
+
+  @Test
+  void restartsAStreamThatBeganBeforeItsSourceWasPromoted() {
+    Observation.Server server = new Observation.Streaming(OWN, true, Map.of(), PRIMARY, 100);
+    Observation local = createObservation(server, false, false, PrimaryHealth.HEALTHY);
+
+    assertThat(FailoverRules.decideAction(STATE.withStandby("b", null), local))
+        .isEqualTo(Command.FENCE);
+  }
+
   private static void assertDiscarded(ShardState state, Observation local) {
     assertThat(FailoverRules.decideAction(state, local)).isInstanceOf(Action.DiscardForce.class);
   }
@@ -114,11 +164,21 @@ class FailoverRulesTest {
         new Observation.Primary(
             PRIMARY, acceptsClients, Map.of(OWN.id(), live, PEER.id(), live), true);
     return new Observation(
-        "a", server, false, false, Request.NONE, HISTORY, PrimaryHealth.FAILED, isStoreReachable);
+        "a",
+        server,
+        false,
+        false,
+        Request.NONE,
+        HISTORY,
+        PrimaryHealth.FAILED,
+        isStoreReachable,
+        null,
+        false);
   }
 
   private static Observation createRequest(Observation.Server server, Request request) {
-    return new Observation("b", server, false, false, request, HISTORY, PrimaryHealth.FAILED, true);
+    return new Observation(
+        "b", server, false, false, request, HISTORY, PrimaryHealth.FAILED, true, null, false);
   }
 
   private static ShardState decideUpdate(ShardState state, Observation local) {
@@ -135,6 +195,8 @@ class FailoverRulesTest {
         isForced ? Request.FORCE_NEW : Request.NONE,
         HISTORY,
         health,
-        true);
+        true,
+        null,
+        false);
   }
 }

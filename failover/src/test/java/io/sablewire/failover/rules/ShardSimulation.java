@@ -343,7 +343,9 @@ final class ShardSimulation {
         node.request,
         node.disk.history(),
         health,
-        !drawChance(timeoutErrorRate / 4));
+        !drawChance(timeoutErrorRate / 4),
+        hasControlFaults && random.nextBoolean() ? node.readState.primary() : null,
+        hasControlFaults && random.nextBoolean());
   }
 
   private Observation.Server observeServer(SimulatedNode node) {

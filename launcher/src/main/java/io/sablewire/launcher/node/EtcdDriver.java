@@ -18,9 +18,11 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** Runs an etcd member, which holds the shards' failover records. */
 record EtcdDriver(NodeContext context) implements RoleDriver {
+  private static final Duration DATA_CHECK_TIMEOUT = Duration.ofSeconds(15);
   private static final Duration REJOIN_TIMEOUT = Duration.ofSeconds(30);
 
   @Override
@@ -28,6 +30,10 @@ record EtcdDriver(NodeContext context) implements RoleDriver {
     if (!isBootstrap) {
       rejoinIfPeersHaveQuorum();
     }
+    return createCommand(isBootstrap);
+  }
+
+  private List<String> createCommand(boolean isBootstrap) throws IOException, InterruptedException {
     ClusterLayout layout = context.layout();
     int factor = context.computeTimeoutFactor();
     List<String> command = new ArrayList<>();
@@ -74,7 +80,7 @@ record EtcdDriver(NodeContext context) implements RoleDriver {
     return context.resolveFile(NodeContext.COORDINATOR_PREFIX + name);
   }
 
-  /** Replaces this member with a new one, because its disk may be empty or an old copy. */
+  /** Replaces this member with a new one if its disk is empty, damaged or an old copy. */
   private void rejoinIfPeersHaveQuorum() throws IOException, InterruptedException {
     List<NodeSpec> peers = new ArrayList<>(context.layout().findNodes(Role.COORDINATOR));
     peers.remove(context.node());
@@ -84,10 +90,10 @@ record EtcdDriver(NodeContext context) implements RoleDriver {
         String failure = "the other members have no quorum";
         try {
           if (peers.size() >= 2 && areAllHealthy(client, peers)) {
-            replaceMember(client, peers.getFirst());
+            replaceMemberUnlessIntact(client, peers.getFirst());
             return;
           }
-          if (Files.exists(context.getDataDirectory().resolve("member"))) {
+          if (hasData()) {
             return;
           }
         } catch (IOException e) {
@@ -101,11 +107,25 @@ record EtcdDriver(NodeContext context) implements RoleDriver {
     }
   }
 
-  private void replaceMember(HttpClient client, NodeSpec peer)
+  private void replaceMemberUnlessIntact(HttpClient client, NodeSpec peer)
       throws IOException, InterruptedException {
     JsonArray peerUrls = JsonArray.of(context.layout().formatUrl(context.node(), "peer"));
     JsonArray members =
         callMemberApi(client, peer, "list", JsonObject.of()).getJsonArray("members");
+    if (hasData()) {
+      boolean isMember =
+          IntStream.range(0, members.size())
+              .anyMatch(
+                  index -> peerUrls.equals(members.getJsonObject(index).getJsonArray("peerURLs")));
+      if (!isMember && members.size() >= context.layout().findNodes(Role.COORDINATOR).size()) {
+        throw new UsageException(
+            "node=%s was replaced by another machine: etcd has members=%s",
+            context.node().name(), members);
+      }
+      if (isMember && !isDataRejected(client)) {
+        return;
+      }
+    }
     for (int index = 0; index < members.size(); index++) {
       JsonObject member = members.getJsonObject(index);
       // A member that has never started has no name, and a replaced machine had another URL.
@@ -114,8 +134,48 @@ record EtcdDriver(NodeContext context) implements RoleDriver {
         callMemberApi(client, peer, "remove", JsonObject.of("ID", member.getString("ID")));
       }
     }
-    PrivateFiles.deleteRecursively(context.getDataDirectory());
+    PrivateFiles.deleteRecursively(getMemberDirectory());
     callMemberApi(client, peer, "add", JsonObject.of("peerURLs", peerUrls));
+  }
+
+  /** The data directory itself may be a mount point. */
+  private Path getMemberDirectory() {
+    return context.getDataDirectory().resolve("member");
+  }
+
+  private boolean hasData() {
+    return Files.exists(getMemberDirectory());
+  }
+
+  /**
+   * Runs etcd until it has caught up. It exits instead if its files are damaged, or if they lack
+   * entries that it has acknowledged to the leader.
+   */
+  private boolean isDataRejected(HttpClient client) throws IOException, InterruptedException {
+    List<String> command = createCommand(false);
+    // An invalid flag must not count as invalid data.
+    Commands.run(Commands.concatenate(command, List.of("--version")), "");
+    Process process =
+        new ProcessBuilder(
+                Commands.concatenate(
+                    TestNetwork.createHostPrefix(context.node()),
+                    List.of("setpriv", "--pdeathsig", "KILL"),
+                    command))
+            .redirectErrorStream(true)
+            .redirectOutput(context.resolveFile("data-check.log").toFile())
+            .start();
+    try {
+      Instant deadline = Instant.now().plus(DATA_CHECK_TIMEOUT);
+      while (!process.waitFor(Duration.ofMillis(50))) {
+        if (isHealthy(client, context.node()) || Instant.now().isAfter(deadline)) {
+          return false;
+        }
+      }
+      // Higher codes are those of signals.
+      return process.exitValue() < 128;
+    } finally {
+      process.destroyForcibly().waitFor();
+    }
   }
 
   private JsonObject callMemberApi(HttpClient client, NodeSpec peer, String method, JsonObject body)
