@@ -97,7 +97,7 @@ public final class DnsUpdateHandler implements DnsHandler {
     String reason = "The TC flag is set";
     if (!header.getFlag(Flags.TC)) {
       try {
-        return new Message(wire);
+        return MessageParser.parseMessage(header, wire);
       } catch (IOException | RuntimeException e) {
         reason = "Cannot parse the message: " + e.getMessage();
       }

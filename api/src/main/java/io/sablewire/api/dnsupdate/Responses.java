@@ -1,5 +1,6 @@
 package io.sablewire.api.dnsupdate;
 
+import com.google.common.collect.ImmutableSet;
 import io.sablewire.core.model.RRset;
 import java.util.List;
 import java.util.Objects;
@@ -11,9 +12,13 @@ import org.xbill.DNS.Name;
 import org.xbill.DNS.Opcode;
 import org.xbill.DNS.Record;
 import org.xbill.DNS.Section;
+import org.xbill.DNS.Type;
 
 /** Creates the parts of response messages. */
 final class Responses {
+  private static final ImmutableSet<Integer> COMPRESSED_TYPES =
+      ImmutableSet.of(Type.NS, Type.CNAME, Type.SOA, Type.PTR, Type.MX);
+
   private Responses() {}
 
   /** Returns a response with the id, opcode and question of {@code request}. */
@@ -37,7 +42,11 @@ final class Responses {
 
   static List<Record> createRecords(Name owner, RRset rrset) {
     return rrset.rdata().stream()
-        .map(rdata -> Record.newRecord(owner, rrset.type(), DClass.IN, rrset.ttl(), rdata.array()))
+        .map(
+            rdata ->
+                COMPRESSED_TYPES.contains(rrset.type())
+                    ? Record.newRecord(owner, rrset.type(), DClass.IN, rrset.ttl(), rdata.array())
+                    : new OpaqueRecord(owner, rrset.type(), DClass.IN, rrset.ttl(), rdata.array()))
         .map(Objects::requireNonNull)
         .toList();
   }

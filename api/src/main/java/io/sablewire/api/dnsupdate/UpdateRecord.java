@@ -39,7 +39,12 @@ record UpdateRecord(DnsName name, int type, int dclass, int ttl, @Nullable Bytes
       if (hasRdata || record.getType() != Type.ANY) {
         RecordTypes.checkDataType(record.getType());
       }
-      Bytes rdata = hasRdata ? RdataCodec.canonicalize(record) : null;
+      Bytes rdata = null;
+      if (hasRdata) {
+        boolean isAddition = isUpdate && dclass == DClass.IN;
+        rdata =
+            isAddition ? RdataCodec.canonicalize(record) : RdataCodec.canonicalizeForLookup(record);
+      }
       return new UpdateRecord(name, record.getType(), dclass, (int) record.getTTL(), rdata);
     } catch (InvalidInputException e) {
       throw new RcodeException(

@@ -37,6 +37,7 @@ final class ChunkParser {
   /** The time at which Windows DNS last refreshed a dynamic record. */
   private static final Pattern AGING_TIMESTAMP = Pattern.compile("(?i)\\[AGE:[0-9]+]");
 
+  private static final Pattern QUOTED_STRING = Pattern.compile("(?s)\"(?:[^\"\\\\]|\\\\.)*+\"");
   private static final int SOA_FIELD_COUNT = 7;
   private static final int AUTOMATIC_TTL = 1;
   private static final int RESOLVED_AUTOMATIC_TTL = 300;
@@ -162,9 +163,14 @@ final class ChunkParser {
     }
     int type = parseType(tokens.get(index), index == 0);
     List<String> data = tokens.subList(index + 1, tokens.size());
-    data = isGenerated ? unquoteData(type, data) : data;
+    String dataComment = comment;
+    if (isGenerated && data.size() == 1 && QUOTED_STRING.matcher(data.getFirst()).matches()) {
+      EntryTokenizer tokenizer = unquoteData(data.getFirst());
+      data = tokenizer.readEntry();
+      dataComment = tokenizer.getComment();
+    }
     Bytes rdata = RdataCodec.parse(type, data, directives.origin());
-    linter.checkData(type, data, rdata, directives.origin(), comment, line);
+    linter.checkData(type, data, rdata, directives.origin(), dataComment, line);
     if (ttl != Directives.NO_TTL) {
       ttl = resolveAutomaticTtl(ttl, line);
       lastTtl = ttl;
@@ -181,13 +187,14 @@ final class ChunkParser {
     }
   }
 
-  /** In {@code $GENERATE}, BIND requires quotes around data of several fields. */
-  private static List<String> unquoteData(int type, List<String> data) {
-    if (type == Type.TXT || data.size() != 1 || !data.getFirst().matches("\".*\"")) {
-      return data;
-    }
-    byte[] text = data.getFirst().getBytes(StandardCharsets.ISO_8859_1);
-    return new EntryTokenizer(text, 1, text.length - 1).readEntry();
+  /** As BIND does in {@code $GENERATE}, removes the outer quotes and unescapes the inner ones. */
+  private static EntryTokenizer unquoteData(String token) {
+    byte[] text =
+        token
+            .substring(1, token.length() - 1)
+            .replace("\\\"", "\"")
+            .getBytes(StandardCharsets.ISO_8859_1);
+    return new EntryTokenizer(text, 0, text.length);
   }
 
   private static boolean isClass(String token) {

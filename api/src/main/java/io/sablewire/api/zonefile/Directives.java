@@ -2,9 +2,9 @@ package io.sablewire.api.zonefile;
 
 import com.google.common.base.Ascii;
 import io.sablewire.core.model.InvalidInputException;
+import io.sablewire.core.rdata.Periods;
 import java.util.List;
 import org.xbill.DNS.Name;
-import org.xbill.DNS.TTL;
 import org.xbill.DNS.TextParseException;
 
 /**
@@ -62,8 +62,8 @@ record Directives(Name origin, int defaultTtl) {
   /** Parses seconds, or BIND's form with units, such as {@code 1h30m}. */
   static int parseTtl(String token) {
     try {
-      return Math.toIntExact(TTL.parse(token, false));
-    } catch (NumberFormatException | ArithmeticException e) {
+      return Math.toIntExact(Periods.parseSeconds(token));
+    } catch (InvalidInputException | ArithmeticException e) {
       throw new InvalidInputException(
           "Invalid TTL %s: expected 0 to 2147483647 seconds, or a form such as 1h30m"
               .formatted(quoteToken(token)),

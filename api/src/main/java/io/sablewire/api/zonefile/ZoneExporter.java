@@ -7,7 +7,6 @@ import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.DnsName;
 import io.sablewire.core.model.RRset;
 import io.sablewire.core.rdata.RdataCodec;
-import io.sablewire.core.rdata.RecordTypes;
 import java.util.List;
 import java.util.function.Consumer;
 import org.xbill.DNS.Type;
@@ -38,17 +37,9 @@ final class ZoneExporter {
   }
 
   private static void appendRRset(StringBuilder text, String owner, RRset rrset) {
-    // Servers that predate a type load only its RFC 3597 form.
-    boolean isGeneric = RecordTypes.isRecentType(rrset.type());
-    String type = isGeneric ? "TYPE" + rrset.type() : RecordTypes.formatType(rrset.type());
     for (Bytes rdata : rrset.rdata()) {
-      text.append(owner).append('\t').append(rrset.ttl()).append("\tIN\t").append(type);
-      text.append('\t')
-          .append(
-              isGeneric
-                  ? RdataCodec.formatGeneric(rdata.array())
-                  : RdataCodec.format(rrset.type(), rdata))
-          .append('\n');
+      text.append(owner).append('\t').append(rrset.ttl()).append("\tIN\t");
+      text.append(RdataCodec.formatForExport(rrset.type(), rdata)).append('\n');
     }
   }
 }

@@ -75,6 +75,23 @@ class ZoneFileParserTest {
     }
   }
 
+  /** The expected records are those of BIND 9.18. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          TXT "\\"v=spf1 ip4:192.0.2.$ -all\\"" | TXT "v=spf1 ip4:192.0.2.1 -all"
+          TXT "\\"a;$\\" \\"b\\\\c\\""          | TXT "a;1" "b\\\\c"
+          TXT "a $"                             | TXT "a" "1"
+          TXT "a\\032$"                         | TXT "a 1"
+          CAA "0 issue \\"ca$.example\\""       | CAA 0 issue "ca1.example"
+          """)
+  void generateRemovesOneLevelOfQuotes(String template, String expected) throws Exception {
+    assertThat(ParsedZone.parse("$GENERATE 1-1 h$ 60 " + template).formatRecords())
+        .containsExactly("h1 60 " + expected);
+  }
+
   @Test
   void importsTheApexAsSettings() throws Exception {
     ImportReport report =

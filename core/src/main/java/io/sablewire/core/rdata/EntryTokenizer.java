@@ -38,6 +38,29 @@ public final class EntryTokenizer {
     return tokens;
   }
 
+  /** Makes each quoted part a token of its own, so that {@code "a""b"} is two strings. */
+  static List<String> splitAtQuotes(List<String> tokens) {
+    List<String> parts = new ArrayList<>(tokens.size());
+    for (String token : tokens) {
+      int start = 0;
+      boolean isQuoted = false;
+      for (int i = 0; i < token.length(); i += token.charAt(i) == '\\' ? 2 : 1) {
+        if (token.charAt(i) == '"') {
+          int partEnd = isQuoted ? i + 1 : i;
+          if (partEnd > start) {
+            parts.add(token.substring(start, partEnd));
+          }
+          start = partEnd;
+          isQuoted = !isQuoted;
+        }
+      }
+      if (start < token.length()) {
+        parts.add(token.substring(start));
+      }
+    }
+    return parts;
+  }
+
   public boolean hasRemaining() {
     return offset < end;
   }

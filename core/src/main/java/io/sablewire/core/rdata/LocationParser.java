@@ -9,12 +9,14 @@ import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import org.xbill.DNS.DNSInput;
+import org.xbill.DNS.WireParseException;
 
 /** Parses LOC data (RFC 1876 section 3). dnsjava refuses coordinates without seconds. */
 final class LocationParser {
   private static final String ANGLE =
-      "(\\d{1,3})(?: ([0-5]?\\d)(?: ([0-5]?\\d(?:\\.\\d{1,3})?))?)?";
-  private static final String METERS = "(-?\\d{1,8}(?:\\.\\d{1,2})?)M?";
+      "(\\d{1,3})(?: ([0-5]?\\d)(?: ([0-5]?\\d(?:\\.\\d{0,3})?))?)?";
+  private static final String METERS = "([-+]?(?:\\d{1,8}(?:\\.\\d{0,2})?|\\.\\d{1,2}))M?";
   private static final Pattern LOCATION =
       Pattern.compile(
           ANGLE + " ([NS]) " + ANGLE + " ([EW]) " + METERS + ("(?: " + METERS + ")?").repeat(3));
@@ -41,6 +43,21 @@ final class LocationParser {
             .putInt(encodeAngle(fields, 5, 180))
             .putInt((int) checkRange("altitude", altitude, 0xffffffffL))
             .array());
+  }
+
+  /** Reads wire data, and checks the range of each field. */
+  static void checkWire(DNSInput input) throws WireParseException {
+    checkRange("version", input.readU8(), 0);
+    for (byte size : input.readByteArray(3)) {
+      if (size != 0) {
+        checkRange("size", ((size & 0xff) >> 4) - 1, 8);
+        checkRange("size", size & 0xf, 9);
+      }
+    }
+    checkRange("latitude", Math.abs(input.readU32() - (1L << 31)), 90 * MILLIARCSECONDS_PER_DEGREE);
+    checkRange(
+        "longitude", Math.abs(input.readU32() - (1L << 31)), 180 * MILLIARCSECONDS_PER_DEGREE);
+    input.readU32(); // Every altitude is valid.
   }
 
   private static int encodeAngle(Matcher fields, int firstGroup, int maxDegrees) {

@@ -9,19 +9,18 @@ import com.google.common.collect.ImmutableSet;
 import com.google.common.net.InetAddresses;
 import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.InvalidInputException;
-import java.io.BufferedInputStream;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.net.Inet6Address;
 import java.net.UnknownHostException;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
 import org.xbill.DNS.Address;
 import org.xbill.DNS.DClass;
+import org.xbill.DNS.DNSInput;
 import org.xbill.DNS.Name;
 import org.xbill.DNS.Record;
-import org.xbill.DNS.Tokenizer;
 import org.xbill.DNS.Type;
 
 /**
@@ -38,7 +37,7 @@ public final class RdataCodec {
   private static final ImmutableSet<Integer> TEXT_TYPES =
       ImmutableSet.of(Type.TXT, Type.SPF, Type.HINFO, Type.CAA, Type.URI);
 
-  /** Types whose dnsjava parser returns only valid RDATA and whose text loses nothing. */
+  /** Types whose text from dnsjava loses nothing. */
   private static final ImmutableSet<Integer> LOSSLESS_TYPES =
       ImmutableSet.of(
           Type.A, Type.NS, Type.CNAME, Type.PTR, Type.DNAME, Type.MX, Type.SRV, Type.TXT);
@@ -84,26 +83,11 @@ public final class RdataCodec {
         return canonicalizeWire(type, parseGeneric(tokens));
       }
       if (tokens.size() == 1 && (type == Type.A || type == Type.AAAA)) {
-        return parseAddress(type, tokens.getFirst());
+        return Bytes.wrap(
+            FieldText.parseAddress(
+                tokens.getFirst(), type == Type.A ? Address.IPv4 : Address.IPv6));
       }
-      if (type == Type.LOC) {
-        return LocationParser.parse(tokens);
-      }
-      if (ExtraTypes.isComposed(type)) {
-        return ExtraTypes.parse(type, tokens, origin);
-      }
-      int layoutType = ExtraTypes.getLayoutType(type);
-      byte[] text = joinTokens(layoutType, tokens);
-      // Tokenizer allocates an 8 KiB buffer unless the stream already has one.
-      Tokenizer tokenizer =
-          new Tokenizer(new BufferedInputStream(new ByteArrayInputStream(text), text.length + 1));
-      byte[] wire =
-          Record.fromString(Name.root, layoutType, DClass.IN, 0, tokenizer, origin)
-              .rdataToWireCanonical();
-      if (wire.length > MAX_RDATA_BYTES) {
-        throw new IOException("the data exceeds %d bytes".formatted(MAX_RDATA_BYTES));
-      }
-      return LOSSLESS_TYPES.contains(type) ? Bytes.wrap(wire) : canonicalizeWire(type, wire);
+      return canonicalizeWire(type, RdataTextParser.parseTokens(type, tokens, origin));
     } catch (IOException | RuntimeException e) {
       // dnsjava reports some syntax errors with unchecked exceptions.
       String text = new String(String.join(" ", tokens).getBytes(ISO_8859_1), UTF_8);
@@ -123,8 +107,39 @@ public final class RdataCodec {
     }
   }
 
+  /**
+   * As {@link #canonicalize}, for data that is only compared with stored records. It also accepts
+   * malformed data that dnsjava decodes, because earlier releases stored such data.
+   */
+  public static Bytes canonicalizeForLookup(Record record) {
+    try {
+      return canonicalize(record);
+    } catch (InvalidInputException e) {
+      try {
+        return Bytes.wrap(
+            decodeRecord(record.getType(), record.rdataToWireCanonical()).rdataToWireCanonical());
+      } catch (IOException | RuntimeException _) {
+        throw e;
+      }
+    }
+  }
+
   /** Returns ASCII text with absolute names; the RFC 3597 form if no other one is exact. */
   public static String format(int type, Bytes rdata) {
+    return formatRdata(type, rdata, ServiceKey.DOCPATH);
+  }
+
+  /**
+   * Returns the type and data of a zone file entry, separated by a tab. Types and SVCB parameters
+   * that other servers may not know have their numeric forms.
+   */
+  public static String formatForExport(int type, Bytes rdata) {
+    return RecordTypes.isRecentType(type)
+        ? "TYPE" + type + "\t" + formatGeneric(rdata.array())
+        : RecordTypes.formatType(type) + "\t" + formatRdata(type, rdata, ServiceKey.IPV6HINT);
+  }
+
+  private static String formatRdata(int type, Bytes rdata, ServiceKey lastNamedKey) {
     byte[] wire = rdata.array();
     try {
       if (type == Type.AAAA) {
@@ -133,10 +148,15 @@ public final class RdataCodec {
       if (isStringList(type)) {
         return formatStrings(wire);
       }
-      if (ExtraTypes.isComposed(type)) {
-        return ExtraTypes.format(type, rdata);
-      }
-      String text = decodeRecord(type, wire).rdataToString().strip();
+      String text =
+          switch (type) {
+            case Type.SVCB, Type.HTTPS -> ServiceParameters.formatRecord(wire, lastNamedKey);
+            case Type.CAA -> formatCaa(new DNSInput(wire));
+            default ->
+                ExtraTypes.isComposed(type)
+                    ? ExtraTypes.format(type, rdata)
+                    : decodeRecord(type, wire).rdataToString().strip();
+          };
       if (LOSSLESS_TYPES.contains(type) || (isPrintable(text) && parse(type, text).equals(rdata))) {
         return text;
       }
@@ -160,63 +180,27 @@ public final class RdataCodec {
     return text.replaceAll("^[\\r\\n]+|[\\r\\n]+$", "").getBytes(UTF_8);
   }
 
-  private static Bytes parseAddress(int type, String text) throws IOException {
-    byte[] address = Address.toByteArray(text, type == Type.A ? Address.IPv4 : Address.IPv6);
-    if (address == null) {
-      throw new IOException("expected an IPv%d address".formatted(type == Type.A ? 4 : 6));
-    }
-    return Bytes.wrap(address);
-  }
-
   private static String formatIpv6Address(byte[] address) throws UnknownHostException {
     // This overload keeps an IPv4-mapped address as IPv6; a negative scope id means none.
     return InetAddresses.toAddrString(Inet6Address.getByAddress(null, address, -1));
   }
 
   /** Quotes every character string, which dnsjava does only for some. */
-  private static String formatStrings(byte[] wire) {
-    StringBuilder text = new StringBuilder(wire.length + 2);
-    for (int offset = 0; offset < wire.length; ) {
-      text.append(offset == 0 ? "\"" : " \"");
-      int length = wire[offset++] & 0xff;
-      for (int end = offset + length; offset < end; offset++) {
-        int value = wire[offset] & 0xff;
-        if (value < ' ' || value > '~') {
-          appendThreeDigits(text.append('\\'), value);
-        } else {
-          text.append(value == '"' || value == '\\' ? "\\" : "").append((char) value);
-        }
-      }
-      text.append('"');
+  private static String formatStrings(byte[] wire) throws IOException {
+    StringJoiner text = new StringJoiner(" ");
+    DNSInput input = new DNSInput(wire);
+    while (input.remaining() > 0) {
+      text.add(FieldText.quoteString(input.readCountedString()));
     }
     return text.toString();
   }
 
-  /** Joins {@code tokens}, escaping the bytes that dnsjava would decode as characters. */
-  private static byte[] joinTokens(int type, List<String> tokens) throws IOException {
-    StringBuilder text = new StringBuilder();
-    for (String token : tokens) {
-      boolean isEscaped = false;
-      for (int i = 0; i < token.length(); i++) {
-        char character = token.charAt(i);
-        if (character >= ' ' && character <= '~') {
-          text.append(character);
-        } else if (TEXT_TYPES.contains(type) || (type == Type.NAPTR && token.startsWith("\""))) {
-          appendThreeDigits(text.append(isEscaped ? "" : "\\"), character);
-        } else {
-          throw new IOException(
-              "byte 0x%02X is not printable ASCII; use an xn-- label or a \\DDD escape"
-                  .formatted((int) character));
-        }
-        isEscaped = character == '\\' && !isEscaped;
-      }
-      text.append(' ');
-    }
-    return text.toString().getBytes(ISO_8859_1);
-  }
-
-  private static void appendThreeDigits(StringBuilder text, int value) {
-    text.append(value / 100).append(value / 10 % 10).append(value % 10);
+  private static String formatCaa(DNSInput input) throws IOException {
+    return input.readU8()
+        + " "
+        + FieldText.decodeBytes(input.readCountedString())
+        + " "
+        + FieldText.quoteString(input.readByteArray());
   }
 
   private static byte[] parseGeneric(List<String> tokens) throws IOException {
@@ -224,7 +208,7 @@ public final class RdataCodec {
       throw new IOException("expected the data length after \\#");
     }
     int length = Integer.parseInt(tokens.get(1));
-    byte[] wire = HexFormat.of().parseHex(String.join("", tokens.subList(2, tokens.size())));
+    byte[] wire = FieldText.parseHex(String.join("", tokens.subList(2, tokens.size())));
     if (wire.length != length || length > MAX_RDATA_BYTES) {
       throw new IOException(
           "the declared length is %d, but %d bytes follow".formatted(length, wire.length));
@@ -233,24 +217,18 @@ public final class RdataCodec {
   }
 
   /** Returns the RFC 3597 form. */
-  public static String formatGeneric(byte[] wire) {
+  static String formatGeneric(byte[] wire) {
     String header = GENERIC_MARKER + " " + wire.length;
     return wire.length == 0 ? header : header + " " + HexFormat.of().formatHex(wire);
   }
 
+  /** Takes ownership of {@code wire}. */
   private static Bytes canonicalizeWire(int type, byte[] wire) throws IOException {
-    if (wire.length == 0 && isStringList(type)) {
-      throw new IOException("the record has no data");
+    if (wire.length > MAX_RDATA_BYTES) {
+      throw new IOException("the data exceeds %d bytes".formatted(MAX_RDATA_BYTES));
     }
-    byte[] canonical =
-        ExtraTypes.isComposed(type)
-            ? parse(type, ExtraTypes.format(type, Bytes.wrap(wire))).array()
-            : decodeRecord(type, wire).rdataToWireCanonical();
-    if (!Ascii.equalsIgnoreCase(new String(wire, ISO_8859_1), new String(canonical, ISO_8859_1))) {
-      throw new IOException("the data is not in the uncompressed wire format of this type");
-    }
-    RdataRules.checkRdata(type, canonical);
-    return Bytes.wrap(canonical);
+    RdataWireReader.canonicalizeRdata(type, wire);
+    return Bytes.wrap(wire);
   }
 
   private static Record decodeRecord(int type, byte[] wire) throws IOException {
@@ -268,11 +246,7 @@ public final class RdataCodec {
     if (message == null || error instanceof IndexOutOfBoundsException) {
       return "malformed data";
     }
-    if (message.contains("text string too long")) {
-      return "a string exceeds 255 bytes; split it into several quoted strings";
-    }
-    // Tokenizer prefixes its own file name and line number.
-    return message.replaceFirst("^<none>:[0-9]+: ", "");
+    return message;
   }
 
   private static InvalidInputException createError(

@@ -18,6 +18,9 @@ public final class RecordTypes {
   /** Returns the type of a mnemonic in any letter case, or -1. */
   public static int findType(String mnemonic) {
     String upperCase = Ascii.toUpperCase(mnemonic);
+    if (upperCase.startsWith("TYPE") && !upperCase.matches("TYPE[0-9]{1,5}")) {
+      return -1;
+    }
     int type = Type.value(upperCase);
     return type >= 0 ? type : RECENT_TYPES.getOrDefault(upperCase, -1);
   }

@@ -32,6 +32,11 @@ class RdataCodecTest {
           TXT     | @                                | "@"
           CAA     | 0 issue "ca.example; id=1"       | 0 issue "ca.example; id=1"
           HTTPS   | 1 . alpn="h2,h3" port=8443       | 1 . alpn=h2,h3 port=8443
+          HTTPS   | 1 . key667= key3=\\001\\187      | 1 . port=443 key667
+          SVCB    | 1 . key9=\\000\\029\\000\\023    | 1 . tls-supported-groups=29,23
+          SVCB    | 1 . key10=\\001a\\001b key8      | 1 . ohttp docpath=a,b
+          SVCB    | 1 . key9=29,23                   | 1 . key9=29,23
+          CAA     | 0 Issue ca.example               | 0 Issue "ca.example"
           LOC     | 60 9 N 24 39 1.5 W -4.35m 20     | 60 09 0 N 24 39 1.500 W -4.35m 20m 10000m 10m
           NID     | 10 14:4fff:ff20:EE64             | 10 0014:4fff:ff20:ee64
           L32     | \\# 6 000a0a010200               | 10 10.1.2.0
@@ -69,6 +74,13 @@ class RdataCodecTest {
           TXT     | \\# 0                 | no data
           DS      | \\# 5 0001080200      | requires 32
           SSHFP   | \\# 2 0109            | missing
+          DHCID   | AQ-_BA-_UG8A          | expected base64
+          HTTPS   | 1 . ech=AQ-_BA-_UG8A  | expected base64
+          HTTPS   | 1 . no-default-alpn   | requires alpn
+          SVCB    | 1 . dohpath=/q        | path template
+          NAPTR   | 1 1 u x "!(a!b!" .    | unclosed group
+          NSEC    | a.                    | types is missing
+          X25     | 12                    | at least 4 digits
           TYPE999 | abc                   | unknown RR encoding
           AXFR    | \\# 0                 | meta type
           OPT     | \\# 0                 | meta type
