@@ -85,7 +85,7 @@ public final class BuilderCommand implements Callable<Integer> {
     StallDetector stalls =
         new StallDetector(
             database,
-            targetedSnapshots::readWalPosition,
+            targetedSnapshots::probePrimary,
             () -> store.readStates(store.getPosition(), List.of()),
             () -> store.readStates(log.appendBarrier().get(), List.of()),
             metrics);

@@ -133,7 +133,7 @@ public final class Verifier {
       Map<Shard, String> walPositions =
           Maps.toMap(
               database.getShards(),
-              shard -> DatabaseScan.retryRead(() -> snapshots.readConfirmedWalPosition(shard)));
+              shard -> DatabaseScan.retryRead(() -> snapshots.readWalPosition(shard)));
       DatabaseScan scan =
           new DatabaseScan(
               database,

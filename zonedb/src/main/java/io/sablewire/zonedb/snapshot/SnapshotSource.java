@@ -54,8 +54,8 @@ public final class SnapshotSource {
     }
   }
 
-  /** Waits for no standby, and so suits a liveness probe. The primary may have a successor. */
-  public String readWalPosition(Shard shard) {
+  /** Returns an unconfirmed WAL position, so that a slow standby fails no liveness probe. */
+  public String probePrimary(Shard shard) {
     try (PostgresSnapshot snapshot =
         new PostgresSnapshot(shard, shard.getUnconfirmedConnection(profile), true)) {
       return snapshot.readWalPosition();
@@ -65,7 +65,7 @@ public final class SnapshotSource {
   }
 
   /** Returns the WAL position of the primary, which includes every acknowledged commit. */
-  public String readConfirmedWalPosition(Shard shard) {
+  public String readWalPosition(Shard shard) {
     try (PostgresSnapshot snapshot = openOnPrimary(shard)) {
       return snapshot.readWalPosition();
     }
