@@ -10,7 +10,6 @@ import io.sablewire.zonedb.query.ZoneView;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Supplier;
 import org.xbill.DNS.Flags;
 import org.xbill.DNS.Message;
 import org.xbill.DNS.Name;
@@ -37,16 +36,42 @@ final class QueryResponder {
     Record question = request.message().getQuestion();
     DnsName name = DnsName.fromName(question.getName());
     boolean isPublic = request.signer() == null && question.getType() == Type.SOA;
-    Supplier<RcodeException> notHosted =
-        () -> new RcodeException(Rcode.REFUSED, "No accessible zone contains " + name);
-    Zone zone =
-        locator
-            .findEnclosingZone(isPublic ? null : request.requireSigner().account(), name)
-            .orElseThrow(notHosted);
-    try (ZoneSnapshot snapshot = zones.openSnapshot(zone.domain())) {
-      ZoneView view = ZoneView.findZone(snapshot, zone.domain(), zone.id()).orElseThrow(notHosted);
-      return createAnswer(request.message(), view, zone.domain().relativize(name));
+    Message denial = null;
+    for (Zone zone :
+        locator.listEnclosingZones(isPublic ? null : request.requireSigner().account(), name)) {
+      Message response;
+      try (ZoneSnapshot snapshot = zones.openSnapshot(zone.domain())) {
+        ZoneView view =
+            ZoneView.findZone(snapshot, zone.domain(), zone.id())
+                .orElseThrow(() -> createNotHostedError(name));
+        response = createAnswer(request.message(), view, zone.domain().relativize(name));
+      }
+      // Clients find the zone to update by a SOA query, so that always names the closest zone.
+      if (question.getType() == Type.SOA || !isDenial(response)) {
+        return response;
+      }
+      if (denial == null
+          || (denial.getRcode() == Rcode.NXDOMAIN && response.getRcode() == Rcode.NOERROR)) {
+        denial = response;
+      }
+      // The parent serves a zone's DS records, and all its names while it does not own its domain.
+      if (zone.status().isOwner()
+          && !(question.getType() == Type.DS && name.equals(zone.domain()))) {
+        break;
+      }
     }
+    if (denial == null) {
+      throw createNotHostedError(name);
+    }
+    return denial;
+  }
+
+  private static boolean isDenial(Message response) {
+    return response.getHeader().getFlag(Flags.AA) && response.getSection(Section.ANSWER).isEmpty();
+  }
+
+  private static RcodeException createNotHostedError(DnsName name) {
+    return new RcodeException(Rcode.REFUSED, "No accessible zone contains " + name);
   }
 
   private static Message createAnswer(Message query, ZoneView view, NameKey name) {

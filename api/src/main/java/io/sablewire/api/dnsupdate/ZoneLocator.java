@@ -49,17 +49,22 @@ final class ZoneLocator {
     zoneIds.synchronous().invalidate(new ZoneKey(account, domain));
   }
 
-  /** Returns the zone with the longest name at or above {@code name}. */
-  Optional<Zone> findEnclosingZone(@Nullable String account, DnsName name) throws SQLException {
+  /** Returns the zones at or above {@code name}, the one with the longest name first. */
+  List<Zone> listEnclosingZones(@Nullable String account, DnsName name) throws SQLException {
     List<DnsName> ancestors = new ArrayList<>(List.of(name));
     while (!ancestors.getLast().isRoot()) {
       ancestors.add(ancestors.getLast().getParent());
     }
-    return findZone(account, ancestors);
+    return listZones(account, ancestors);
   }
 
   /** Returns the zone with the longest of the nested names {@code domains}. */
   Optional<Zone> findZone(@Nullable String account, List<DnsName> domains) throws SQLException {
+    return listZones(account, domains).stream().findFirst();
+  }
+
+  private List<Zone> listZones(@Nullable String account, List<DnsName> domains)
+      throws SQLException {
     return zones.listZonesOfDomains(domains).stream()
         .filter(
             row ->
@@ -67,6 +72,7 @@ final class ZoneLocator {
                     ? row.zone().status() == ZoneStatus.ACTIVE
                     : row.account().equals(account))
         .map(ZoneRow::zone)
-        .max(Comparator.comparing(Zone::domain));
+        .sorted(Comparator.comparing(Zone::domain).reversed())
+        .toList();
   }
 }

@@ -22,6 +22,8 @@ final class ZoneTransfer {
   private static final int RECORD_HEADER_BYTES = 10;
   // A transfer holds a slot and spill space, so a client must keep up.
   private static final long MAX_WAIT_NANOS_PER_BYTE = 1000;
+  // For a client that has fallen behind to read the queued messages and the SERVFAIL.
+  private static final Duration ERROR_DELIVERY_TIMEOUT = Duration.ofSeconds(30);
 
   private final DnsRequest request;
   private final TSIG.StreamGenerator signatures;
@@ -69,6 +71,7 @@ final class ZoneTransfer {
     byte[] wire = message.toWire();
     long startNanos = System.nanoTime();
     remainingWaitNanos += wire.length * MAX_WAIT_NANOS_PER_BYTE;
+    request.exchange().suspendIdleTimeout(ERROR_DELIVERY_TIMEOUT.plusNanos(remainingWaitNanos));
     try {
       Uninterruptibles.getUninterruptibly(
           request.exchange().streamMessage(wire), Duration.ofNanos(remainingWaitNanos));
@@ -77,6 +80,7 @@ final class ZoneTransfer {
     } catch (TimeoutException e) {
       throw new RcodeException(Rcode.SERVFAIL, "The client reads the transfer at less than 1 MB/s");
     }
+    request.exchange().suspendIdleTimeout(Duration.ZERO);
     remainingWaitNanos -= System.nanoTime() - startNanos;
     message = Responses.createResponse(request.message().getHeader());
     messageBytes = 0;

@@ -71,8 +71,11 @@ final class ChunkParser {
     directives = chunk.directives();
   }
 
-  /** Passes the records to the consumer in any order, and returns what the next chunk inherits. */
-  Inherited parseChunk() {
+  /**
+   * Passes the records to the consumer in any order, and returns what the next chunk inherits.
+   * {@code checkpoint} runs before each record of a {@code $GENERATE}, and may block or throw.
+   */
+  Inherited parseChunk(Runnable checkpoint) {
     EntryTokenizer tokenizer = new EntryTokenizer(chunk.text(), 0, chunk.end());
     while (tokenizer.hasRemaining()) {
       long line = chunk.firstLine() + tokenizer.getLineBreakCount();
@@ -82,7 +85,7 @@ final class ChunkParser {
         List<String> tokens = tokenizer.readEntry();
         comment = tokenizer.getComment();
         if (isDirective) {
-          parseDirective(tokens, line);
+          parseDirective(tokens, line, checkpoint);
         } else if (!tokens.isEmpty()) {
           if (!isIndented) {
             lastOwner = isMisspelledApexSoa(tokens) ? domain : parseOwner(tokens.getFirst(), line);
@@ -103,12 +106,13 @@ final class ChunkParser {
         needsTtl ? getSoaTtl() : Directives.NO_TTL);
   }
 
-  private void parseDirective(List<String> tokens, long line) {
+  private void parseDirective(List<String> tokens, long line, Runnable checkpoint) {
     directives = directives.applyDirective(tokens);
     if (Ascii.equalsIgnoreCase(tokens.getFirst(), GenerateDirective.NAME)) {
       GenerateDirective directive = GenerateDirective.parse(tokens);
       report.countGeneratedRecords(directive.recordCount());
       for (int i = 0; i < directive.recordCount(); i++) {
+        checkpoint.run();
         List<String> record = directive.expandRecord(i);
         parseRecord(parseOwner(record.getFirst(), line), record, 1, line, true);
       }

@@ -26,7 +26,19 @@ final class ChunkReader {
 
   /** The entries in {@code text} up to {@code end}, and the state in which they start. */
   @SuppressWarnings("ArrayRecordComponent")
-  record Chunk(byte[] text, int end, long firstLine, Directives directives) {}
+  record Chunk(byte[] text, int end, long firstLine, Directives directives) {
+    /** Returns whether a line starts as {@code $GENERATE} does. */
+    boolean mayGenerateRecords() {
+      for (int i = 0; i + 1 < end; i++) {
+        if (text[i] == '$'
+            && (text[i + 1] == 'G' || text[i + 1] == 'g')
+            && (i == 0 || text[i - 1] == '\n' || text[i - 1] == '\r')) {
+          return true;
+        }
+      }
+      return false;
+    }
+  }
 
   private final InputStream input;
   private final int chunkBytes;

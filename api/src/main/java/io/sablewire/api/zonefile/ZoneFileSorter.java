@@ -1,5 +1,6 @@
 package io.sablewire.api.zonefile;
 
+import io.sablewire.api.http.ApiException;
 import io.sablewire.api.zonefile.ChunkParser.Inherited;
 import io.sablewire.api.zonefile.ChunkReader.Chunk;
 import io.sablewire.core.model.DnsName;
@@ -14,10 +15,14 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 
-/** Parses zone files into sorted runs, on a bounded pool that all imports of a node share. */
+/**
+ * Parses zone files into sorted runs. All imports of a node share a bounded number of running
+ * parsers. Each import has at most one more, which waits for its next time slice.
+ */
 final class ZoneFileSorter implements AutoCloseable {
   static final int DEFAULT_CHUNK_BYTES = 4 << 20;
   private static final int HEADER_BYTES = 1024;
@@ -31,13 +36,23 @@ final class ZoneFileSorter implements AutoCloseable {
   ZoneFileSorter(int threadCount, int chunkBytes) {
     this.chunkBytes = chunkBytes;
     pool =
-        Executors.newFixedThreadPool(
-            threadCount, Thread.ofPlatform().daemon().name("import-parser-", 1).factory());
+        Executors.newCachedThreadPool(
+            Thread.ofPlatform().daemon().name("import-parser-", 1).factory());
     idleThreads = new Semaphore(threadCount, true);
   }
 
-  /** Adds the records of {@code input} to {@code spillFile}, or throws the file's first error. */
   void sortRecords(DnsName domain, InputStream input, ImportReport report, SpillFile spillFile)
+      throws IOException, InterruptedException {
+    sortRecords(domain, input, report, spillFile, () -> false);
+  }
+
+  /** Adds the records of {@code input} to {@code spillFile}, or throws the file's first error. */
+  void sortRecords(
+      DnsName domain,
+      InputStream input,
+      ImportReport report,
+      SpillFile spillFile,
+      BooleanSupplier isAbandoned)
       throws IOException, InterruptedException {
     ChunkReader reader = new ChunkReader(detectFormat(input, report), domain.toName(), chunkBytes);
     Deque<CompletableFuture<Inherited>> pending = new ArrayDeque<>();
@@ -47,18 +62,27 @@ final class ZoneFileSorter implements AutoCloseable {
         Chunk chunk = next;
         CompletableFuture<Inherited> previous = last;
         // Chunks start in order, so a parser that waits for the previous one cannot deadlock.
-        idleThreads.acquire();
+        TimeSlicedPermit permit = new TimeSlicedPermit(idleThreads);
+        Runnable checkpoint =
+            () -> {
+              permit.yieldIfExpired();
+              if (isAbandoned.getAsBoolean()) {
+                throw new ApiException(400, "The client closed the connection during the import");
+              }
+            };
         last =
             CompletableFuture.supplyAsync(
                 () -> {
-                  try {
-                    return sortChunk(domain, chunk, previous, report, spillFile);
-                  } finally {
-                    idleThreads.release();
+                  try (permit) {
+                    return sortChunk(domain, chunk, previous, report, spillFile, checkpoint);
                   }
                 },
                 pool);
         pending.add(last);
+        if (chunk.mayGenerateRecords()) {
+          // Later chunks would keep their permits while they wait for this one.
+          awaitChunks(pending);
+        }
         while (!pending.isEmpty() && pending.peek().state() == CompletableFuture.State.SUCCESS) {
           pending.remove();
         }
@@ -92,7 +116,8 @@ final class ZoneFileSorter implements AutoCloseable {
       Chunk chunk,
       CompletableFuture<Inherited> previous,
       ImportReport report,
-      SpillFile spillFile) {
+      SpillFile spillFile,
+      Runnable checkpoint) {
     RunBuffer run = new RunBuffer(chunk.end() + chunk.end() / 2);
     Consumer<ParsedRecord> consumer =
         record -> {
@@ -102,7 +127,7 @@ final class ZoneFileSorter implements AutoCloseable {
           }
         };
     Inherited inherited =
-        new ChunkParser(domain, chunk, previous::join, report, consumer).parseChunk();
+        new ChunkParser(domain, chunk, previous::join, report, consumer).parseChunk(checkpoint);
     spillFile.addRun(run);
     return inherited;
   }

@@ -82,7 +82,8 @@ final class ZoneImporter implements AutoCloseable {
     ImportReport report = new ImportReport(domain, mode.importsApex());
     try (SpillFile spillFile = new SpillFile(space)) {
       CRC32C checksum = new CRC32C();
-      sorter.sortRecords(domain, new CheckedInputStream(input, checksum), report, spillFile);
+      sorter.sortRecords(
+          domain, new CheckedInputStream(input, checksum), report, spillFile, target.isAbandoned());
       long sortedNanos = System.nanoTime();
       LiveZoneReader liveZone = LiveZoneReader.open(database, domain, target.zoneId());
       if (mode.isDryRun()) {
@@ -98,7 +99,7 @@ final class ZoneImporter implements AutoCloseable {
       GenerationLoader loader =
           GenerationLoader.createGeneration(
               database, target.zoneId(), spillFile.getRecordCount() >= packedRecordCount);
-      try {
+      try (var _ = loader.startHeartbeat()) {
         RangeLoader.Counts counts =
             rangeLoader.loadRecords(domain, spillFile, report, liveZone, loader);
         ZoneComparison comparison = new ZoneComparison(rangeLoader, spillFile, liveZone, counts);

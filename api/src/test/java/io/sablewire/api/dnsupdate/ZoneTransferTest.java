@@ -1,5 +1,6 @@
 package io.sablewire.api.dnsupdate;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sablewire.api.auth.CredentialCheck;
@@ -25,6 +26,13 @@ import org.xbill.DNS.Type;
 class ZoneTransferTest {
   /** A client whose socket never accepts a message. */
   static class StalledExchange implements DnsExchange {
+    private Duration idleSuspension = Duration.ZERO;
+
+    @Override
+    public void suspendIdleTimeout(Duration duration) {
+      idleSuspension = duration;
+    }
+
     @Override
     public boolean isTcp() {
       return true;
@@ -53,11 +61,10 @@ class ZoneTransferTest {
     TSIG key = new TSIG(TSIG.HMAC_SHA256, domain.toName(), new byte[32]);
     Message query = Message.newQuery(Record.newRecord(domain.toName(), Type.AXFR, DClass.IN));
     key.apply(query, null);
+    StalledExchange exchange = new StalledExchange();
     DnsRequest request =
         new DnsRequest(
-            query,
-            new StalledExchange(),
-            new DnsRequest.Signer(key, "account", CredentialCheck.NONE, 0));
+            query, exchange, new DnsRequest.Signer(key, "account", CredentialCheck.NONE, 0));
 
     try (WriteFixture fixture = new WriteFixture(TestPostgres.openDatabase(1));
         ZoneSpool spool =
@@ -69,6 +76,7 @@ class ZoneTransferTest {
       assertThatThrownBy(() -> transfer.sendZone(spool))
           .isInstanceOf(RcodeException.class)
           .hasMessageContaining("less than 1 MB/s");
+      assertThat(exchange.idleSuspension).isGreaterThan(Duration.ofMillis(10));
     }
   }
 }

@@ -52,7 +52,7 @@ final class ExtraTypes {
         yield Integer.toUnsignedString(wire.getInt(0))
             + " "
             + (int) wire.getChar(4)
-            + RdataCodec.format(Type.NSEC, nsec).substring(1);
+            + (nsec.equals(ROOT_NAME) ? "" : RdataCodec.format(Type.NSEC, nsec).substring(1));
       }
       default -> { // AMTRELAY
         int relayType = wire.get(1) & 0x7f;

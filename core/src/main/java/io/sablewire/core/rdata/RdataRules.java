@@ -12,9 +12,9 @@ import org.xbill.DNS.WireParseException;
 
 /** The rules of single types, for wire data whose fields are complete. */
 final class RdataRules {
-  /** SHA-1, SHA-256 and SHA-384, by digest type (RFC 4034, RFC 4509, RFC 6605). */
+  /** SHA-1, SHA-256, GOST, SHA-384, GOST 2012 and SM3, by digest type. */
   private static final ImmutableMap<Integer, Integer> DS_DIGEST_BYTES =
-      ImmutableMap.of(1, 20, 2, 32, 4, 48);
+      ImmutableMap.of(1, 20, 2, 32, 3, 32, 4, 48, 5, 32, 6, 32);
 
   /** SHA-1 and SHA-256, by fingerprint type (RFC 4255, RFC 6594). */
   private static final ImmutableMap<Integer, Integer> SSHFP_DIGEST_BYTES =

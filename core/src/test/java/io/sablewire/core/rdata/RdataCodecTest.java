@@ -43,6 +43,7 @@ class RdataCodecTest {
           LP      | 10 L64.example.                  | 10 l64.example.
           EUI48   | \\# 6 00005e00532a               | 00-00-5e-00-53-2a
           CSYNC   | \\# 12 000000420003000460000008  | 66 3 A NS AAAA
+          CSYNC   | 0 0                              | 0 0
           AMTRELAY| \\# 6 0a81cb00710f               | 10 1 1 203.0.113.15
           TYPE999 | \\# 2 0A0B                       | \\# 2 0A0B
           """)

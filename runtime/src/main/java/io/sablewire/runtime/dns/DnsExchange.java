@@ -1,6 +1,7 @@
 package io.sablewire.runtime.dns;
 
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
 /** The reply channel of one request. Usable from any thread, by one thread at a time. */
@@ -35,6 +36,9 @@ public interface DnsExchange {
    * before sending the next message bounds the memory that a slow client holds.
    */
   CompletableFuture<Void> streamMessage(byte[] message);
+
+  /** Keeps a TCP connection open for {@code duration}, even if its client does not read. */
+  default void suspendIdleTimeout(Duration duration) {}
 
   /**
    * Ends the exchange after zero or more messages. A TCP connection then reads its next request.

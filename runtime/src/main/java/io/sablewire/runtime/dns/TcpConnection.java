@@ -49,6 +49,7 @@ final class TcpConnection extends SimpleChannelInboundHandler<ByteBuf> implement
   private boolean isDispatching;
   // Also read by handlers, on other threads.
   private volatile boolean isInputClosed;
+  private volatile long idleTimeoutResumeNanos = System.nanoTime();
   private int unwrittenMessageCount;
 
   private TcpConnection(Channel channel, DnsHandler handler, TcpConnectionLimiter limiter) {
@@ -93,6 +94,7 @@ final class TcpConnection extends SimpleChannelInboundHandler<ByteBuf> implement
       isInputClosed = true;
       dispatchRequests();
     } else if (event instanceof IdleStateEvent
+        && System.nanoTime() - idleTimeoutResumeNanos >= 0
         && (!isHandlerRunning || unwrittenMessageCount > 0)) {
       channel.close();
     }
@@ -139,6 +141,11 @@ final class TcpConnection extends SimpleChannelInboundHandler<ByteBuf> implement
               }
             });
     return result;
+  }
+
+  @Override
+  public void suspendIdleTimeout(Duration duration) {
+    idleTimeoutResumeNanos = System.nanoTime() + duration.toNanos();
   }
 
   @Override

@@ -202,6 +202,32 @@ class DnsServerTest {
   }
 
   @Test
+  void closesStalledStreamOnlyAfterTheIdleTimeoutResumes() throws Exception {
+    Duration suspension = Duration.ofSeconds(4);
+    CompletableFuture<Duration> openDuration = new CompletableFuture<>();
+    startServer(
+        1,
+        Duration.ofSeconds(1),
+        (_, exchange) ->
+            Thread.startVirtualThread(
+                () -> {
+                  long startNanos = System.nanoTime();
+                  exchange.suspendIdleTimeout(suspension);
+                  try {
+                    while (true) {
+                      exchange.streamMessage(new byte[60_000]).join();
+                    }
+                  } catch (RuntimeException _) {
+                    openDuration.complete(Duration.ofNanos(System.nanoTime() - startNanos));
+                  }
+                }));
+    try (Socket socket = connectTcp()) {
+      writeRequests(socket, 1);
+      assertThat(openDuration.get(60, TimeUnit.SECONDS)).isGreaterThanOrEqualTo(suspension);
+    }
+  }
+
+  @Test
   void closesIdleConnectionButWaitsForHandler() throws IOException {
     startServer(
         2,

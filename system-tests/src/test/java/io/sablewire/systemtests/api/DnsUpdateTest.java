@@ -259,6 +259,30 @@ class DnsUpdateTest {
   }
 
   @Test
+  void childZonesHideNoRecordThatTheParentServes() throws Exception {
+    for (String status : List.of("active", "pending")) {
+      String body =
+          "{\"name\": \"%s.%s\", \"account\": \"%s\", \"status\": \"%s\"}"
+              .formatted(status, zone.name(), zone.account(), status);
+      OPERATOR.send("POST", "/v1/zones", body).expectStatus(201);
+    }
+    String key = target.formatKey();
+    target
+        .runNsupdate(
+            "zone ~;add active.~ NS ns.test;add active.~ DS 1 13 9 AB;add a.active.~ TXT hidden;add a.pending.~ TXT parent",
+            key)
+        .requireOutput();
+    target.runNsupdate("zone pending.~;add b.pending.~ TXT child", key).requireOutput();
+
+    assertThat(target.runDig(key, "active." + zone.name(), "DS", "+short"))
+        .isEqualTo("1 13 9 AB\n");
+    assertThat(target.runDig(key, "a.active." + zone.name(), "TXT")).contains("NXDOMAIN");
+    assertThat(target.runDig(key, "a.pending." + zone.name(), "TXT")).contains("\"parent\"");
+    assertThat(target.runDig(key, "a.pending." + zone.name(), "A")).contains("status: NOERROR");
+    assertThat(target.runDig(key, "b.pending." + zone.name(), "TXT")).contains("\"child\"");
+  }
+
+  @Test
   void streamsSignedTransferToOwnAccountOnly() throws Exception {
     String largestRecord =
         String.join(" ", Collections.nCopies(253, "\\\"" + "x".repeat(255) + "\\\""));

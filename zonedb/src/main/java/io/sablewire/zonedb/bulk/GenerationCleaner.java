@@ -21,7 +21,7 @@ import org.slf4j.LoggerFactory;
  * are not affected.
  */
 public final class GenerationCleaner {
-  /** An import refreshes its row with every batch. */
+  /** An import refreshes its row every few seconds. */
   public static final Duration IMPORT_EXPIRY = Duration.ofMinutes(1);
 
   private static final Logger LOG = LoggerFactory.getLogger(GenerationCleaner.class);

@@ -1,5 +1,6 @@
 package io.sablewire.zonedb.bulk;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.sablewire.core.model.NameRecords;
 import io.sablewire.core.model.Partitions;
 import io.sablewire.runtime.Backoff;
@@ -8,12 +9,14 @@ import io.sablewire.zonedb.SessionProfile;
 import io.sablewire.zonedb.Shard;
 import io.sablewire.zonedb.SqlErrors;
 import io.sablewire.zonedb.ZoneDatabase;
+import java.io.Closeable;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.sql.SQLTransientException;
 import java.time.Duration;
 import java.util.Map;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
@@ -37,7 +40,13 @@ public final class GenerationLoader {
   /** A standby replays a row and its index entry in a few microseconds, on one thread. */
   private static final int BATCH_ROW_COUNT = 1_000;
 
+  private static final Duration HEARTBEAT_INTERVAL = Duration.ofSeconds(3);
   private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(30);
+  private static final String UPDATE_STATE =
+      """
+      UPDATE detached_generations SET state = ?, updated_at = now()
+      WHERE generation = ? AND state = 'importing'
+      """;
 
   private final ZoneDatabase database;
   private final int partition;
@@ -86,6 +95,36 @@ public final class GenerationLoader {
    */
   public GenerationLoader createSibling() {
     return new GenerationLoader(database, partition, generation);
+  }
+
+  /**
+   * Keeps the generation from expiring until the result is closed. An import writes no batch while
+   * it reads the zone that it replaces.
+   */
+  public Closeable startHeartbeat() {
+    CountDownLatch stopped = new CountDownLatch(1);
+    Thread.ofVirtual()
+        .name("import-heartbeat")
+        .start(
+            () -> {
+              while (!Uninterruptibles.awaitUninterruptibly(stopped, HEARTBEAT_INTERVAL)) {
+                refreshGeneration();
+              }
+            });
+    return stopped::countDown;
+  }
+
+  private void refreshGeneration() {
+    Shard shard = database.getShardOfPartition(partition);
+    try (Connection connection = shard.getUnconfirmedConnection(PROFILE)) {
+      // One round trip, so that a paused node does not keep the row's lock.
+      new Pipeline()
+          .addFence(shard, IntStream.of(partition))
+          .addCommand(UPDATE_STATE, "importing", generation)
+          .execute(connection);
+    } catch (SQLException e) {
+      LOG.warn("Cannot refresh generation={}: {}", generation, e.toString());
+    }
   }
 
   public long getGeneration() {
@@ -214,12 +253,7 @@ public final class GenerationLoader {
   }
 
   private boolean updateState(Connection connection, String state) throws SQLException {
-    try (PreparedStatement statement =
-        connection.prepareStatement(
-            """
-            UPDATE detached_generations SET state = ?, updated_at = now()
-            WHERE generation = ? AND state = 'importing'
-            """)) {
+    try (PreparedStatement statement = connection.prepareStatement(UPDATE_STATE)) {
       statement.setString(1, state);
       statement.setLong(2, generation);
       return statement.executeUpdate() == 1;
