@@ -1,5 +1,6 @@
 package io.sablewire.api.cloudflare;
 
+import com.google.common.collect.Sets;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.codec.http.DefaultFullHttpRequest;
@@ -11,6 +12,7 @@ import io.netty.handler.codec.http.multipart.DefaultHttpDataFactory;
 import io.netty.handler.codec.http.multipart.HttpData;
 import io.netty.handler.codec.http.multipart.HttpPostMultipartRequestDecoder;
 import io.netty.handler.codec.http.multipart.HttpPostRequestDecoder;
+import io.netty.handler.codec.http.multipart.InterfaceHttpData;
 import io.sablewire.api.http.ApiException;
 import io.sablewire.api.http.ApiRequest;
 import io.sablewire.api.http.ApiResponse;
@@ -19,6 +21,7 @@ import io.sablewire.api.write.WriteRequest;
 import io.sablewire.api.write.ZoneTarget;
 import io.sablewire.api.write.ZoneWriter;
 import io.sablewire.api.zonefile.ZoneFileRoutes;
+import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.DnsName;
 import io.sablewire.core.model.NameRecords;
 import io.sablewire.core.model.RRset;
@@ -26,8 +29,10 @@ import io.sablewire.core.model.Zone;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** Adds the records of an uploaded zone file to a zone, in one write. It deletes nothing. */
@@ -57,7 +62,7 @@ record CloudflareImport(ZoneWriter writer, ZoneFileRoutes zoneFiles) {
           rrsetsByName.forEach(
               (name, rrsets) -> {
                 for (RRset rrset : Objects.requireNonNull(additions.get(name))) {
-                  addedCount.addAndGet(RecordEdits.addRecords(rrsets, rrset));
+                  addedCount.addAndGet(addRecords(rrsets, rrset));
                 }
               });
         };
@@ -70,6 +75,20 @@ record CloudflareImport(ZoneWriter writer, ZoneFileRoutes zoneFiles) {
     return ApiResponse.ok(
         new Envelope(
             true, List.of(), messages, new Result(addedCount.get(), parsed.recordCount()), null));
+  }
+
+  /** Returns how many records were new. If any was, the whole RRset gets the new TTL. */
+  private static int addRecords(Map<Integer, RRset> rrsets, RRset additions) {
+    RRsetDraft draft = new RRsetDraft(rrsets, additions.type());
+    int addedCount = 0;
+    for (Bytes rdata : additions.rdata()) {
+      if (draft.addRecord(rdata)) {
+        draft.setTtl(additions.ttl());
+        addedCount++;
+      }
+    }
+    draft.storeRRset();
+    return addedCount;
   }
 
   private static ApiException createProxyError() {
@@ -96,6 +115,15 @@ record CloudflareImport(ZoneWriter writer, ZoneFileRoutes zoneFiles) {
       throw new ApiException(400, "Invalid multipart body: " + e.getMessage());
     }
     try {
+      Set<String> unusedNames = Sets.newHashSet("file", "proxied");
+      for (InterfaceHttpData part : decoder.getBodyHttpDatas()) {
+        if (!unusedNames.remove(part.getName().toLowerCase(Locale.ROOT))) {
+          throw new ApiException(
+              400,
+              "The multipart body has a repeated or unknown part \"%s\"; expected one \"file\" and at most one \"proxied\""
+                  .formatted(part.getName()));
+        }
+      }
       if (!(decoder.getBodyHttpData("file") instanceof HttpData file)) {
         throw new ApiException(400, "The multipart body has no complete part \"file\"");
       }

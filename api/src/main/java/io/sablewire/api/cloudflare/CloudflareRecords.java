@@ -3,12 +3,14 @@ package io.sablewire.api.cloudflare;
 import static io.sablewire.api.cloudflare.CloudflareZones.ZONE_PATH;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.sablewire.api.cloudflare.RecordOperation.Action;
 import io.sablewire.api.http.ApiException;
 import io.sablewire.api.http.ApiRequest;
 import io.sablewire.api.http.ApiResponse;
 import io.sablewire.api.http.JsonInput;
 import io.sablewire.api.http.Routes;
 import io.sablewire.api.write.ZoneWriter;
+import io.sablewire.api.zonefile.TransferSlots;
 import io.sablewire.core.model.DnsName;
 import io.sablewire.core.model.NameKey;
 import io.sablewire.core.model.Zone;
@@ -23,10 +25,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 
 /** The {@code dns_records} operations, except import and export. */
 final class CloudflareRecords {
@@ -38,32 +38,18 @@ final class CloudflareRecords {
   /** A list of a whole zone holds up to {@link ListQuery#MAX_LIST_SIZE} records in memory. */
   private static final int MAX_CONCURRENT_ZONE_LISTS = 4;
 
-  /** The lists of a batch, in the order of their execution. */
-  private enum Action {
-    DELETES("deletes"),
-    PATCHES("patches"),
-    PUTS("puts"),
-    POSTS("posts");
-
-    private final String memberName;
-
-    Action(String memberName) {
-      this.memberName = memberName;
-    }
-  }
-
-  /** {@code recordId} is empty for a post, and {@code body} is null for a delete. */
-  private record Operation(Action action, String recordId, @Nullable JsonInput body) {}
-
   private final ZoneWriter writer;
   private final ZoneQueries zones;
   private final RecordReader reader;
-  private final Semaphore zoneListPermits = new Semaphore(MAX_CONCURRENT_ZONE_LISTS, true);
+  private final RecordLister lister;
+  private final TransferSlots zoneListSlots =
+      new TransferSlots("whole-zone list", MAX_CONCURRENT_ZONE_LISTS);
 
   CloudflareRecords(ZoneWriter writer, ZoneQueries zones, RecordIdStore ids) {
     this.writer = writer;
     this.zones = zones;
-    reader = new RecordReader(zones, ids);
+    reader = new RecordReader(zones);
+    lister = new RecordLister(reader, ids);
   }
 
   void registerRoutes(Routes routes) {
@@ -81,7 +67,7 @@ final class CloudflareRecords {
         HttpMethod.DELETE, RECORD_PATH, request -> writeRecord(request, Action.DELETES));
   }
 
-  private ApiResponse listRecords(ApiRequest request) throws SQLException, InterruptedException {
+  private ApiResponse listRecords(ApiRequest request) throws Exception {
     Zone zone = CloudflareZones.readZone(zones, request).zone();
     ListQuery<DnsRecord> query =
         new ListQuery<>(request, RecordFilters.createParsers(zone.domain()), RecordFilters.ORDERS);
@@ -91,24 +77,23 @@ final class CloudflareRecords {
             ? request.getQueryParameter(
                 parameter, text -> RecordParser.parseName(zone.domain(), text))
             : null;
-    int permitCount = name == null ? 1 : 0;
-    if (permitCount > 0 && !zoneListPermits.tryAcquire(permitCount, 10, TimeUnit.SECONDS)) {
-      throw new ApiException(429, "Too many lists of whole zones are in progress; retry later");
-    }
-    try {
-      ListQuery.Page<DnsRecord> page = reader.listRecords(zone, name, query);
-      return Envelope.createResponse(
-          page.items().stream().map(DnsRecord::toJson).toList(), page.info());
-    } finally {
-      zoneListPermits.release(permitCount);
-    }
+    Callable<ApiResponse> listing =
+        () -> {
+          ListQuery.Page<DnsRecord> page =
+              lister.listRecords(request.getPrincipal(), zone, name, query);
+          return Envelope.createResponse(
+              page.items().stream().map(DnsRecord::toJson).toList(), page.info());
+        };
+    return name == null
+        ? zoneListSlots.runTransfer(request.getPrincipal(), listing)
+        : listing.call();
   }
 
   private ApiResponse getRecord(ApiRequest request) throws SQLException {
     Zone zone = CloudflareZones.readZone(zones, request).zone();
     String id = checkRecordId(request.getPathParameter("record_id"));
     return Envelope.createResponse(
-        requireRecord(reader.findRecords(zone, Set.of(id)), id).toJson());
+        RecordEdits.requireRecord(reader.findRecords(zone, Set.of(id)).get(id), id).toJson());
   }
 
   private ApiResponse writeRecord(ApiRequest request, Action action) throws SQLException {
@@ -118,23 +103,23 @@ final class CloudflareRecords {
             ? null
             : request.parseBody(RecordParser.MEMBER_NAMES.toArray(String[]::new));
     DnsRecord result =
-        executeOperations(request, List.of(new Operation(action, id, body))).getFirst();
+        executeOperations(request, List.of(new RecordOperation(action, id, body))).getFirst();
     return Envelope.createResponse(body == null ? new Envelope.IdResult(id) : result.toJson());
   }
 
   private ApiResponse writeBatch(ApiRequest request) throws SQLException {
     JsonInput body = request.parseBody("deletes", "patches", "puts", "posts");
-    List<Operation> operations = new ArrayList<>();
+    List<RecordOperation> operations = new ArrayList<>();
     Map<String, List<JsonNode>> results = new LinkedHashMap<>();
     for (Action action : Action.values()) {
-      results.put(action.memberName, new ArrayList<>());
-      JsonInput list = body.findMember(action.memberName);
+      results.put(action.getMemberName(), new ArrayList<>());
+      JsonInput list = body.findMember(action.getMemberName());
       for (JsonInput item : list == null ? List.<JsonInput>of() : list.getElements()) {
         String id =
             action == Action.POSTS
                 ? ""
                 : item.getMember("id").parseText(CloudflareRecords::checkRecordId);
-        operations.add(new Operation(action, id, action == Action.DELETES ? null : item));
+        operations.add(new RecordOperation(action, id, action == Action.DELETES ? null : item));
       }
     }
     if (operations.size() > MAX_BATCH_SIZE) {
@@ -145,18 +130,18 @@ final class CloudflareRecords {
     }
     List<DnsRecord> records = executeOperations(request, operations);
     for (int i = 0; i < records.size(); i++) {
-      Objects.requireNonNull(results.get(operations.get(i).action().memberName))
+      Objects.requireNonNull(results.get(operations.get(i).action().getMemberName()))
           .add(records.get(i).toJson());
     }
     return Envelope.createResponse(results);
   }
 
   /** Applies all operations or none. Returns the deleted or the written record of each. */
-  private List<DnsRecord> executeOperations(ApiRequest request, List<Operation> operations)
+  private List<DnsRecord> executeOperations(ApiRequest request, List<RecordOperation> operations)
       throws SQLException {
     Zone zone = CloudflareZones.readZone(zones, request).zone();
     Set<String> ids = new HashSet<>();
-    for (Operation operation : operations) {
+    for (RecordOperation operation : operations) {
       if (operation.action() != Action.POSTS && !ids.add(operation.recordId())) {
         throw new ApiException(
             400, "Record id=%s appears twice in the batch".formatted(operation.recordId()));
@@ -164,46 +149,17 @@ final class CloudflareRecords {
     }
     for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
       Map<String, DnsRecord> stored = ids.isEmpty() ? Map.of() : reader.findRecords(zone, ids);
-      RecordEdits edits = new RecordEdits(List.copyOf(stored.values()), new ArrayList<>());
-      List<DnsRecord> results = new ArrayList<>();
-      for (Operation operation : operations) {
-        results.add(computeRecord(zone, operation, stored));
-        if (operation.action() != Action.DELETES) {
-          edits.added().add(results.getLast());
-        }
-      }
+      RecordEdits edits = new RecordEdits(zone, operations, stored);
       try {
         writer.submit(edits.createRequest(request.createZoneTarget(zone.id()))).join();
-        return results;
+        return edits.getResults();
       } catch (CompletionException e) {
         if (!(e.getCause() instanceof RecordEdits.StaleRecordException)) {
           throw e;
         }
       }
     }
-    throw new ApiException(429, "Other requests keep changing the same records; retry later");
-  }
-
-  private static DnsRecord computeRecord(
-      Zone zone, Operation operation, Map<String, DnsRecord> stored) {
-    JsonInput body = operation.body();
-    if (body == null) {
-      return requireRecord(stored, operation.recordId());
-    }
-    return switch (operation.action()) {
-      case PATCHES -> RecordParser.applyPatch(requireRecord(stored, operation.recordId()), body);
-      case PUTS ->
-          RecordParser.parseRecord(zone, body, requireRecord(stored, operation.recordId()));
-      case POSTS, DELETES -> RecordParser.parseRecord(zone, body, null);
-    };
-  }
-
-  private static DnsRecord requireRecord(Map<String, DnsRecord> records, String id) {
-    DnsRecord record = records.get(id);
-    if (record == null) {
-      throw new ApiException(404, "%s (id=%s)".formatted(Envelope.MISSING_RECORD, id));
-    }
-    return record;
+    throw new ApiException(429, "Other requests keep renaming the same records; retry later");
   }
 
   private static String checkRecordId(String id) {

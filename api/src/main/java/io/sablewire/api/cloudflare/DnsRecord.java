@@ -77,6 +77,28 @@ record DnsRecord(
     }
   }
 
+  DnsRecord withTtl(int newTtl) {
+    return new DnsRecord(zone, name, type, newTtl, rdata, id, attributes);
+  }
+
+  /** Copies the TTL of {@code other}, and whether it is automatic. */
+  DnsRecord withTtlOf(DnsRecord other) {
+    return new DnsRecord(
+        zone,
+        name,
+        type,
+        other.ttl,
+        rdata,
+        id,
+        new Attributes(
+            attributes.comment(),
+            attributes.tags(),
+            other.attributes.hasAutomaticTtl(),
+            attributes.hasBareText(),
+            attributes.createdOn(),
+            attributes.modifiedOn()));
+  }
+
   String getContent() {
     ObjectNode json = MAPPER.createObjectNode();
     RecordContent.format(type, rdata, attributes.hasBareText(), json);

@@ -1,5 +1,6 @@
 package io.sablewire.api.cloudflare;
 
+import com.google.common.collect.ImmutableSet;
 import io.sablewire.api.http.ApiRequest;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -18,6 +19,8 @@ final class ListQuery<T> {
   static final int MAX_LIST_SIZE = 50_000;
 
   private static final int MAX_PAGE_SIZE = 5_000;
+  private static final ImmutableSet<String> VALUELESS_FILTERS =
+      ImmutableSet.of("comment.present", "comment.absent");
 
   /** The items of one page. */
   record Page<T>(List<T> items, Envelope.PageInfo info) {}
@@ -51,13 +54,12 @@ final class ListQuery<T> {
     List<Predicate<T>> filters = new ArrayList<>();
     filterParsers.forEach(
         (name, parser) -> {
-          // A filter such as comment.present has no value.
-          boolean isPresent = !request.getContext().queryParam(name).isEmpty();
-          Predicate<T> filter = request.getQueryParameter(name, parser);
+          Predicate<T> filter =
+              VALUELESS_FILTERS.contains(name) && !request.getContext().queryParam(name).isEmpty()
+                  ? parser.apply("")
+                  : request.getQueryParameter(name, parser);
           if (filter != null) {
             filters.add(filter);
-          } else if (isPresent && (name.endsWith(".present") || name.endsWith(".absent"))) {
-            filters.add(parser.apply(""));
           }
         });
     Predicate<T> condition =
@@ -91,6 +93,6 @@ final class ListQuery<T> {
           }
           return value;
         };
-    return Objects.requireNonNullElse(request.getQueryParameter(name, parser), defaultValue);
+    return Objects.requireNonNullElse(request.getQueryOption(name, parser), defaultValue);
   }
 }

@@ -4,10 +4,12 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.ImmutableSet;
+import com.google.common.primitives.Shorts;
 import io.sablewire.api.http.JsonInput;
 import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.InvalidInputException;
@@ -18,9 +20,11 @@ import java.io.ByteArrayOutputStream;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.StringJoiner;
+import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.xbill.DNS.Type;
 
 /**
@@ -80,14 +84,70 @@ final class RecordContent {
     return type == Type.TXT && !content.stripLeading().startsWith("\"");
   }
 
-  /** Parses {@code data} if the record has it, and {@code content} otherwise. */
-  static Bytes parse(int type, JsonInput record, String zoneName) {
-    JsonInput data = record.findMember("data");
-    if (data != null && !data.getObject().isEmpty()) {
-      return parseData(type, record, data);
+  static boolean hasPriority(int type) {
+    return type == Type.MX || getDataFields(type).contains("priority");
+  }
+
+  static boolean haveSameFields(int type, int otherType) {
+    return getDataFields(type).equals(getDataFields(otherType));
+  }
+
+  /** Refuses an unpaired surrogate, which UTF-8 would store as a question mark. */
+  static String checkUnicode(String text) {
+    if (!UTF_8.newEncoder().canEncode(text)) {
+      throw new InvalidInputException("the text has an unpaired UTF-16 surrogate");
     }
-    JsonInput content = record.getMember("content");
-    JsonInput priority = PRIORITY_TYPES.contains(type) ? record.findMember("priority") : null;
+    return text;
+  }
+
+  /**
+   * Parses {@code data} if the record has it, and {@code content} otherwise. A redundant {@code
+   * content} or {@code priority} must agree with the result, or be the unchanged member of {@code
+   * replaced}, as from a client that sends back what it has read.
+   */
+  static Bytes parse(int type, JsonInput record, String zoneName, @Nullable DnsRecord replaced) {
+    JsonNode previous = replaced == null ? MissingNode.getInstance() : replaced.toJson();
+    Function<String, @Nullable JsonInput> findChangedMember =
+        name ->
+            record.getObject().path(name).equals(previous.path(name))
+                ? null
+                : record.findMember(name);
+    JsonInput priority = hasPriority(type) ? record.findMember("priority") : null;
+    JsonInput data = record.findMember("data");
+    Bytes rdata;
+    if (data != null && !data.getObject().isEmpty()) {
+      rdata = parseData(type, record, data, replaced);
+      JsonInput content = findChangedMember.apply("content");
+      if (content != null
+          && !content.parseText(String::isEmpty)
+          && !parseContent(type, content, hasPriority(type) ? readPriority(rdata) : null, zoneName)
+              .equals(rdata)) {
+        throw content.createError("it conflicts with the member \"data\"; send only one of them");
+      }
+    } else {
+      rdata =
+          parseContent(
+              type,
+              record.getMember("content"),
+              priority == null ? null : priority.getNonNegativeInteger(),
+              zoneName);
+    }
+    if (priority != null
+        && findChangedMember.apply("priority") != null
+        && record.getObject().path("priority").asDouble(-1) != readPriority(rdata)) {
+      throw priority.createError(
+          "it conflicts with priority=%d in \"content\" or \"data\""
+              .formatted(readPriority(rdata)));
+    }
+    return rdata;
+  }
+
+  private static int readPriority(Bytes rdata) {
+    return Short.toUnsignedInt(Shorts.fromByteArray(rdata.array()));
+  }
+
+  private static Bytes parseContent(
+      int type, JsonInput content, @Nullable Integer priority, String zoneName) {
     return content.parseText(
         text -> {
           if (isBareText(type, text)) {
@@ -99,8 +159,7 @@ final class RecordContent {
           if (needsPriority && priority == null) {
             throw new InvalidInputException("this type requires the member \"priority\"");
           }
-          String prefix =
-              needsPriority && priority != null ? priority.getNonNegativeInteger() + " " : "";
+          String prefix = needsPriority ? priority + " " : "";
           return RdataCodec.parse(
               type, convertTarget(type, prefix + (text.equals("@") ? zoneName : text)));
         });
@@ -114,7 +173,8 @@ final class RecordContent {
         : content;
   }
 
-  private static Bytes parseData(int type, JsonInput record, JsonInput data) {
+  private static Bytes parseData(
+      int type, JsonInput record, JsonInput data, @Nullable DnsRecord replaced) {
     List<String> fields = getDataFields(type);
     if (fields.isEmpty()) {
       throw data.createError(
@@ -125,6 +185,12 @@ final class RecordContent {
                 fields.stream().map(field -> field.replace("\"", "")),
                 type == Type.SRV ? Stream.of("service", "proto", "name") : Stream.empty())
             .toArray(String[]::new));
+    String storedText =
+        replaced == null || replaced.type() != type
+            ? ""
+            : RdataCodec.format(type, replaced.rdata());
+    List<String> storedTokens =
+        storedText.isEmpty() || storedText.startsWith("\\#") ? List.of() : splitFields(storedText);
     StringJoiner text = new StringJoiner(" ");
     for (String field : fields) {
       String name = field.replace("\"", "");
@@ -132,7 +198,7 @@ final class RecordContent {
       JsonNode value = (isOutside ? record : data).getObject().path(name);
       boolean isLast = field.equals(fields.getLast());
       if (!value.isNumber() && !value.isTextual()) {
-        if (field.equals("value")) {
+        if (field.equals("value") && data.findMember(name) == null) {
           // An SVCB record may have no parameters.
           continue;
         }
@@ -140,7 +206,12 @@ final class RecordContent {
       }
       String token = value.isNumber() ? value.decimalValue().toString() : value.asText();
       if (field.endsWith("\"")) {
-        token = quoteText(token, Integer.MAX_VALUE);
+        int index = fields.indexOf(field);
+        // An unchanged string keeps its bytes, which JSON cannot show unless they are UTF-8.
+        token =
+            index < storedTokens.size() && unquoteText(storedTokens.get(index)).equals(token)
+                ? storedTokens.get(index)
+                : quoteText(token, Integer.MAX_VALUE);
       } else if (!isLast && !token.matches("\\S+")) {
         throw data.createError("member \"%s\" must be one word".formatted(name));
       } else if (name.equals("target") || name.equals("replacement")) {
@@ -208,7 +279,7 @@ final class RecordContent {
   /** Returns quoted strings of at most {@code maxBytes}, in which no byte is special. */
   private static String quoteText(String text, int maxBytes) {
     StringBuilder quoted = new StringBuilder("\"");
-    byte[] bytes = text.getBytes(UTF_8);
+    byte[] bytes = checkUnicode(text).getBytes(UTF_8);
     for (int i = 0; i < bytes.length; i++) {
       int value = bytes[i] & 0xff;
       quoted.append(i > 0 && i % maxBytes == 0 ? "\" \"" : "");

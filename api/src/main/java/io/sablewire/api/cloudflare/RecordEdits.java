@@ -1,85 +1,237 @@
 package io.sablewire.api.cloudflare;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import io.sablewire.api.http.ApiException;
-import io.sablewire.api.write.NameEditor;
+import io.sablewire.api.write.RecordIdEditor;
 import io.sablewire.api.write.WriteRequest;
 import io.sablewire.api.write.ZoneTarget;
 import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.DnsName;
+import io.sablewire.core.model.NameKey;
 import io.sablewire.core.model.RRset;
 import io.sablewire.core.model.Zone;
 import io.sablewire.core.rdata.RecordTypes;
 import io.sablewire.zonedb.recordid.RecordIdUpdates;
+import io.sablewire.zonedb.recordid.RecordIdentity;
+import io.sablewire.zonedb.recordid.RecordKey;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
+import org.jspecify.annotations.Nullable;
 
-/** Removes and then adds single records, as one write that also moves their ids. */
-record RecordEdits(List<DnsRecord> removed, List<DnsRecord> added) implements NameEditor {
-  /** A record changed between the read of its id and the write. Nothing was written. */
+/**
+ * Operations on single records, as one write that also moves their ids. A read before the write
+ * tells which names to lock. Under the lock, each id is resolved again, and an operation whose
+ * record has changed is computed again.
+ */
+final class RecordEdits implements RecordIdEditor {
+  /** The memory that an operation holds besides its RDATA and attributes. */
+  private static final int OPERATION_OVERHEAD_BYTES = 1024;
+
+  /** A record has moved to a name that the write did not read. Nothing was written. */
   static final class StaleRecordException extends RuntimeException {
     StaleRecordException() {
-      super("A record changed concurrently", null, false, false);
+      super("A record was renamed concurrently", null, false, false);
     }
   }
 
+  /** A record with its row of {@code record_ids}, which is computed before the lock if possible. */
+  private record KeyedRecord(DnsRecord record, RecordKey key, RecordIdentity identity) {
+    KeyedRecord(DnsRecord record) {
+      this(record, record.getKey(), record.getIdentity());
+    }
+  }
+
+  private record Step(
+      RecordOperation operation, @Nullable KeyedRecord previous, KeyedRecord result) {}
+
+  private final Zone zone;
+  private final List<Step> plannedSteps = new ArrayList<>();
+  private final Set<String> recordIds = new HashSet<>();
+
+  // The state of the last execution.
+  private final ListMultimap<String, Map.Entry<RecordKey, RecordIdentity>> rowsById =
+      ArrayListMultimap.create();
+  private final List<DnsRecord> results = new ArrayList<>();
+  private RecordIdUpdates idUpdates = new RecordIdUpdates();
+
+  /** {@code recordsById} holds the records of {@code operations} in a recent snapshot. */
+  RecordEdits(Zone zone, List<RecordOperation> operations, Map<String, DnsRecord> recordsById) {
+    this.zone = zone;
+    for (RecordOperation operation : operations) {
+      KeyedRecord previous = null;
+      if (operation.action() != RecordOperation.Action.POSTS) {
+        String id = operation.recordId();
+        recordIds.add(id);
+        previous = new KeyedRecord(requireRecord(recordsById.get(id), id));
+      }
+      plannedSteps.add(computeStep(operation, previous));
+    }
+  }
+
+  /** Answers 404 if {@code record} is null. */
+  static <T> T requireRecord(@Nullable T record, String id) {
+    if (record == null) {
+      throw new ApiException(404, "%s (id=%s)".formatted(Envelope.MISSING_RECORD, id));
+    }
+    return record;
+  }
+
+  private Step computeStep(RecordOperation operation, @Nullable KeyedRecord previous) {
+    DnsRecord result = operation.computeRecord(zone, previous == null ? null : previous.record());
+    return new Step(operation, previous, new KeyedRecord(result));
+  }
+
   WriteRequest createRequest(ZoneTarget target) {
-    RecordIdUpdates ids = new RecordIdUpdates();
     Set<DnsName> names = new HashSet<>();
     int requestBytes = 0;
-    for (DnsRecord record : removed) {
-      names.add(record.getOwner());
-      ids.removeIdentity(record.getKey());
+    for (Step step : plannedSteps) {
+      if (step.previous() != null) {
+        names.add(step.previous().record().getOwner());
+      }
+      KeyedRecord result = step.result();
+      names.add(result.record().getOwner());
+      requestBytes +=
+          OPERATION_OVERHEAD_BYTES
+              + result.record().rdata().length()
+              + result.identity().attributes().length();
     }
-    for (DnsRecord record : added) {
-      names.add(record.getOwner());
-      ids.putIdentity(record.getKey(), record.getIdentity());
-      requestBytes += record.rdata().length() + record.getIdentity().attributes().length();
-    }
-    return new WriteRequest.EditNames(target, names, requestBytes, this, ids);
+    return new WriteRequest.EditNames(target, names, requestBytes, this);
+  }
+
+  /** Returns the deleted or the written record of each operation, once the write is saved. */
+  List<DnsRecord> getResults() {
+    return results;
+  }
+
+  @Override
+  public Set<String> getRecordIds() {
+    return recordIds;
+  }
+
+  @Override
+  public void setIdentities(Map<RecordKey, RecordIdentity> identities) {
+    rowsById.clear();
+    identities.forEach((key, identity) -> rowsById.put(identity.id(), Map.entry(key, identity)));
+  }
+
+  @Override
+  public RecordIdUpdates getIdUpdates() {
+    return idUpdates;
   }
 
   @Override
   public void editNames(
-      Zone zone, long version, Map<DnsName, SortedMap<Integer, RRset>> rrsetsByName) {
-    for (DnsRecord record : removed) {
-      Map<Integer, RRset> rrsets = Objects.requireNonNull(rrsetsByName.get(record.getOwner()));
-      RRset current = rrsets.remove(record.type());
-      List<Bytes> rdata = new ArrayList<>(current == null ? List.of() : current.rdata());
-      if (current == null || !rdata.remove(record.rdata())) {
-        throw new StaleRecordException();
-      }
-      if (!rdata.isEmpty()) {
-        rrsets.put(record.type(), new RRset(record.type(), current.ttl(), rdata));
+      Zone lockedZone, long version, Map<DnsName, SortedMap<Integer, RRset>> rrsetsByName) {
+    Drafts drafts = new Drafts(zone.domain(), rrsetsByName, new HashMap<>());
+    List<Step> steps = plannedSteps.stream().map(step -> refreshStep(step, drafts)).toList();
+    idUpdates = new RecordIdUpdates();
+    // All removals come first, so that two records can swap their names or contents.
+    for (Step step : steps) {
+      KeyedRecord previous = step.previous();
+      if (previous != null) {
+        drafts.getDraft(previous.key()).removeRecord(previous.record().rdata());
+        idUpdates.removeIdentity(previous.key());
       }
     }
-    for (DnsRecord record : added) {
-      Map<Integer, RRset> rrsets = Objects.requireNonNull(rrsetsByName.get(record.getOwner()));
-      if (addRecords(rrsets, new RRset(record.type(), record.ttl(), List.of(record.rdata())))
-          == 0) {
-        throw new ApiException(
-            409,
-            "%s (%s %s)"
-                .formatted(
-                    Envelope.DUPLICATE_RECORD,
-                    record.getOwner(),
-                    RecordTypes.formatType(record.type())));
+    for (Step step : steps) {
+      if (step.operation().action() != RecordOperation.Action.DELETES) {
+        addResult(step, drafts);
       }
+    }
+    drafts.draftsByRRset().values().forEach(RRsetDraft::storeRRset);
+    results.clear();
+    for (Step step : steps) {
+      DnsRecord record = step.result().record();
+      results.add(
+          step.operation().action() == RecordOperation.Action.DELETES
+              ? record
+              : record.withTtl(drafts.getDraft(step.result().key()).getTtl()));
     }
   }
 
-  /** Returns how many records were new. If any was, the whole RRset gets the new TTL. */
-  static int addRecords(Map<Integer, RRset> rrsets, RRset additions) {
-    RRset current = rrsets.get(additions.type());
-    Set<Bytes> rdata = new HashSet<>(current == null ? List.of() : current.rdata());
-    int previousCount = rdata.size();
-    if (rdata.addAll(additions.rdata())) {
-      rrsets.put(additions.type(), new RRset(additions.type(), additions.ttl(), rdata));
+  private Step refreshStep(Step planned, Drafts drafts) {
+    KeyedRecord expected = planned.previous();
+    if (expected == null) {
+      return planned;
     }
-    return rdata.size() - previousCount;
+    KeyedRecord current =
+        requireRecord(findCurrentRecord(expected, drafts), expected.record().id());
+    return current.record().equals(expected.record())
+        ? planned
+        : computeStep(planned.operation(), current);
+  }
+
+  private @Nullable KeyedRecord findCurrentRecord(KeyedRecord expected, Drafts drafts) {
+    DnsRecord record = expected.record();
+    List<Map.Entry<RecordKey, RecordIdentity>> rows = rowsById.get(record.id());
+    RRsetDraft expectedDraft = drafts.getDraft(expected.key());
+    if (rows.contains(Map.entry(expected.key(), expected.identity()))
+        && expectedDraft.hasRecord(record.rdata())) {
+      return new KeyedRecord(
+          record.withTtl(expectedDraft.getTtl()), expected.key(), expected.identity());
+    }
+    for (Map.Entry<RecordKey, RecordIdentity> row : rows) {
+      RecordKey key = row.getKey();
+      RRsetDraft draft = drafts.getDraft(key);
+      Bytes rdata = draft.findRecord(key);
+      if (rdata != null) {
+        DnsRecord found =
+            new DnsRecord(
+                zone,
+                key.name(),
+                key.type(),
+                draft.getTtl(),
+                rdata,
+                record.id(),
+                record.attributes());
+        return new KeyedRecord(found.withIdentity(row.getValue()), key, row.getValue());
+      }
+    }
+    return null;
+  }
+
+  private void addResult(Step step, Drafts drafts) {
+    DnsRecord record = step.result().record();
+    RRsetDraft draft = drafts.getDraft(step.result().key());
+    if (!draft.addRecord(record.rdata())) {
+      throw new ApiException(
+          409,
+          "%s (%s %s)"
+              .formatted(
+                  Envelope.DUPLICATE_RECORD,
+                  record.getOwner(),
+                  RecordTypes.formatType(record.type())));
+    }
+    if (step.operation().writesTtl()) {
+      draft.setTtl(record.ttl());
+    } else {
+      draft.inheritTtl(drafts.getDraft(Objects.requireNonNull(step.previous()).key()));
+    }
+    idUpdates.putIdentity(step.result().key(), step.result().identity());
+  }
+
+  /** The RRsets that one execution has decoded. */
+  private record Drafts(
+      DnsName domain,
+      Map<DnsName, SortedMap<Integer, RRset>> rrsetsByName,
+      Map<Map.Entry<NameKey, Integer>, RRsetDraft> draftsByRRset) {
+    RRsetDraft getDraft(RecordKey key) {
+      return draftsByRRset.computeIfAbsent(
+          Map.entry(key.name(), key.type()),
+          _ -> {
+            Map<Integer, RRset> rrsets = rrsetsByName.get(domain.resolve(key.name()));
+            if (rrsets == null) {
+              throw new StaleRecordException();
+            }
+            return new RRsetDraft(rrsets, key.type());
+          });
+    }
   }
 }

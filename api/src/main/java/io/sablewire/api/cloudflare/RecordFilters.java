@@ -85,13 +85,20 @@ final class RecordFilters {
         record -> Strings.isNullOrEmpty(record.attributes().comment());
     return parsers
         .put("type", text -> matchValue(DnsRecord::type, RecordTypes.parseType(text)))
-        .put("proxied", text -> _ -> !Boolean.parseBoolean(text))
+        .put("proxied", RecordFilters::matchProxied)
         .put("comment.present", _ -> hasNoComment.negate())
         .put("comment.absent", _ -> hasNoComment)
         .put("tag.present", hasTag)
         .put("tag.absent", text -> hasTag.apply(text).negate())
         .put("search", text -> matchText(RecordFilters::listAllTexts, String::contains, text))
         .buildKeepingLast();
+  }
+
+  private static Predicate<DnsRecord> matchProxied(String text) {
+    if (!text.matches("(?i)true|false")) {
+      throw new IllegalArgumentException("expected true or false");
+    }
+    return _ -> !Boolean.parseBoolean(text);
   }
 
   /** A filter without a colon matches every value of the tag. */

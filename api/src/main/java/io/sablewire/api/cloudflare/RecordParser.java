@@ -51,7 +51,10 @@ final class RecordParser {
   static DnsRecord parseRecord(Zone zone, JsonInput input, @Nullable DnsRecord replaced) {
     int type = input.getMember("type").parseText(RecordTypes::parseType);
     return parseRecord(
-        zone, input, replaced, RecordContent.parse(type, input, zone.domain().toString()));
+        zone,
+        input,
+        replaced,
+        RecordContent.parse(type, input, zone.domain().toString(), replaced));
   }
 
   /** Returns {@code current} with the members that {@code patch} has. */
@@ -62,20 +65,34 @@ final class RecordParser {
     members
         .properties()
         .removeIf(m -> m.getValue().isNull() && !m.getKey().matches("comment|tags"));
-    if (members.get("data") instanceof ObjectNode data
-        && merged.get("data") instanceof ObjectNode old) {
-      members.set("data", old.setAll(data));
-    } else if (members.has("content") || members.has("priority")) {
-      merged.remove("data");
+    if (members.get("data") instanceof ObjectNode data && data.removeNulls().isEmpty()) {
+      members.remove("data");
+    }
+    boolean namesData = members.has("content") || members.has("data");
+    int type =
+        members.has("type")
+            ? patch.getMember("type").parseText(RecordTypes::parseType)
+            : current.type();
+    boolean namesPriority = members.has("priority") && RecordContent.hasPriority(type);
+    if (merged.remove("data") instanceof ObjectNode data
+        && RecordContent.haveSameFields(type, current.type())) {
+      if (namesPriority) {
+        data.remove("priority");
+      }
+      if (members.get("data") instanceof ObjectNode namedFields) {
+        members.set("data", data.setAll(namedFields));
+      } else if (!namesData) {
+        members.set("data", data);
+      }
     }
     merged.put("name", current.getOwner().toString());
     JsonInput input = patch.withValue(merged.setAll(members));
-    boolean keepsData =
-        input.getMember("type").parseText(RecordTypes::parseType) == current.type()
-            && !(members.has("content") || members.has("data") || members.has("priority"));
-    return keepsData
-        ? parseRecord(current.zone(), input, current, current.rdata())
-        : parseRecord(current.zone(), input, current);
+    DnsRecord result =
+        type == current.type() && !namesData && !namesPriority
+            ? parseRecord(current.zone(), input, current, current.rdata())
+            : parseRecord(current.zone(), input, current);
+    // In JSON, a stored TTL of 1 second looks like the automatic one.
+    return members.has("ttl") ? result : result.withTtlOf(current);
   }
 
   private static DnsRecord parseRecord(
@@ -118,7 +135,19 @@ final class RecordParser {
     Function<String, NameKey> parser = text -> parseName(domain, text);
     JsonInput data = type == Type.SRV ? input.findMember("data") : null;
     if (data == null || (data.findMember("service") == null && data.findMember("proto") == null)) {
-      return input.getMember("name").parseText(parser);
+      NameKey owner = input.getMember("name").parseText(parser);
+      JsonInput baseInput = data == null ? null : data.findMember("name");
+      if (baseInput != null) {
+        DnsName base = domain.resolve(baseInput.parseText(parser));
+        DnsName ownerName = domain.resolve(owner);
+        int prefixLabelCount = ownerName.toName().labels() - base.toName().labels();
+        if (!ownerName.isWithin(base) || (prefixLabelCount != 0 && prefixLabelCount != 2)) {
+          throw baseInput.createError(
+              "it conflicts with name=%s; also give data.service and data.proto"
+                  .formatted(ownerName));
+        }
+      }
+      return owner;
     }
     String prefix =
         data.getMember("service").parseText(text -> text)
@@ -169,7 +198,7 @@ final class RecordParser {
   }
 
   private static String parseText(JsonInput input, int maxLength) {
-    String text = input.parseText(value -> value);
+    String text = input.parseText(RecordContent::checkUnicode);
     if (text.length() > maxLength) {
       throw input.createError("expected at most %d characters".formatted(maxLength));
     }

@@ -1,5 +1,7 @@
 package io.sablewire.api.cloudflare;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Sets;
 import io.sablewire.api.http.ApiException;
 import io.sablewire.api.routes.ZoneAccess;
 import io.sablewire.core.build.ReadLimitException;
@@ -12,77 +14,95 @@ import io.sablewire.core.model.RRset;
 import io.sablewire.core.model.Zone;
 import io.sablewire.zonedb.query.ZoneQueries;
 import io.sablewire.zonedb.query.ZoneView;
-import io.sablewire.zonedb.recordid.RecordIdStore;
+import io.sablewire.zonedb.recordid.RecordIdQuery;
 import io.sablewire.zonedb.recordid.RecordIdentity;
 import io.sablewire.zonedb.recordid.RecordKey;
-import java.sql.SQLException;
+import io.sablewire.zonedb.snapshot.PostgresSnapshot;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** Joins stored records with their ids. A record gets an id when it is first listed. */
+/** Reads records and their ids from one snapshot. */
 final class RecordReader {
   private static final int MAX_RDATA_BYTES = 8 << 20;
   private static final int PAGE_RRSET_COUNT = 5_000;
+  private static final int MAX_SCANNED_ID_COUNT = 2 * ListQuery.MAX_LIST_SIZE;
+  private static final int MAX_CLEANUP_KEY_COUNT = 5_000;
 
   /** The id of a record that has no row in {@code record_ids} yet. */
   private static final String NO_ID = "";
 
-  private final ZoneQueries zones;
-  private final RecordIdStore ids;
+  /**
+   * One page at the domain version {@code version}.
+   *
+   * @param newIdentities unsaved ids for the page's records that have none
+   * @param obsoleteKeys rows whose record is neither in the zone nor in a rollback point
+   */
+  record Listing(
+      long version,
+      ListQuery.Page<DnsRecord> page,
+      Map<RecordKey, RecordIdentity> newIdentities,
+      Set<RecordKey> obsoleteKeys) {
+    ListQuery.Page<DnsRecord> completePage(Map<RecordKey, RecordIdentity> identities) {
+      return new ListQuery.Page<>(joinIdentities(page.items(), identities), page.info());
+    }
+  }
 
-  RecordReader(ZoneQueries zones, RecordIdStore ids) {
+  private final ZoneQueries zones;
+
+  RecordReader(ZoneQueries zones) {
     this.zones = zones;
-    this.ids = ids;
   }
 
   /** Returns the existing records among {@code recordIds}, by id. */
-  Map<String, DnsRecord> findRecords(Zone zone, Collection<String> recordIds) throws SQLException {
-    Map<RecordKey, RecordIdentity> identities = ids.findByIds(zone, recordIds);
-    while (!identities.isEmpty()) {
-      List<NameKey> names = identities.keySet().stream().map(RecordKey::name).distinct().toList();
-      Map<String, DnsRecord> found = new HashMap<>();
-      for (DnsRecord record :
-          joinIdentities(readZone(zone, view -> readNames(view, names)), identities)) {
-        found.put(record.id(), record);
-      }
-      found.remove(NO_ID);
-      // An update between the two reads moves an id to another key.
-      Map<RecordKey, RecordIdentity> previous = identities;
-      identities = found.size() == previous.size() ? previous : ids.findByIds(zone, recordIds);
-      if (identities.equals(previous)) {
-        return found;
-      }
+  Map<String, DnsRecord> findRecords(Zone zone, Collection<String> recordIds) {
+    Map<RecordKey, RecordIdentity> identities;
+    List<NameRecords> names;
+    try (PostgresSnapshot snapshot = zones.openSnapshot(zone.domain())) {
+      identities = snapshot.readRecordIds(RecordIdQuery.selectIds(recordIds));
+      identities.keySet().removeIf(key -> key.zoneId() != zone.id());
+      names = readNames(openView(snapshot, zone), listNames(identities.keySet()));
     }
-    return Map.of();
+    Map<String, DnsRecord> found = new HashMap<>();
+    for (NameRecords name : names) {
+      joinIdentities(listRecords(zone, List.of(name)), identities)
+          .forEach(record -> found.put(record.id(), record));
+    }
+    found.remove(NO_ID);
+    return found;
   }
 
-  /** Lists the records at {@code name}, or in the whole zone if it is null. */
-  ListQuery.Page<DnsRecord> listRecords(
-      Zone zone, @Nullable NameKey name, ListQuery<DnsRecord> query) throws SQLException {
-    record Listing(long version, List<DnsRecord> records) {}
-    Listing listing =
-        readZone(
-            zone,
-            view ->
-                new Listing(
-                    view.version(),
-                    name == null ? readAllNames(view) : readNames(view, List.of(name))));
-    Map<RecordKey, RecordIdentity> identities =
-        name == null
-            ? ids.listRows(zone, 2L * ListQuery.MAX_LIST_SIZE)
-            : ids.findByNames(zone, List.of(name));
-    ListQuery.Page<DnsRecord> page =
-        query.selectPage(joinIdentities(listing.records(), identities), 100);
-
-    Set<RecordKey> staleKeys = new HashSet<>(identities.keySet());
-    listing.records().forEach(record -> staleKeys.remove(record.getKey()));
+  /** Reads the records at {@code name}, or in the whole zone if it is null. */
+  Listing readListing(Zone zone, @Nullable NameKey name, ListQuery<DnsRecord> query) {
+    ZoneView view;
+    List<DnsRecord> records;
+    Map<RecordKey, RecordIdentity> identities;
+    Set<RecordKey> obsoleteKeys;
+    try (PostgresSnapshot snapshot = zones.openSnapshot(zone.domain())) {
+      view = openView(snapshot, zone);
+      records =
+          name == null ? readAllNames(view) : listRecords(zone, readNames(view, List.of(name)));
+      identities =
+          snapshot.readRecordIds(
+              name == null
+                  ? RecordIdQuery.selectZone(zone.id(), MAX_SCANNED_ID_COUNT)
+                  : RecordIdQuery.selectNames(zone.id(), List.of(name)));
+      Set<RecordKey> liveKeys = records.stream().map(DnsRecord::getKey).collect(Collectors.toSet());
+      if (identities.size() == MAX_SCANNED_ID_COUNT) {
+        // The rows of absent records may have displaced those of existing ones.
+        identities.putAll(
+            snapshot.readRecordIds(RecordIdQuery.selectNames(zone.id(), listNames(liveKeys))));
+      }
+      obsoleteKeys =
+          findObsoleteKeys(snapshot, zone, Sets.difference(identities.keySet(), liveKeys));
+    }
+    ListQuery.Page<DnsRecord> page = query.selectPage(joinIdentities(records, identities), 100);
     Map<RecordKey, RecordIdentity> created = new HashMap<>();
     for (DnsRecord record : page.items()) {
       if (record.id().equals(NO_ID)) {
@@ -91,34 +111,54 @@ final class RecordReader {
             new RecordIdentity(DnsRecord.generateId(), record.getIdentity().attributes()));
       }
     }
-    if (created.isEmpty() && staleKeys.isEmpty()) {
-      return page;
-    }
-    ids.reconcileRows(
-        zone, listing.version(), created, staleKeys.stream().limit(PAGE_RRSET_COUNT).toList());
-    // Another request may have stored its own ids first.
-    created.putAll(ids.findByNames(zone, created.keySet().stream().map(RecordKey::name).toList()));
-    return new ListQuery.Page<>(joinIdentities(page.items(), created), page.info());
+    return new Listing(view.version(), page, created, obsoleteKeys);
   }
 
-  private <T> T readZone(Zone zone, Function<ZoneView, T> reader) {
-    try (ZoneSnapshot snapshot = zones.openSnapshot(zone.domain())) {
-      return reader.apply(
-          ZoneView.findZone(snapshot, zone.domain(), zone.id())
-              .orElseThrow(() -> ZoneAccess.createNotFoundError(zone.id())));
+  /** Returns those of a random sample of {@code absentKeys} that no rollback can restore. */
+  private static Set<RecordKey> findObsoleteKeys(
+      PostgresSnapshot snapshot, Zone zone, Set<RecordKey> absentKeys) {
+    List<RecordKey> candidates = new ArrayList<>(absentKeys);
+    if (candidates.isEmpty()) {
+      return Set.of();
     }
-  }
-
-  private static List<DnsRecord> readNames(ZoneView view, List<NameKey> names) {
-    List<DnsRecord> records = new ArrayList<>();
-    NameQuery query = new NameQuery(view.zone().generation(), names);
+    Collections.shuffle(candidates);
+    Set<RecordKey> keys = Sets.newHashSet(Iterables.limit(candidates, MAX_CLEANUP_KEY_COUNT));
     try {
-      for (NameRecords name :
-          view.snapshot().readNames(List.of(query), MAX_RDATA_BYTES).getFirst()) {
-        name.rrsets().forEach(rrset -> addRecords(records, view.zone(), name.name(), rrset));
+      for (long generation : snapshot.listRetainedGenerations(zone)) {
+        NameQuery query = new NameQuery(generation, listNames(keys));
+        for (NameRecords name : snapshot.readNames(List.of(query), MAX_RDATA_BYTES).getFirst()) {
+          listRecords(zone, List.of(name)).forEach(record -> keys.remove(record.getKey()));
+        }
       }
     } catch (ReadLimitException e) {
+      // The rows stay until the large rollback point has expired.
+      return Set.of();
+    }
+    return keys;
+  }
+
+  private static List<NameKey> listNames(Set<RecordKey> keys) {
+    return keys.stream().map(RecordKey::name).distinct().sorted().toList();
+  }
+
+  private static ZoneView openView(ZoneSnapshot snapshot, Zone zone) {
+    return ZoneView.findZone(snapshot, zone.domain(), zone.id())
+        .orElseThrow(() -> ZoneAccess.createNotFoundError(zone.id()));
+  }
+
+  private static List<NameRecords> readNames(ZoneView view, List<NameKey> names) {
+    NameQuery query = new NameQuery(view.zone().generation(), names);
+    try {
+      return view.snapshot().readNames(List.of(query), MAX_RDATA_BYTES).getFirst();
+    } catch (ReadLimitException e) {
       throw new ApiException(413, "The records exceed %d bytes".formatted(MAX_RDATA_BYTES));
+    }
+  }
+
+  private static List<DnsRecord> listRecords(Zone zone, List<NameRecords> names) {
+    List<DnsRecord> records = new ArrayList<>();
+    for (NameRecords name : names) {
+      name.rrsets().forEach(rrset -> addRecords(records, zone, name.name(), rrset));
     }
     return records;
   }

@@ -38,6 +38,9 @@ final class TextFilter {
       throw new IllegalArgumentException(
           "unknown operator %s; expected one of %s".formatted(name, OPERATORS.keySet()));
     }
+    if (operand.isEmpty()) {
+      throw new IllegalArgumentException("operator %s has an empty operand".formatted(name));
+    }
     return name.endsWith(CASE_SENSITIVE)
         ? value -> operator.test(value, operand)
         : value -> operator.test(value.toLowerCase(Locale.ROOT), operand.toLowerCase(Locale.ROOT));

@@ -82,12 +82,16 @@ public final class ApiRequest {
   }
 
   /**
-   * Returns the target of an unconditional write, which is dropped if the client disconnects. It
-   * ignores {@code Idempotency-Key}, for routes whose reply cannot be repeated.
+   * Like {@link #getZoneTarget}, but ignores {@code Idempotency-Key}, for routes whose reply cannot
+   * be repeated.
    */
   public ZoneTarget createZoneTarget(long zoneId) {
     return new ZoneTarget(
-        zoneId, principal.account(), null, context.response()::closed, createRetryGuard(null));
+        zoneId,
+        principal.account(),
+        getIfMatchVersion(),
+        context.response()::closed,
+        createRetryGuard(null));
   }
 
   /** Returns the guard of a write with this request's deadlines and credential. */
@@ -161,10 +165,19 @@ public final class ApiRequest {
   }
 
   /**
-   * Returns the parsed query parameter, or null if it is absent or empty. An {@link
-   * IllegalArgumentException} from {@code parser} answers 400.
+   * Returns the parsed query parameter, or null if it is absent. An empty value, as from an unset
+   * variable, answers 400, and so does an {@link IllegalArgumentException} from {@code parser}.
    */
   public <T> @Nullable T getQueryParameter(String name, Function<String, T> parser) {
+    if (context.queryParam(name).contains("")) {
+      throw new ApiException(
+          400, "Query parameter %s is empty; give a value or omit it".formatted(name));
+    }
+    return getQueryOption(name, parser);
+  }
+
+  /** Like {@link #getQueryParameter}, but an empty value counts as absent. Not for filters. */
+  public <T> @Nullable T getQueryOption(String name, Function<String, T> parser) {
     List<String> values = context.queryParam(name);
     if (values.size() > 1) {
       throw new ApiException(400, "Query parameter %s is repeated: %s".formatted(name, values));
@@ -191,7 +204,7 @@ public final class ApiRequest {
 
   public int getIntegerParameter(String name, int minimum, int maximum, int defaultValue) {
     Integer value =
-        getQueryParameter(
+        getQueryOption(
             name,
             text -> {
               Long number = Longs.tryParse(text);

@@ -212,7 +212,7 @@ public final class AccountRoutes implements RouteGroup {
 
   private static String getCursor(ApiRequest request) {
     return Objects.requireNonNullElse(
-        request.getQueryParameter("cursor", AccountRoutes::parseIdentifier), "");
+        request.getQueryOption("cursor", AccountRoutes::parseIdentifier), "");
   }
 
   private static String parseDescription(String text) {

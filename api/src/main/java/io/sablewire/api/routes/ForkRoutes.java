@@ -40,7 +40,7 @@ public record ForkRoutes(ZoneWriter writer, ZoneDatabase database, StoreClient s
   private ApiResponse acceptPage(ApiRequest request) {
     request.requireOperator("accept forked histories");
     request.parseOptionalBody();
-    DnsName cursor = request.getQueryParameter("cursor", DnsName::parse);
+    DnsName cursor = request.getQueryOption("cursor", DnsName::parse);
     List<DomainState> states = store.listStates(store.getHeadPosition(), cursor, PAGE_SIZE);
     List<DomainState> forks = database.runWithRerouting(() -> selectForks(states));
     CompletableFuture.allOf(

@@ -58,7 +58,7 @@ public final class RRsetRoutes implements RouteGroup {
     Integer type = request.getQueryParameter("type", RecordTypes::parseType);
     ZoneView.Cursor cursor =
         Objects.requireNonNullElse(
-            request.getQueryParameter("cursor", RRsetRoutes::parseCursor), ZoneView.Cursor.START);
+            request.getQueryOption("cursor", RRsetRoutes::parseCursor), ZoneView.Cursor.START);
     try (ZoneSnapshot snapshot = zones.openSnapshot(domain)) {
       ZoneView view =
           ZoneView.findZone(snapshot, domain, request.getZoneId())

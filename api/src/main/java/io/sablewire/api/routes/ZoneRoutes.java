@@ -147,8 +147,7 @@ public final class ZoneRoutes implements RouteGroup {
     DnsName name = request.getQueryParameter("name", DnsName::parse);
     String account = getAccountFilter(request);
     long afterId =
-        Objects.requireNonNullElse(
-            request.getQueryParameter("cursor", ZoneRoutes::parseCursor), 0L);
+        Objects.requireNonNullElse(request.getQueryOption("cursor", ZoneRoutes::parseCursor), 0L);
     List<DnsName> domains = null;
     if (name != null) {
       domains = List.of(name);

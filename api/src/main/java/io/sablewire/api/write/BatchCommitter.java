@@ -402,6 +402,9 @@ final class BatchCommitter {
           && edit.editor() instanceof SingleUseEditor editor) {
         locks.requestIds().add(editor.getSignature().requestId());
         locks.signedUpdateIds().add(editor.getSignature().requestId());
+      } else if (write.request instanceof EditNames edit
+          && edit.editor() instanceof RecordIdEditor editor) {
+        locks.recordIds().addAll(editor.getRecordIds());
       }
       RequestId requestId = write.request.guard().requestId();
       if (requestId != null) {

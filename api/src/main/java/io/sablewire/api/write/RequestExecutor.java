@@ -178,7 +178,9 @@ final class RequestExecutor {
       rows.putAcceptedToken(accept.domain(), accept.edgeVersion().historyToken());
     }
     if (request instanceof EditNames edit) {
-      rows.updateRecordIds(edit.recordIds());
+      if (edit.editor() instanceof RecordIdEditor editor) {
+        rows.updateRecordIds(editor.getIdUpdates());
+      }
       if (edit.editor() instanceof SingleUseEditor editor) {
         rows.putSignedUpdate(change, editor.getSignature());
       }
@@ -394,6 +396,9 @@ final class RequestExecutor {
     Zone zone = row.zone();
 
     Map<DnsName, SortedMap<Integer, RRset>> editable = copyNames(zone, request);
+    if (request.editor() instanceof RecordIdEditor editor) {
+      editor.setIdentities(rows.findIdentities(zone.id(), editor.getRecordIds()));
+    }
     request.editor().editNames(zone, rows.getVersion(zone.domain()).number(), editable);
     Map<DnsName, SortedMap<Integer, RRset>> edited = new TreeMap<>(editable);
     Set<Integer> types = new TreeSet<>();

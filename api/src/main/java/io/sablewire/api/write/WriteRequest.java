@@ -6,7 +6,6 @@ import io.sablewire.core.model.DnsName;
 import io.sablewire.core.model.DomainVersion;
 import io.sablewire.core.model.RRset;
 import io.sablewire.core.model.ZoneStatus;
-import io.sablewire.zonedb.recordid.RecordIdUpdates;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -175,19 +174,9 @@ public sealed interface WriteRequest {
    * Reads {@code names} and lets {@code editor} modify them, under the domain lock.
    *
    * @param requestBytes the size of the data that {@code editor} holds, for admission control
-   * @param recordIds saved in the same transaction, if the edit succeeds
    */
-  record EditNames(
-      ZoneTarget target,
-      Set<DnsName> names,
-      int requestBytes,
-      NameEditor editor,
-      RecordIdUpdates recordIds)
-      implements ZoneWrite {
-    public EditNames(ZoneTarget target, Set<DnsName> names, int requestBytes, NameEditor editor) {
-      this(target, names, requestBytes, editor, new RecordIdUpdates());
-    }
-  }
+  record EditNames(ZoneTarget target, Set<DnsName> names, int requestBytes, NameEditor editor)
+      implements ZoneWrite {}
 
   /**
    * Validates {@code request} against the current rows and returns its result without saving it.

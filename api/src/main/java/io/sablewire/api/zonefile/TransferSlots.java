@@ -9,7 +9,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 
 /** Bounds the running transfers of one kind. One account gets at most half of the slots. */
-final class TransferSlots {
+public final class TransferSlots {
   private static final Duration QUEUE_TIMEOUT = Duration.ofSeconds(20);
   private static final int ACCOUNT_STRIPE_COUNT = 1 << 16;
 
@@ -17,14 +17,14 @@ final class TransferSlots {
   private final Semaphore slots;
   private final Striped<Semaphore> accountSlots;
 
-  TransferSlots(String kind, int slotCount) {
+  public TransferSlots(String kind, int slotCount) {
     this.kind = kind;
     slots = new Semaphore(slotCount, true);
     accountSlots = Striped.lazyWeakSemaphore(ACCOUNT_STRIPE_COUNT, Math.max(1, slotCount / 2));
   }
 
   /** Waits for a slot and runs {@code transfer}, or answers 429. */
-  <T> T runTransfer(Principal principal, Callable<T> transfer) throws Exception {
+  public <T> T runTransfer(Principal principal, Callable<T> transfer) throws Exception {
     String account = principal.account();
     return account == null
         ? callWithPermit(slots, transfer)

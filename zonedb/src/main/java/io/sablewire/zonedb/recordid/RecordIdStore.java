@@ -1,11 +1,9 @@
 package io.sablewire.zonedb.recordid;
 
-import io.sablewire.core.model.Bytes;
-import io.sablewire.core.model.NameKey;
 import io.sablewire.core.model.Partitions;
 import io.sablewire.core.model.Zone;
 import io.sablewire.zonedb.Pipeline;
-import io.sablewire.zonedb.Rows;
+import io.sablewire.zonedb.PrimaryConnection;
 import io.sablewire.zonedb.SessionProfile;
 import io.sablewire.zonedb.Shard;
 import io.sablewire.zonedb.ZoneDatabase;
@@ -15,21 +13,38 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Reads {@code record_ids}, and gives ids to records that another interface wrote. A row may
- * outlive its record, so callers match rows with the records of a snapshot.
+ * Gives ids to records that another interface wrote, and deletes the ids of absent records.
+ *
+ * <p>An id that is assigned from an old snapshot would be a record's second one if, in between, the
+ * record got an id and was moved by it. So an assignment needs an unchanged zone, or holds the
+ * zone's assignment lock since before its snapshot. No write waits for that lock.
  */
 public final class RecordIdStore {
+  public static final int MAX_CONNECTIONS = 4;
+
+  private static final Duration IDLE_TIMEOUT = Duration.ofMillis(1500);
   private static final SessionProfile PROFILE =
       SessionProfile.createIndexed(
           "record-ids",
-          4,
+          MAX_CONNECTIONS,
           Duration.ofSeconds(30),
           // Releases the domain lock of an API node that is frozen or cut off.
-          Map.of("idle_in_transaction_session_timeout", "1500ms"));
-  private static final String SELECT = "SELECT * FROM record_ids WHERE zone_id = ? ";
+          Map.of("idle_in_transaction_session_timeout", IDLE_TIMEOUT.toMillis() + "ms"));
+
+  /** The first key of the advisory assignment locks. */
+  private static final int ASSIGNMENT_LOCK_CLASS = 0x52494453;
+
+  private static final Duration SNAPSHOT_TIMEOUT = Duration.ofSeconds(10);
+  private static final long DELETED_ZONE_VERSION = -1;
 
   private final ZoneDatabase database;
 
@@ -37,94 +52,126 @@ public final class RecordIdStore {
     this.database = database;
   }
 
-  public Map<RecordKey, RecordIdentity> findByIds(Zone zone, Collection<String> ids)
-      throws SQLException {
-    return readRows(zone, "AND id = ANY (?::text[])", Pipeline.toTexts(ids, id -> id));
-  }
-
-  public Map<RecordKey, RecordIdentity> findByNames(Zone zone, Collection<NameKey> names)
-      throws SQLException {
-    Object keys = Pipeline.toByteArrays(names, name -> name.bytes().array());
-    return readRows(zone, "AND name_key = ANY (?::bytea[])", keys);
-  }
-
-  /** Reads the first {@code limit} rows of a zone, in name order. */
-  public Map<RecordKey, RecordIdentity> listRows(Zone zone, long limit) throws SQLException {
-    return readRows(zone, "ORDER BY name_key LIMIT ?", limit);
+  /**
+   * Inserts the {@code identities} whose keys have no row, and returns the rows of their names.
+   * Returns null without inserting if the zone changed after the domain version {@code version}.
+   */
+  public @Nullable Map<RecordKey, RecordIdentity> tryAssignIds(
+      Zone zone, long version, Map<RecordKey, RecordIdentity> identities) throws SQLException {
+    Map<RecordKey, RecordIdentity> stored = new HashMap<>();
+    runTransaction(
+        zone,
+        (shard, connection) -> {
+          lockAssignments(zone, connection);
+          long zoneVersion = lockDomain(shard, zone, connection);
+          if (zoneVersion == DELETED_ZONE_VERSION || zoneVersion > version) {
+            return new Pipeline();
+          }
+          return RecordIdQuery.selectNames(
+                  zone.id(), identities.keySet().stream().map(RecordKey::name).toList())
+              .addStatement(createInsertion(identities), stored);
+        });
+    return stored.isEmpty() ? null : stored;
   }
 
   /**
-   * Inserts the {@code identities} whose keys have no row. Deletes {@code staleKeys}, which had no
-   * record at the domain version {@code version}, unless the zone has changed since.
+   * Runs {@code reader}, which opens a snapshot, while no other ids are assigned in the zone. Then
+   * inserts the {@code newIdentities} of its result.
    */
-  public void reconcileRows(
-      Zone zone,
-      long version,
-      Map<RecordKey, RecordIdentity> identities,
-      Collection<RecordKey> staleKeys)
+  public <T> T readAndAssignIds(
+      Zone zone, Supplier<T> reader, Function<T, Map<RecordKey, RecordIdentity>> newIdentities)
       throws SQLException {
+    AtomicReference<T> result = new AtomicReference<>();
+    runTransaction(
+        zone,
+        (shard, connection) -> {
+          lockAssignments(zone, connection);
+          setIdleTimeout(connection, SNAPSHOT_TIMEOUT);
+          T value = reader.get();
+          result.set(value);
+          setIdleTimeout(connection, IDLE_TIMEOUT);
+          return lockDomain(shard, zone, connection) == DELETED_ZONE_VERSION
+              ? new Pipeline()
+              : createInsertion(newIdentities.apply(value));
+        });
+    return Objects.requireNonNull(result.get());
+  }
+
+  /**
+   * Deletes the rows of {@code keys}, unless the zone changed after the domain version {@code
+   * version}.
+   */
+  public void deleteRows(Zone zone, long version, Collection<RecordKey> keys) throws SQLException {
+    RecordIdUpdates updates = new RecordIdUpdates();
+    keys.forEach(updates::removeIdentity);
+    runTransaction(
+        zone,
+        (shard, connection) -> {
+          long zoneVersion = lockDomain(shard, zone, connection);
+          Pipeline pipeline = new Pipeline();
+          if (zoneVersion != DELETED_ZONE_VERSION && zoneVersion <= version) {
+            updates.addStatements(pipeline);
+          }
+          return pipeline;
+        });
+  }
+
+  private interface TransactionBody {
+    /** Returns the statements that are sent together with the COMMIT. */
+    Pipeline prepareCommit(Shard shard, Connection connection) throws SQLException;
+  }
+
+  private void runTransaction(Zone zone, TransactionBody body) throws SQLException {
     database.runWithRerouting(
         () -> {
-          writeRows(zone, version, identities, staleKeys);
+          Shard shard = database.getShard(zone.id());
+          try (PrimaryConnection connection = shard.getUnconfirmedConnection(PROFILE)) {
+            connection.setAutoCommit(false);
+            body.prepareCommit(shard, connection).addCommand("COMMIT").execute(connection);
+          }
           return true;
         });
   }
 
-  private void writeRows(
-      Zone zone,
-      long version,
-      Map<RecordKey, RecordIdentity> identities,
-      Collection<RecordKey> staleKeys)
-      throws SQLException {
-    Shard shard = database.getShard(zone.id());
-    try (Connection connection = shard.getUnconfirmedConnection(PROFILE)) {
-      connection.setAutoCommit(false);
-      RecordIdUpdates updates = new RecordIdUpdates();
-      // Under the domain lock, this transaction cannot deadlock with a group commit.
-      createFencedPipeline(shard, zone)
-          .addCommand(
-              "SELECT FROM domains WHERE name = ? FOR NO KEY UPDATE", zone.domain().toString())
-          .addQuery(
-              "SELECT version FROM zones WHERE id = ? AND NOT deleted",
-              row -> {
-                if (row.getLong(1) <= version) {
-                  staleKeys.forEach(updates::removeIdentity);
-                }
-                identities.forEach(updates::putIdentity);
-              },
-              zone.id())
-          .execute(connection);
-      Pipeline pipeline = new Pipeline();
-      updates.addStatements(pipeline, "DO NOTHING");
-      pipeline.addCommand("COMMIT").execute(connection);
-    }
+  private static Pipeline createInsertion(Map<RecordKey, RecordIdentity> identities) {
+    RecordIdUpdates updates = new RecordIdUpdates();
+    identities.forEach(updates::putIdentity);
+    Pipeline pipeline = new Pipeline();
+    updates.addStatements(pipeline, "DO NOTHING");
+    return pipeline;
   }
 
-  private Map<RecordKey, RecordIdentity> readRows(Zone zone, String clause, Object parameter)
-      throws SQLException {
-    Map<RecordKey, RecordIdentity> identities = new HashMap<>();
-    Pipeline.RowHandler handler =
-        row ->
-            identities.put(
-                new RecordKey(
-                    zone.id(),
-                    Rows.readNameKey(row),
-                    row.getInt("type"),
-                    Bytes.wrap(row.getBytes("rdata_hash"))),
-                new RecordIdentity(row.getString("id"), row.getString("attributes")));
-    return database.runWithRerouting(
-        () -> {
-          Shard shard = database.getShard(zone.id());
-          try (Connection connection = shard.getPrimaryConnection(PROFILE)) {
-            createFencedPipeline(shard, zone)
-                .addQuery(SELECT + clause, handler, zone.id(), parameter)
-                .execute(connection);
-          }
-          return identities;
-        });
+  private static void lockAssignments(Zone zone, Connection connection) throws SQLException {
+    new Pipeline()
+        .addCommand(
+            "SELECT pg_advisory_xact_lock(?::int, ?::int)",
+            ASSIGNMENT_LOCK_CLASS,
+            Long.hashCode(zone.id()))
+        .execute(connection);
   }
 
-  private static Pipeline createFencedPipeline(Shard shard, Zone zone) {
-    return new Pipeline().addFence(shard, IntStream.of(Partitions.getPartition(zone.id())));
+  private static void setIdleTimeout(Connection connection, Duration timeout) throws SQLException {
+    new Pipeline()
+        .addCommand("SET LOCAL idle_in_transaction_session_timeout = " + timeout.toMillis())
+        .execute(connection);
+  }
+
+  /**
+   * Takes the domain lock, which prevents a deadlock with a group commit. Returns the zone's
+   * version.
+   */
+  private static long lockDomain(Shard shard, Zone zone, Connection connection)
+      throws SQLException {
+    AtomicLong version = new AtomicLong(DELETED_ZONE_VERSION);
+    new Pipeline()
+        .addFence(shard, IntStream.of(Partitions.getPartition(zone.id())))
+        .addCommand(
+            "SELECT FROM domains WHERE name = ? FOR NO KEY UPDATE", zone.domain().toString())
+        .addQuery(
+            "SELECT version FROM zones WHERE id = ? AND NOT deleted",
+            row -> version.set(row.getLong(1)),
+            zone.id())
+        .execute(connection);
+    return version.get();
   }
 }

@@ -47,6 +47,12 @@ public final class RecordIdUpdates {
     stored.putAll(later.stored);
   }
 
+  /** Applies the changes to rows in memory. */
+  public void applyTo(Map<RecordKey, RecordIdentity> identities) {
+    removed.forEach(identities::remove);
+    identities.putAll(stored);
+  }
+
   /** Adds the statements to a transaction that holds the domain locks. No constraint can fail. */
   public void addStatements(Pipeline pipeline) {
     addStatements(pipeline, "DO UPDATE SET id = excluded.id, attributes = excluded.attributes");

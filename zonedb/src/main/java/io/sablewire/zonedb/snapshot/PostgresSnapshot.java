@@ -13,12 +13,16 @@ import io.sablewire.core.model.NameKey;
 import io.sablewire.core.model.NameRecords;
 import io.sablewire.core.model.Partitions;
 import io.sablewire.core.model.RRset;
+import io.sablewire.core.model.Zone;
 import io.sablewire.core.model.ZoneTraits;
 import io.sablewire.core.plan.BuildScope;
 import io.sablewire.zonedb.Pipeline;
 import io.sablewire.zonedb.Rows;
 import io.sablewire.zonedb.Shard;
 import io.sablewire.zonedb.bulk.SegmentStore;
+import io.sablewire.zonedb.recordid.RecordIdQuery;
+import io.sablewire.zonedb.recordid.RecordIdentity;
+import io.sablewire.zonedb.recordid.RecordKey;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -260,6 +264,24 @@ public final class PostgresSnapshot implements ZoneSnapshot {
   /** Lists the ids above {@code afterId} of zones that are not deleted, in order. */
   public List<Long> listZoneIds(long afterId, int maxCount) {
     return queryRows(SnapshotSql.LIST_ZONE_IDS, row -> row.getLong(1), afterId, (long) maxCount);
+  }
+
+  public Map<RecordKey, RecordIdentity> readRecordIds(RecordIdQuery query) {
+    return runStep(
+        () -> {
+          Map<RecordKey, RecordIdentity> identities = new HashMap<>();
+          query.addStatement(new Pipeline(), identities).execute(connection);
+          return identities;
+        });
+  }
+
+  /** Lists the generations that the rollback points of {@code zone} hold. */
+  public List<Long> listRetainedGenerations(Zone zone) {
+    return queryRows(
+        "SELECT generation FROM detached_generations WHERE domain = ? AND zone_id = ? AND replaced_at IS NOT NULL",
+        row -> row.getLong(1),
+        zone.domain().toString(),
+        zone.id());
   }
 
   /** Returns those of {@code domains} that have no row. */

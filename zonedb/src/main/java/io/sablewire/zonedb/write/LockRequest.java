@@ -21,6 +21,7 @@ import java.util.UUID;
  * @param comparedVersions versions after which the edited RRsets are counted
  * @param signedUpdateIds ids to look for in {@link SignedUpdates}
  * @param requestIds ids to look for among the saved changes
+ * @param recordIds ids whose rows of {@code record_ids} are read
  * @param uncertainChanges changes whose COMMIT got no reply
  */
 public record LockRequest(
@@ -33,6 +34,7 @@ public record LockRequest(
     Set<ZoneVersion> comparedVersions,
     Set<UUID> signedUpdateIds,
     Set<UUID> requestIds,
+    Set<String> recordIds,
     List<Change> uncertainChanges) {
   /** An absolute name that a request to a zone reads. It may lie outside that zone. */
   public record ZoneName(long zoneId, DnsName name) {}
@@ -46,6 +48,7 @@ public record LockRequest(
         new HashSet<>(),
         new HashSet<>(),
         new ArrayList<>(),
+        new HashSet<>(),
         new HashSet<>(),
         new HashSet<>(),
         new HashSet<>(),

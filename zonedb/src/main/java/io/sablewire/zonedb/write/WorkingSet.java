@@ -8,6 +8,7 @@ import com.google.common.collect.BiMap;
 import com.google.common.collect.HashBiMap;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Maps;
 import com.google.common.collect.SetMultimap;
 import io.sablewire.core.model.Change;
 import io.sablewire.core.model.DnsName;
@@ -15,6 +16,8 @@ import io.sablewire.core.model.DomainVersion;
 import io.sablewire.core.model.Partitions;
 import io.sablewire.core.model.RRset;
 import io.sablewire.zonedb.recordid.RecordIdUpdates;
+import io.sablewire.zonedb.recordid.RecordIdentity;
+import io.sablewire.zonedb.recordid.RecordKey;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -66,6 +69,7 @@ public final class WorkingSet {
   final Set<DnsName> exclusiveOwnerLocks = new HashSet<>();
   final Set<DnsName> sharedOwnerLocks = new HashSet<>();
   final Map<DnsName, ZoneRow> ownersByAncestor = new HashMap<>();
+  final Map<RecordKey, RecordIdentity> identities = new HashMap<>();
   long lockEpochMillis;
 
   final List<Change> changes = new ArrayList<>();
@@ -268,5 +272,17 @@ public final class WorkingSet {
 
   public void updateRecordIds(RecordIdUpdates updates) {
     recordIds.addAll(updates);
+    updates.applyTo(identities);
+  }
+
+  /**
+   * Returns the zone's current rows with {@code ids}, which are among {@link
+   * LockRequest#recordIds}.
+   */
+  public Map<RecordKey, RecordIdentity> findIdentities(long zoneId, Set<String> ids) {
+    return new HashMap<>(
+        Maps.filterEntries(
+            identities,
+            row -> row.getKey().zoneId() == zoneId && ids.contains(row.getValue().id())));
   }
 }

@@ -22,6 +22,7 @@ import io.sablewire.zonedb.SessionProfile;
 import io.sablewire.zonedb.Shard;
 import io.sablewire.zonedb.ZoneDatabase;
 import io.sablewire.zonedb.bulk.SegmentStore;
+import io.sablewire.zonedb.recordid.RecordIdQuery;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -193,6 +194,9 @@ public final class WriteTransaction implements AutoCloseable {
     request
         .comparedVersions()
         .forEach(compared -> EditCountQuery.addStatement(pipeline, compared, rows));
+    if (!request.recordIds().isEmpty()) {
+      RecordIdQuery.selectIds(request.recordIds()).addStatement(pipeline, rows.identities);
+    }
     SignedUpdates.addLookup(pipeline, request.signedUpdateIds(), rows);
     Object requestIds = toTexts(request.requestIds(), id -> id);
     pipeline.addQuery(FIND_REQUESTS, this::storeRequest, requestIds);

@@ -1,0 +1,498 @@
+package io.sablewire.api.cloudflare;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.base.Ticker;
+import com.google.common.collect.Maps;
+import com.google.common.primitives.Ints;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.sablewire.api.auth.AccountRegistry;
+import io.sablewire.api.auth.Authenticator;
+import io.sablewire.api.auth.Secrets;
+import io.sablewire.api.http.ApiServer;
+import io.sablewire.api.overload.OverloadPolicy;
+import io.sablewire.api.routes.RRsetRoutes;
+import io.sablewire.api.routes.RollbackRoutes;
+import io.sablewire.api.write.WriteFixture;
+import io.sablewire.api.write.WriteRequest;
+import io.sablewire.api.write.ZoneWriter;
+import io.sablewire.api.zonefile.ImportOptions;
+import io.sablewire.api.zonefile.ZoneFileRoutes;
+import io.sablewire.core.model.Bytes;
+import io.sablewire.core.model.RRset;
+import io.sablewire.core.model.Zone;
+import io.sablewire.runtime.Node;
+import io.sablewire.runtime.NodeOptions;
+import io.sablewire.runtime.Token;
+import io.sablewire.runtime.TokenHash;
+import io.sablewire.zonedb.Pipeline;
+import io.sablewire.zonedb.TestPostgres;
+import io.sablewire.zonedb.query.AccountStore;
+import io.sablewire.zonedb.query.Credential;
+import io.sablewire.zonedb.query.TokenScope;
+import io.sablewire.zonedb.query.ZoneQueries;
+import io.vertx.core.http.HttpServerOptions;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.xbill.DNS.Type;
+import picocli.CommandLine;
+
+/** The record operations on a real database. In request bodies, {@code '} stands for {@code "}. */
+class CloudflareRecordsTest {
+  private static final Token TOKEN = Token.generate();
+
+  /** Each task runs between one request's read and its write. */
+  private static final Queue<Runnable> CONCURRENT_TASKS = new ConcurrentLinkedQueue<>();
+
+  private static volatile WriteRequest lastRequest;
+  private static WriteFixture fixture;
+  private static Node node;
+  private static ApiServer server;
+  private static HttpClient client;
+
+  private Zone zone;
+  private String recordsPath;
+  private String nativePath;
+
+  @BeforeAll
+  static void startServer(@TempDir Path directory) throws Exception {
+    fixture = new WriteFixture(TestPostgres.openDatabase(1));
+    node =
+        Node.start(
+            CommandLine.populateCommand(
+                new NodeOptions(), "--name=api", "--admin-listen=127.0.0.1:0"),
+            _ -> {});
+    ZoneWriter writer =
+        request -> {
+          Runnable task = CONCURRENT_TASKS.poll();
+          if (task != null) {
+            task.run();
+          }
+          lastRequest = request;
+          return fixture.writer.submit(request);
+        };
+    AccountStore accounts = new AccountStore(fixture.database);
+    ZoneFileRoutes zoneFiles =
+        ZoneFileRoutes.start(node, fixture.database, writer, directory, new ImportOptions());
+    server =
+        new ApiServer(
+            node.getVertx(),
+            new HttpServerOptions().setHost("127.0.0.1").setPort(0),
+            node.getMetrics(),
+            new OverloadPolicy(Ticker.systemTicker(), new PrometheusRegistry()),
+            new Authenticator(TokenHash.compute(TOKEN.value()), accounts, _ -> false),
+            List.of(
+                zoneFiles,
+                new RRsetRoutes(writer, new ZoneQueries(fixture.database)),
+                new RollbackRoutes(writer, fixture.database, Duration.ofDays(7)),
+                new CloudflareRoutes(
+                    writer, fixture.database, new AccountRegistry(accounts), zoneFiles)));
+    client = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+  }
+
+  @AfterAll
+  static void stopServer() throws Exception {
+    client.close();
+    server.close();
+    node.close();
+    fixture.close();
+  }
+
+  @BeforeEach
+  void createZone() throws Exception {
+    zone = fixture.createZone(UUID.randomUUID() + ".test");
+    recordsPath = "/client/v4/zones/%032x/dns_records".formatted(zone.id());
+    nativePath = "/v1/zones/" + zone.id();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+      standby | 192.0.2.1 | 'name':'retired'      | 'name':'www'
+      www     | 192.0.2.2 | 'content':'192.0.2.2' | 'content':'192.0.2.1'
+      """)
+  void deletesTheRecordWithTheIdAfterASwap(
+      String name, String address, String oldPatch, String newPatch) throws Exception {
+    String oldId = createAddress("www", "192.0.2.1", 60);
+    String newId = createAddress(name, address, 60);
+    interleaveRequests(() -> patchRecords(oldId, oldPatch, newId, newPatch), "DELETE", oldId, "");
+    assertThat(listMembers("id")).containsExactly(newId);
+  }
+
+  @Test
+  void keepsConcurrentChangesToMembersThatAPatchOmits() throws Exception {
+    String id = createAddress("www", "192.0.2.1", 3600);
+    String siblingId = createAddress("www", "192.0.2.2", 3600);
+    interleaveRequests(() -> patchRecords(siblingId, "'ttl':60"), "PATCH", id, "{'comment':'a'}");
+    assertThat(listMembers("ttl")).containsExactly("60", "60");
+    interleaveRequests(() -> patchRecords(id, "'comment':'b'"), "PATCH", id, "{'ttl':70}");
+    interleaveRequests(
+        () -> patchRecords(id, "'content':'192.0.2.0'"), "PATCH", id, "{'tags':['c']}");
+    assertThat(listMembers("comment")).containsExactly("b", "null");
+    assertThat(listNativeRecords()).containsExactly("192.0.2.0", "192.0.2.2");
+    assertThat(listMembers("ttl")).containsExactly("70", "70");
+  }
+
+  @Test
+  void savesAllConcurrentPatchesOfOneRecord() throws Exception {
+    String id = createAddress("www", "192.0.2.1", 60);
+    List<CompletableFuture<HttpResponse<String>>> responses =
+        IntStream.range(0, 50)
+            .mapToObj(
+                index ->
+                    sendRequest(
+                        "PATCH",
+                        recordsPath + "/" + id,
+                        "{'content':'10.0.0.%d'}".formatted(index)))
+            .toList();
+    assertThat(responses).map(response -> response.join().statusCode()).containsOnly(200);
+    assertThat(listMembers("id")).containsExactly(id);
+  }
+
+  @Test
+  void writesNoTtlInAPatchWithoutOne() throws Exception {
+    String first = createAddress("a", "192.0.2.1", 86400);
+    String second = createAddress("a", "192.0.2.2", 86400);
+    String third = createAddress("b", "192.0.2.3", 500);
+    patchRecords(first, "'ttl':60", second, "'comment':'backup'");
+    assertThat(listMembers("ttl")).containsExactly("60", "60", "500");
+    patchRecords(second, "'name':'b'");
+    assertThat(listMembers("ttl")).containsExactly("60", "500", "500");
+    patchRecords(first, "'name':'b'", second, "'name':'a'", third, "'name':'c'");
+    assertThat(listMembers("ttl")).containsExactly("500", "60", "500");
+  }
+
+  @Test
+  void keepsATtlOfOneSecond() throws Exception {
+    importZone("www 1 A 192.0.2.1");
+    patchRecords(listMembers("id").getFirst(), "'comment':'a'");
+    assertThat(fetchJson("GET", nativePath + "/rrsets", "").findValuesAsText("ttl"))
+        .containsExactly("1");
+  }
+
+  @Test
+  void listsTheSameIdDuringUpdates() throws Exception {
+    String id = createAddress("www", "192.0.2.1", 60);
+    for (int index = 0; index < 100; index++) {
+      List<CompletableFuture<HttpResponse<String>>> responses = new ArrayList<>();
+      responses.add(
+          sendRequest("PATCH", recordsPath + "/" + id, "{'content':'10.0.0.%d'}".formatted(index)));
+      IntStream.range(0, 8).forEach(_ -> responses.add(sendRequest("GET", recordsPath, "")));
+      assertThat(responses).allSatisfy(response -> assertThat(response.join().body()).contains(id));
+    }
+  }
+
+  @Test
+  void assignsIdsFromANewSnapshotIfTheZoneChanged() throws Exception {
+    importZone("www 60 A 192.0.2.1");
+    CompletableFuture<HttpResponse<String>> list;
+    try (Connection connection = fixture.database.getShard(zone.id()).getPrimaryConnection()) {
+      connection.setAutoCommit(false);
+      new Pipeline()
+          .addCommand(
+              "UPDATE domains SET version = version + 1 WHERE name = ?", zone.domain().toString())
+          .addCommand("UPDATE zones SET version = version + 1 WHERE id = ?", zone.id())
+          .addCommand(
+              "UPDATE rrsets SET ttl = 70 WHERE generation = (SELECT generation FROM zones WHERE id = ?)",
+              zone.id())
+          .execute(connection);
+      list = sendRequest("GET", recordsPath, "");
+      waitForLockWaiters(1);
+      connection.commit();
+    }
+    assertThat(list.get(60, SECONDS).body()).contains("\"ttl\":70", listMembers("id").getFirst());
+  }
+
+  @Test
+  void keepsIdsWhileARollbackPointHoldsTheirRecords() throws Exception {
+    String id = createAddress("www", "192.0.2.1", 60);
+    patchRecords(id, "'comment':'ticket'");
+    long version = importZone("wrong 60 A 192.0.2.9");
+    assertThat(listMembers("id")).doesNotContain(id);
+    fetchJson("POST", nativePath + "/rollback", "{'version':%d}".formatted(version));
+    assertThat(listMembers("id")).containsExactly(id);
+    assertThat(listMembers("comment")).containsExactly("ticket");
+
+    fixture.queryTexts(
+        zone,
+        "UPDATE detached_generations SET replaced_at = NULL WHERE zone_id = ? RETURNING state",
+        zone.id());
+    listMembers("id");
+    assertThat(fixture.queryTexts(zone, "SELECT id FROM record_ids WHERE zone_id = ?", zone.id()))
+        .containsExactly(id);
+  }
+
+  @Test
+  void encodesAnRRsetOnceForTheLargestBatch() throws Exception {
+    importZone(
+        IntStream.range(0, 3500)
+            .mapToObj(index -> "pool 300 A 10.0.%d.%d\n".formatted(index >> 8, index & 255))
+            .collect(joining()));
+    List<String> ids = listMembers("id");
+    patchRecords(ids.stream().flatMap(id -> Stream.of(id, "'ttl':60")).toArray(String[]::new));
+    assertThat(listMembers("ttl")).hasSize(3500).containsOnly("60");
+    assertThat(listMembers("id")).isEqualTo(ids);
+
+    List<Bytes> addresses =
+        IntStream.range(0, 3500)
+            .mapToObj(index -> Bytes.wrap(Ints.toByteArray((10 << 24) + index)))
+            .toList();
+    AtomicInteger putCount = new AtomicInteger();
+    SortedMap<Integer, RRset> rrsets =
+        new TreeMap<>(Map.of(Type.A, new RRset(Type.A, 300, addresses))) {
+          @Override
+          public RRset put(Integer type, RRset rrset) {
+            putCount.incrementAndGet();
+            return super.put(type, rrset);
+          }
+        };
+    WriteRequest.EditNames batch = (WriteRequest.EditNames) lastRequest;
+    putCount.set(0);
+    batch.editor().editNames(zone, 0, Maps.toMap(batch.names(), _ -> rrsets));
+    assertThat(putCount).hasValue(1);
+  }
+
+  /**
+   * A PUT sends back the listed record with {@code members}. A refusal must contain {@code
+   * expected}.
+   */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+      CAA 0 issue a.test  | PUT   | 'content':'0 issue b.test'            | 400 | conflicts
+      CAA 0 issue "\\255" | PUT   | 'comment':'a'                         | 200 | 0 issue "\\255"
+      CAA 0 issue "\\255" | PATCH | 'data':{'flags':128}                  | 200 | 128 issue "\\255"
+      SRV 1 2 3 a.test.   | PATCH | 'priority':9,'data':{'port':4}        | 200 | 9 2 4 a.test.
+      SRV 1 2 3 a.test.   | PATCH | 'data':{'priority':9}                 | 200 | 9 2 3 a.test.
+      SRV 1 2 3 a.test.   | PATCH | 'priority':9,'data':{'priority':8}    | 400 | conflicts
+      SRV 1 2 3 a.test.   | PUT   | 'priority':9                          | 400 | conflicts
+      SRV 1 2 3 a.test.   | PATCH | 'content':'2 3 b.test','data':{}      | 200 | 1 2 3 b.test.
+      SRV 1 2 3 a.test.   | PATCH | 'data':{'name':'other'}               | 400 | conflicts
+      HTTPS 1 . alpn=h2   | PATCH | 'data':{'priority':2,'value':null}    | 200 | 2 . alpn=h2
+      HTTPS 1 . alpn=h2   | PATCH | 'data':{'value':['port=1']}           | 400 | must be
+      HTTPS 1 . alpn=h2   | PATCH | 'data':{'value':''}                   | 200 | 1 .
+      HTTPS 1 . alpn=h2   | PATCH | 'priority':2                          | 200 | 2 . alpn=h2
+      HTTPS 1 . alpn=h2   | PUT   | 'data':{'priority':2,'target':'.'}    | 200 | 2 .
+      URI 1 2 "ftp://a"   | PATCH | 'priority':3                          | 200 | 3 2 "ftp://a"
+      MX 10 a.test.       | PATCH | 'priority':20                         | 200 | 20 a.test.
+      MX 10 a.test.       | PATCH | 'content':'20 b.test'                 | 200 | 20 b.test.
+      MX 10 a.test.       | PATCH | 'content':'20 b.test','priority':30   | 400 | conflicts
+      TXT a               | PATCH | 'content':'\\ud800'                   | 400 | surrogate
+      """)
+  void storesOrRefusesEachMember(
+      String stored, String method, String members, int status, String expected) throws Exception {
+    importZone("www 60 " + stored);
+    ObjectNode record = (ObjectNode) fetchJson("GET", recordsPath, "").at("/result/0");
+    String patch = "{" + members + "}";
+    String body =
+        method.equals("PUT") ? record.setAll(WriteFixture.parseJson(patch)).toString() : patch;
+    HttpResponse<String> response =
+        sendRequest(method, recordsPath + "/" + record.get("id").asText(), body).join();
+    assertThat(response.statusCode()).as(response.body()).isEqualTo(status);
+    if (status == 200) {
+      assertThat(listNativeRecords()).containsExactly(expected);
+    } else {
+      assertThat(response.body()).contains(expected);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "RECORDS?name=",
+        "RECORDS?type",
+        "RECORDS?content.contains=",
+        "RECORDS?tag.absent=",
+        "/client/v4/zones?name=",
+        "/client/v4/zones?name=contains:",
+        "/client/v4/zones?account.id=",
+        "RRSETS?name=",
+        "RRSETS?type="
+      })
+  void refusesAnEmptyFilter(String template) {
+    String path =
+        template.replace("RECORDS", recordsPath).replace("RRSETS", nativePath + "/rrsets");
+    HttpResponse<String> response = sendRequest("GET", path, "").join();
+    assertThat(response.statusCode()).isEqualTo(400);
+    assertThat(response.body()).contains("empty");
+  }
+
+  @Test
+  void acceptsEmptyParametersThatNeedNoValue() throws Exception {
+    String id = createAddress("www", "192.0.2.1", 60);
+    assertThat(
+            fetchJson("GET", recordsPath + "?comment.absent&page=&order=", "")
+                .findValuesAsText("id"))
+        .containsExactly(id);
+    assertThat(fetchJson("GET", recordsPath + "?comment.present", "").get("result")).isEmpty();
+    assertThat(fetchJson("GET", nativePath + "/rrsets?cursor=&limit=", "").get("rrsets"))
+        .hasSize(1);
+  }
+
+  @Test
+  void checksIfMatch() throws Exception {
+    String path = recordsPath + "/" + createAddress("www", "192.0.2.1", 60);
+    assertThat(sendRequest("DELETE", path, "", "If-Match", "1").join().statusCode()).isEqualTo(412);
+    assertThat(sendRequest("DELETE", path, "", "If-Match", "2").join().statusCode()).isEqualTo(200);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"file, b 60 A 192.0.2.2, 400", "file2, b 60 A 192.0.2.2, 400", "proxied, false, 200"})
+  void ignoresNoPartOfAnImport(String partName, String value, int status) {
+    String part = "--b\r\nContent-Disposition: form-data; name='%s'\r\n\r\n%s\r\n";
+    String body =
+        part.formatted("file", "a 60 A 192.0.2.1") + part.formatted(partName, value) + "--b--\r\n";
+    HttpResponse<String> response =
+        sendRequest(
+                "POST",
+                recordsPath + "/import",
+                body,
+                "Content-Type",
+                "multipart/form-data; boundary=b")
+            .join();
+    assertThat(response.statusCode()).as(response.body()).isEqualTo(status);
+  }
+
+  @Test
+  void listsOtherZonesWhileTheListsOfOneAccountWait() throws Exception {
+    importZone("www 60 A 192.0.2.1");
+    String token = Secrets.generateToken();
+    AccountStore accounts = new AccountStore(fixture.database);
+    accounts.createAccount("alice");
+    accounts.addCredential(
+        new Credential(
+            "id",
+            "alice",
+            Credential.Kind.TOKEN,
+            Secrets.hashToken(token),
+            "",
+            Instant.now(),
+            TokenScope.UNLIMITED));
+    List<CompletableFuture<HttpResponse<String>>> lists = new ArrayList<>();
+    try (Connection connection = fixture.database.getShard(zone.id()).getPrimaryConnection()) {
+      connection.setAutoCommit(false);
+      new Pipeline()
+          .addCommand("SELECT FROM domains WHERE name = ? FOR UPDATE", zone.domain().toString())
+          .execute(connection);
+      IntStream.range(0, 16)
+          .forEach(
+              _ ->
+                  lists.add(
+                      sendRequest("GET", recordsPath, "", "Authorization", "Bearer " + token)));
+      waitForLockWaiters(2);
+      createZone();
+      importZone("other 60 A 192.0.2.2");
+      assertThat(listMembers("content")).containsExactly("192.0.2.2");
+      assertThat(lists).noneMatch(CompletableFuture::isDone);
+    }
+    assertThat(lists).map(list -> list.join().statusCode()).containsOnly(200);
+  }
+
+  private void waitForLockWaiters(int count) {
+    String sql =
+        "SELECT pid FROM pg_stat_activity WHERE datname = current_database() AND wait_event_type = 'Lock'";
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(() -> fixture.queryTexts(zone, sql).size() >= count);
+  }
+
+  private void interleaveRequests(
+      Callable<JsonNode> concurrentRequest, String method, String id, String body)
+      throws Exception {
+    FutureTask<JsonNode> task = new FutureTask<>(concurrentRequest);
+    CONCURRENT_TASKS.add(task);
+    fetchJson(method, recordsPath + "/" + id, body);
+    task.get(60, SECONDS);
+  }
+
+  private String createAddress(String name, String address, int ttl) throws Exception {
+    String body = "{'name':'%s','type':'A','content':'%s','ttl':%d}".formatted(name, address, ttl);
+    return fetchJson("POST", recordsPath, body).at("/result/id").asText();
+  }
+
+  /** Sends one batch. The arguments alternate between an id and the members of its patch. */
+  private JsonNode patchRecords(String... arguments) throws Exception {
+    String patches =
+        IntStream.range(0, arguments.length / 2)
+            .mapToObj(
+                index -> "{'id':'%s',%s}".formatted(arguments[2 * index], arguments[2 * index + 1]))
+            .collect(joining(","));
+    return fetchJson("POST", recordsPath + "/batch", "{'patches':[%s]}".formatted(patches));
+  }
+
+  private long importZone(String file) throws Exception {
+    return fetchJson("PUT", nativePath + "/zonefile?allow_mass_deletion=true", file)
+        .get("version")
+        .asLong();
+  }
+
+  private List<String> listMembers(String name) throws Exception {
+    return fetchJson("GET", recordsPath + "?per_page=5000", "").findValuesAsText(name);
+  }
+
+  private List<String> listNativeRecords() throws Exception {
+    return fetchJson("GET", nativePath + "/rrsets", "").findValues("records").stream()
+        .flatMap(JsonNode::valueStream)
+        .map(JsonNode::asText)
+        .toList();
+  }
+
+  private static JsonNode fetchJson(String method, String path, String body) throws Exception {
+    HttpResponse<String> response = sendRequest(method, path, body).join();
+    assertThat(response.statusCode()).as(response.body()).isEqualTo(200);
+    return new ObjectMapper().readTree(response.body());
+  }
+
+  private static CompletableFuture<HttpResponse<String>> sendRequest(
+      String method, String path, String body, String... headers) {
+    HttpRequest.Builder request =
+        HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + server.getPort() + path))
+            .timeout(Duration.ofSeconds(60))
+            .header("Authorization", "Bearer " + TOKEN.value())
+            .method(method, HttpRequest.BodyPublishers.ofString(body.replace('\'', '"')));
+    for (int index = 0; index < headers.length; index += 2) {
+      request.setHeader(headers[index], headers[index + 1]);
+    }
+    return client.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString());
+  }
+}

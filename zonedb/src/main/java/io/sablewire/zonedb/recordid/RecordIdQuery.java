@@ -1,0 +1,54 @@
+package io.sablewire.zonedb.recordid;
+
+import io.sablewire.core.model.Bytes;
+import io.sablewire.core.model.NameKey;
+import io.sablewire.zonedb.Pipeline;
+import io.sablewire.zonedb.Rows;
+import java.util.Collection;
+import java.util.Map;
+
+/**
+ * Selects rows of {@code record_ids}. A row may outlive its record, so callers match the rows with
+ * records from the same transaction.
+ */
+public final class RecordIdQuery {
+  private final String clause;
+  private final Object[] parameters;
+
+  private RecordIdQuery(String clause, Object... parameters) {
+    this.clause = clause;
+    this.parameters = parameters;
+  }
+
+  /** Selects the rows with {@code ids}, in any zone. */
+  public static RecordIdQuery selectIds(Collection<String> ids) {
+    return new RecordIdQuery("id = ANY (?::text[])", Pipeline.toTexts(ids, id -> id));
+  }
+
+  public static RecordIdQuery selectNames(long zoneId, Collection<NameKey> names) {
+    return new RecordIdQuery(
+        "zone_id = ? AND name_key = ANY (?::bytea[])",
+        zoneId,
+        Pipeline.toByteArrays(names, name -> name.bytes().array()));
+  }
+
+  /** Selects the first {@code limit} rows of a zone, in name order. */
+  public static RecordIdQuery selectZone(long zoneId, long limit) {
+    return new RecordIdQuery("zone_id = ? ORDER BY name_key LIMIT ?", zoneId, limit);
+  }
+
+  /** Adds the query to {@code pipeline}, whose execution fills {@code identities}. */
+  public Pipeline addStatement(Pipeline pipeline, Map<RecordKey, RecordIdentity> identities) {
+    return pipeline.addQuery(
+        "SELECT * FROM record_ids WHERE " + clause,
+        row ->
+            identities.put(
+                new RecordKey(
+                    row.getLong("zone_id"),
+                    Rows.readNameKey(row),
+                    row.getInt("type"),
+                    Bytes.wrap(row.getBytes("rdata_hash"))),
+                new RecordIdentity(row.getString("id"), row.getString("attributes"))),
+        parameters);
+  }
+}
