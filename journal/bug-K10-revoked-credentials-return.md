@@ -16,6 +16,9 @@ that are valid at that moment, unless it is given `--trust-credentials`.
 
 Comparing `deployment_id` was rejected: it survives on other shards when both records are lost.
 
+The origin key exposed an older fault. After reading a topic that was not empty, a node asked for the end offset again, behind a fetch that waits for 5 s, and answered 503 to account
+tokens meanwhile. It now asks again only after an empty poll.
+
 ## Tests and cost
 
 `DataLossRecoveryTest.keepsARevocationThroughTheLossOfKafkaAndThenOfTheDatabase` failed before the fix. `BackupCommandsTest` covers a new deployment.

@@ -22,6 +22,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import org.apache.kafka.clients.CommonClientConfigs;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
+import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -87,17 +88,24 @@ public final class RevocationLog {
   private void readToEnd(KafkaConsumer<byte[], byte[]> consumer) {
     consumer.assign(List.of(PARTITION));
     consumer.seekToBeginning(List.of(PARTITION));
-    // Unlike poll, endOffsets times out while Kafka is unavailable.
-    while (consumer.position(PARTITION)
-        < consumer.endOffsets(List.of(PARTITION)).getOrDefault(PARTITION, Long.MAX_VALUE)) {
-      pollKeys(consumer);
+    long endOffset = readEndOffset(consumer);
+    while (consumer.position(PARTITION) < endOffset) {
+      // After records, that request would queue behind the next fetch for FETCH_WAIT_MILLIS.
+      if (pollKeys(consumer) == 0) {
+        endOffset = readEndOffset(consumer);
+      }
     }
   }
 
-  private void pollKeys(KafkaConsumer<byte[], byte[]> consumer) {
-    consumer
-        .poll(Duration.ofMillis(FETCH_WAIT_MILLIS))
-        .forEach(record -> revokedKeys.add(new String(record.key(), UTF_8)));
+  /** Unlike a poll, this times out while Kafka is unavailable. */
+  private static long readEndOffset(KafkaConsumer<byte[], byte[]> consumer) {
+    return consumer.endOffsets(List.of(PARTITION)).getOrDefault(PARTITION, Long.MAX_VALUE);
+  }
+
+  private int pollKeys(KafkaConsumer<byte[], byte[]> consumer) {
+    ConsumerRecords<byte[], byte[]> records = consumer.poll(Duration.ofMillis(FETCH_WAIT_MILLIS));
+    records.forEach(record -> revokedKeys.add(new String(record.key(), UTF_8)));
+    return records.count();
   }
 
   /** Returns when Kafka has acknowledged all {@code keys}. */
