@@ -394,7 +394,12 @@ class BuilderTest {
   void flagsASweepWhoseImportTheDatabaseHasLost() throws Exception {
     TestZone zone = fixture.createZone();
     fixture.importHosts(zone, 60_000, OLD_ADDRESS);
-    awaitCondition().until(() -> !fixture.readState(zone).sweeps().isEmpty());
+    // The sweep rate makes this take seconds, after which no event or outbox pass starts a build.
+    awaitCondition()
+        .until(
+            () ->
+                fixture.readState(zone).sweeps().stream()
+                    .anyMatch(sweep -> sweep.getProgress() > 0.1));
     for (String builder : BUILDERS) {
       fixture.cluster.killNode(builder);
     }

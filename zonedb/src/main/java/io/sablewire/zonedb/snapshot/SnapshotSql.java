@@ -28,9 +28,17 @@ final class SnapshotSql {
   static final int MAX_DOMAIN_CHANGES = 4096;
   static final int MAX_CHANGE_BYTES = 1 << 20;
 
+  private static final String NEXT_CHANGE_TEMPLATE =
+      """
+      SELECT version, history_token, previous_token, zone_id, kind, name_keys, types,
+        setting_names, zone_status,
+        octet_length(array_send(name_keys)) + octet_length(array_send(types))
+          + octet_length(array_send(setting_names)) AS row_bytes
+      FROM changes WHERE domain = q.name AND version > %s ORDER BY version LIMIT 1""";
+
   /**
    * Stops at the limit of changes of a domain, at 16,384 in all, or at the limit of uncompressed
-   * bytes.
+   * bytes. The recursion ends a domain's scan; the filter alone would decompress every later row.
    */
   static final String READ_CHANGES =
       """
@@ -38,15 +46,21 @@ final class SnapshotSql {
         SELECT q.ordinal, c.*, sum(row_bytes) OVER (ROWS UNBOUNDED PRECEDING) AS total_bytes
         FROM unnest(?::text[], ?::bigint[]) WITH ORDINALITY q(name, after_version, ordinal)
         CROSS JOIN LATERAL (
-          SELECT version, history_token, previous_token, zone_id, kind, name_keys, types,
-            setting_names, zone_status,
-            octet_length(array_send(name_keys)) + octet_length(array_send(types))
-              + octet_length(array_send(setting_names)) AS row_bytes
-          FROM changes WHERE domain = q.name AND version > q.after_version
-          ORDER BY version LIMIT %d) c
+          WITH RECURSIVE chain AS (
+            SELECT *, 1 AS change_count, row_bytes AS domain_bytes FROM (%s) head
+            UNION ALL
+            SELECT successor.*, change_count + 1, domain_bytes + successor.row_bytes
+            FROM (SELECT * FROM chain WHERE change_count < %d AND domain_bytes < %d OFFSET 0) previous
+            CROSS JOIN LATERAL (%s) successor)
+          TABLE chain) c
         LIMIT 16384) page
       WHERE total_bytes - row_bytes < %d"""
-          .formatted(MAX_DOMAIN_CHANGES, MAX_CHANGE_BYTES);
+          .formatted(
+              NEXT_CHANGE_TEMPLATE.replace("%s", "q.after_version"),
+              MAX_DOMAIN_CHANGES,
+              MAX_CHANGE_BYTES,
+              NEXT_CHANGE_TEMPLATE.replace("%s", "previous.version"),
+              MAX_CHANGE_BYTES);
 
   private static final String GENERATIONS = "?::bigint[]";
 

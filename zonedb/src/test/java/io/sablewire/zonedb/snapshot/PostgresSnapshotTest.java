@@ -23,6 +23,7 @@ import io.sablewire.core.model.Zone;
 import io.sablewire.core.model.ZoneTraits;
 import io.sablewire.core.plan.BuildScope;
 import io.sablewire.core.plan.ScopeKind;
+import io.sablewire.zonedb.Pipeline;
 import io.sablewire.zonedb.Shard;
 import io.sablewire.zonedb.TestPostgres;
 import io.sablewire.zonedb.ZoneDatabase;
@@ -154,6 +155,19 @@ class PostgresSnapshotTest {
     try (ZoneSnapshot snapshot = SOURCE.openOnPrimary(shard)) {
       assertThat(snapshot.readChanges(new ChangeQuery(DnsName.parse("types.test"), 0)).size())
           .isBetween(1, 30);
+    }
+    try (Connection connection = shard.getPrimaryConnection(SOURCE.getProfile())) {
+      List<String> plan =
+          Pipeline.queryRows(
+              connection,
+              "EXPLAIN ANALYZE " + SnapshotSql.READ_CHANGES,
+              row -> row.getString(1),
+              new String[] {"types.test."},
+              new long[] {0});
+      assertThat(plan)
+          .filteredOn(line -> line.contains(" on changes"))
+          .isNotEmpty()
+          .allSatisfy(line -> assertThat(line).containsPattern("rows=1(.00)? loops=[12]?[0-9][)]"));
     }
   }
 

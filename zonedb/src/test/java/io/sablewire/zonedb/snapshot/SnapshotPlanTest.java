@@ -26,7 +26,7 @@ class SnapshotPlanTest {
           SnapshotSql.READ_DOMAINS,
           List.of("domains_pkey", "zones_by_domain"),
           SnapshotSql.READ_CHANGES,
-          List.of("changes_pkey"),
+          List.of("changes_pkey", "changes_pkey"),
           SnapshotSql.READ_NAMES,
           List.of("rrsets_pkey"),
           SnapshotSql.READ_RANGES,
