@@ -6,3 +6,4 @@
 - **Test.** In `CloudflareRecordsTest`, seen failing without the fix: `deletesTheRecordWithTheIdAfterASwap` and `savesAllConcurrentPatchesOfOneRecord`.
 - **Rejected, not built.** Comparing the whole record under the lock and retrying. With 5 attempts, 50 concurrent patches of one record already failed in the old code; more conflicts would fail more.
 - **Cost.** One more statement, in the same round trip, for a transaction with a write by id. Five renames during one request still give 429.
+- **Reproducer.** Those of connectors-1 to 5 hold, in copies that first wait until each API node accepts the new token. Unchanged, they failed in their set-up: a new node answered 503 until it had read the revocations.
