@@ -1,6 +1,7 @@
 package io.sablewire.runtime;
 
 import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http2.Http2Error;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServerResponse;
 import io.vertx.core.json.JsonObject;
@@ -30,7 +31,8 @@ public final class Problems {
       return;
     }
     if (response.headWritten()) {
-      response.reset();
+      // With the default code, NO_ERROR, HTTP/2 clients take the partial body as complete.
+      response.reset(Http2Error.INTERNAL_ERROR.code());
       return;
     }
     JsonObject problem =

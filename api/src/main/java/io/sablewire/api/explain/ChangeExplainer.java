@@ -128,7 +128,7 @@ public final class ChangeExplainer {
       String kind, DnsName name, Bytes key, @Nullable Bytes oldValue, @Nullable Bytes newValue) {
     boolean isUnchanged = Objects.equals(oldValue, newValue);
     String action = isUnchanged ? UNCHANGED : newValue == null ? "delete" : "put";
-    String value = isUnchanged || newValue == null ? null : newValue.toHex();
+    Bytes value = isUnchanged ? null : newValue;
     keys.add(new Explanation.Key(kind, name.toString(), action, key.toHex(), value));
   }
 

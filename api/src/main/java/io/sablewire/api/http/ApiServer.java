@@ -13,7 +13,6 @@ import io.vertx.core.Deployable;
 import io.vertx.core.Future;
 import io.vertx.core.Vertx;
 import io.vertx.core.http.Http2Settings;
-import io.vertx.core.http.HttpConnection;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServer;
 import io.vertx.core.http.HttpServerOptions;
@@ -21,8 +20,6 @@ import io.vertx.core.http.HttpServerRequest;
 import io.vertx.ext.web.Router;
 import java.time.Duration;
 import java.util.List;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -34,7 +31,7 @@ public final class ApiServer implements AutoCloseable {
   private static final int ACCEPT_BACKLOG = 4096;
   private static final int MAX_CHUNK_BYTES = 64 << 10;
   private static final int MAX_STREAMS_PER_CONNECTION = 4096;
-  private static final int STREAM_WINDOW_BYTES = 1 << 20;
+  static final int STREAM_WINDOW_BYTES = 1 << 20;
   private static final int CONNECTION_WINDOW_BYTES = 4 << 20;
   // Longer than the longest wait_ms, during which a connection carries no bytes.
   private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(15);
@@ -43,7 +40,7 @@ public final class ApiServer implements AutoCloseable {
   private final Router router;
   private final Counter responseCounter;
   private final List<HttpServer> servers = new CopyOnWriteArrayList<>();
-  private final Set<HttpConnection> connections = ConcurrentHashMap.newKeySet();
+  private final ClientMemory memory;
   private volatile @Nullable String refusalReason;
 
   /** Binds the address in {@code options} and starts serving. */
@@ -54,6 +51,25 @@ public final class ApiServer implements AutoCloseable {
       OverloadPolicy overload,
       Authenticator authenticator,
       List<RouteGroup> groups) {
+    this(
+        vertx,
+        options,
+        metrics,
+        overload,
+        authenticator,
+        groups,
+        new ClientMemory(Runtime.getRuntime().maxMemory()));
+  }
+
+  ApiServer(
+      Vertx vertx,
+      HttpServerOptions options,
+      PrometheusRegistry metrics,
+      OverloadPolicy overload,
+      Authenticator authenticator,
+      List<RouteGroup> groups,
+      ClientMemory memory) {
+    this.memory = memory;
     responseCounter =
         registerCounter(
             metrics, "sablewire_api_responses_total", "HTTP responses by status code", "status");
@@ -65,7 +81,7 @@ public final class ApiServer implements AutoCloseable {
             authenticator,
             overload,
             executor,
-            new BodyReader(),
+            memory,
             new LatencyHistogram(
                     metrics, "sablewire_api_stage_seconds", "Stages of an HTTP request")
                 .getStage("receive"));
@@ -94,7 +110,7 @@ public final class ApiServer implements AutoCloseable {
           _ ->
               vertx
                   .createHttpServer(options)
-                  .connectionHandler(this::trackConnection)
+                  .connectionHandler(memory::trackConnection)
                   .requestHandler(this::routeRequest)
                   .listen()
                   .onSuccess(servers::add);
@@ -113,7 +129,7 @@ public final class ApiServer implements AutoCloseable {
    */
   public void refuseClients(String reason) {
     refusalReason = reason;
-    connections.forEach(HttpConnection::close);
+    memory.closeConnections();
   }
 
   public void acceptClients() {
@@ -128,12 +144,10 @@ public final class ApiServer implements AutoCloseable {
     return refusalReason != null;
   }
 
-  private void trackConnection(HttpConnection connection) {
-    connections.add(connection);
-    connection.closeHandler(_ -> connections.remove(connection));
-  }
-
   private void routeRequest(HttpServerRequest request) {
+    if (!memory.tryOpenLease(request)) {
+      return;
+    }
     request
         .response()
         .bodyEndHandler(
@@ -147,6 +161,7 @@ public final class ApiServer implements AutoCloseable {
     } else {
       Problems.sendProblem(request.response().putHeader(HttpHeaders.RETRY_AFTER, "1"), 503, reason);
     }
+    memory.enforceAnonymousLimit();
   }
 
   /** Stops accepting connections and lets the requests in progress finish. */

@@ -45,7 +45,6 @@ final class RouteTable implements Routes {
   private final Authenticator authenticator;
   private final OverloadPolicy overload;
   private final BlockingExecutor executor;
-  private final BodyReader bodyReader;
   private final LatencyHistogram.Stage receiveStage;
 
   /** {@code receiveStage} gets the time from a request's headers until its handler has returned. */
@@ -54,15 +53,21 @@ final class RouteTable implements Routes {
       Authenticator authenticator,
       OverloadPolicy overload,
       BlockingExecutor executor,
-      BodyReader reader,
+      ClientMemory memory,
       LatencyHistogram.Stage receiveStage) {
     this.router = router;
     this.authenticator = authenticator;
     this.overload = overload;
     this.executor = executor;
-    this.bodyReader = reader;
     this.receiveStage = receiveStage;
-    router.route().handler(context -> context.put(START_NANOS_KEY, System.nanoTime()).next());
+    router
+        .route()
+        .handler(
+            context ->
+                context
+                    .put(START_NANOS_KEY, System.nanoTime())
+                    .put(MemoryLease.CONTEXT_KEY, memory.getLease(context.request()))
+                    .next());
   }
 
   @Override
@@ -73,9 +78,8 @@ final class RouteTable implements Routes {
         List.of(queryNames),
         (context, principal) -> {
           long startNanos = System.nanoTime();
-          bodyReader.readBody(
+          BodyReader.readBody(
               context,
-              principal,
               body -> {
                 ApiRequest request =
                     new ApiRequest(context, principal, body, getArrivalNanos(context));
@@ -105,7 +109,9 @@ final class RouteTable implements Routes {
         method,
         path,
         request ->
-            executor.submit(request.getPrincipal().account(), () -> handler.handleRequest(request)),
+            executor.submit(
+                request.getPrincipal().account(),
+                () -> JsonOutput.encodeResponse(request, handler.handleRequest(request))),
         queryNames);
   }
 
@@ -180,6 +186,7 @@ final class RouteTable implements Routes {
                         throw new ApiException(403, "The token is read-only");
                       }
                       checkQueryNames(context, queryNames);
+                      MemoryLease.getLease(context).admitRequest(principal.account());
                       handler.accept(context, principal);
                     }));
   }
@@ -238,18 +245,42 @@ final class RouteTable implements Routes {
       return;
     }
 
+    MemoryLease lease = MemoryLease.getLease(context);
+    // The handler keeps the body even if the client disconnects.
+    if (!lease.tryRetain()) {
+      return;
+    }
+    CompletionStage<ApiResponse> result;
     try {
-      continueOnEventLoop(
-          context,
+      result =
           bodyBytes <= BodyReader.SMALL_BODY_BYTES
               ? handler.handleRequest(request)
               : executor
                   .submit(request.getPrincipal().account(), () -> handler.handleRequest(request))
-                  .thenCompose(stage -> stage),
-          response -> JsonOutput.sendResponse(context.response(), JsonOutput.JSON, response));
-      receiveStage.recordSince(context.<Long>get(START_NANOS_KEY));
+                  .thenCompose(stage -> stage);
     } catch (RuntimeException e) {
+      lease.release();
       context.fail(e);
+      return;
+    }
+    continueOnEventLoop(
+        context,
+        result.whenComplete((_, _) -> lease.release()),
+        response -> sendResponse(request, lease, response));
+    receiveStage.recordSince(context.<Long>get(START_NANOS_KEY));
+  }
+
+  private static void sendResponse(ApiRequest request, MemoryLease lease, ApiResponse response) {
+    ApiResponse encoded = JsonOutput.encodeResponse(request, response);
+    if (!lease.tryRetain()) {
+      return;
+    }
+    try {
+      JsonOutput.sendResponse(request.getContext().response(), JsonOutput.JSON, encoded)
+          .onComplete(_ -> lease.release());
+    } catch (RuntimeException e) {
+      lease.release();
+      throw e;
     }
   }
 

@@ -18,11 +18,21 @@ final class SharedQuota {
   /** Takes {@code amount} if it is available. A null {@code account} may use the whole capacity. */
   synchronized boolean tryAcquire(@Nullable String account, long amount) {
     if (totalUsage + amount > capacity
-        || (account != null && usageByAccount.getOrDefault(account, 0L) + amount > capacity / 2)) {
+        || (account != null
+            && usageByAccount.getOrDefault(account, 0L) + amount > getAccountShare())) {
       return false;
     }
     addUsage(account, amount);
     return true;
+  }
+
+  /** Takes {@code amount} even beyond the limits, so that later acquisitions fail. */
+  synchronized void forceAcquire(@Nullable String account, long amount) {
+    addUsage(account, amount);
+  }
+
+  long getAccountShare() {
+    return capacity / 2;
   }
 
   synchronized void release(@Nullable String account, long amount) {

@@ -4,11 +4,13 @@ import io.sablewire.api.explain.ChangeExplainer;
 import io.sablewire.api.http.ApiRequest;
 import io.sablewire.api.http.ApiResponse;
 import io.sablewire.api.http.JsonInput;
+import io.sablewire.api.http.JsonOutput;
 import io.sablewire.api.http.RouteGroup;
 import io.sablewire.api.http.Routes;
 import io.sablewire.api.write.WriteRequest;
 import io.sablewire.api.write.WriteResult;
 import io.sablewire.api.write.ZoneWriter;
+import io.sablewire.api.zonefile.TransferSlots;
 import io.sablewire.zonedb.query.ZoneQueries;
 import io.sablewire.zonedb.snapshot.PostgresSnapshot;
 import io.vertx.core.http.HttpMethod;
@@ -17,6 +19,11 @@ import java.util.List;
 
 /** Reports the scope and the edge keys of a change without saving it. */
 public final class ExplainRoutes implements RouteGroup {
+  /** An explanation holds several copies of the records at its names, which may take 32 MiB. */
+  private static final int MAX_RUNNING_COUNT =
+      Math.clamp(Runtime.getRuntime().maxMemory() >> 29, 2, 8);
+
+  private final TransferSlots slots = new TransferSlots("explanation", MAX_RUNNING_COUNT);
   private final ZoneWriter writer;
   private final ZoneQueries zones;
 
@@ -30,7 +37,14 @@ public final class ExplainRoutes implements RouteGroup {
     routes.addBlocking(HttpMethod.POST, "/v1/zones/:id/explain", this::explainChange);
   }
 
-  private ApiResponse explainChange(ApiRequest request) {
+  private ApiResponse explainChange(ApiRequest request) throws Exception {
+    return slots.runTransfer(
+        request.getPrincipal(),
+        () ->
+            JsonOutput.encodeResponse(request, createExplanation(request), /* isReadOnly= */ true));
+  }
+
+  private ApiResponse createExplanation(ApiRequest request) {
     WriteResult dryRun = writer.submit(new WriteRequest.DryRun(parseWrite(request))).join();
     try (PostgresSnapshot snapshot = zones.openSnapshot(dryRun.change().domain())) {
       return ApiResponse.ok(ChangeExplainer.explainChange(snapshot, dryRun));

@@ -1,6 +1,7 @@
 package io.sablewire.api.zonefile;
 
 import io.sablewire.api.http.ApiException;
+import io.sablewire.api.http.MemoryLease;
 import io.vertx.core.Context;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpServerRequest;
@@ -20,6 +21,7 @@ final class UploadStream extends InputStream {
 
   private final HttpServerRequest request;
   private final Context eventLoop;
+  private final Runnable bufferRelease;
   private final TransferTimeout timeout = new TransferTimeout();
   // Bounded by the demand that is passed to fetch.
   private final BlockingQueue<Buffer> buffers = new LinkedBlockingQueue<>();
@@ -27,10 +29,14 @@ final class UploadStream extends InputStream {
   private int offset;
   private long bufferCount;
 
-  /** Must be called on the event loop, with the request paused. */
+  /**
+   * Must be called on the event loop, with the request paused. Nothing is fetched before the first
+   * read.
+   */
   UploadStream(RoutingContext context) {
     request = context.request();
     eventLoop = context.vertx().getOrCreateContext();
+    bufferRelease = MemoryLease.getLease(context).reserveUploadBuffer();
     if (request.isEnded()) {
       buffers.add(END);
       return;
@@ -38,7 +44,15 @@ final class UploadStream extends InputStream {
     request.handler(buffers::add);
     request.endHandler(_ -> buffers.add(END));
     request.exceptionHandler(_ -> buffers.add(FAILURE));
-    request.fetch(PREFETCH_COUNT);
+  }
+
+  /** Discards the rest of the body. Must be called once, on the event loop, after the last read. */
+  void releaseBuffer() {
+    if (!request.isEnded()) {
+      request.handler(_ -> {}).resume();
+    }
+    buffers.clear();
+    bufferRelease.run();
   }
 
   @Override
@@ -57,12 +71,14 @@ final class UploadStream extends InputStream {
       if (buffer == FAILURE) {
         throw new ApiException(400, "The connection failed before the zone file ended");
       }
+      if (bufferCount % (PREFETCH_COUNT / 2) == 0) {
+        int fetchCount = bufferCount == 0 ? PREFETCH_COUNT : PREFETCH_COUNT / 2;
+        eventLoop.runOnContext(_ -> fetchBuffers(fetchCount));
+      }
+      bufferCount++;
       buffer = timeout.awaitClient(buffers::poll);
       offset = 0;
       timeout.addTransferredBytes(buffer.length());
-      if (++bufferCount % (PREFETCH_COUNT / 2) == 0) {
-        eventLoop.runOnContext(_ -> fetchBuffers());
-      }
     }
     int count = Math.min(length, buffer.length() - offset);
     buffer.getBytes(offset, offset + count, target, targetOffset);
@@ -70,9 +86,9 @@ final class UploadStream extends InputStream {
     return count;
   }
 
-  private void fetchBuffers() {
+  private void fetchBuffers(int fetchCount) {
     if (!request.isEnded()) {
-      request.fetch(PREFETCH_COUNT / 2);
+      request.fetch(fetchCount);
     }
   }
 }

@@ -139,6 +139,7 @@ public final class ZoneFileRoutes implements RouteGroup {
                           isForm ? requireLineBreaks(body) : body,
                           mode));
             })
+        .andThen(_ -> body.releaseBuffer())
         .onSuccess(result -> request.sendResponse(ApiResponse.ok(result)));
   }
 

@@ -40,7 +40,7 @@ import org.junit.jupiter.api.io.TempDir;
 import picocli.CommandLine;
 
 class ApiServerTlsTest {
-  private static final String HOST = "127.0.0.1";
+  private static final String HOST = TestCertificate.HOST;
   private static final Duration TIMEOUT = Duration.ofMinutes(1);
 
   private final Token token = Token.generate();
@@ -50,26 +50,9 @@ class ApiServerTlsTest {
 
   @BeforeEach
   void createCertificate(@TempDir Path directory) throws Exception {
-    certificate = directory.resolve("certificate.pem").toString();
-    key = directory.resolve("key.pem").toString();
-    Process openssl =
-        new ProcessBuilder(
-                "openssl",
-                "req",
-                "-x509",
-                "-newkey",
-                "rsa:2048",
-                "-nodes",
-                "-subj",
-                "/CN=api",
-                "-addext",
-                "subjectAltName=IP:" + HOST,
-                "-keyout",
-                key,
-                "-out",
-                certificate)
-            .start();
-    assertThat(openssl.waitFor()).isZero();
+    TestCertificate files = TestCertificate.createCertificate(directory);
+    certificate = files.certificatePath();
+    key = files.keyPath();
   }
 
   @Test
