@@ -71,8 +71,8 @@ final class ConfirmingProxy extends AbstractInvocationHandler {
         : result;
   }
 
-  private static @Nullable Object invokeMethod(
-      Object target, Method method, @Nullable Object[] arguments) throws Throwable {
+  static @Nullable Object invokeMethod(Object target, Method method, @Nullable Object[] arguments)
+      throws Throwable {
     try {
       return method.invoke(target, arguments);
     } catch (InvocationTargetException e) {

@@ -38,6 +38,8 @@ final class ServerPools implements AutoCloseable {
   private final Server server;
   private final Server.Role role;
   private final Map<SessionProfile, HikariDataSource> pools = new ConcurrentHashMap<>();
+  private final ConnectionShares shares =
+      new ConnectionShares(Duration.ofMillis(BORROW_TIMEOUT_MS));
   private final SocketGroup sockets = new SocketGroup();
   private final ReplicationBarrier barrier;
 
@@ -74,7 +76,7 @@ final class ServerPools implements AutoCloseable {
 
   private Connection borrowPooledConnection(SessionProfile profile) throws SQLException {
     HikariDataSource pool = pools.get(profile);
-    return (pool != null ? pool : createPool(profile)).getConnection();
+    return shares.borrowConnection(profile, pool != null ? pool : createPool(profile));
   }
 
   private void confirmReads(Connection connection, SessionProfile profile) throws SQLException {

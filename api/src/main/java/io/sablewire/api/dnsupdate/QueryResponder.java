@@ -5,6 +5,7 @@ import io.sablewire.core.model.DnsName;
 import io.sablewire.core.model.NameKey;
 import io.sablewire.core.model.RRset;
 import io.sablewire.core.model.Zone;
+import io.sablewire.zonedb.ConnectionShares;
 import io.sablewire.zonedb.query.ZoneQueries;
 import io.sablewire.zonedb.query.ZoneView;
 import java.sql.SQLException;
@@ -33,6 +34,12 @@ final class QueryResponder {
 
   /** Blocks on the database. Only a SOA query may be unsigned. */
   Message answerQuery(DnsRequest request) throws SQLException {
+    // All unsigned queries have one share.
+    String account = request.signer() == null ? "" : request.requireSigner().account();
+    return ConnectionShares.callAsAccount(account, () -> readAnswer(request));
+  }
+
+  private Message readAnswer(DnsRequest request) throws SQLException {
     Record question = request.message().getQuestion();
     DnsName name = DnsName.fromName(question.getName());
     boolean isPublic = request.signer() == null && question.getType() == Type.SOA;

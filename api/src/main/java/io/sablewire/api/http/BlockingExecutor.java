@@ -1,5 +1,6 @@
 package io.sablewire.api.http;
 
+import io.sablewire.zonedb.ConnectionShares;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadFactory;
@@ -39,6 +40,11 @@ public final class BlockingExecutor {
             })
         .start();
     return result;
+  }
+
+  /** Like {@link #submit(String, Callable)}, and the account gets half of each connection pool. */
+  public <T> CompletableFuture<T> submitQuery(@Nullable String account, Callable<T> task) {
+    return submit(account, () -> ConnectionShares.callAsAccount(account, task::call));
   }
 
   private <T> T callAndRelease(@Nullable String account, Callable<T> task) throws Exception {

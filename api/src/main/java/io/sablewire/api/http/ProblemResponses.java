@@ -5,8 +5,10 @@ import io.sablewire.api.write.WriteException;
 import io.sablewire.core.model.InvalidInputException;
 import io.sablewire.runtime.Problems;
 import io.sablewire.store.StoreUnavailableException;
+import io.sablewire.zonedb.ConnectionShares;
 import io.sablewire.zonedb.SqlErrors;
 import io.vertx.core.http.HttpHeaders;
+import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.HttpServerResponse;
 import io.vertx.core.http.HttpVersion;
@@ -56,8 +58,13 @@ public final class ProblemResponses {
       context.next();
       return;
     }
-    ApiException problem = classifyFailure(failure);
     HttpServerRequest request = context.request();
+    // Another method may have saved its change before it ran out of connections.
+    ApiException problem =
+        request.method().equals(HttpMethod.GET)
+                && Throwables.getRootCause(failure) instanceof ConnectionShares.ExhaustedException
+            ? new ApiException(429, "Too many reads of this account are in progress; retry later")
+            : classifyFailure(failure);
     HttpServerResponse response = context.response();
     if (!response.headWritten()) {
       if (problem.getStatus() == 429 || problem.getStatus() == 503) {

@@ -109,7 +109,7 @@ final class RouteTable implements Routes {
         method,
         path,
         request ->
-            executor.submit(
+            executor.submitQuery(
                 request.getPrincipal().account(),
                 () -> JsonOutput.encodeResponse(request, handler.handleRequest(request))),
         queryNames);

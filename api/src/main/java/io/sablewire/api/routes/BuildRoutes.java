@@ -65,7 +65,8 @@ public final class BuildRoutes implements RouteGroup {
         HttpMethod.GET,
         "/v1/zones/:id/changes/:version",
         request ->
-            waitExecutor.submit(request.getPrincipal().account(), () -> getChangeStatus(request)),
+            waitExecutor.submitQuery(
+                request.getPrincipal().account(), () -> getChangeStatus(request)),
         "wait_ms");
     routes.addBlocking(HttpMethod.GET, "/v1/zones/:id/builds", this::listBuilds, "limit");
     routes.addBlocking(HttpMethod.POST, "/v1/domains/:name/accept-history", this::acceptHistory);
