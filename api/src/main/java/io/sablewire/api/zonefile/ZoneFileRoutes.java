@@ -109,6 +109,9 @@ public final class ZoneFileRoutes implements RouteGroup {
     if (encoding != null && !encoding.equalsIgnoreCase("identity")) {
       throw new ApiException(415, "Content-Encoding=%s is not supported".formatted(encoding));
     }
+    if (context.request().headers().contains(HttpHeaders.CONTENT_RANGE)) {
+      throw new ApiException(400, "Content-Range is not supported; upload the whole zone file");
+    }
     ZoneImporter.Mode mode =
         new ZoneImporter.Mode(
             Boolean.TRUE.equals(request.getQueryParameter("apex", ZoneFileRoutes::parseApexMode)),

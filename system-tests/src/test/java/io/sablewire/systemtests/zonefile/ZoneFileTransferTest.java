@@ -147,14 +147,7 @@ class ZoneFileTransferTest {
         zoneId,
         GENERATED.formatted(10_000, "\\000".repeat(240) + (" " + "\\000".repeat(240)).repeat(3)));
     String before = files.exportText(zoneId);
-    HttpRequest request =
-        HttpRequest.newBuilder(
-                URI.create(
-                    cluster.readFile().apiUrls().getFirst()
-                        + ApiClient.getZonePath(zoneId)
-                        + "/zonefile"))
-            .header("Authorization", "Bearer " + cluster.readFile().operatorToken())
-            .build();
+    HttpRequest request = createFileRequest(zoneId).build();
     try (HttpClient http = HttpClient.newHttpClient();
         InputStream body = http.send(request, HttpResponse.BodyHandlers.ofInputStream()).body()) {
       String sql =
@@ -165,6 +158,25 @@ class ZoneFileTransferTest {
           .as("the export is unchanged")
           .isTrue();
     }
+  }
+
+  @Test
+  void resumedUploadChangesNothing() throws Exception {
+    String zoneId = files.createZone(zoneName);
+    files.importText(zoneId, "a 60 TXT a\nb 60 TXT b\n");
+    String before = files.exportText(zoneId);
+    HttpRequest request =
+        createFileRequest(zoneId)
+            .header("Content-Range", "bytes 11-21/22")
+            .PUT(HttpRequest.BodyPublishers.ofString("b 60 TXT b\n"))
+            .build();
+
+    try (HttpClient http = HttpClient.newHttpClient()) {
+      HttpResponse<String> response = http.send(request, HttpResponse.BodyHandlers.ofString());
+      assertThat(response.statusCode()).isEqualTo(400);
+      assertThat(response.body()).contains("Content-Range");
+    }
+    assertThat(files.exportText(zoneId)).isEqualTo(before);
   }
 
   @Test
@@ -232,6 +244,15 @@ class ZoneFileTransferTest {
     awaitRemoval(zoneId);
     assertThat(files.exportText(zoneId)).isEqualTo(before);
     assertThat(cluster.getDataDirectory(node)).isDirectoryNotContaining("glob:**/spill-*");
+  }
+
+  private static HttpRequest.Builder createFileRequest(String zoneId) {
+    return HttpRequest.newBuilder(
+            URI.create(
+                cluster.readFile().apiUrls().getFirst()
+                    + ApiClient.getZonePath(zoneId)
+                    + "/zonefile"))
+        .header("Authorization", "Bearer " + cluster.readFile().operatorToken());
   }
 
   /** Sends an import whose last {@code missingByteCount} bytes the caller sends, or does not. */
