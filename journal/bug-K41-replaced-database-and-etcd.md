@@ -9,3 +9,6 @@ node without data or a remembered claim takes the name; one whose claim was supe
 cannot be told from a new one.
 
 The test is `MachineReplacementTest.replacesDatabaseBrokerAndCoordinatorAtANewAddress`. The reproducer holds, with a longest write gap of 0.6 s.
+
+A review (model-run) found by reading that the remembered claim, which is outside `data`, kept a repaired machine from ever returning. A node that starts
+without data now always takes the name. That case has no test.

@@ -20,3 +20,6 @@ commit. `DatabaseControlTest.keepsCommitsWhenEtcdReturnsToARecordWithAFormerVote
 
 **Costs.** Two flushes on each node for each change of the record. A node that cannot write the file acts as if etcd were unreachable. Updates by
 agents of the previous release are not counted.
+
+A review (model-run) found by reading that a replaced primary with a full disk therefore never stopped. It now stops on any record that does not name it
+(`FailoverRulesTest.stopsReplacedPrimaryThatCannotRememberTheRecord`).

@@ -9,3 +9,5 @@ behind what it has acknowledged. A rollback through an old disk is handled by [K
 
 The test is `DatabaseControlTest.replacesEtcdMemberOnlyIfItsDataIsUnusable`. The reproducer waits for the removal, which no longer happens, so a copy
 of it kills the other member during the trial run, with the same verdict.
+
+That copy holds (one run).

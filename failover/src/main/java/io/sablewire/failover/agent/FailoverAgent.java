@@ -69,6 +69,7 @@ public final class FailoverAgent {
   private @Nullable Run failedCopySource;
   private int startupFailureCount;
   private boolean hasRewrittenRecord;
+  private boolean hasHeldName;
   private long lastChangeNanos = System.nanoTime();
   private String lastMessage = "";
   private volatile boolean isStopping;
@@ -190,6 +191,7 @@ public final class FailoverAgent {
       }
     }
     claimNodeName(known);
+    hasHeldName = true;
     remembered.saveRecord(store.getRecord());
   }
 
@@ -200,7 +202,7 @@ public final class FailoverAgent {
       return;
     }
     Claim ownClaim = known.findClaim(config.node());
-    if (claim != null && (ownClaim == null ? data.hasUsedData() : !ownClaim.equals(claim))) {
+    if (claim != null && !claim.equals(ownClaim) && (hasHeldName || data.hasUsedData())) {
       throw new UsageException(
           "node=%s was replaced by the machine with address=%s", config.node(), claim.address());
     }
@@ -263,8 +265,8 @@ public final class FailoverAgent {
       restartBackoff.sleep();
     }
     if (backup != null && backup.isFinished()) {
-      failedCopySource = backup.isComplete() ? null : backup.observeProgress().source();
       if (backup.isComplete()) {
+        failedCopySource = null;
         Path copy = backup.getDirectory();
         backup = null;
         data.installCopy(copy);
@@ -357,6 +359,7 @@ public final class FailoverAgent {
       server = null;
     }
     if (backup != null) {
+      failedCopySource = backup.observeProgress().source();
       Path copy = backup.getDirectory();
       backup.abortCopy();
       backup = null;

@@ -61,7 +61,7 @@ public final class FailoverRules {
       return discard.get();
     }
     if (!local.isStoreReachable()) {
-      return local.server() instanceof Primary primary ? decideWithoutStore(primary) : WAIT;
+      return local.server() instanceof Primary primary ? decideWithoutStore(state, primary) : WAIT;
     }
     if (local.server() instanceof Running server && server.run().equals(state.primary())) {
       return decideAsPrimary(state, server);
@@ -78,7 +78,11 @@ public final class FailoverRules {
   }
 
   /** A primary that may have a successor sends its clients away. */
-  private static Action decideWithoutStore(Primary primary) {
+  private static Action decideWithoutStore(ShardState state, Primary primary) {
+    // A node with a full disk reads the record, but cannot remember it.
+    if (!primary.run().equals(state.primary())) {
+      return STOP;
+    }
     // Empty after a failed query.
     Collection<Slot> slots = primary.slots().values();
     if (primary.acceptsClients()) {
@@ -194,7 +198,10 @@ public final class FailoverRules {
       }
     }
     if (local.server() instanceof Copying copy) {
-      return copy.isStalled() && hasPrimary && !copy.source().equals(primary) ? STOP : WAIT;
+      boolean isSourceCurrent =
+          copy.source().equals(primary)
+              || (state.trustsRun(copy.source()) && primary.equals(local.failedCopySource()));
+      return copy.isStalled() && hasPrimary && !isSourceCurrent ? STOP : WAIT;
     }
     // A diverged standby would acknowledge LSNs of the primary's timeline that it does not have.
     boolean isDiverged =

@@ -153,6 +153,33 @@ class FailoverRulesTest {
         .isEqualTo(Command.FENCE);
   }
 
+  @Test
+  void stopsReplacedPrimaryThatCannotRememberTheRecord() {
+    ShardState replaced = new ShardState(HISTORY, 3, PEER, Map.of(), false, Map.of(), Map.of());
+
+    assertThat(FailoverRules.decideAction(replaced, createPrimaryObservation(true, false)))
+        .isEqualTo(Command.STOP);
+  }
+
+  @Test
+  void waitsForASlowCopyOfAVoterAfterThePrimarysFailed() {
+    Observation local =
+        new Observation(
+            "b",
+            new Observation.Copying(PEER, true),
+            false,
+            false,
+            Request.NONE,
+            HISTORY,
+            PrimaryHealth.HEALTHY,
+            true,
+            PRIMARY,
+            false);
+
+    assertThat(FailoverRules.decideAction(STATE.withStandby("b", null), local))
+        .isEqualTo(Command.WAIT);
+  }
+
   private static void assertDiscarded(ShardState state, Observation local) {
     assertThat(FailoverRules.decideAction(state, local)).isInstanceOf(Action.DiscardForce.class);
   }
