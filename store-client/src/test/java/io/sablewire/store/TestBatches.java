@@ -63,7 +63,7 @@ public final class TestBatches {
             18,
             List.of(19L, 20L),
             List.of(sweep),
-            new PendingActivation(21, 25, 26, 27),
+            new PendingActivation(21, 25, 26, 27, true),
             new SplitBuild(22, 23, 24, List.of(new SplitBuild.ZoneRange(28, 29, 30))),
             new Failure("fork", true));
     return new EdgeBatch(

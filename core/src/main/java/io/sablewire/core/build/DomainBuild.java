@@ -155,6 +155,7 @@ final class DomainBuild {
               state,
               stored.getValue(key),
               DomainValue.decode(expected),
+              plan.hasCompleteChain(),
               (zoneId, version) -> isComplete(sweeps, zoneId, version));
       plan.iterateChanges().forEachRemaining(selector::replayChange);
       selector.finishReplay(row.version().number());

@@ -38,6 +38,7 @@ final class DomainPlan {
   private final Set<Long> deletedZoneIds = new HashSet<>();
   private @Nullable SplitBuild splitBuild;
   private boolean isOverflowing;
+  private boolean hasCompleteChain;
   private boolean hasOnlyEdits = true;
   // The edited names of all zones but the owner.
   private int otherNameCount;
@@ -61,6 +62,7 @@ final class DomainPlan {
   boolean planZones(BuildRequest request) {
     boolean isForkAccepted = history.isForkAccepted(state);
     ChangeHistory.Chain chain = history.visitChanges(state.version(), this::addChange);
+    hasCompleteChain = chain == ChangeHistory.Chain.COMPLETE && !isForkAccepted;
     if (isOverflowing || splitBuild != null) {
       extendSplitBuild();
     }
@@ -239,6 +241,11 @@ final class DomainPlan {
   /** Returns whether some zone has more edited names than its limit. */
   boolean isOverflowing() {
     return isOverflowing;
+  }
+
+  /** Returns whether {@link #iterateChanges} leads from the stored state to the current rows. */
+  boolean hasCompleteChain() {
+    return hasCompleteChain;
   }
 
   Iterator<Change> iterateChanges() {

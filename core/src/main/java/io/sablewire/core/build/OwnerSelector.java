@@ -14,6 +14,10 @@ import org.jspecify.annotations.Nullable;
  * shows the newest of them that can be served: a suspension or the loss of the owner always, and an
  * activation once the earlier changes of its zone are written. The result therefore does not depend
  * on which changes one build merges.
+ *
+ * <p>A domain's first build in a store serves no former owner, because an earlier store may have
+ * served its successor. Neither does a build without a complete chain of changes, because the
+ * stored activation may belong to an abandoned history.
  */
 final class OwnerSelector {
   private static final long NO_VERSION = Long.MAX_VALUE;
@@ -26,6 +30,9 @@ final class OwnerSelector {
 
   private final DomainValue currentOwner;
   private final Completeness completeness;
+  private final boolean isFirstBuild;
+  private final boolean canServeFormerOwner;
+  private boolean isPreviousOwnerKnown;
   // The database's owner since ownerVersion, and the value of the domain key.
   private @Nullable DomainValue owner;
   private @Nullable DomainValue served;
@@ -38,6 +45,7 @@ final class OwnerSelector {
       DomainState state,
       @Nullable Bytes storedKey,
       DomainValue currentOwner,
+      boolean hasCompleteChain,
       Completeness completeness) {
     this.currentOwner = currentOwner;
     this.completeness = completeness;
@@ -45,6 +53,9 @@ final class OwnerSelector {
     served = decodeStoredKey(state, storedKey);
     owner = served;
     PendingActivation pending = state.activation();
+    isFirstBuild = replayedVersion == 0;
+    isPreviousOwnerKnown = !state.isOwnerUnknown() && (!isFirstBuild || hasCompleteChain);
+    canServeFormerOwner = !isFirstBuild && hasCompleteChain;
     if (pending != null) {
       firstUnservedVersion = pending.firstUnservedVersion();
       setOwner(
@@ -66,6 +77,10 @@ final class OwnerSelector {
     long version = change.version().number();
     skipVersionsThrough(version - 1);
     replayedVersion = version;
+    if (isFirstBuild && change.kind() == Change.Kind.REBUILD) {
+      // A restore commits a change of this kind for each domain.
+      isPreviousOwnerKnown = false;
+    }
     if (change.kind() != Change.Kind.CREATE_ZONE
         && change.kind() != Change.Kind.UPDATE_STATUS
         && change.kind() != Change.Kind.DELETE_ZONE) {
@@ -106,7 +121,10 @@ final class OwnerSelector {
     owner = next;
     ownerVersion = version;
     isWaiting =
-        next != null && !next.isSuspended() && !completeness.isComplete(next.zoneId(), version);
+        next != null
+            && !next.isSuspended()
+            && ((!canServeFormerOwner && !next.equals(currentOwner))
+                || !completeness.isComplete(next.zoneId(), version));
     if (isWaiting) {
       markUnserved(version);
     } else {
@@ -132,6 +150,7 @@ final class OwnerSelector {
         owner.zoneId(),
         ownerVersion,
         firstUnservedVersion,
-        row.findZone(servedZoneId).isEmpty() ? servedZoneId : 0);
+        row.findZone(servedZoneId).isEmpty() ? servedZoneId : 0,
+        isPreviousOwnerKnown);
   }
 }

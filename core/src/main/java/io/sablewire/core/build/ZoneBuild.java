@@ -3,7 +3,6 @@ package io.sablewire.core.build;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Sets;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.sablewire.core.compile.Compiler;
 import io.sablewire.core.keys.EdgeKeys;
@@ -23,7 +22,6 @@ import io.sablewire.core.store.Sweep;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -59,7 +57,6 @@ final class ZoneBuild {
   private final DomainState state;
   private final long toVersion;
   private final List<Mutation> mutations = new ArrayList<>();
-  private final Set<NameKey> dueWildcards = new HashSet<>(0);
   private Phase phase;
   private @Nullable Sweep sweep;
   // The history entry of a sweep that this batch opens, extends or advances.
@@ -172,7 +169,8 @@ final class ZoneBuild {
       if (sweep != null
           && range.passId() == sweep.passId()
           && range.names().from().equals(sweep.cursor())) {
-        addRangeMutations(range, range.names().to().compareTo(sweep.pass().end()) >= 0);
+        mutations.addAll(range.mutations());
+        sweepKeyCount += range.mutations().size();
         sweepRowsRead += range.rowsRead();
         sweepRecord = sweep.build();
         sweep = sweep.advance(range.names().to(), range.startVersion(), state.sequence() + 1);
@@ -180,20 +178,8 @@ final class ZoneBuild {
     }
   }
 
-  private void addRangeMutations(SweepRange range, boolean endsPass) {
-    Set<NameKey> postponed =
-        endsPass ? Set.of() : WildcardDeletions.listPostponed(range.names().to());
-    List<Mutation> applied = new ArrayList<>(range.mutations());
-    postponed.forEach(
-        name -> applied.remove(new Mutation.Delete(EdgeKeys.getNameKey(zoneId, name))));
-    dueWildcards.addAll(
-        Sets.difference(WildcardDeletions.listPostponed(range.names().from()), postponed));
-    mutations.addAll(applied);
-    sweepKeyCount += applied.size();
-  }
-
   Set<NameKey> getNamesToRead() {
-    return phase == Phase.COMPARED ? Set.of() : Sets.union(plan.names, dueWildcards);
+    return phase == Phase.COMPARED ? Set.of() : plan.names;
   }
 
   boolean needsMetadata() {

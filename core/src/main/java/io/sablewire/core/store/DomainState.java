@@ -55,14 +55,16 @@ public record DomainState(
 
   /**
    * Returns whether the absence of the domain key does not prove that the domain has no owner: no
-   * build has completed, or one that withholds the owner has failed.
+   * build has completed and the domain may not be new, or one that withholds the owner has failed.
    */
   public boolean isOwnerUnknown() {
     if (activation == null) {
       return failure != null && version.number() == 0;
     }
-    return failure != null
-        || (splitBuild != null && splitBuild.afterVersion() == 0)
+    if (failure != null || activation.isPreviousOwnerKnown()) {
+      return failure != null;
+    }
+    return (splitBuild != null && splitBuild.afterVersion() == 0)
         || findSweep(activation.zoneId())
             .filter(sweep -> sweep.build().fromVersion() == 0)
             .isPresent();

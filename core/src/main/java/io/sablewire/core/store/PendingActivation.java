@@ -10,9 +10,15 @@ import io.sablewire.core.model.ZoneStatus;
  * @param version the version since which {@code zoneId} has been active; 0 if unknown
  * @param firstUnservedVersion the domain key shows no change of ownership from this version on
  * @param retainedZoneId a deleted zone that is served, and keeps its keys, until then; 0 if none
+ * @param isPreviousOwnerKnown the domain key, or its absence, is known to be what was served before
+ *     the activation. False after a restore into an empty store, or after a failed build.
  */
 public record PendingActivation(
-    long zoneId, long version, long firstUnservedVersion, long retainedZoneId) {
+    long zoneId,
+    long version,
+    long firstUnservedVersion,
+    long retainedZoneId,
+    boolean isPreviousOwnerKnown) {
   boolean defersChange(Change change) {
     boolean mayChangeOwner =
         switch (change.kind()) {

@@ -73,6 +73,29 @@ class ActivationTest {
   }
 
   @Test
+  void needsOneAcceptanceForALostZoneThatIsRetained() {
+    domain.importNames(oldZone, 20, 4);
+    long lostZone = domain.createZone(ZoneStatus.PENDING);
+    domain.setStatus(lostZone, ZoneStatus.ACTIVE);
+    domain.applyBatch();
+    domain.restoreAndAccept(2);
+    assertThat(domain.applyBatch().builtZoneIds()).contains(lostZone);
+    while (domain.getState().hasOpenWork()) {
+      assertThat(domain.advanceSweep(oldZone).failure()).isNull();
+    }
+    assertThat(domain.getState().builtZoneIds()).doesNotContain(lostZone);
+  }
+
+  @Test
+  void discardsAPendingActivationOfAnAbandonedHistory() {
+    domain.importNames(oldZone, 20, 4);
+    activateAfterImport();
+    domain.restoreAndAccept(2);
+    domain.applyBatch();
+    assertThat(domain.findServedOwner()).contains(new DomainValue(oldZone, false));
+  }
+
+  @Test
   void stopsServingAnOwnerThatIsDeletedBeforeTheActivation() {
     domain.deleteZone(oldZone);
     activateAfterImport();

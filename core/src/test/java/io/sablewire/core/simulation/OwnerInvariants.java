@@ -95,9 +95,12 @@ final class OwnerInvariants {
           "%s",
           state);
     }
+    long previousVersion = before.getState(state.domain()).version().number();
+    if (served != null && !served.equals(previouslyServed)) {
+      checkNewlyServedOwner(previousVersion);
+    }
     if (hasAllChanges) {
       checkUnservedHandovers();
-      long previousVersion = before.getState(state.domain()).version().number();
       check(
           isActive(served)
               || !isActive(previouslyServed)
@@ -115,6 +118,30 @@ final class OwnerInvariants {
         "PromptActivation",
         "%s",
         state);
+  }
+
+  /** The key changes only to an owner of {@code previousVersion} or a later version. */
+  private void checkNewlyServedOwner(long previousVersion) {
+    long firstVersion =
+        handovers.stream()
+            .mapToLong(old -> old.version.number())
+            .filter(version -> version <= previousVersion)
+            .findFirst()
+            .orElse(0);
+    List<DomainImage> candidates =
+        handovers.stream()
+            .filter(old -> old.version.number() >= firstVersion && served.equals(findOwner(old)))
+            .toList();
+    check(!candidates.isEmpty(), "RightOwner", "newly served %s in %s", served, state);
+    if (isActive(served)) {
+      check(previousVersion > 0, "NoFormerOwnerInFirstBuild", "%s in %s", served, state);
+      check(
+          candidates.stream().anyMatch(old -> hasNoReplacedName(served.zoneId(), old)),
+          "CompleteOwner",
+          "newly served %s in %s",
+          served,
+          state);
+    }
   }
 
   /** The key shows a former owner, and only activations that are reported as delayed follow it. */

@@ -140,6 +140,12 @@ final class ScriptedDomain {
         .change;
   }
 
+  /** Loses the last {@code lostCount} commits, and accepts the remaining history. */
+  void restoreAndAccept(int lostCount) {
+    database.restoreDomain(domain, lostCount);
+    generator.acceptHistory(getState());
+  }
+
   Change deleteZone(long zoneId) {
     return generator.deleteZone(getHead(), getHead().zones.get(zoneId)).change;
   }
@@ -175,6 +181,11 @@ final class ScriptedDomain {
     assertThat(store.applyBatch(batch, BatchGuard::accepts)).isTrue();
     invariants.checkBatch(before, batch, store.getHead());
     return batch.state();
+  }
+
+  void flagFailure() {
+    BuildOutcome outcome = builder.flagFailure(domain, "malformed row", 0);
+    store.applyBatch(((BuildOutcome.Built) outcome).batch(), BatchGuard::accepts);
   }
 
   DomainState advanceSweep(long zoneId) {

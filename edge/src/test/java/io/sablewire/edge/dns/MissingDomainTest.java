@@ -96,7 +96,7 @@ final class MissingDomainTest {
             EdgeKeys.FORMAT_VERSION,
             List.of(),
             sweeps,
-            sweeps.isEmpty() ? null : new PendingActivation(7, 2, 2, 0),
+            sweeps.isEmpty() ? null : new PendingActivation(7, 2, 2, 0, false),
             null,
             failure);
     byte[] payload =

@@ -138,7 +138,8 @@ public final class StoreCodec {
           .setWithheldZoneId(activation.zoneId())
           .setActivationVersion(activation.version())
           .setFirstUnservedVersion(activation.firstUnservedVersion())
-          .setRetainedZoneId(activation.retainedZoneId());
+          .setRetainedZoneId(activation.retainedZoneId())
+          .setIsPreviousOwnerKnown(activation.isPreviousOwnerKnown());
     }
     state.sweeps().forEach(sweep -> message.addSweeps(encodeSweep(sweep)));
     if (state.splitBuild() != null) {
@@ -174,7 +175,8 @@ public final class StoreCodec {
                 state.getWithheldZoneId(),
                 state.getActivationVersion(),
                 state.getFirstUnservedVersion(),
-                state.getRetainedZoneId()),
+                state.getRetainedZoneId(),
+                state.getIsPreviousOwnerKnown()),
         state.hasSplitBuild()
             ? new SplitBuild(
                 state.getSplitBuild().getAfterVersion(),

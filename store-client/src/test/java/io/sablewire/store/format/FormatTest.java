@@ -93,7 +93,7 @@ final class FormatTest {
             Integer.MAX_VALUE,
             Collections.nCopies(100, -1L),
             Collections.nCopies(100, new Sweep(-1, -1, -1, key, pass, pass, -1, build)),
-            new PendingActivation(-1, -1, -1, -1),
+            new PendingActivation(-1, -1, -1, -1, true),
             new SplitBuild(
                 -1,
                 -1,

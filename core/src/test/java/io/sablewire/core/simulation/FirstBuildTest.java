@@ -1,0 +1,65 @@
+package io.sablewire.core.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sablewire.core.build.BuildLimits;
+import io.sablewire.core.keys.DomainValue;
+import io.sablewire.core.model.ZoneStatus;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A domain whose first build in a store opens a sweep. */
+class FirstBuildTest {
+  private final ScriptedDomain domain =
+      new ScriptedDomain(new BuildLimits(10, 10, 2, 1 << 20, 1 << 20, 8));
+  private final long zoneId = domain.createZone(ZoneStatus.PENDING);
+
+  @BeforeEach
+  void importNames() {
+    domain.importNames(zoneId, 20, 4);
+  }
+
+  @Test
+  void servesNoFormerOwner() {
+    domain.createZone(ZoneStatus.ACTIVE);
+    domain.setStatus(zoneId, ZoneStatus.ACTIVE);
+    domain.applyBatch();
+    do {
+      assertThat(domain.findServedOwner()).isEmpty();
+    } while (domain.advanceSweep(zoneId).hasOpenWork());
+    assertThat(domain.findServedOwner()).contains(new DomainValue(zoneId, false));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void letsTheParentZoneAnswerForANewDomain(boolean isBuiltBeforeActivation) {
+    if (isBuiltBeforeActivation) {
+      domain.applyBatch();
+    }
+    domain.setStatus(zoneId, ZoneStatus.ACTIVE);
+    assertThat(domain.applyBatch().isOwnerUnknown()).isFalse();
+    assertThat(domain.advanceSweep(zoneId).isOwnerUnknown()).isFalse();
+  }
+
+  @Test
+  void reportsAnUnknownOwnerForARestoredDomain() {
+    domain.setStatus(zoneId, ZoneStatus.ACTIVE);
+    domain.restoreAndAccept(0);
+    assertThat(domain.applyBatch().isOwnerUnknown()).isTrue();
+    assertThat(domain.advanceSweep(zoneId).isOwnerUnknown()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void reportsAnUnknownOwnerAfterAFailure(boolean isBuiltBeforeFailure) {
+    domain.setStatus(zoneId, ZoneStatus.ACTIVE);
+    if (isBuiltBeforeFailure) {
+      domain.applyBatch();
+    }
+    domain.flagFailure();
+    assertThat(domain.applyBatch().failure()).isNull();
+    assertThat(domain.advanceSweep(zoneId).isOwnerUnknown()).isTrue();
+  }
+}
