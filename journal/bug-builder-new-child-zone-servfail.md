@@ -12,7 +12,7 @@ store answers SERVFAIL until each domain is served or failed.
 **Rejected.** Without a stored flag, the parent would answer for a restored zone, and for a refilled one after its failure ended.
 
 **Tests.** `FirstBuildTest.letsTheParentZoneAnswerForANewDomain` failed without the fix. Two more tests there keep SERVFAIL after a
-restore and after a failure.
+restore and after a failure. The review's case `child_zone` holds (one run).
 
 **Costs.** One more field in the state, false in older data. A new zone whose first build includes a requested rebuild and its
 activation still gets SERVFAIL for the sweep, because that change has the same kind as a restore's.

@@ -8,6 +8,7 @@ Found by a review (model-run) of the fix for [core-3](bug-core-3-sweep-denies-na
 **Fix.** The postponement is undone. A wrong address and a key that stays are worse than a temporary NXDOMAIN. Postponing the
 deleted names as well needs unbounded state, and does not help with an older builder.
 
-**Test.** `SweepAnswersTest.deletesAWildcardBeforeTheRemovedNamesThatItWouldMatch` failed with the postponement.
+**Test.** `SweepAnswersTest.deletesAWildcardBeforeTheRemovedNamesThatItWouldMatch` failed with the postponement. The review's
+cases `removed_name` and `deleted_name` hold (one run).
 
 **Cost.** core-3 is open again.

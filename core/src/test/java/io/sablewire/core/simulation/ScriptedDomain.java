@@ -135,6 +135,7 @@ final class ScriptedDomain {
 
     NavigableMap<NameKey, NameRecords> names = new TreeMap<>(zone.names());
     names.putAll(edited);
+    names.values().removeIf(records -> records.rrsets().isEmpty());
     return generator.commitEdit(
             getHead(), zone.withNames(zone.generation(), names), edited.keySet(), Set.of(Type.TXT))
         .change;

@@ -62,6 +62,17 @@ class SweepAnswersTest {
 
   @Test
   @KnownBug("core-3")
+  void findsADeletedNameThatARemovedWildcardStillMatches() {
+    NameRecords host = createName("app.z", Type.TXT);
+    replaceImport(List.of(createName("*.z", Type.TXT), host), host);
+    Change deletion =
+        domain.editRecords(zoneId, Map.of(host.name(), new NameRecords(host.name(), List.of())));
+    domain.applyBatch();
+    assertThat(domain.isVisible(deletion)).isFalse();
+  }
+
+  @Test
+  @KnownBug("core-3")
   void writesTheTargetOfANewAliasFirst() {
     NameRecords alias = createName("alias", Type.CNAME);
     NameRecords target = createName("www", Type.TXT);
