@@ -113,6 +113,12 @@ final class ClientCommandsTest {
   }
 
   @Test
+  void refusesAnEmptyQuotedTarget() {
+    assertFailure(runCommand("records", "set", domain, "x", "CNAME", "\"\""), 1, "CNAME");
+    assertFailure(runCommand("records", "set", domain, "y", "MX", "1 \"\""), 1, "MX");
+  }
+
+  @Test
   void refusesEmptyArguments() throws IOException {
     String token = runJson("tokens", "create", account, "--description=").path("token").asText();
     String tokenFlag = "--token-file=" + Files.writeString(directory.resolve("token"), token);

@@ -20,8 +20,10 @@ final class RdataQualifier {
         new ArrayList<>(EntryTokenizer.splitValue(rdata.stripLeading().getBytes(UTF_8)));
     int type = RecordTypes.parseType(typeName);
     for (int index = 0; index < tokens.size() && !tokens.getFirst().equals("\\#"); index++) {
-      String name = tokens.get(index).replaceFirst("^\"(.+)\"$", "$1");
-      if (isName(type, tokens, index) && !name.replaceAll("\\\\.", "").contains(".")) {
+      String name = tokens.get(index).replaceFirst("^\"(.*)\"$", "$1");
+      if (isName(type, tokens, index)
+          && !name.isEmpty()
+          && !name.replaceAll("\\\\.", "").contains(".")) {
         tokens.set(index, zone.qualifyName(name));
       }
     }
