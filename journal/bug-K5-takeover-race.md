@@ -9,7 +9,7 @@ Known from the design, and shown by an independent test (model-run) that paused 
 | Advisory locks on names | Chosen. Exclusive for any change of an owner, shared on each ancestor of an unconfirmed activation |
 
 `OwnerLocks` holds locks on other shards in further transactions. They are renewed just before the commit, whose deadline
-precedes their idle timeout. No lock is waited for; a write that misses one is queued again. These writes have their own pools, so that another shard's outage delays no edit.
+precedes their idle timeout. A write that misses a lock is queued again (see `bug-writes-1-*` and `bug-writes-2-*` for two stalls that this caused). These writes have their own pools, so that another shard's outage delays no edit.
 
 Test: `TakeoverRaceTest`, which fails without the shared locks.
 
@@ -24,3 +24,11 @@ Test: `TakeoverRaceTest`, which fails without the shared locks.
 One more round trip for a transaction with status changes or deletions, and up to 8 connections per shard. Not measured.
 There is no two-phase commit. The race remains if an ancestor's shard fails over, or its partition moves, and the parent is activated, all within
 the child's last round trip; or if the child's `COMMIT` waits for a standby until the locks on another shard have expired. The result then equals the order "child first".
+
+The slow `COMMIT` is open. `TakeoverRaceTest.keepsTheParentLockedDuringASlowCommitOfTheChild` shows it as a `@KnownBug`. These fixes were considered, and none was built:
+
+| Option | Why not |
+| --- | --- |
+| Renew the locks while the `COMMIT` waits, or lengthen their timeout | They still end if the API node dies or freezes, and the wait for a standby has no limit |
+| The child also locks its ancestors on its own shard, and each new owner checks every shard | Every activation would need every shard, including one with `allow_takeover` |
+| The child first commits an intent row on each ancestor's shard, which a new owner resolves at the child's shard | Probably the right fix, and it would cover failovers. It needs a table that moves, backups and restores handle, which could not be tested in the time left |
