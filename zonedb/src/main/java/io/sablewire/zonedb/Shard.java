@@ -1,6 +1,7 @@
 package io.sablewire.zonedb;
 
 import io.sablewire.runtime.ReachabilityReports;
+import io.sablewire.runtime.Timeouts;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.SQLTransientConnectionException;
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 public final class Shard implements AutoCloseable {
   private static final Duration CONNECTION_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(10);
+  private static final Duration MAX_RESPONSIVE_SILENCE = Timeouts.scaleMillis(1000);
 
   private final int index;
   private final @Nullable String nodeRole;
@@ -34,6 +36,7 @@ public final class Shard implements AutoCloseable {
   private final Map<Server, ServerPools> poolsByServer = new HashMap<>();
   private volatile @Nullable ServerPools primary;
   private volatile List<ServerPools> standbys = List.of();
+  private volatile long backoffEndNanos = System.nanoTime();
   private volatile boolean isClosed;
 
   Shard(int index, DatabaseUrl url, @Nullable String nodeRole, Runnable staleMapListener) {
@@ -73,6 +76,25 @@ public final class Shard implements AutoCloseable {
    */
   public boolean hasPrimary() {
     return primary != null;
+  }
+
+  /**
+   * Returns whether the primary answers probes and no backoff is running. If not, the writers of
+   * other shards do not call this shard.
+   */
+  public boolean isResponsive() {
+    return hasPrimary()
+        && getPrimarySilence().compareTo(MAX_RESPONSIVE_SILENCE) < 0
+        && System.nanoTime() - backoffEndNanos >= 0;
+  }
+
+  /**
+   * Makes {@link #isResponsive} false for as long as the failed call that began at {@code
+   * callStartNanos} took. A primary without a standby answers probes, but confirms no read.
+   */
+  public synchronized void startBackoff(long callStartNanos) {
+    long nowNanos = System.nanoTime();
+    backoffEndNanos = nowNanos + Math.max(backoffEndNanos - nowNanos, nowNanos - callStartNanos);
   }
 
   /** Returns the time since a primary last answered a probe, or since this shard was opened. */

@@ -157,19 +157,36 @@ final class BatchCommitter {
     long nowNanos = System.nanoTime();
     List<PendingWrite> blocked = listWrites(slices);
     blocked.removeIf(write -> !write.isBlocked || nowNanos - write.submitNanos <= MIN_STALL_NANOS);
-    if (blocked.isEmpty() || !stallChecks.tryAcquire()) {
+    if (blocked.isEmpty() || !shard.hasPrimary() || !stallChecks.tryAcquire()) {
       return;
     }
-    boolean needsAncestors =
-        blocked.stream().anyMatch(write -> write.request.isUnconfirmedActivation());
-    for (Shard holder : needsAncestors ? database.getShards() : List.of(shard)) {
-      int sessionCount = holder.hasPrimary() ? StalledSessions.terminateSessions(holder) : 0;
-      if (sessionCount > 0) {
-        LOG.warn(
-            "Ended session_count={} of a stalled API node on shard={}",
-            sessionCount,
-            holder.getIndex());
+    terminateStalledSessions(shard);
+    if (blocked.stream().noneMatch(write -> write.locksAncestors)) {
+      return;
+    }
+    for (Shard other : database.getShards()) {
+      if (!other.equals(shard) && other.isResponsive()) {
+        long startNanos = System.nanoTime();
+        try {
+          terminateStalledSessions(other);
+        } catch (SQLException e) {
+          LOG.warn("Cannot end stalled sessions on shard={}: {}", other.getIndex(), e.toString());
+          other.startBackoff(startNanos);
+        }
       }
+    }
+  }
+
+  private void terminateStalledSessions(Shard holder) throws SQLException {
+    int sessionCount =
+        holder.equals(shard)
+            ? StalledSessions.terminateSessions(holder)
+            : StalledSessions.terminateSessionsOnOtherShard(holder);
+    if (sessionCount > 0) {
+      LOG.warn(
+          "Ended session_count={} of a stalled API node on shard={}",
+          sessionCount,
+          holder.getIndex());
     }
   }
 
@@ -259,7 +276,7 @@ final class BatchCommitter {
       removeFinishedWrites(held);
       OwnerLockPlan ownerLocks = new OwnerLockPlan(listUnsavedWrites(held, rows), rows);
       ownerLocks.takeLocks(transaction, database);
-      listWrites(held).forEach(write -> write.isBlocked |= ownerLocks.lacksLock(write));
+      listWrites(held).forEach(ownerLocks::recordMissingLocks);
       postponeSlices(held, ownerLocks::lacksLock);
       List<PendingWrite> unsavedWrites = listUnsavedWrites(held, rows);
       transaction.readNames(listAddresses(unsavedWrites, rows));

@@ -24,6 +24,7 @@ public final class GroupCommitWriter implements ZoneWriter, AutoCloseable {
   private static final int LARGE_THREAD_COUNT = WriteQueue.MAX_LARGE_FLOWS_PER_ACCOUNT + 1;
   private static final int OWNERSHIP_THREAD_COUNT = 1;
   private static final int ACTIVATION_THREAD_COUNT = 2;
+  private static final int OWNER_LOCK_WAIT_THREAD_COUNT = 1;
   private static final Duration LOCK_WAIT_TIMEOUT = Duration.ofMillis(100);
   private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(5);
 
@@ -105,6 +106,7 @@ public final class GroupCommitWriter implements ZoneWriter, AutoCloseable {
     startThreads(queue, committer, Pool.LARGE, LARGE_THREAD_COUNT);
     startThreads(queue, committer, Pool.OWNERSHIP, OWNERSHIP_THREAD_COUNT);
     startThreads(queue, committer, Pool.ACTIVATION, ACTIVATION_THREAD_COUNT);
+    startThreads(queue, committer, Pool.OWNER_LOCK_WAIT, OWNER_LOCK_WAIT_THREAD_COUNT);
   }
 
   private Shard findShard(WriteRequest request) {

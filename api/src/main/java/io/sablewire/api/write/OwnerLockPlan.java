@@ -19,28 +19,44 @@ final class OwnerLockPlan {
   private final WorkingSet rows;
   private final Set<DnsName> domains = new HashSet<>();
   private final Set<DnsName> activatedDomains = new HashSet<>();
+  private final Set<DnsName> ancestorLockDomains = new HashSet<>();
+  private @Nullable DnsName awaitedDomain;
 
   /** {@code writes} are in the order of their execution. */
   OwnerLockPlan(List<PendingWrite> writes, WorkingSet rows) {
     this.rows = rows;
+    Set<DnsName> possiblyUnownedDomains = new HashSet<>();
     for (PendingWrite write : writes) {
       DnsName domain = findDomain(write.request);
       if (domain == null) {
         continue;
       }
+      domains.add(domain);
+      if (!write.request.isUnconfirmedActivation()) {
+        possiblyUnownedDomains.add(domain);
+      }
       // While the domain has an owner, the zones above it decide nothing.
       boolean hasOwner =
-          domains.add(domain)
+          !possiblyUnownedDomains.contains(domain)
               && rows.getLiveZones(domain).stream().anyMatch(row -> row.zone().status().isOwner());
       if (!hasOwner && write.request.isUnconfirmedActivation()) {
         activatedDomains.add(domain);
+        if (write.locksAncestors) {
+          ancestorLockDomains.add(domain);
+        }
+      }
+      if (write.awaitsOwnerLock) {
+        awaitedDomain = domain;
       }
     }
   }
 
   void takeLocks(WriteTransaction transaction, ZoneDatabase database) throws SQLException {
+    if (awaitedDomain != null) {
+      transaction.awaitOwnerLock(awaitedDomain);
+    }
     if (!domains.isEmpty()) {
-      transaction.lockOwners(database, domains, activatedDomains);
+      transaction.lockOwners(database, domains, ancestorLockDomains);
     }
   }
 
@@ -51,6 +67,17 @@ final class OwnerLockPlan {
         && domains.contains(domain)
         && (!rows.canChangeOwner(domain)
             || (activatedDomains.contains(domain) && !rows.hasLockedAncestors(domain)));
+  }
+
+  /** Records in {@code write} which locks it lacks. They select the pool of its next attempt. */
+  void recordMissingLocks(PendingWrite write) {
+    DnsName domain = findDomain(write.request);
+    if (domain != null && lacksLock(write)) {
+      write.isBlocked = true;
+      write.awaitsOwnerLock = !rows.canChangeOwner(domain);
+      write.locksAncestors |=
+          activatedDomains.contains(domain) && write.request.isUnconfirmedActivation();
+    }
   }
 
   /** Returns the domain whose owner {@code request} may change. */

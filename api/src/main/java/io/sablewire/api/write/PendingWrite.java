@@ -38,11 +38,19 @@ final class PendingWrite {
   /** Whether an attempt found the domain locked. */
   boolean isBlocked;
 
+  /** Whether attempts lock the ancestors. A status change first checks that there is no owner. */
+  boolean locksAncestors;
+
+  /** Whether the next attempt waits for the exclusive owner lock, which the last did not get. */
+  boolean awaitsOwnerLock;
+
   PendingWrite(WriteRequest request) {
 
     this.request = request;
     arrivalNanos = request.guard().resolveArrivalNanos();
     flow = request.getFlow();
+    locksAncestors =
+        request.isUnconfirmedActivation() && !(request instanceof WriteRequest.UpdateZone);
     long nameCount = RequestExecutor.getNames(request).size();
     cost =
         new Cost(

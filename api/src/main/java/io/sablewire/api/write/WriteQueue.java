@@ -66,6 +66,8 @@ final class WriteQueue {
     OWNERSHIP,
     /** Like {@link #OWNERSHIP}, for the changes that depend on the shards of their ancestors. */
     ACTIVATION,
+    /** One flow in a transaction that waits for its domain's exclusive owner lock. */
+    OWNER_LOCK_WAIT,
     /** One hot or contended flow in a transaction that waits for the domain lock. */
     LOCK_WAIT,
     /** One request that is isolated or exceeds {@link #MAX_SHARED_WRITE_COST}. */
@@ -177,7 +179,7 @@ final class WriteQueue {
       Cost limit =
           switch (pool) {
             case LOCK_WAIT -> MAX_HOT_BATCH_COST;
-            case OWNERSHIP, ACTIVATION -> MAX_OWNERSHIP_BATCH_COST;
+            case OWNERSHIP, ACTIVATION, OWNER_LOCK_WAIT -> MAX_OWNERSHIP_BATCH_COST;
             case SHARED, LARGE -> MAX_BATCH_COST;
           };
       long turnSize = Math.max(MIN_WRITES_PER_TURN, limit.eventCount() / sharingCount);
@@ -196,6 +198,7 @@ final class WriteQueue {
             && canAddWrite(pool, queue, cost, limit));
         batch.add(new Slice(queue.flow, writes));
       } while (pool != Pool.LOCK_WAIT
+          && pool != Pool.OWNER_LOCK_WAIT
           && pool != Pool.LARGE
           && source.flowCount > 0
           && canAddWrite(pool, source.peekFlow(), cost, limit));
@@ -238,7 +241,10 @@ final class WriteQueue {
     if (isLarge(write)) {
       return Pool.LARGE;
     }
-    if (write.request.isUnconfirmedActivation()) {
+    if (write.awaitsOwnerLock) {
+      return Pool.OWNER_LOCK_WAIT;
+    }
+    if (write.locksAncestors) {
       return Pool.ACTIVATION;
     }
     return write.request.mayChangeOwner() ? Pool.OWNERSHIP : Pool.SHARED;

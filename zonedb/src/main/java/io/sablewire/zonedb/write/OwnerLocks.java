@@ -8,6 +8,7 @@ import io.sablewire.zonedb.Pipeline;
 import io.sablewire.zonedb.PrimaryConnection;
 import io.sablewire.zonedb.SessionProfile;
 import io.sablewire.zonedb.Shard;
+import io.sablewire.zonedb.SqlErrors;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -22,13 +23,16 @@ import org.slf4j.LoggerFactory;
  * Keeps the owners above a domain unchanged until its activation has committed. A change of an
  * owner locks that name exclusively, and an activation takes shared locks on its ancestors, each on
  * the shard of that name. The locks are advisory, because an ancestor may have no row, and because
- * they must not conflict with edits. None is waited for, so shards cannot deadlock.
+ * they must not conflict with edits. A transaction waits for one only while it holds none, so
+ * shards cannot deadlock.
  */
 final class OwnerLocks implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(OwnerLocks.class);
-  private static final SessionProfile PROFILE =
+
+  /** The read timeout is below the idle timeout of the transaction that waits for the reply. */
+  static final SessionProfile PROFILE =
       SessionProfile.createIndexed(
-          "owner-locks", 8, Duration.ofSeconds(5), Map.of("lock_timeout", "1s"));
+          "owner-locks", 8, Duration.ofSeconds(1), Map.of("lock_timeout", "500ms"));
 
   /** The first key of each lock. The second is the hash of the name. */
   private static final int LOCK_CLASS = 0x5AB1E;
@@ -86,20 +90,43 @@ final class OwnerLocks implements AutoCloseable {
         .execute(connection);
   }
 
+  /** Waits up to {@code lock_timeout} for an exclusive lock. New shared locks fail meanwhile. */
+  static void awaitExclusiveLock(Connection connection, DnsName domain) throws SQLException {
+    new Pipeline()
+        .addCommand("SELECT pg_advisory_xact_lock(?, hashtext(?))", LOCK_CLASS, domain.toString())
+        .execute(connection);
+  }
+
   /**
-   * Locks {@code ancestors} in a further transaction. Locks none if {@code shard} has no primary.
+   * Locks {@code ancestors} in a further transaction. Locks none if {@code shard} is unavailable.
    */
   void lockOnOtherShard(Shard shard, Collection<DnsName> ancestors, Duration idleTimeout)
       throws SQLException {
-    if (!shard.hasPrimary()) {
+    if (!shard.isResponsive()) {
       return;
     }
-    PrimaryConnection connection = shard.getUnconfirmedConnection(PROFILE);
-    otherShardConnections.add(connection);
-    connection.setAutoCommit(false);
-    new Pipeline().addCommand(WriteTransaction.formatIdleTimeout(idleTimeout)).execute(connection);
-    lockNames(shard, connection, List.of(), ancestors);
-    connection.confirmReads();
+    long startNanos = System.nanoTime();
+    PrimaryConnection connection = null;
+    try {
+      connection = shard.getUnconfirmedConnection(PROFILE);
+      otherShardConnections.add(connection);
+      connection.setAutoCommit(false);
+      new Pipeline()
+          .addCommand(WriteTransaction.formatIdleTimeout(idleTimeout))
+          .execute(connection);
+      lockNames(shard, connection, List.of(), ancestors);
+      connection.confirmReads();
+    } catch (SQLException e) {
+      if (!SqlErrors.isTransient(e)) {
+        throw e;
+      }
+      LOG.warn("Cannot lock ancestors on shard={}: {}", shard.getIndex(), e.toString());
+      shard.startBackoff(startNanos);
+      ancestors.forEach(rows.sharedOwnerLocks::remove);
+      if (connection != null) {
+        closeConnection(otherShardConnections.removeLast());
+      }
+    }
   }
 
   /**
@@ -116,12 +143,14 @@ final class OwnerLocks implements AutoCloseable {
   /** Returns the connections to their pools, which roll their transactions back. */
   @Override
   public void close() {
-    for (Connection connection : otherShardConnections) {
-      try {
-        connection.close();
-      } catch (SQLException e) {
-        LOG.debug("The session of an owner lock has already ended", e);
-      }
+    otherShardConnections.forEach(OwnerLocks::closeConnection);
+  }
+
+  private static void closeConnection(Connection connection) {
+    try {
+      connection.close();
+    } catch (SQLException e) {
+      LOG.debug("The session of an owner lock has already ended", e);
     }
   }
 }

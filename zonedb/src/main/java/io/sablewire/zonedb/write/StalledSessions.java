@@ -1,6 +1,7 @@
 package io.sablewire.zonedb.write;
 
 import io.sablewire.zonedb.Pipeline;
+import io.sablewire.zonedb.SessionProfile;
 import io.sablewire.zonedb.Shard;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -59,8 +60,17 @@ public final class StalledSessions {
    * 1.5 s. Returns their count.
    */
   public static int terminateSessions(Shard shard) throws SQLException {
-    try (Connection connection = shard.getUnconfirmedConnection(WriteTransaction.PROFILE)) {
+    return terminateSessions(shard, WriteTransaction.PROFILE);
+  }
+
+  private static int terminateSessions(Shard shard, SessionProfile profile) throws SQLException {
+    try (Connection connection = shard.getUnconfirmedConnection(profile)) {
       return Pipeline.queryRows(connection, TERMINATE_SESSIONS, row -> row.getBoolean(1)).size();
     }
+  }
+
+  /** Like {@link #terminateSessions(Shard)}, with the short read timeout of {@link OwnerLocks}. */
+  public static int terminateSessionsOnOtherShard(Shard shard) throws SQLException {
+    return terminateSessions(shard, OwnerLocks.PROFILE);
   }
 }

@@ -227,6 +227,11 @@ public final class WriteTransaction implements AutoCloseable {
     return "SET LOCAL idle_in_transaction_session_timeout = " + timeout.toMillis();
   }
 
+  /** Waits for the exclusive owner lock of {@code domain}. Call it before {@link #lockOwners}. */
+  public void awaitOwnerLock(DnsName domain) throws SQLException {
+    OwnerLocks.awaitExclusiveLock(connection, domain);
+  }
+
   /**
    * Takes those {@link OwnerLocks} that are free. The working set tells which ones.
    *
