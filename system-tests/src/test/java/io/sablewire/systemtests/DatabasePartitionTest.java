@@ -56,13 +56,10 @@ class DatabasePartitionTest {
 
       String lostByApis = shard.waitForReplicatedPrimary();
       List<String> successors = shard.listOtherDatabases(lostByApis);
+      waitForBuilderReport(shard, lostByApis, List.of());
       partitions.cutLinks(successors.getFirst(), List.of("builder-1"));
       String address = cluster.getContext(successors.getFirst()).node().formatAddress("client");
-      String report =
-          ReachabilityReports.formatReport("builder", List.of(HostAndPort.fromString(address)));
-      shard.waitUntilTrue(
-          lostByApis,
-          "SELECT bool_or(application_name = '%s') FROM pg_stat_activity".formatted(report));
+      waitForBuilderReport(shard, lostByApis, List.of(HostAndPort.fromString(address)));
       partitions.cutLinks(lostByApis, List.of("api-1", "api-2"));
       assertThat(
               shard
@@ -73,5 +70,18 @@ class DatabasePartitionTest {
       partitions.healLinks();
       load.assertSavedEditsVisible();
     }
+  }
+
+  /** Returns once the standbys' agents have probed {@code primary} after that report. */
+  private static void waitForBuilderReport(
+      TestShard shard, String primary, List<HostAndPort> lostServers) throws Exception {
+    String report = ReachabilityReports.formatReport("builder", lostServers);
+    shard.waitUntilTrue(
+        primary, "SELECT bool_or(application_name = '%s') FROM pg_stat_activity".formatted(report));
+    String time = shard.runSql(primary, "SELECT now() + interval '1 second'");
+    shard.waitUntilTrue(
+        primary,
+        "SELECT count(*) >= 2 FROM pg_stat_activity WHERE application_name = 'failover-agent' AND query_start > '%s'"
+            .formatted(time));
   }
 }

@@ -29,7 +29,8 @@ public record NodeProcess(NodeContext context) {
         List<String> fields =
             Splitter.on(' ').splitToList(stat.substring(stat.lastIndexOf(')') + 2));
         String bootId = Files.readString(Path.of("/proc/sys/kernel/random/boot_id")).strip();
-        return fields.getFirst().equals("Z")
+        // A zombie is in state X while its parent reaps it.
+        return List.of("Z", "X").contains(fields.getFirst())
             ? Optional.empty()
             : Optional.of(new ProcessIdentity(pid, bootId, fields.get(19)));
       } catch (IOException e) {
