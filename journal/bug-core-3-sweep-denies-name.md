@@ -5,7 +5,7 @@ Other answers that depend on two names mix too: a new CNAME may be written befor
 CNAME changes. A name that an `in_sync` edit deleted matches a removed wildcard until the sweep reaches that wildcard.
 
 **A failed fix.** A range left out the deletion of a wildcard until the cursor had left its subtree. The reproducer held, but names
-one label deeper still got NXDOMAIN. The fix caused [two worse bugs](bug-builder-postponed-wildcard.md) and was undone.
+one label deeper still got NXDOMAIN. The fix caused [two worse bugs](bug-builder-1-postponed-wildcard.md) and was undone.
 
 **Tests.** `keepsAWildcardUntilTheNamesThatReplaceItAreWritten`, `findsADeletedNameThatARemovedWildcardStillMatches` and
 `writesTheTargetOfANewAliasFirst` in `SweepAnswersTest` are

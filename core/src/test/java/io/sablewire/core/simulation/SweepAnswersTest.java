@@ -63,8 +63,8 @@ class SweepAnswersTest {
   @Test
   @KnownBug("core-3")
   void findsADeletedNameThatARemovedWildcardStillMatches() {
-    NameRecords host = createName("app.z", Type.TXT);
-    replaceImport(List.of(createName("*.z", Type.TXT), host), host);
+    NameRecords host = createName("app.b", Type.TXT);
+    replaceImport(List.of(createName("*.b", Type.TXT), host), host);
     Change deletion =
         domain.editRecords(zoneId, Map.of(host.name(), new NameRecords(host.name(), List.of())));
     domain.applyBatch();
