@@ -159,7 +159,12 @@ final class RecordParser {
     NameKey owner =
         baseText.regionMatches(true, 0, prefix + ".", 0, prefix.length() + 1)
             ? base
-            : parser.apply(prefix + "." + baseText);
+            : parser.apply(
+                prefix
+                    + "."
+                    + (data.findMember("name") == null
+                        ? baseText.replaceFirst("^(_[\\w-]+\\.){2}", "")
+                        : baseText));
     JsonInput name = input.findMember("name");
     if (name != null && !List.of(owner, base).contains(name.parseText(parser))) {
       throw name.createError(

@@ -198,6 +198,12 @@ final class ChunkParser {
             .substring(1, token.length() - 1)
             .replace("\\\"", "\"")
             .getBytes(StandardCharsets.ISO_8859_1);
+    EntryTokenizer scan = new EntryTokenizer(text, 0, text.length);
+    scan.skipEntry();
+    if (!scan.getComment().isEmpty()) {
+      throw new InvalidInputException(
+          "$GENERATE removes the outer quotes, so ';' starts a comment; write \"\\\"text\\\"\"");
+    }
     return new EntryTokenizer(text, 0, text.length);
   }
 

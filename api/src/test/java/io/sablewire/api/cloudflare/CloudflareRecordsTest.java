@@ -428,6 +428,19 @@ class CloudflareRecordsTest {
     assertThat(lists).map(list -> list.join().statusCode()).containsOnly(200);
   }
 
+  @Test
+  void replacesTheServiceLabelsOfAnOwner() throws Exception {
+    importZone("_sip._tcp 60 SRV 1 2 3 a.test.");
+    JsonNode record = fetchJson("GET", recordsPath, "").at("/result/0");
+    JsonNode reply =
+        fetchJson(
+            "PATCH",
+            recordsPath + "/" + record.get("id").asText(),
+            "{'data':{'service':'_sip','proto':'_udp'}}");
+    assertThat(reply.at("/result/name").asText())
+        .isEqualTo(record.get("name").asText().replace("_tcp", "_udp"));
+  }
+
   private void waitForLockWaiters(int count) {
     String sql =
         "SELECT pid FROM pg_stat_activity WHERE datname = current_database() AND wait_event_type = 'Lock'";

@@ -93,6 +93,12 @@ class ZoneFileParserTest {
   }
 
   @Test
+  void generateRefusesACommentWithinQuotes() {
+    assertThatThrownBy(() -> ParsedZone.parse("$GENERATE 1-1 h$ 60 TXT \"v=DMARC1; p=reject\""))
+        .hasMessageContaining("starts a comment");
+  }
+
+  @Test
   void importsTheApexAsSettings() throws Exception {
     ImportReport report =
         ParsedZone.parse("example.com", SAMPLE.getBytes(UTF_8), 99, true).report();

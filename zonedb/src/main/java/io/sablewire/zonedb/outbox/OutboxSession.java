@@ -304,6 +304,8 @@ public final class OutboxSession implements AutoCloseable {
             DELETE FROM signed_updates WHERE ctid = ANY (ARRAY(
               SELECT ctid FROM signed_updates
               WHERE deadline_epoch_ms < (extract(epoch FROM now()) * 1000)::bigint - 60000
+                AND NOT EXISTS (
+                  SELECT FROM partition_move WHERE is_singleton AND partition = ANY (partitions))
               ORDER BY deadline_epoch_ms LIMIT ? FOR UPDATE SKIP LOCKED))
             RETURNING 1
             """,

@@ -535,6 +535,20 @@ class PartitionMoverTest {
   }
 
   @Test
+  void expiresNoSignedUpdateOfASwitchedPartitionOnTheSource() throws Exception {
+    openShards(createUrl(), createUrl());
+    Shard source = node.getShard(0);
+    executeSql(
+        source,
+        "INSERT INTO signed_updates VALUES (gen_random_uuid(), 1, 0), (gen_random_uuid(), 1, 2)");
+    crashAt(Event.SWITCHED, List.of(0), 1);
+
+    try (OutboxSession outbox = new OutboxSession(source)) {
+      assertThat(outbox.expireSignedUpdates()).isEqualTo(1);
+    }
+  }
+
+  @Test
   void switchesAlthoughEachLastStepTakesOverTwoSeconds() throws Exception {
     openShards(createUrl(), createUrl());
     MirroredLoad load = closeLater(new MirroredLoad(node));
