@@ -35,7 +35,7 @@ public final class ChangeHistory {
   /** Returns whether {@code state}, read before this snapshot, has a fork that is not accepted. */
   public boolean needsAcceptance(DomainState state) {
     return !isForkAccepted(state)
-        && (visitChanges(state.version(), _ -> {}) == Chain.FORKED
+        && (visitUnbuiltChanges(state, _ -> {}) == Chain.FORKED
             || lacksBuiltZone(state, Set.of()));
   }
 
@@ -59,6 +59,17 @@ public final class ChangeHistory {
     }
     return !absentIds.isEmpty()
         && !snapshot.findZoneDomains(absentIds).keySet().containsAll(absentIds);
+  }
+
+  /**
+   * Visits every retained change after the version of {@code state}. A gap does not end a flagged
+   * fork, because retention may have deleted the change that showed it.
+   */
+  Chain visitUnbuiltChanges(DomainState state, Consumer<Change> visitor) {
+    Chain chain = visitChanges(state.version(), visitor);
+    return chain == Chain.HAS_GAP && state.failure() != null && state.failure().isFork()
+        ? Chain.FORKED
+        : chain;
   }
 
   /** Visits every retained change after {@code from}. */

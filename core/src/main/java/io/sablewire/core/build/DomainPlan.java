@@ -61,7 +61,7 @@ final class DomainPlan {
   /** Plans the build, or returns false if the edge's version is not in the database's history. */
   boolean planZones(BuildRequest request) {
     boolean isForkAccepted = history.isForkAccepted(state);
-    ChangeHistory.Chain chain = history.visitChanges(state.version(), this::addChange);
+    ChangeHistory.Chain chain = history.visitUnbuiltChanges(state, this::addChange);
     hasCompleteChain = chain == ChangeHistory.Chain.COMPLETE && !isForkAccepted;
     if (isOverflowing || splitBuild != null) {
       extendSplitBuild();

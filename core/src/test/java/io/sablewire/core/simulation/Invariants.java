@@ -100,7 +100,10 @@ final class Invariants {
     }
   }
 
-  /** The edge leaves its history only if an operator agreed, or if retention hid the fork. */
+  /**
+   * The edge leaves its history only if an operator agreed, or if the changes that show the fork
+   * were deleted before it was flagged.
+   */
   private void checkHistory(DomainState previous, DomainImage image) {
     check(
         image.version.number() >= previous.version().number(), "MonotonicVersion", "%s", previous);
@@ -111,10 +114,12 @@ final class Invariants {
     boolean hasNextChange =
         image.listHistory().stream()
             .anyMatch(old -> old.version.number() == previous.version().number() + 1);
+    boolean hasGap =
+        database.droppedVersions.containsKey(image.domain)
+            || (!hasNextChange && image.version.number() > previous.version().number());
+    boolean isFlagged = previous.failure() != null && previous.failure().isFork();
     check(
-        image.acceptedToken == previous.version().historyToken()
-            || database.droppedVersions.containsKey(image.domain)
-            || (!hasNextChange && image.version.number() > previous.version().number()),
+        image.acceptedToken == previous.version().historyToken() || (hasGap && !isFlagged),
         "NoSilentFork",
         "%s was replaced by %s",
         previous.version(),
