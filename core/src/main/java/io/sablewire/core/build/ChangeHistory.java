@@ -35,8 +35,7 @@ public final class ChangeHistory {
   /** Returns whether {@code state}, read before this snapshot, has a fork that is not accepted. */
   public boolean needsAcceptance(DomainState state) {
     return !isForkAccepted(state)
-        && (visitUnbuiltChanges(state, _ -> {}) == Chain.FORKED
-            || lacksBuiltZone(state, Set.of()));
+        && (visitUnbuiltChanges(state, _ -> {}) == Chain.FORKED || lacksBuiltZone(state, Set.of()));
   }
 
   boolean isForkAccepted(DomainState state) {
