@@ -2,24 +2,13 @@
 -- ago. It runs until the last API node of that format is upgraded.
 LOCK TABLE detached_generations;
 
--- When this database was upgraded from format 1, whose last migration is 4. Null if it never was.
-CREATE FUNCTION find_format_upgrade_time() RETURNS timestamptz LANGUAGE sql STABLE AS $$
-  SELECT upgrade.installed_on::timestamptz
-  FROM flyway_schema_history AS upgrade, flyway_schema_history AS previous
-  WHERE upgrade.version = '5' AND previous.version = '4'
-    AND upgrade.installed_on > previous.installed_on + interval '3 seconds'
-$$;
-
-CREATE FUNCTION count_rrsets(counted bigint) RETURNS bigint LANGUAGE sql STABLE AS $$
-  SELECT (SELECT count(*) FROM rrsets WHERE generation = counted)
-    + (SELECT coalesce(sum(rrset_count), 0) FROM name_segments WHERE generation = counted)
-$$;
-
 -- That cleaner locks a point before it deletes rows of it, which leaves its transaction id in xmax.
-UPDATE detached_generations SET replaced_at = NULL
+-- Migration 11.1 explains the setting and the null domain.
+UPDATE detached_generations AS point SET domain = NULL
 WHERE CASE WHEN replaced_at IS NOT NULL AND state = 'retired' AND xmax::text <> '0'
-    AND (SELECT find_format_upgrade_time()) IS NOT NULL
-  THEN rrset_count = 0 OR count_rrsets(generation) <> rrset_count END;
+    AND current_setting('sablewire.format_upgrade_time', true)::bigint > 0
+  THEN rrset_count = 0 OR rrset_count <> (SELECT count(*) FROM rrsets WHERE generation = point.generation)
+    + (SELECT coalesce(sum(rrset_count), 0) FROM name_segments WHERE generation = point.generation) END;
 
 ALTER TABLE detached_generations
   DROP CONSTRAINT detached_generations_state_check,

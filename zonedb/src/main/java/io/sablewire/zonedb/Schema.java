@@ -32,10 +32,6 @@ final class Schema {
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(100);
   private static final int RETRIES_PER_WARNING = 50;
 
-  /** Writers queue behind a migration that waits for a lock. An autovacuum yields after 1 s. */
-  private static final SessionProfile MIGRATION_PROFILE =
-      new SessionProfile("migration", 2, Duration.ZERO, Map.of("lock_timeout", "1200ms"));
-
   private static final Duration LOCK_RETRY_INTERVAL = Duration.ofSeconds(3);
 
   /** {@code shardCount} is the number of shards when this one was created. */
@@ -66,8 +62,9 @@ final class Schema {
                     .formatted(lostShards.getFirst().getIndex()));
           }
           UUID deploymentId = findDeploymentId(shards).orElseGet(UUID::randomUUID);
+          SessionProfile profile = createMigrationProfile(shards);
           for (Shard shard : shards) {
-            runFlyway(shard);
+            runFlyway(shard, profile);
             registerSettings(shard);
             deploymentId = registerShard(shard, deploymentId, lostShards.contains(shard));
           }
@@ -194,11 +191,27 @@ final class Schema {
     }
   }
 
-  private static void runFlyway(Shard shard) throws SQLException {
+  /** Writers queue behind a migration that waits for a lock. An autovacuum yields after 1 s. */
+  private static SessionProfile createMigrationProfile(List<Shard> shards) throws SQLException {
+    long upgradeTime = 0;
+    for (Shard shard : shards) {
+      try (Connection connection = shard.getPrimaryConnection()) {
+        upgradeTime = Math.max(upgradeTime, FormatUpgrade.readTime(connection));
+      }
+    }
+    return new SessionProfile(
+        "migration",
+        2,
+        Duration.ZERO,
+        Map.of(
+            "lock_timeout", "1200ms", "sablewire.format_upgrade_time", Long.toString(upgradeTime)));
+  }
+
+  private static void runFlyway(Shard shard, SessionProfile profile) throws SQLException {
     try {
       Flyway flyway =
           Flyway.configure()
-              .dataSource(shard.createPrimaryDataSource(MIGRATION_PROFILE))
+              .dataSource(shard.createPrimaryDataSource(profile))
               .placeholderReplacement(false)
               .load();
       // Migrating takes a lock even if nothing is pending, and a frozen node would keep it.

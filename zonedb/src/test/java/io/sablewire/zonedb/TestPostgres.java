@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import io.sablewire.zonedb.backup.DumpTools;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
@@ -18,6 +19,7 @@ import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -193,6 +195,11 @@ public final class TestPostgres implements AutoCloseable {
     if (process.onExit().join().exitValue() != 0) {
       throw new IOException("Command %s failed: %s".formatted(command, output));
     }
+  }
+
+  public static DumpTools createDumpTools() throws IOException {
+    return new DumpTools(
+        Map.of("pg_dump", findProgram("pg_dump"), "pg_restore", findProgram("pg_restore"))::get);
   }
 
   /** Returns the program of the newest Debian package, or else its name for a PATH search. */

@@ -177,6 +177,13 @@ public final class RestoreCommand implements Callable<Integer> {
         restore -> domainCount.add(restore.replaceDomains(knowsRevocations || trustsCredentials)));
     new AccountStore(database).addZoneAccounts(database.getShards());
     getOutput().printf("The database is restored: %d domains differed%n", domainCount.sum());
+    long withheldCount = restores.stream().mapToLong(ShardRestore::getWithheldPointCount).sum();
+    if (withheldCount > 0) {
+      getOutput()
+          .printf(
+              "%d rollback points may be incomplete and are withheld; see docs/recovery.md%n",
+              withheldCount);
+    }
     long omittedCount = restores.stream().mapToLong(ShardRestore::getOmittedCredentialCount).sum();
     if (omittedCount > 0) {
       getOutput()

@@ -22,17 +22,6 @@ final class RestoreSql {
       ANALYZE altered_domains
       """;
 
-  /** The rule of migration 11.1, for a dump, which has no edits to explain missing RRsets. */
-  static final String OMIT_INCOMPLETE_POINTS =
-      """
-      DELETE FROM staged_detached_generations WHERE generation IN (
-        SELECT generation FROM staged_detached_generations AS point
-        LEFT JOIN (SELECT generation, 1 AS size FROM staged_rrsets
-          UNION ALL SELECT generation, rrset_count FROM staged_name_segments) AS found USING (generation)
-        WHERE zone_id & 255 = ANY (?::int[]) AND is_during_format_upgrade(replaced_at)
-        GROUP BY generation, point.rrset_count HAVING coalesce(sum(size), 0) < point.rrset_count)
-      """;
-
   /**
    * Blocks writers; readers continue. The first statement blocks neither, and waits for a vacuum.
    * Writers and imports lock in different orders, so the second yields before a deadlock is

@@ -4,6 +4,7 @@ import io.sablewire.core.model.Partitions;
 import io.sablewire.core.store.DomainState;
 import io.sablewire.runtime.Backoff;
 import io.sablewire.runtime.UsageException;
+import io.sablewire.zonedb.FormatUpgrade;
 import io.sablewire.zonedb.Pipeline;
 import io.sablewire.zonedb.Shard;
 import io.sablewire.zonedb.SqlErrors;
@@ -37,6 +38,7 @@ public final class ShardRestore implements AutoCloseable {
   private final List<Integer> partitions;
   private final List<Integer> partitionsWithChanges = new ArrayList<>();
   private long omittedCredentialCount;
+  private long withheldPointCount;
 
   public ShardRestore(Shard shard) throws SQLException {
     this.shard = shard;
@@ -67,19 +69,26 @@ public final class ShardRestore implements AutoCloseable {
       createDifferenceView(table);
     }
     createStagingTable("changes");
+    long formatUpgradeTime = 0;
     for (ShardDump dump : dumps) {
       if (!schemaVersion.canLoad(dump.schemaVersion())) {
         throw new UsageException(
             "The backup has %s, but shard=%d has %s: restore it with the release that wrote it",
             dump.schemaVersion(), shard.getIndex(), schemaVersion);
       }
+      String history =
+          shadowTable(tools, directory.resolve(dump.formatFileName()), "flyway_schema_history");
+      formatUpgradeTime = Math.max(formatUpgradeTime, FormatUpgrade.readTime(connection));
+      executeSql("DROP TABLE " + history);
+    }
+    for (ShardDump dump : dumps) {
       Path file = directory.resolve(dump.formatFileName());
       List<Integer> common = dump.partitions().stream().filter(partitions::contains).toList();
       if (!common.isEmpty()) {
         stagePartitions(tools, file, tables, common);
         stageRequestIds(tools, file, common);
         if (!dump.schemaVersion().protectsRollbackPoints()) {
-          omitIncompletePoints(tools, file, common);
+          withholdIncompletePoints(tools, file, common, formatUpgradeTime);
         }
       }
       if (dump.shardIndex() == 0 && shard.getIndex() == 0) {
@@ -162,6 +171,11 @@ public final class ShardRestore implements AutoCloseable {
   /** Returns how many credentials were left out because they may have been revoked. */
   public long getOmittedCredentialCount() {
     return omittedCredentialCount;
+  }
+
+  /** Returns how many of the backup's rollback points may be incomplete. */
+  public long getWithheldPointCount() {
+    return withheldPointCount;
   }
 
   /** Ends the session, which rolls back what is not committed. */
@@ -253,14 +267,20 @@ public final class ShardRestore implements AutoCloseable {
     executeSql("DROP TABLE " + legacyTable);
   }
 
-  private void omitIncompletePoints(DumpTools tools, Path file, List<Integer> selected)
+  private void withholdIncompletePoints(
+      DumpTools tools, Path file, List<Integer> selected, long formatUpgradeTime)
       throws IOException, SQLException {
-    String table = shadowTable(tools, file, "flyway_schema_history");
+    createStagingTable("partition_map");
+    tools.loadTable(connection, file, "partition_map", "staged_partition_map", "true");
+    executeSql("ANALYZE staged_detached_generations, staged_partition_map");
     new Pipeline()
-        .addCommand(
-            RestoreSql.OMIT_INCOMPLETE_POINTS, Pipeline.toInts(selected, partition -> partition))
+        .addQuery(
+            "SELECT withhold_incomplete_points('staged_', ?, ?)",
+            row -> withheldPointCount += row.getLong(1),
+            Pipeline.toInts(selected, partition -> partition),
+            formatUpgradeTime)
+        .addCommand("DROP TABLE staged_partition_map")
         .execute(connection);
-    executeSql("DROP TABLE " + table);
   }
 
   /** Hides the shard's {@code table} behind the dump's, until the returned table is dropped. */

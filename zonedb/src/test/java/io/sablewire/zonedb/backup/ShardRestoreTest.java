@@ -14,7 +14,6 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -33,13 +32,7 @@ class ShardRestoreTest {
 
   @BeforeEach
   void writeDump() throws Exception {
-    Map<String, String> programs =
-        Map.of(
-            "pg_dump",
-            TestPostgres.findProgram("pg_dump"),
-            "pg_restore",
-            TestPostgres.findProgram("pg_restore"));
-    tools = new DumpTools(programs::get);
+    tools = TestPostgres.createDumpTools();
     database = TestPostgres.openDatabase(1);
     executeSql(
         "INSERT INTO domains VALUES ('a.', 0); INSERT INTO zones VALUES (256, 'a.', 'acme', 'active', '{}', 256, 0, 0)");
