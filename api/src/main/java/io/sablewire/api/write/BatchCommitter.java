@@ -161,7 +161,7 @@ final class BatchCommitter {
       return;
     }
     terminateStalledSessions(shard);
-    if (blocked.stream().noneMatch(write -> write.locksAncestors)) {
+    if (blocked.stream().noneMatch(write -> write.locksAncestors || write.awaitsOwnerLock)) {
       return;
     }
     for (Shard other : database.getShards()) {

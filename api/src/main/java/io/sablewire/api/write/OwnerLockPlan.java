@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 final class OwnerLockPlan {
   private final WorkingSet rows;
   private final Set<DnsName> domains = new HashSet<>();
+  private final Set<DnsName> reassignedDomains = new HashSet<>();
   private final Set<DnsName> activatedDomains = new HashSet<>();
   private final Set<DnsName> ancestorLockDomains = new HashSet<>();
   private @Nullable DnsName awaitedDomain;
@@ -32,6 +33,9 @@ final class OwnerLockPlan {
         continue;
       }
       domains.add(domain);
+      if (!keepsOwner(write.request)) {
+        reassignedDomains.add(domain);
+      }
       if (!write.request.isUnconfirmedActivation()) {
         possiblyUnownedDomains.add(domain);
       }
@@ -53,7 +57,7 @@ final class OwnerLockPlan {
 
   void takeLocks(WriteTransaction transaction, ZoneDatabase database) throws SQLException {
     if (awaitedDomain != null) {
-      transaction.awaitOwnerLock(awaitedDomain);
+      transaction.awaitOwnerLock(database, awaitedDomain);
     }
     if (!domains.isEmpty()) {
       transaction.lockOwners(database, domains, ancestorLockDomains);
@@ -65,8 +69,27 @@ final class OwnerLockPlan {
     DnsName domain = findDomain(write.request);
     return domain != null
         && domains.contains(domain)
-        && (!rows.canChangeOwner(domain)
+        && (lacksExclusiveLock(domain)
             || (activatedDomains.contains(domain) && !rows.hasLockedAncestors(domain)));
+  }
+
+  private boolean lacksExclusiveLock(DnsName domain) {
+    return !rows.canChangeOwner(domain)
+        || (reassignedDomains.contains(domain) && rows.hasActivationIntent(domain));
+  }
+
+  /**
+   * An owner's suspension or reactivation changes no takeover check, so it needs no other shard.
+   */
+  private boolean keepsOwner(WriteRequest request) {
+    if (!(request instanceof WriteRequest.UpdateZone update)) {
+      return false;
+    }
+    ZoneRow row = rows.findZone(update.target().zoneId());
+    return row != null
+        && row.zone().status().isOwner()
+        && update.status() != null
+        && update.status().isOwner();
   }
 
   /** Records in {@code write} which locks it lacks. They select the pool of its next attempt. */
@@ -74,7 +97,7 @@ final class OwnerLockPlan {
     DnsName domain = findDomain(write.request);
     if (domain != null && lacksLock(write)) {
       write.isBlocked = true;
-      write.awaitsOwnerLock = !rows.canChangeOwner(domain);
+      write.awaitsOwnerLock = lacksExclusiveLock(domain);
       write.locksAncestors |=
           activatedDomains.contains(domain) && write.request.isUnconfirmedActivation();
     }

@@ -10,6 +10,7 @@ import io.sablewire.runtime.KafkaOptions;
 import io.sablewire.runtime.Node;
 import io.sablewire.zonedb.Shard;
 import io.sablewire.zonedb.ZoneDatabase;
+import io.sablewire.zonedb.write.ActivationIntents;
 import java.util.function.Predicate;
 
 /** Starts the write path of an API node. */
@@ -37,6 +38,11 @@ public final class WritePath {
                 () ->
                     new OutboxReconciler(shard, store, log, offsets, metrics, delays)
                         .run(() -> ownsShard.test(shard))));
+    database.addShardListener(
+        shard ->
+            node.startThread(
+                "intent-cleaner-" + shard.getIndex(),
+                () -> new ActivationIntents(database).runCleanup(shard)));
     return node.closeOnShutdown(
         new GroupCommitWriter(
             database,

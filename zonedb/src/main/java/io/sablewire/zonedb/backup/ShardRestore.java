@@ -62,7 +62,10 @@ public final class ShardRestore implements AutoCloseable {
     SchemaVersion schemaVersion = SchemaVersion.read(connection);
     List<MovedTable> tables =
         MovedTable.readTables(connection).stream()
-            .filter(table -> !Set.of("changes", "signed_updates").contains(table.name()))
+            .filter(
+                table ->
+                    !Set.of("activation_intents", "changes", "signed_updates")
+                        .contains(table.name()))
             .toList();
     for (MovedTable table : tables) {
       createStagingTable(table.name());

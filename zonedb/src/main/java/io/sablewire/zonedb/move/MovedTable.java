@@ -23,6 +23,8 @@ public record MovedTable(String name, List<String> keyColumns, List<String> colu
   /** Each table of the schema must be here or in {@link #SHARD_TABLES}, or no move starts. */
   private static final Map<String, String> PARTITION_EXPRESSIONS =
       Map.of(
+          "activation_intents",
+          "partition",
           "changes",
           "zone_id & 255",
           "detached_generations",

@@ -68,6 +68,7 @@ public final class WorkingSet {
   final Map<UUID, SignedUpdates.Outcome> updateOutcomes = new HashMap<>();
   final Set<DnsName> exclusiveOwnerLocks = new HashSet<>();
   final Set<DnsName> sharedOwnerLocks = new HashSet<>();
+  final Set<DnsName> domainsWithIntents = new HashSet<>();
   final Map<DnsName, ZoneRow> ownersByAncestor = new HashMap<>();
   final Map<RecordKey, RecordIdentity> identities = new HashMap<>();
   long lockEpochMillis;
@@ -214,6 +215,11 @@ public final class WorkingSet {
    */
   public boolean canChangeOwner(DnsName domain) {
     return exclusiveOwnerLocks.contains(domain);
+  }
+
+  /** Returns whether another shard may still commit an activation below {@code domain}. */
+  public boolean hasActivationIntent(DnsName domain) {
+    return domainsWithIntents.contains(domain);
   }
 
   public boolean hasLockedAncestors(DnsName domain) {

@@ -112,18 +112,19 @@ final class WriteStatements {
   private record RRsetRow(NameAddress address, RRset rrset, @Nullable String rowId) {}
 
   private final WorkingSet rows;
-  private final Pipeline pipeline = new Pipeline();
+  private final Pipeline pipeline;
   private final List<String> parts = new ArrayList<>();
   private final List<Object> partValues = new ArrayList<>();
   private int expectedRowCount;
 
-  private WriteStatements(WorkingSet rows) {
+  private WriteStatements(Pipeline pipeline, WorkingSet rows) {
+    this.pipeline = pipeline;
     this.rows = rows;
   }
 
   /** The last statement fails if the database's clock has passed {@code deadlineEpochMillis}. */
-  static Pipeline createPipeline(WorkingSet rows, long deadlineEpochMillis) {
-    WriteStatements statements = new WriteStatements(rows);
+  static Pipeline addStatements(Pipeline pipeline, WorkingSet rows, long deadlineEpochMillis) {
+    WriteStatements statements = new WriteStatements(pipeline, rows);
     statements.addGenerations();
     if (!rows.changes.isEmpty()) {
       statements.addHistory();

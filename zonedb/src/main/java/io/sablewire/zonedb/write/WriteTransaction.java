@@ -8,8 +8,6 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.mapping;
 import static java.util.stream.Collectors.toList;
 
-import com.google.common.collect.LinkedHashMultimap;
-import com.google.common.collect.SetMultimap;
 import io.sablewire.core.build.ReadLimitException;
 import io.sablewire.core.model.Change;
 import io.sablewire.core.model.DnsName;
@@ -45,9 +43,6 @@ public final class WriteTransaction implements AutoCloseable {
 
   private static final Duration IDLE_TIMEOUT = Duration.ofMillis(1500);
   private static final Duration EXTENDED_IDLE_TIMEOUT = Duration.ofSeconds(10);
-
-  /** The time that a COMMIT has to become visible before the locks on other shards can expire. */
-  private static final Duration COMMIT_MARGIN = Duration.ofMillis(500);
 
   static final SessionProfile PROFILE =
       SessionProfile.createIndexed(
@@ -123,14 +118,14 @@ public final class WriteTransaction implements AutoCloseable {
   private final Shard shard;
   private final PrimaryConnection connection;
   private final WorkingSet rows = new WorkingSet();
-  private final OwnerLocks ownerLocks = new OwnerLocks(rows);
+  private final OwnerLocks ownerLocks;
   private Duration idleTimeout = IDLE_TIMEOUT;
-  private long lockNanos;
   private boolean isEnded;
 
   public WriteTransaction(Shard shard) throws SQLException {
     this.shard = shard;
     connection = shard.getUnconfirmedConnection(PROFILE);
+    ownerLocks = new OwnerLocks(shard, connection, rows);
   }
 
   /** Allows a slow validation between the round trips. Call it before {@link #lockDomains}. */
@@ -215,21 +210,17 @@ public final class WriteTransaction implements AutoCloseable {
       extendIdleTimeout();
     }
     if (!idleTimeout.equals(IDLE_TIMEOUT)) {
-      pipeline.addCommand(formatIdleTimeout(idleTimeout));
+      pipeline.addCommand(
+          "SET LOCAL idle_in_transaction_session_timeout = " + idleTimeout.toMillis());
     }
     pipeline.execute(connection);
-    lockNanos = System.nanoTime();
     zones.storeNames();
     return rows;
   }
 
-  static String formatIdleTimeout(Duration timeout) {
-    return "SET LOCAL idle_in_transaction_session_timeout = " + timeout.toMillis();
-  }
-
   /** Waits for the exclusive owner lock of {@code domain}. Call it before {@link #lockOwners}. */
-  public void awaitOwnerLock(DnsName domain) throws SQLException {
-    OwnerLocks.awaitExclusiveLock(connection, domain);
+  public void awaitOwnerLock(ZoneDatabase database, DnsName domain) throws SQLException {
+    ownerLocks.awaitExclusiveLock(database, domain);
   }
 
   /**
@@ -240,15 +231,7 @@ public final class WriteTransaction implements AutoCloseable {
    */
   public void lockOwners(ZoneDatabase database, Set<DnsName> domains, Set<DnsName> activatedDomains)
       throws SQLException {
-    SetMultimap<Shard, DnsName> ancestors = LinkedHashMultimap.create();
-    for (DnsName domain : activatedDomains) {
-      OwnerLocks.listAncestors(domain)
-          .forEach(name -> ancestors.put(database.getShard(name), name));
-    }
-    ownerLocks.lockNames(shard, connection, domains, ancestors.removeAll(shard));
-    for (Shard other : ancestors.keySet()) {
-      ownerLocks.lockOnOtherShard(other, ancestors.get(other), idleTimeout);
-    }
+    ownerLocks.lockNames(database, domains, activatedDomains);
   }
 
   private void storeRequest(ResultSet row) throws SQLException {
@@ -316,14 +299,11 @@ public final class WriteTransaction implements AutoCloseable {
    * @param deadlineEpochMillis the database rolls back instead if its clock has passed this time
    */
   public void commit(long deadlineEpochMillis) throws SQLException {
-    long lockExpiryMillis =
-        rows.lockEpochMillis
-            + idleTimeout.minus(COMMIT_MARGIN).plusNanos(System.nanoTime() - lockNanos).toMillis();
-    long deadline =
-        ownerLocks.renewOtherShards()
-            ? Math.min(deadlineEpochMillis, lockExpiryMillis)
-            : deadlineEpochMillis;
-    WriteStatements.createPipeline(rows, deadline).addCommand("COMMIT").execute(connection);
+    Pipeline pipeline = new Pipeline();
+    ownerLocks.addMoveFence(pipeline);
+    WriteStatements.addStatements(pipeline, rows, deadlineEpochMillis)
+        .addCommand("COMMIT")
+        .execute(connection);
     isEnded = true;
     if (rows.changes.isEmpty()) {
       // This commit has waited for no standby, but refusals and repeated replies rest on its reads.
@@ -333,7 +313,8 @@ public final class WriteTransaction implements AutoCloseable {
 
   /** Runs the statements of {@link #commit}, and discards their effects. */
   public void writeAndRollBack() throws SQLException {
-    WriteStatements.createPipeline(rows, rows.lockEpochMillis + PROFILE.readTimeout().toMillis())
+    WriteStatements.addStatements(
+            new Pipeline(), rows, rows.lockEpochMillis + PROFILE.readTimeout().toMillis())
         .addCommand("ROLLBACK")
         .execute(connection);
     isEnded = true;
@@ -341,11 +322,12 @@ public final class WriteTransaction implements AutoCloseable {
 
   @Override
   public void close() throws SQLException {
-    try (ownerLocks;
-        connection) {
+    try (connection) {
       if (!isEnded) {
         new Pipeline().addCommand("ROLLBACK").execute(connection);
       }
     }
+    // Not after a failure of the connection, whose COMMIT may still be in progress.
+    ownerLocks.deleteIntents();
   }
 }
