@@ -1,6 +1,7 @@
 package io.sablewire.zonedb;
 
 import com.google.common.net.HostAndPort;
+import io.sablewire.runtime.JdbcAddresses;
 import io.sablewire.runtime.Timeouts;
 import java.net.ConnectException;
 import java.net.NoRouteToHostException;
@@ -151,7 +152,7 @@ final class Server implements AutoCloseable {
 
   /** Connections of {@code source} must be opened through a {@link SocketGroup}. */
   void configureDataSource(PGSimpleDataSource source, SessionProfile profile) {
-    source.setServerNames(new String[] {address.toString().replaceFirst(":\\d+$", "")});
+    source.setServerNames(new String[] {JdbcAddresses.formatHost(address)});
     source.setPortNumbers(new int[] {address.getPort()});
     source.setDatabaseName(url.databaseName());
     url.properties().forEach((name, value) -> source.setProperty(PGProperty.forName(name), value));

@@ -4,9 +4,12 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.common.collect.Lists;
 import io.sablewire.zonedb.HintChannel.Hint;
+import java.net.InetAddress;
+import java.net.NetworkInterface;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -132,6 +135,21 @@ class ShardTest {
         Shard distrusting = openShard(parameters + oldCertificate, primary)) {
       waitUntilConnected(trusting);
       assertRefused(distrusting, "PKIX");
+    }
+  }
+
+  @Test
+  void verifiesTheCertificateOfAnIpv6Address() throws Exception {
+    assumeTrue(
+        NetworkInterface.getByInetAddress(InetAddress.ofLiteral("::1")) != null,
+        "This host has no IPv6");
+    primary.execute("ALTER SYSTEM SET listen_addresses = '127.0.0.1,::1'");
+    String url =
+        TestPostgres.formatUrl("postgres", primary).replace("127.0.0.1", "[::1]")
+            + "?sslmode=verify-full&sslrootcert="
+            + primary.enableTls();
+    try (Shard shard = ZoneDatabase.open(List.of(url)).getShards().getFirst()) {
+      waitUntilConnected(shard);
     }
   }
 

@@ -90,11 +90,13 @@ public final class TestPostgres implements AutoCloseable {
     execute("SELECT pg_reload_conf()");
   }
 
-  /** Restarts the server with a self-signed certificate for 127.0.0.1, and returns its file. */
+  /**
+   * Restarts the server with a self-signed certificate for 127.0.0.1 and ::1, and returns its file.
+   */
   public Path enableTls() throws Exception {
     String request =
         "req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=127.0.0.1"
-            + " -keyout data/server.key -out data/server.crt";
+            + " -addext subjectAltName=IP:127.0.0.1,IP:::1 -keyout data/server.key -out data/server.crt";
     runProgram("openssl", request.split(" ", -1));
     execute("ALTER SYSTEM SET ssl = on");
     runProgram("pg_ctl", "-D", "data", "-l", "server.log", "-w", "restart");

@@ -1,6 +1,7 @@
 package io.sablewire.failover.agent;
 
 import com.google.common.net.HostAndPort;
+import io.sablewire.runtime.JdbcAddresses;
 import io.sablewire.runtime.Timeouts;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -75,7 +76,7 @@ public record AgentConfig(
       properties.put("replication", "database");
       properties.put("preferQueryMode", "simple");
     }
-    return new Driver().connect("jdbc:postgresql://" + serverAddress + "/postgres", properties);
+    return new Driver().connect(JdbcAddresses.formatUrl(serverAddress, "postgres"), properties);
   }
 
   @Override

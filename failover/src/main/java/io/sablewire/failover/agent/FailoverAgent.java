@@ -371,7 +371,11 @@ public final class FailoverAgent {
   private void keepStoreLeaderOffDegradedDisk() {
     String host = HostAndPort.fromString(config.address()).getHost();
     List<String> localUrls =
-        config.storeUrls().stream().filter(url -> host.equals(URI.create(url).getHost())).toList();
+        config.storeUrls().stream()
+            .filter(
+                url ->
+                    host.equals(HostAndPort.fromString(URI.create(url).getAuthority()).getHost()))
+            .toList();
     while (localUrls.size() == 1) {
       try {
         Thread.sleep(MAX_POLL_INTERVAL);

@@ -1,6 +1,7 @@
 package io.sablewire.launcher.node;
 
 import io.sablewire.failover.agent.FailoverAgent;
+import io.sablewire.runtime.JdbcAddresses;
 import io.sablewire.runtime.UsageException;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -180,7 +181,7 @@ public record DatabaseDriver(NodeContext context) implements RoleDriver {
     properties.put("socketTimeout", timeoutSeconds);
     properties.put("sslmode", context.layout().tls() ? "verify-full" : "disable");
     properties.put("sslrootcert", context.resolveFile(NodeContext.AUTHORITY_FILE).toString());
-    String url = "jdbc:postgresql://" + context.node().formatAddress("client") + "/sablewire";
+    String url = JdbcAddresses.formatUrl(context.node().formatAddress("client"), "sablewire");
     try (Connection connection = DriverManager.getConnection(url, properties);
         Statement statement = connection.createStatement();
         ResultSet result = statement.executeQuery(query)) {
