@@ -1,6 +1,8 @@
-# A running builder never fills a log that an empty root begins (open)
+# A running builder never filled a log that an empty root began
 
 - **Found by** an independent test (model-run). Kafka and every root lost their data. Roots then answered SERVFAIL and relays old data, while writes got 200, in 4 of 4 runs.
-- **Cause.** An empty root begins the new log at position 1 without padding, and `MonotonicStore` waits for a position of the previous log. `StatusReader` caches positions too.
-- **Fix.** None tried yet. A restart of the builder ends it. Either every holder of a position starts over when the log id rises, or the root pads beyond the positions that its clients ask for.
-- **Test.** `LostRootsTest`, expected to fail.
+- **Cause.** An empty root begins the new log at position 1, and `MonotonicStore`, `OpenWorkPoller` and `StatusReader` kept positions of the previous log.
+- **Fix.** Read replies name their log. `StoreClient` refuses a reply from a log below the highest that it knows, and all three drop their positions when that id rises.
+  The refusal keeps a backfill from comparing with a root on the previous log and marking the new one as filled. Batches lost their read position too ([K42](bug-K42-edge-corruption.md)).
+- **Test.** `LostRootsTest.refillsTheStoreWithoutARestartOfTheBuilder`, seen failing.
+- **Rejected.** Padding the new log beyond the clients' positions. It is limited to 10M records, which a busy cluster appends in about 8 hours.

@@ -53,9 +53,6 @@ final class ApplyCommand implements Callable<Integer> {
   private static final int SEED_FRAME_ZONES = 100;
   private static final int MAX_SEEDED_NAMES = 64;
 
-  /** How many edits enter the log between a builder's read and its own batch. */
-  private static final int EDITS_IN_FLIGHT = 3000;
-
   @Spec private CommandSpec spec;
 
   @Option(names = "--zones", description = "Default: ${DEFAULT-VALUE}.")
@@ -97,7 +94,7 @@ final class ApplyCommand implements Callable<Integer> {
         store.applyFrames(
             List.of(encodeFrame(Lists.transform(zones, ApplyCommand::createFirstBatch))), _ -> {});
       }
-      measureFrames(store, createEditFrames(dataset, store.getCursor().position()));
+      measureFrames(store, createEditFrames(dataset));
     } finally {
       Directories.deleteDirectory(directory);
     }
@@ -127,15 +124,11 @@ final class ApplyCommand implements Callable<Integer> {
             frameBytes / frameEditCount);
   }
 
-  private List<byte[]> createEditFrames(Dataset dataset, long startPosition) {
+  private List<byte[]> createEditFrames(Dataset dataset) {
     RandomGenerator random = new SplittableRandom(1);
     int[] editCounts = new int[zoneCount];
-    long[] lastPositions = new long[zoneCount];
     List<byte[]> frames = new ArrayList<>();
     while ((long) frames.size() * frameEditCount < editCount) {
-      long position = startPosition + frames.size() + 1;
-      long readPosition =
-          Math.max(startPosition, position - Math.ceilDiv(EDITS_IN_FLIGHT, frameEditCount));
       List<EdgeBatch> batches = new ArrayList<>();
       while (batches.size() < frameEditCount) {
         SeededZone zone = dataset.sampleZone(random);
@@ -143,20 +136,11 @@ final class ApplyCommand implements Callable<Integer> {
         EdgeBatch batch =
             createBatch(
                 zone, editIndex + 2L, List.of(createPut(zone, zone.recordCount() + editIndex)));
-        batches.add(
-            lastPositions[zone.index()] > readPosition
-                ? batch
-                : addReadPosition(batch, readPosition));
-        lastPositions[zone.index()] = position;
+        batches.add(batch);
       }
       frames.add(encodeFrame(batches));
     }
     return frames;
-  }
-
-  private static EdgeBatch addReadPosition(EdgeBatch batch, long position) {
-    return new EdgeBatch(
-        batch.parentBatchId(), batch.state(), batch.mutations(), batch.builds(), position);
   }
 
   private static EdgeBatch createFirstBatch(SeededZone zone) {

@@ -6,16 +6,15 @@ import io.sablewire.core.store.DomainState;
 import io.sablewire.store.AcceptedRange;
 import io.sablewire.store.StoreClient;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 
 /**
- * Reads the store at or after every position that this builder has seen, whichever root answers.
+ * Reads the store at or after every position that this builder has seen of the current log,
+ * whichever root answers.
  */
 final class MonotonicStore implements StoreReader {
   private final StoreClient client;
   private final BuilderMetrics metrics;
-  private final AtomicLong position = new AtomicLong();
 
   MonotonicStore(StoreClient client, BuilderMetrics metrics) {
     this.client = client;
@@ -23,7 +22,7 @@ final class MonotonicStore implements StoreReader {
   }
 
   long getPosition() {
-    return position.get();
+    return client.getReadPosition();
   }
 
   @Override
@@ -37,7 +36,7 @@ final class MonotonicStore implements StoreReader {
     Supplier<Result> pending = client.startRead(query);
     return () -> {
       long startNanos = System.nanoTime();
-      Result result = recordPosition(pending.get());
+      Result result = pending.get();
       metrics.storeReadStage.recordSince(startNanos);
       return result;
     };
@@ -46,8 +45,7 @@ final class MonotonicStore implements StoreReader {
   /** Reads outside a build, so its time is not recorded. */
   Result readLatest(Query query) {
     long minPosition = Math.max(query.minPosition(), getPosition());
-    return recordPosition(
-        client.read(new Query(minPosition, query.domains(), query.keys(), query.ranges())));
+    return client.read(new Query(minPosition, query.domains(), query.keys(), query.ranges()));
   }
 
   List<DomainState> readStates(long minPosition, List<DnsName> domains) {
@@ -55,13 +53,6 @@ final class MonotonicStore implements StoreReader {
   }
 
   AcceptedRange readAcceptedRange(long minPosition) {
-    AcceptedRange range = client.readAcceptedRange(Math.max(minPosition, getPosition()));
-    position.accumulateAndGet(range.through(), Math::max);
-    return range;
-  }
-
-  private Result recordPosition(Result result) {
-    position.accumulateAndGet(result.position(), Math::max);
-    return result;
+    return client.readAcceptedRange(Math.max(minPosition, getPosition()));
   }
 }

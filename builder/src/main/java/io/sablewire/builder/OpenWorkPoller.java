@@ -29,6 +29,7 @@ final class OpenWorkPoller implements Node.Task {
   private final BuildScheduler scheduler;
   private final Consumer<DomainState> sweepStarter;
   private Set<Integer> partitionsAtBarrier = Set.of();
+  private long logId;
   private long position;
   private volatile Totals totals = new Totals(0, 0, 0, 0);
 
@@ -91,8 +92,10 @@ final class OpenWorkPoller implements Node.Task {
 
   private void pollStore() throws ExecutionException, InterruptedException {
     List<Integer> partitions = scheduler.listOwnedLogicalPartitions();
-    if (!partitionsAtBarrier.containsAll(partitions)) {
+    long currentLogId = store.getLogId();
+    if (currentLogId != logId || !partitionsAtBarrier.containsAll(partitions)) {
       position = log.appendBarrier().get();
+      logId = currentLogId;
     }
     partitionsAtBarrier = Set.copyOf(partitions);
     Totals counted = new Totals(0, 0, 1, 0);

@@ -42,8 +42,6 @@ public final class ChangeLogProducer implements ChangePublisher, AutoCloseable {
     KafkaTopics.ensureTopics(options);
     Properties properties = options.createProducerProperties(clientId);
     properties.put(ProducerConfig.MAX_BLOCK_MS_CONFIG, "100");
-    // A broker serves one request of a connection at a time: more in flight would only queue.
-    properties.put(ProducerConfig.MAX_IN_FLIGHT_REQUESTS_PER_CONNECTION, 1);
     // A request carries one batch of a partition, so this raises the rate of a hot domain too.
     properties.putIfAbsent(ProducerConfig.COMPRESSION_TYPE_CONFIG, "lz4");
     // Holds the events of all admitted writes while a broker fails over.

@@ -102,7 +102,10 @@ final class DomainRoutes {
 
   private void sendKeys(RoutingContext context, DnsName domain) {
     String name = context.queryParams().get("name");
-    NameKey nameKey = Strings.isNullOrEmpty(name) ? null : domain.relativize(DnsName.parse(name));
+    if (name != null && name.isBlank()) {
+      throw new InvalidInputException("name must not be empty: omit it to list all keys");
+    }
+    NameKey nameKey = name == null ? null : domain.relativize(DnsName.parse(name));
     long minSequence = parseMinSequence(context.queryParams().get("min_sequence"));
     long deadlineNanos = System.nanoTime() + SEQUENCE_TIMEOUT.toNanos();
     while (true) {

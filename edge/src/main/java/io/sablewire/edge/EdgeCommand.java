@@ -21,6 +21,8 @@ import io.sablewire.edge.replication.ParentUpstream;
 import io.sablewire.edge.replication.PriorityLog;
 import io.sablewire.edge.replication.ReplicationService;
 import io.sablewire.edge.replication.Replicator;
+import io.sablewire.edge.replication.ReportedHeads;
+import io.sablewire.edge.replication.RootAnnouncer;
 import io.sablewire.edge.replication.SiteFile;
 import io.sablewire.edge.replication.Subtree;
 import io.sablewire.edge.replication.Upstream;
@@ -97,12 +99,13 @@ public final class EdgeCommand implements Callable<Integer> {
             new CpuMeter(responder::getUdpCpuNanos),
             metrics);
     Subtree subtree = new Subtree(status, options.maxChildCount, metrics);
+    ReportedHeads reportedHeads = new ReportedHeads(status, frames);
     PriorityLog priorityLog = new PriorityLog(Ticker.systemTicker());
     List<BindableService> services = new ArrayList<>();
     Upstream upstream =
         node.closeOnShutdown(
             kafka.isConfigured()
-                ? connectToKafka(node, transport, status, subtree, metrics, services)
+                ? connectToKafka(node, transport, status, subtree, reportedHeads, metrics, services)
                 : new ParentUpstream(options.parents, transport, frames, status, subtree, metrics));
     CheckpointSource checkpoints =
         new CheckpointSource(
@@ -111,7 +114,7 @@ public final class EdgeCommand implements Callable<Integer> {
             options.checkpointMegabytesPerSecond << 20,
             status::isLagging);
 
-    services.add(new StoreService(store, subtree));
+    services.add(new StoreService(store, subtree, reportedHeads));
     services.add(
         new ReplicationService(status, subtree, frames, priorityLog, upstream, checkpoints));
     Server server =
@@ -124,7 +127,8 @@ public final class EdgeCommand implements Callable<Integer> {
     node.startThread("heartbeat", subtree::runHeartbeats);
     node.startThread("checkpoint-expiry", checkpoints::runExpiry);
     Replicator replicator =
-        new Replicator(upstream, status, frames, priorityLog, subtree, installer, metrics);
+        new Replicator(
+            upstream, status, frames, priorityLog, subtree, reportedHeads, installer, metrics);
     node.startThread(
         "replication",
         () -> {
@@ -167,6 +171,7 @@ public final class EdgeCommand implements Callable<Integer> {
       StoreTransport transport,
       NodeStatus status,
       Subtree subtree,
+      ReportedHeads reportedHeads,
       EdgeMetrics metrics,
       List<BindableService> services)
       throws InterruptedException {
@@ -199,7 +204,11 @@ public final class EdgeCommand implements Callable<Integer> {
     node.startThread(
         "digest-coordinator",
         () -> coordinator.runRounds(Duration.ofSeconds(options.digestIntervalSeconds)));
-    node.startThread("loss-detector", new LossDetector(status, subtree, peers, writer)::runChecks);
+    node.startThread(
+        "loss-detector",
+        new LossDetector(status, subtree, peers, reportedHeads, writer)::runChecks);
+    node.startThread(
+        "root-announcer", () -> new RootAnnouncer(status, writer).runAnnouncements(peers));
     return new KafkaUpstream(kafka, writer, peers, options.peers, status, metrics);
   }
 }

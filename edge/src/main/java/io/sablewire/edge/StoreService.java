@@ -12,6 +12,7 @@ import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.DnsName;
 import io.sablewire.edge.replica.EdgeStore;
 import io.sablewire.edge.replica.ReplicaSnapshot;
+import io.sablewire.edge.replication.ReportedHeads;
 import io.sablewire.edge.replication.Subtree;
 import io.sablewire.edge.rpc.Calls;
 import io.sablewire.edge.rpc.ServerStream;
@@ -50,6 +51,7 @@ final class StoreService extends StoreImplBase {
 
   private final EdgeStore store;
   private final Subtree subtree;
+  private final ReportedHeads reportedHeads;
   private final HashScanner hashScanner;
   // The server's limit on calls per connection bounds its queue.
   private final Executor scanExecutor =
@@ -59,7 +61,8 @@ final class StoreService extends StoreImplBase {
           null,
           true);
 
-  StoreService(EdgeStore store, Subtree subtree) {
+  StoreService(EdgeStore store, Subtree subtree, ReportedHeads reportedHeads) {
+    this.reportedHeads = reportedHeads;
     this.store = store;
     this.subtree = subtree;
     hashScanner = new HashScanner(store);
@@ -137,6 +140,7 @@ final class StoreService extends StoreImplBase {
                 snapshot -> {
                   State state = snapshot.readState(domain);
                   return ReadReply.newBuilder()
+                      .setLogId(snapshot.getLogId())
                       .setPosition(state.getPosition())
                       .addStates(state)
                       .build();
@@ -165,6 +169,7 @@ final class StoreService extends StoreImplBase {
         if (request.hasRoot()) {
           subtree.rememberSite(request.getRoot());
         }
+        reportedHeads.addHead(request.getHead());
         watcher.limitSiteRate(request.getMaxSitesPerSecond());
         watcher.requestPosition(request.getPosition());
       }
@@ -222,6 +227,7 @@ final class StoreService extends StoreImplBase {
 
   private static ReadReply.Builder createReply(ReplicaSnapshot snapshot) {
     return ReadReply.newBuilder()
+        .setLogId(snapshot.getLogId())
         .setPosition(snapshot.getCursor().position())
         .setLastRejectionPosition(snapshot.getLastRejectionPosition());
   }

@@ -58,10 +58,22 @@ public final class KafkaOptions {
   /** Durability depends on these, so {@code --kafka-config} cannot override them. */
   private static final Map<String, Object> PRODUCER_REQUIREMENTS =
       Map.of(
-          ProducerConfig.KEY_SERIALIZER_CLASS_CONFIG, ByteArraySerializer.class,
-          ProducerConfig.VALUE_SERIALIZER_CLASS_CONFIG, ByteArraySerializer.class,
-          ProducerConfig.ACKS_CONFIG, "all",
-          ProducerConfig.MAX_REQUEST_SIZE_CONFIG, KafkaTopics.MAX_RECORD_BYTES);
+          ProducerConfig.KEY_SERIALIZER_CLASS_CONFIG,
+          ByteArraySerializer.class,
+          ProducerConfig.VALUE_SERIALIZER_CLASS_CONFIG,
+          ByteArraySerializer.class,
+          ProducerConfig.ACKS_CONFIG,
+          "all",
+          // A new or restored cluster reuses producer ids, and then acknowledges a record as
+          // another
+          // producer's duplicate. All readers tolerate real duplicates.
+          ProducerConfig.ENABLE_IDEMPOTENCE_CONFIG,
+          "false",
+          // Keeps retries in order. A broker serves one request of a connection at a time anyway.
+          ProducerConfig.MAX_IN_FLIGHT_REQUESTS_PER_CONNECTION,
+          "1",
+          ProducerConfig.MAX_REQUEST_SIZE_CONFIG,
+          KafkaTopics.MAX_RECORD_BYTES);
 
   private static final Map<String, Object> CONSUMER_REQUIREMENTS =
       Map.of(

@@ -24,8 +24,6 @@ class KafkaOptionsTest {
       Properties producer = options.createProducerProperties("test");
       assertThat(producer).containsEntry("delivery.timeout.ms", "60000");
 
-      // Otherwise close() waits for the request of a producer id.
-      producer.put("enable.idempotence", "false");
       // The constructors refuse timeouts that contradict each other.
       new KafkaProducer<>(producer).close(Duration.ZERO);
       Admin.create(options.createAdminProperties("test")).close(Duration.ZERO);

@@ -8,6 +8,7 @@ import io.grpc.Channel;
 import io.grpc.StatusRuntimeException;
 import io.sablewire.runtime.Timeouts;
 import io.sablewire.store.proto.StoreGrpc;
+import io.sablewire.store.proto.StoreRpc.AppliedPosition;
 import io.sablewire.store.proto.StoreRpc.ForgetSiteRequest;
 import io.sablewire.store.proto.StoreRpc.Report;
 import io.sablewire.store.proto.StoreRpc.Site;
@@ -81,6 +82,7 @@ public final class ClusterMonitor implements AutoCloseable {
   // A node that changes parents is in both their counts until the previous one drops it.
   private int duplicateCount;
   private long logId;
+  private AppliedPosition head = AppliedPosition.getDefaultInstance();
   private Set<String> previousAnsweringNames = Set.of();
 
   // When each recently disconnected node, which may still answer, begins to count as unreachable.
@@ -177,6 +179,12 @@ public final class ClusterMonitor implements AutoCloseable {
                   root.address.toString().equals(site.getAddress())
                       || (!root.sites.isEmpty()
                           && root.sites.getFirst().getName().equals(site.getName())));
+    }
+  }
+
+  public boolean hasDisconnectedRoot() {
+    synchronized (lock) {
+      return roots.stream().anyMatch(root -> root.report == null);
     }
   }
 
@@ -440,12 +448,21 @@ public final class ClusterMonitor implements AutoCloseable {
         && lagTracker.getLag(root.report.getPosition()).compareTo(FAILOVER_TIMEOUT) < 0;
   }
 
+  /** The root that applied the head may be gone, so that only this process knows of it. */
+  private boolean isBehind(RootConnection root) {
+    return root.report != null
+        && root.report.getServingCount() > 0
+        && (root.report.getLogId() < logId
+            || lagTracker.getLag(root.report.getPosition()).compareTo(UNREACHABLE_TIMEOUT) > 0);
+  }
+
   private void maintainStreams() {
     synchronized (lock) {
       if (!isClosed) {
         boolean watchesLoad = loadWatchEndNanos - System.nanoTime() > 0;
         watchedRoots.forEach(root -> root.limitSiteRate(watchesLoad ? 0 : MAX_SITES_PER_SECOND));
-        watchedRoots.forEach(RootConnection::maintainStream);
+        watchedRoots.forEach(root -> root.maintainStream(head));
+        watchedRoots.stream().filter(this::isBehind).forEach(root -> root.sendHead(head));
         updateMembership();
       }
     }
@@ -464,6 +481,15 @@ public final class ClusterMonitor implements AutoCloseable {
         }
         if (report != null && report.getLogId() == logId) {
           lagTracker.recordHead(report.getPosition());
+          if (report.hasFrameChecksum()
+              && (head.getLogId() < logId || head.getPosition() < report.getPosition())) {
+            head =
+                AppliedPosition.newBuilder()
+                    .setLogId(logId)
+                    .setPosition(report.getPosition())
+                    .setFrameChecksum(report.getFrameChecksum())
+                    .build();
+          }
         }
       }
       clusterPosition = getClusterPosition();

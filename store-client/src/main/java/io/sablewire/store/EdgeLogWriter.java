@@ -60,13 +60,16 @@ public abstract sealed class EdgeLogWriter implements AutoCloseable
   @Override
   public abstract void close();
 
+  /** Returns a record without effect, unless it is the first of the log. */
+  public static LogRecord.Builder createBarrier() {
+    return LogRecord.newBuilder()
+        .setNonce(ThreadLocalRandom.current().nextLong())
+        .setBeginsFill(true)
+        .setLogId(LogIdentity.createLogId(0));
+  }
+
   static LogEntry createBarrierEntry() {
-    return createControlEntry(
-        LogRecord.newBuilder()
-            .setNonce(ThreadLocalRandom.current().nextLong())
-            .setBeginsFill(true)
-            .setLogId(LogIdentity.createLogId(0))
-            .build());
+    return createControlEntry(createBarrier().build());
   }
 
   private static LogEntry createControlEntry(LogRecord record) {

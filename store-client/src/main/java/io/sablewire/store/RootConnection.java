@@ -8,6 +8,7 @@ import io.grpc.ManagedChannel;
 import io.grpc.stub.ClientCallStreamObserver;
 import io.grpc.stub.ClientResponseObserver;
 import io.sablewire.store.proto.StoreGrpc;
+import io.sablewire.store.proto.StoreRpc.AppliedPosition;
 import io.sablewire.store.proto.StoreRpc.Report;
 import io.sablewire.store.proto.StoreRpc.Site;
 import io.sablewire.store.proto.StoreRpc.WatchRequest;
@@ -81,7 +82,7 @@ final class RootConnection {
   }
 
   /** Opens the watch stream if it is closed, and replaces the connections if they are silent. */
-  void maintainStream() {
+  void maintainStream(AppliedPosition head) {
     WatchStream current = stream;
     Duration timeout = report == null ? FIRST_REPORT_TIMEOUT : ClusterMonitor.UNREACHABLE_TIMEOUT;
     if (current != null && getSilence().compareTo(timeout) > 0) {
@@ -96,15 +97,20 @@ final class RootConnection {
       lastActivityNanos = ticker.read();
       stream = new WatchStream();
       var _ = StoreGrpc.newStub(channel).watch(stream);
-      sendRequest();
+      sendHead(head);
     }
+  }
+
+  /** Lets the root check that its log still has {@code head}. */
+  void sendHead(AppliedPosition head) {
+    sendRequest(WatchRequest.newBuilder().setHead(head));
   }
 
   /** Asks for prompt reports until the subtree has reached {@code position}. */
   void requestPosition(long position) {
     if (position > requestedPosition) {
       requestedPosition = position;
-      sendRequest();
+      sendRequest(WatchRequest.newBuilder());
     }
   }
 
@@ -112,16 +118,13 @@ final class RootConnection {
   void limitSiteRate(int sitesPerSecond) {
     if (sitesPerSecond != maxSitesPerSecond) {
       maxSitesPerSecond = sitesPerSecond;
-      sendRequest();
+      sendRequest(WatchRequest.newBuilder());
     }
   }
 
-  private void sendRequest() {
+  private void sendRequest(WatchRequest.Builder request) {
     if (stream != null && stream.requests != null) {
-      WatchRequest.Builder request =
-          WatchRequest.newBuilder()
-              .setPosition(requestedPosition)
-              .setMaxSitesPerSecond(maxSitesPerSecond);
+      request.setPosition(requestedPosition).setMaxSitesPerSecond(maxSitesPerSecond);
       if (localRoot != null) {
         request.setRoot(localRoot);
       }

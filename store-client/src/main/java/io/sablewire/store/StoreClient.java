@@ -5,7 +5,11 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Throwables;
 import com.google.common.net.HostAndPort;
+import com.google.common.util.concurrent.Futures;
+import com.google.common.util.concurrent.ListenableFuture;
+import com.google.common.util.concurrent.MoreExecutors;
 import io.grpc.Deadline;
+import io.grpc.Status;
 import io.sablewire.core.build.ReadLimitException;
 import io.sablewire.core.build.StoreReader;
 import io.sablewire.core.keys.KeyValue;
@@ -14,8 +18,11 @@ import io.sablewire.core.model.DnsName;
 import io.sablewire.core.store.BuildRecord;
 import io.sablewire.core.store.DomainState;
 import io.sablewire.runtime.Token;
+import io.sablewire.store.format.LogIdentity;
 import io.sablewire.store.format.StoreCodec;
 import io.sablewire.store.proto.LogFormat.Build;
+import io.sablewire.store.proto.StoreGrpc.StoreFutureStub;
+import io.sablewire.store.proto.StoreRpc.AppliedPosition;
 import io.sablewire.store.proto.StoreRpc.AwaitVersionRequest;
 import io.sablewire.store.proto.StoreRpc.ListBuildsRequest;
 import io.sablewire.store.proto.StoreRpc.ListOpenWorkRequest;
@@ -33,6 +40,9 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BinaryOperator;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -55,6 +65,9 @@ public final class StoreClient implements StoreReader, AutoCloseable {
   private static final Duration APPEND_TIMEOUT = Duration.ofSeconds(20);
 
   private final ClusterMonitor monitor;
+  // The highest position of any reply.
+  private final AtomicReference<AppliedPosition> lastRead =
+      new AtomicReference<>(AppliedPosition.getDefaultInstance());
 
   public StoreClient(List<HostAndPort> addresses, StoreTransport transport) {
     checkArgument(!addresses.isEmpty(), "addresses must not be empty");
@@ -103,8 +116,7 @@ public final class StoreClient implements StoreReader, AutoCloseable {
     if (after != null) {
       request.setAfterDomain(StoreCodec.encodeDomain(after));
     }
-    return FailoverCall.startCall(
-            monitor, true, READ_TIMEOUT, stub -> stub.listOpenWork(request.build()))
+    return startCall(true, READ_TIMEOUT, stub -> stub.listOpenWork(request.build()))
         .thenApply(StoreClient::decodeResult);
   }
 
@@ -116,8 +128,7 @@ public final class StoreClient implements StoreReader, AutoCloseable {
       request.setAfterDomain(StoreCodec.encodeDomain(after));
     }
     CompletableFuture<ReadReply> reply =
-        FailoverCall.startCall(
-            monitor, true, READ_TIMEOUT, stub -> stub.listStates(request.build()));
+        startCall(true, READ_TIMEOUT, stub -> stub.listStates(request.build()));
     return decodeResult(getResult(reply)).states();
   }
 
@@ -151,8 +162,7 @@ public final class StoreClient implements StoreReader, AutoCloseable {
    */
   public CompletableFuture<Result> awaitVersion(DnsName domain, long version, Duration timeout) {
     Deadline deadline = Deadline.after(timeout.toNanos(), TimeUnit.NANOSECONDS);
-    return FailoverCall.startCall(
-            monitor,
+    return startCall(
             false,
             timeout.plus(READ_TIMEOUT),
             stub ->
@@ -177,6 +187,20 @@ public final class StoreClient implements StoreReader, AutoCloseable {
   /** Returns the highest position that a root has reported, without I/O. */
   public long getHeadPosition() {
     return monitor.getHeadPosition();
+  }
+
+  /**
+   * Returns the highest known log id, without I/O. No later read is from a previous log, and
+   * positions that a caller has kept are void once it rises.
+   */
+  public long getLogId() {
+    return Math.max(monitor.getLogId(), lastRead.get().getLogId());
+  }
+
+  /** Returns the highest position at which this client has read the log {@link #getLogId}. */
+  public long getReadPosition() {
+    AppliedPosition read = lastRead.get();
+    return read.getLogId() < monitor.getLogId() ? 0 : read.getPosition();
   }
 
   /** Returns the last reported status of every known node, without I/O. */
@@ -215,8 +239,38 @@ public final class StoreClient implements StoreReader, AutoCloseable {
               .setMaxKeys(range.maxKeys()));
     }
     ReadRequest request = builder.build();
+    return startCall(!query.ranges().isEmpty(), READ_TIMEOUT, stub -> stub.read(request));
+  }
+
+  private CompletableFuture<ReadReply> startCall(
+      boolean isBulk,
+      Duration timeout,
+      Function<StoreFutureStub, ListenableFuture<ReadReply>> method) {
     return FailoverCall.startCall(
-        monitor, !query.ranges().isEmpty(), READ_TIMEOUT, stub -> stub.read(request));
+        monitor,
+        isBulk,
+        timeout,
+        stub ->
+            Futures.transform(
+                method.apply(stub), this::acceptReply, MoreExecutors.directExecutor()));
+  }
+
+  /** Throws for a root that still follows a previous log, so that the call is repeated. */
+  private ReadReply acceptReply(ReadReply reply) {
+    long logId = getLogId();
+    if (reply.getLogId() < logId) {
+      throw Status.UNAVAILABLE
+          .withDescription(
+              "logId=%d is below the known logId=%d".formatted(reply.getLogId(), logId))
+          .asRuntimeException();
+    }
+    lastRead.accumulateAndGet(
+        AppliedPosition.newBuilder()
+            .setLogId(reply.getLogId())
+            .setPosition(reply.getPosition())
+            .build(),
+        BinaryOperator.maxBy(LogIdentity.POSITION_ORDER));
+    return reply;
   }
 
   private static Result decodeResult(ReadReply reply) {

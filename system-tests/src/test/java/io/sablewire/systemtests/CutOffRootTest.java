@@ -5,8 +5,12 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.common.collect.Iterables;
 import com.google.common.io.MoreFiles;
+import com.google.common.net.HostAndPort;
+import io.sablewire.runtime.Token;
 import io.sablewire.store.EdgeLogWriter;
 import io.sablewire.store.KafkaLogWriter;
+import io.sablewire.store.StoreClient;
+import io.sablewire.store.StoreTransport;
 import io.sablewire.store.TestBatches;
 import io.sablewire.systemtests.harness.EditLoad;
 import io.sablewire.systemtests.harness.InTestNetwork;
@@ -65,6 +69,26 @@ class CutOffRootTest {
       partitions.healLinks();
 
       await().atMost(TIMEOUT).until(() -> cluster.isNodeReady("edge-2"));
+    }
+  }
+
+  @Test
+  void isCountedByAClientOfAnotherRootThatItHasNeverReached() throws Exception {
+    try (TestCluster cluster = TestCluster.start("--small", "--edges=2")) {
+      cluster.killNode("edge-1");
+      cluster.killNode("edge-2");
+      new TestPartitions(cluster).cutLinks("edge-1", List.of("edge-2"));
+      cluster.startNode("edge-1");
+      cluster.startNode("edge-2");
+
+      try (StoreClient client =
+          new StoreClient(
+              List.of(HostAndPort.fromString(cluster.readFile().storeAddresses().getFirst())),
+              new StoreTransport(new Token(cluster.readFile().clusterToken()), null))) {
+        await()
+            .atMost(TIMEOUT)
+            .until(() -> client.awaitPosition(1, Duration.ZERO).join().inSyncCount() == 2);
+      }
     }
   }
 

@@ -243,6 +243,11 @@ final class EdgeTreeTest {
     assertThat(keys.headers().get("Sablewire-Sequence")).isEqualTo("1");
     assertThat(
             cluster
+                .sendAdminRequest(RELAY, ApiRequest.get("/v1/domains/zone-1.test/keys?name="))
+                .status())
+        .isEqualTo(400);
+    assertThat(
+            cluster
                 .sendAdminRequest(
                     RELAY, ApiRequest.get("/v1/domains/zone-1.test/keys?min_sequence=2"))
                 .status())

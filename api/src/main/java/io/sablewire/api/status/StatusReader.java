@@ -49,7 +49,7 @@ public final class StatusReader {
       new BuildStatus(
           BuildState.PENDING, "The edge's version was not found in the database's history", 0);
 
-  private record ChangeKey(DnsName domain, DomainVersion version) {}
+  private record ChangeKey(long logId, DnsName domain, DomainVersion version) {}
 
   private final StoreClient store;
   private final ZoneQueries zones;
@@ -184,6 +184,7 @@ public final class StatusReader {
       ZoneRow row, long version, Optional<Change> retainedChange, Duration timeout) {
     Stopwatch stopwatch = Stopwatch.createStarted();
     BuildState progress = BuildState.PENDING;
+    long logId = store.getLogId();
     StoreReader.Result result = awaitVersion(row.zone().domain(), version, timeout).orElse(null);
     if (result != null) {
       DomainState state = result.states().getFirst();
@@ -199,7 +200,8 @@ public final class StatusReader {
       if (visiblePosition.isPresent()) {
         long position =
             positions.get(
-                new ChangeKey(change.domain(), change.version()), _ -> visiblePosition.getAsLong());
+                new ChangeKey(logId, change.domain(), change.version()),
+                _ -> visiblePosition.getAsLong());
         Duration remaining =
             Comparators.max(MIN_REPORT_TIMEOUT, timeout.minus(stopwatch.elapsed()));
         SyncStatus sync = store.awaitPosition(position, remaining).join();

@@ -122,7 +122,7 @@ final class DomainBuild {
     // StoredValues searches unconfirmed batches by key. The sort is stable, so later writes win.
     mutations.sort(Comparator.comparing(Mutation::key));
     return new BuildOutcome.Built(
-        stored.addReadPosition(new EdgeBatch(state.batchId(), next, mutations, records)), rowsRead);
+        new EdgeBatch(state.batchId(), next, mutations, records), rowsRead);
   }
 
   private List<Sweep> listSweeps() {

@@ -4,7 +4,6 @@ import static com.google.common.base.Preconditions.checkState;
 
 import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.DnsName;
-import io.sablewire.core.store.DomainState;
 import io.sablewire.core.store.EdgeBatch;
 import io.sablewire.core.store.Mutation;
 import java.util.Collections;
@@ -21,10 +20,8 @@ final class StoredValues {
   private final long maxValueBytes;
   // A key that was read and is absent maps to null.
   private final Map<Bytes, @Nullable Bytes> values = new HashMap<>();
-  private final Map<DnsName, ReadState> states = new HashMap<>();
-  private long position;
 
-  private record ReadState(DomainState state, long position) {}
+  private long position;
 
   StoredValues(
       StoreReader store, long minPosition, List<BuildRequest> requests, long maxValueBytes) {
@@ -60,7 +57,6 @@ final class StoredValues {
 
   private StoreReader.Result recordResult(List<Bytes> keys, StoreReader.Result result) {
     position = result.position();
-    result.states().forEach(state -> states.put(state.domain(), new ReadState(state, position)));
     keys.forEach(key -> values.put(key, result.values().get(key)));
     for (BuildRequest request : requests) {
       for (EdgeBatch batch : request.unconfirmedBatches()) {
@@ -112,11 +108,5 @@ final class StoredValues {
   @Nullable Bytes getValue(Bytes key) {
     checkState(values.containsKey(key), "Cannot diff key=%s: it was not read", key);
     return values.get(key);
-  }
-
-  /** Sets {@link EdgeBatch#readPosition} if the batch continues from a state that was read. */
-  EdgeBatch addReadPosition(EdgeBatch batch) {
-    ReadState read = states.get(batch.domain());
-    return read == null ? batch : batch.withStoredState(read.state(), read.position());
   }
 }

@@ -6,19 +6,9 @@ import io.sablewire.core.model.DnsName;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/**
- * An atomic write to one domain. It applies only on top of the batch {@code parentBatchId}.
- *
- * @param readPosition a log position at which the domain's state had no open work and would have
- *     accepted this batch; 0 if none is known. A replica that has not written the domain since then
- *     need not read its state.
- */
+/** An atomic write to one domain. It applies only on top of the batch {@code parentBatchId}. */
 public record EdgeBatch(
-    long parentBatchId,
-    DomainState state,
-    List<Mutation> mutations,
-    List<BuildRecord> builds,
-    long readPosition) {
+    long parentBatchId, DomainState state, List<Mutation> mutations, List<BuildRecord> builds) {
   /** The limit on an encoded batch. It is part of the log format. */
   public static final int MAX_BYTES = 64 << 20;
 
@@ -42,18 +32,6 @@ public record EdgeBatch(
   public EdgeBatch {
     mutations = List.copyOf(mutations);
     builds = List.copyOf(builds);
-  }
-
-  public EdgeBatch(
-      long parentBatchId, DomainState state, List<Mutation> mutations, List<BuildRecord> builds) {
-    this(parentBatchId, state, mutations, builds, 0);
-  }
-
-  /** Sets {@link #readPosition} if {@code stored}, the state at {@code position}, qualifies. */
-  public EdgeBatch withStoredState(DomainState stored, long position) {
-    return BatchGuard.accepts(stored, this) && !stored.hasOpenWork()
-        ? new EdgeBatch(parentBatchId, state, mutations, builds, position)
-        : this;
   }
 
   public DnsName domain() {

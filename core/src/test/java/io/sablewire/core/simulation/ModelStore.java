@@ -4,7 +4,6 @@ import io.sablewire.core.build.StoreReader;
 import io.sablewire.core.keys.KeyValue;
 import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.DnsName;
-import io.sablewire.core.store.BatchGuard;
 import io.sablewire.core.store.DomainState;
 import io.sablewire.core.store.EdgeBatch;
 import io.sablewire.core.store.Mutation;
@@ -38,11 +37,6 @@ final class ModelStore {
   /** Appends {@code batch} and returns whether the guard accepted it. */
   boolean applyBatch(EdgeBatch batch, BiPredicate<DomainState, EdgeBatch> guard) {
     Image head = getHead();
-    if (batch.readPosition() != 0) {
-      DomainState read = images.get((int) batch.readPosition()).getState(batch.domain());
-      Invariants.check(
-          BatchGuard.accepts(read, batch) && !read.hasOpenWork(), "TrueReadPosition", "%s", batch);
-    }
     if (!guard.test(head.getState(batch.domain()), batch)) {
       images.add(head);
       return false;

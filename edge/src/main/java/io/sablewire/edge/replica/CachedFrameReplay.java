@@ -33,12 +33,22 @@ public final class CachedFrameReplay {
       frameCache.ensureOpen();
       LogCursor start = store.getCursor();
       byte[] lastApplied = frameCache.findFrame(start.position());
-      if (lastApplied != null && Frames.getChecksum(lastApplied) == start.frameChecksum()) {
+      boolean hasSameFrame =
+          lastApplied != null && Frames.getChecksum(lastApplied) == start.frameChecksum();
+      // A replica that was never flushed has served these frames too.
+      if (hasSameFrame || start.position() == 0) {
         List<byte[]> page = readNextPage();
         while (!Thread.currentThread().isInterrupted() && !page.isEmpty()) {
           store.applyFrames(page, _ -> {});
           page = readNextPage();
         }
+      }
+      // Nothing compares later frames with the log, which may have replaced them.
+      if ((lastApplied != null && !hasSameFrame)
+          || (!Thread.currentThread().isInterrupted()
+              && frameCache.hasFrameAfter(store.getCursor().position()))) {
+        frameCache.deleteFrames();
+        frameCache.ensureOpen();
       }
       LOG.info(
           "Opened the replica at position={} and applied cached frames up to position={} in {}",

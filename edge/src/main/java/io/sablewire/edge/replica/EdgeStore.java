@@ -7,6 +7,7 @@ import io.sablewire.core.store.DomainState;
 import io.sablewire.edge.dns.DnsSnapshot;
 import io.sablewire.edge.dns.DnsStore;
 import io.sablewire.store.ThresholdWaiters;
+import io.sablewire.store.proto.StoreRpc.AppliedPosition;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -217,6 +218,12 @@ public final class EdgeStore implements DnsStore, AutoCloseable {
   public LogCursor getCursor() {
     Replica current = replica;
     return current == null ? LogCursor.START : current.getCursor();
+  }
+
+  /** Returns the cursor together with its log; all 0 while the replica is closed or empty. */
+  public AppliedPosition getAppliedPosition() {
+    Replica current = replica;
+    return current == null ? AppliedPosition.getDefaultInstance() : current.getAppliedPosition();
   }
 
   /**

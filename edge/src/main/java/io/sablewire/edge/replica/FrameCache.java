@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
 import org.rocksdb.WriteBatch;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -152,6 +153,17 @@ public final class FrameCache implements AutoCloseable {
       return null;
     } finally {
       databaseLock.readLock().unlock();
+    }
+  }
+
+  /** Returns whether a frame after {@code position} is stored. Only the storing thread calls it. */
+  boolean hasFrameAfter(long position) {
+    try (RocksIterator iterator = requireNonNull(database).newIterator(readOptions)) {
+      iterator.seek(Longs.toByteArray(position + 1));
+      iterator.status();
+      return iterator.isValid();
+    } catch (RocksDBException e) {
+      throw handleFailure(e);
     }
   }
 

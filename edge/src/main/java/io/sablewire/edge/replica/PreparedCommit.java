@@ -122,6 +122,7 @@ final class PreparedCommit implements AutoCloseable {
         && !record.hasDigestRequest()
         && !record.hasDigestVerdict()
         && !record.getBeginsFill()
+        && record.getRootsCount() == 0
         && record.getFilledPartitionsCount() == 0;
   }
 

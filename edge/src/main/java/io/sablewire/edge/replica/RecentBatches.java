@@ -7,8 +7,8 @@ import io.sablewire.core.store.DomainState;
 import io.sablewire.core.store.EdgeBatch;
 
 /**
- * Proves for most batches that the guard accepts them, without a read of the domain's state
- * (journal/edge-throughput.md). It never rejects: without a proof the caller reads.
+ * Proves for batches of recently written domains that the guard accepts them, without a read of the
+ * domain's state (journal/edge-throughput.md). It never rejects: without a proof the caller reads.
  *
  * <p>A domain hashes to a slot, which holds the last batch that any of its domains accepted.
  * Invariant: no domain of a slot accepted a batch after the slot's position and before the frame
@@ -58,11 +58,9 @@ final class RecentBatches {
     if (slotPosition >= position) {
       return false;
     }
-    if (words[start + DOMAIN_HASH] == domainHash && words[start + BATCH_ID] != 0) {
-      return BatchGuard.accepts(words[start + BATCH_ID], words[start + VERSION], batch);
-    }
-    long readPosition = batch.readPosition();
-    return readPosition > 0 && slotPosition <= readPosition && readPosition < position;
+    return words[start + DOMAIN_HASH] == domainHash
+        && words[start + BATCH_ID] != 0
+        && BatchGuard.accepts(words[start + BATCH_ID], words[start + VERSION], batch);
   }
 
   /** Records that a domain has {@code state} since {@code position}. */

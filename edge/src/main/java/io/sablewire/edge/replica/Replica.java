@@ -10,6 +10,7 @@ import io.sablewire.core.model.Partitions;
 import io.sablewire.runtime.UsageException;
 import io.sablewire.store.format.LogIdentity;
 import io.sablewire.store.format.UnfilledPartitions;
+import io.sablewire.store.proto.StoreRpc.AppliedPosition;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -129,6 +130,15 @@ public final class Replica implements AutoCloseable {
     return current.getCursor();
   }
 
+  AppliedPosition getAppliedPosition() {
+    ReplicaSnapshot.Header header = current.header;
+    return AppliedPosition.newBuilder()
+        .setLogId(header.log().logId())
+        .setPosition(header.cursor().position())
+        .setFrameChecksum(header.cursor().frameChecksum())
+        .build();
+  }
+
   long getLogId() {
     return current.getLogId();
   }
@@ -143,8 +153,6 @@ public final class Replica implements AutoCloseable {
           new ReplicaSnapshot.Header(
               new LogIdentity(logId, logId), cursor, unfilled, cursor.position()));
     }
-    // The read positions of batches that were built on the previous log then prove nothing.
-    recentBatches.clear(cursor.position());
     flushMemtables(true);
   }
 

@@ -161,7 +161,7 @@ public final class KafkaUpstream implements Upstream {
               cursor.position(),
               Math.max(status.getLostPosition(logId), status.lagTracker.getHeadPosition()));
     }
-    return restarter.runStep(peers.getLogId());
+    return restarter.runStep(Math.max(peers.getLogId(), status.minLogId));
   }
 
   private boolean tryStartPeerReads(LogCursor cursor) {
@@ -327,7 +327,7 @@ public final class KafkaUpstream implements Upstream {
 
   @Override
   public CompletableFuture<Long> appendBarrier() {
-    return writer.appendBarrier();
+    return new RootAnnouncer(status, writer).appendAnnouncement();
   }
 
   @Override

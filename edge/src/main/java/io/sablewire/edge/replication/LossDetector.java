@@ -2,6 +2,8 @@ package io.sablewire.edge.replication;
 
 import io.sablewire.store.ClusterMonitor;
 import io.sablewire.store.EdgeLogWriter;
+import io.sablewire.store.format.LogIdentity;
+import io.sablewire.store.proto.StoreRpc.AppliedPosition;
 import io.sablewire.store.proto.StoreRpc.Site;
 import java.time.Duration;
 import java.util.Collection;
@@ -10,9 +12,13 @@ import org.apache.kafka.common.KafkaException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Finds out on a root that other nodes have applied records that the edge log has lost. */
+/** Finds out on a root that nodes have applied records that the edge log has lost. */
 public record LossDetector(
-    NodeStatus status, Subtree subtree, ClusterMonitor peers, EdgeLogWriter writer) {
+    NodeStatus status,
+    Subtree subtree,
+    ClusterMonitor peers,
+    ReportedHeads reportedHeads,
+    EdgeLogWriter writer) {
   private static final Logger LOG = LoggerFactory.getLogger(LossDetector.class);
   private static final Duration CHECK_PERIOD = Duration.ofSeconds(1);
 
@@ -28,17 +34,36 @@ public record LossDetector(
           Math.max(
               findMaximum(subtree.listSites(), logId, Site::getPosition),
               findMaximum(peers.listSites(), logId, Site::getPosition));
+      AppliedPosition head = reportedHeads.compareHeads();
       Thread.sleep(CHECK_PERIOD);
       try {
+        if (head != null) {
+          checkHead(head);
+        }
         if (status.store.isReady()
             && appliedPosition > status.getPosition()
             && LogBounds.confirmLoss(writer, appliedPosition)) {
           status.recordLoss(logId, appliedPosition);
         }
       } catch (KafkaException e) {
-        LOG.warn(
-            "Cannot compare position={} with the edge log: {}", appliedPosition, e.getMessage());
+        LOG.warn("Cannot compare the applied positions with the edge log: {}", e.getMessage());
       }
+    }
+  }
+
+  private void checkHead(AppliedPosition head) throws InterruptedException {
+    if (LogIdentity.POSITION_ORDER.compare(status.store.getAppliedPosition(), head) >= 0) {
+      return;
+    }
+    long barrierPosition = LogBounds.awaitAppend(writer.appendBarrier());
+    status.store.awaitPosition(barrierPosition, LogBounds.READ_TIMEOUT).join();
+    AppliedPosition applied = status.store.getAppliedPosition();
+    if (applied.getLogId() == head.getLogId() && barrierPosition <= head.getPosition()) {
+      status.recordLoss(head.getLogId(), head.getPosition());
+    } else if (applied.getLogId() < head.getLogId() && applied.getPosition() >= barrierPosition) {
+      // The log has lost its restart frame, or got its id from a clock that is behind.
+      status.minLogId = head.getLogId();
+      status.recordLoss(applied.getLogId(), applied.getPosition());
     }
   }
 

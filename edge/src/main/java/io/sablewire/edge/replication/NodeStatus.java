@@ -37,6 +37,9 @@ public final class NodeStatus {
   /** Whether this root has lost Kafka, so that it cannot append its descendants' barriers. */
   volatile boolean isCutOffFromKafka;
 
+  /** A log id that clients have seen, and that a restart of the log must exceed. */
+  volatile long minLogId;
+
   final HostAndPort address;
   private final boolean isRoot;
   private final CpuMeter cpuMeter;

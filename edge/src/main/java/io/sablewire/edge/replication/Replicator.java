@@ -26,6 +26,7 @@ public final class Replicator {
   private final FrameCache frameCache;
   private final PriorityLog priorityLog;
   private final Subtree subtree;
+  private final ReportedHeads reportedHeads;
   private final CheckpointInstaller installer;
   private final DigestChecker digestChecker;
   private final EdgeMetrics metrics;
@@ -40,6 +41,7 @@ public final class Replicator {
       FrameCache frameCache,
       PriorityLog priorityLog,
       Subtree subtree,
+      ReportedHeads reportedHeads,
       CheckpointInstaller installer,
       EdgeMetrics metrics) {
     this.upstream = upstream;
@@ -48,6 +50,7 @@ public final class Replicator {
     this.frameCache = frameCache;
     this.priorityLog = priorityLog;
     this.subtree = subtree;
+    this.reportedHeads = reportedHeads;
     this.installer = installer;
     this.metrics = metrics;
     digestChecker = new DigestChecker(status, metrics);
@@ -102,7 +105,9 @@ public final class Replicator {
       store.applyFrames(poll.frames(), this::handleAppliedCommit);
       backoff.reset();
     }
-    if (barrier != null && barrier.checkReady(store.getCursor().position(), status.isLagging())) {
+    if (barrier != null
+        && barrier.checkReady(store.getCursor().position(), status.isLagging())
+        && hasAllKnownRecords()) {
       barrier = null;
       store.startServing();
       subtree.publishChange();
@@ -110,6 +115,11 @@ public final class Replicator {
       installer.deleteDownloads();
     }
     store.releasePreviousReplica();
+  }
+
+  /** A barrier follows all that the node has served only if the log has lost nothing. */
+  private boolean hasAllKnownRecords() {
+    return reportedHeads.compareHeads() == null && status.getLostPosition(store.getLogId()) == 0;
   }
 
   /** Drops everything that refers to positions of the replica's log. */
@@ -130,6 +140,10 @@ public final class Replicator {
     applyStartNanos = System.nanoTime();
     status.recordBuilds(applied.newBuilds());
     digestChecker.handleRecord(applied.record());
+    // A replay could bring back a retired root.
+    if (status.isRoot() && store.isReady()) {
+      RootAnnouncer.listRoots(applied.record()).forEach(subtree::rememberSite);
+    }
   }
 
   private void installCheckpoint(CheckpointPeer source) throws InterruptedException {

@@ -4,6 +4,7 @@ import com.google.common.cache.CacheBuilder;
 import com.google.common.math.IntMath;
 import io.sablewire.runtime.Timeouts;
 import io.sablewire.store.ClusterMonitor;
+import io.sablewire.store.proto.StoreRpc.AppliedPosition;
 import io.sablewire.store.proto.StoreRpc.Report;
 import io.sablewire.store.proto.StoreRpc.Site;
 import java.time.Duration;
@@ -278,10 +279,10 @@ public final class Subtree {
   }
 
   private Report createReport() {
-    long logId = status.store.getLogId();
     // Readiness is read first: the position of a node that is ready can only rise.
     boolean isServing = status.store.isReady();
-    long position = status.getPosition();
+    AppliedPosition applied = status.store.getAppliedPosition();
+    long position = applied.getPosition();
     long subtreePosition = status.isOutdated() ? 0 : isServing ? position : Long.MAX_VALUE;
     int servingCount = isServing ? 1 : 0;
     for (Child child : children.values()) {
@@ -296,7 +297,8 @@ public final class Subtree {
         .setPosition(position)
         .setSubtreePosition(subtreePosition)
         .setServingCount(servingCount)
-        .setLogId(logId)
+        .setLogId(applied.getLogId())
+        .setFrameChecksum(applied.getFrameChecksum())
         .build();
   }
 

@@ -93,7 +93,8 @@ final class EdgeStoreTest {
       cache.appendFrames(4, frames.subList(4, 5));
       new CachedFrameReplay(store, cache).runReplay();
       assertThat(store.getCursor().position()).isEqualTo(1);
-      cache.appendFrames(0, frames.subList(0, 1));
+      cache.appendFrames(0, frames.subList(0, 3));
+      cache.appendFrames(4, frames.subList(4, 5));
     }
     store.close();
     try (FrameCache cache = new FrameCache(directory.resolve("frames"), SETTINGS)) {
@@ -103,6 +104,21 @@ final class EdgeStoreTest {
     assertThat(store.isReady()).isFalse();
     store.startServing();
     assertThat(listKeys()).hasSize(3);
+  }
+
+  @Test
+  void replaysIntoAnUnflushedReplicaAndDeletesTheFramesAfterAGap() {
+    byte[] frame = Frames.encodePaddingFrame(1);
+    try (FrameCache cache = new FrameCache(directory.resolve("frames"), SETTINGS)) {
+      cache.ensureOpen();
+      cache.appendFrames(0, List.of(frame, frame));
+      cache.appendFrames(3, List.of(frame));
+
+      new CachedFrameReplay(store, cache).runReplay();
+
+      assertThat(cache.findFrame(4)).as("a frame that the log may have replaced").isNull();
+      assertThat(store.getCursor().position()).isEqualTo(2);
+    }
   }
 
   @Test

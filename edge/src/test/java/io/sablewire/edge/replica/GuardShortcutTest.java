@@ -19,6 +19,7 @@ import io.sablewire.store.format.StoreCodec;
 import io.sablewire.store.proto.LogFormat.Batch;
 import io.sablewire.store.proto.LogFormat.LogRecord;
 import io.sablewire.store.proto.LogFormat.State;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -91,18 +92,38 @@ final class GuardShortcutTest {
   }
 
   @Test
-  void readsNoStateOfADomainThatIsUnchangedSinceItsReadPosition() {
+  void readsNoStateOfARecentlyWrittenDomain() {
+    try (EdgeStore store = new EdgeStore(directory, EdgeStoreTest.SETTINGS)) {
+      store.ensureOpen();
+      EdgeBatch first = createBatch(DomainState.createEmpty(DnsName.parse("a.test")), false);
+      EdgeStoreTest.applyFrame(store, Frames.encodeFrame(StoreCodec.encodeRecord(first)));
+
+      AppliedCommit applied =
+          EdgeStoreTest.applyFrame(
+              store,
+              Frames.encodeFrame(StoreCodec.encodeRecord(createBatch(first.state(), false))));
+
+      assertThat(applied.acceptedCount()).isOne();
+      assertThat(applied.stateReadCount()).isZero();
+    }
+  }
+
+  @Test
+  void rejectsAWrongParentWhateverReadPositionAnEarlierBuilderClaims() throws IOException {
     try (EdgeStore store = new EdgeStore(directory, EdgeStoreTest.SETTINGS)) {
       store.ensureOpen();
       EdgeStoreTest.applyFrame(store, Frames.encodeFrame(new byte[0]));
-      DomainState empty = DomainState.createEmpty(DnsName.parse("a.test"));
-      EdgeBatch first = createBatch(empty, false).withStoredState(empty, 1);
-      for (EdgeBatch batch : List.of(first, createBatch(first.state(), false))) {
-        AppliedCommit applied =
-            EdgeStoreTest.applyFrame(store, Frames.encodeFrame(StoreCodec.encodeRecord(batch)));
-        assertThat(applied.acceptedCount()).isOne();
-        assertThat(applied.stateReadCount()).isZero();
-      }
+      DomainState lostParent =
+          createBatch(DomainState.createEmpty(DnsName.parse("a.test")), false).state();
+      LogRecord.Builder record =
+          LogRecord.parseFrom(StoreCodec.encodeRecord(createBatch(lostParent, false))).toBuilder();
+      byte[] readPositionField = {5 << 3, 1};
+      record.getBatchesBuilder(0).mergeFrom(readPositionField);
+
+      AppliedCommit applied =
+          EdgeStoreTest.applyFrame(store, Frames.encodeFrame(record.build().toByteArray()));
+
+      assertThat(applied.rejectedCount()).isOne();
     }
   }
 
@@ -138,8 +159,7 @@ final class GuardShortcutTest {
     for (int count = random.nextInt(8) == 0 ? 100 : random.nextInt(6); count > 0; count--) {
       int readPosition = Math.max(0, frames.size() - random.nextInt(10));
       DomainState read = getState(getDomain(random.nextInt(DOMAIN_COUNT)), readPosition);
-      EdgeBatch batch =
-          createBatch(read, random.nextInt(10) == 0).withStoredState(read, readPosition);
+      EdgeBatch batch = createBatch(read, random.nextInt(10) == 0);
       switch (random.nextInt(10)) {
         case 0 -> batches.addAll(List.of(batch, batch));
         case 1 -> batches.addAll(List.of(batch, createBatch(batch.state(), false)));

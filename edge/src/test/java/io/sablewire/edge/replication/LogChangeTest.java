@@ -91,9 +91,7 @@ final class LogChangeTest {
     store.restartLog(200, new LogCursor(200, 0));
     store.startServing();
 
-    EdgeBatch batch =
-        TestBatches.createBatch("a.test", 2, List.of())
-            .withStoredState(TestBatches.createState("a.test", 1, null), 2);
+    EdgeBatch batch = TestBatches.createBatch("a.test", 2, List.of());
     applyPayload(StoreCodec.encodeRecord(batch));
     markFilled(200);
 

@@ -1,9 +1,11 @@
 package io.sablewire.store.format;
 
 import io.sablewire.core.model.Bytes;
+import io.sablewire.store.proto.StoreRpc.AppliedPosition;
 import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.Comparator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +26,11 @@ public record LogIdentity(long logId, long initialSequence) {
   public static long createLogId(long previousLogId) {
     return Math.max(previousLogId + 1, ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()));
   }
+
+  /** Orders the positions of all logs: those of a later log are higher. */
+  public static final Comparator<AppliedPosition> POSITION_ORDER =
+      Comparator.comparingLong(AppliedPosition::getLogId)
+          .thenComparingLong(AppliedPosition::getPosition);
 
   public static LogIdentity decode(@Nullable Bytes value) {
     ByteBuffer buffer = ByteBuffer.wrap(value == null ? new byte[2 * Long.BYTES] : value.array());

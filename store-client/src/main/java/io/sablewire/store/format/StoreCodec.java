@@ -59,7 +59,6 @@ public final class StoreCodec {
     Batch.Builder message =
         Batch.newBuilder()
             .setParentBatchId(batch.parentBatchId())
-            .setReadPosition(batch.readPosition())
             .setBuiltAtMillis(builtAtMillis)
             .setState(encodeState(batch.state()));
     batch.mutations().forEach(mutation -> message.addWrites(encodeMutation(mutation)));
@@ -78,8 +77,7 @@ public final class StoreCodec {
             message.getParentBatchId(),
             decodeState(message.getState()),
             Lists.transform(message.getWritesList(), StoreCodec::decodeMutation),
-            Lists.transform(message.getBuildsList(), StoreCodec::decodeBuild),
-            message.getReadPosition());
+            Lists.transform(message.getBuildsList(), StoreCodec::decodeBuild));
     checkBatch(batch);
     return batch;
   }

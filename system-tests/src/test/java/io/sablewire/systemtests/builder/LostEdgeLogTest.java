@@ -12,7 +12,6 @@ import io.sablewire.store.KafkaLogWriter;
 import io.sablewire.store.proto.LogFormat.DigestRequest;
 import io.sablewire.store.proto.LogFormat.LogRecord;
 import io.sablewire.systemtests.builder.BuilderFixture.TestZone;
-import io.sablewire.systemtests.harness.CommandResult;
 import io.sablewire.systemtests.harness.TestCluster;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -172,11 +171,8 @@ class LostEdgeLogTest {
   }
 
   private static Path copyBrokerDisk() throws Exception {
-    Path copy = cluster.getDirectory().resolve("old-broker-disk");
     cluster.stopNode("log-1");
-    CommandResult.runProgram(
-            List.of("cp", "-a", cluster.getDataDirectory("log-1").toString(), copy.toString()), "")
-        .requireOutput();
+    Path copy = cluster.copyDataDirectory("log-1");
     cluster.startNode("log-1");
     return copy;
   }

@@ -1,12 +1,15 @@
 package io.sablewire.systemtests.builder;
 
+import static io.sablewire.systemtests.builder.BuilderFixture.awaitCondition;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sablewire.core.KnownBug;
 import io.sablewire.launcher.node.NodeProcess;
 import io.sablewire.runtime.KafkaTopics;
+import io.sablewire.store.EdgeLogWriter;
+import io.sablewire.store.KafkaLogWriter;
 import io.sablewire.systemtests.builder.BuilderFixture.TestZone;
 import io.sablewire.systemtests.harness.TestCluster;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
@@ -14,27 +17,92 @@ import org.junit.jupiter.api.Test;
 
 /** Kafka and every root lose their data, while the builder and the API node keep running. */
 class LostRootsTest {
-  @AutoClose private final BuilderFixture fixture = new BuilderFixture("--small");
+  private static final String OLD_ADDRESS = "198.51.100.1";
+  private static final int MAX_PRODUCER_COUNT = 16;
+
+  @AutoClose
+  private final BuilderFixture fixture =
+      new BuilderFixture("--small", "--set=builder:audit-interval-seconds=10000");
+
+  private final TestCluster cluster = fixture.cluster;
+  private final TestZone zone = fixture.createZone();
 
   @Test
-  @KnownBug("edge-8")
   void refillsTheStoreWithoutARestartOfTheBuilder() throws Exception {
-    TestZone zone = fixture.createZone();
-    for (int index = 0; index < 500; index++) {
-      fixture.api.waitUntilInSync(
-          zone.id(),
-          fixture.setAddress(zone, "www", "192.0.2." + index % 2).join(),
-          TestCluster.TIMEOUT);
-    }
-    for (String node : List.of("edge-1", "log-1")) {
-      fixture.cluster.killNode(node);
-      fixture.cluster.emptyDataDirectory(node);
-    }
-    fixture.cluster.startNode("log-1");
-    KafkaTopics.ensureTopics(fixture.cluster.readFile().createKafkaOptions());
-    fixture.cluster.startNodeWithoutWaiting("edge-1");
+    long version = writeAddresses(500);
+    emptyNodes("edge-1", "log-1");
+    cluster.startNode("log-1");
+    KafkaTopics.ensureTopics(cluster.readFile().createKafkaOptions());
+    cluster.startNodeWithoutWaiting("edge-1");
 
-    NodeProcess root = new NodeProcess(fixture.cluster.getContext("edge-1"));
+    NodeProcess root = new NodeProcess(cluster.getContext("edge-1"));
     assertThat(root.waitUntilReady(Duration.ofSeconds(60))).as("the store is filled").isTrue();
+    fixture.waitUntilInSync(zone, version);
+    fixture.waitUntilInSync(zone, fixture.setAddress(zone, "www", "192.0.2.9").join());
+    assertThat(fixture.queryAddresses(zone, "www")).containsExactly("192.0.2.9");
+  }
+
+  @Test
+  void servesNothingOlderAfterALossOfRecordsThatNoEdgeNodeHolds() throws Exception {
+    fixture.waitUntilInSync(zone, fixture.setAddress(zone, "www", OLD_ADDRESS).join());
+    cluster.stopNode("log-1");
+    Path oldDisk = cluster.copyDataDirectory("log-1");
+    cluster.startNode("log-1");
+    long version = writeAddresses(50);
+
+    emptyNodes("edge-1", "log-1");
+    cluster.replaceDataDirectory("log-1", oldDisk);
+    cluster.startNode("log-1");
+    cluster.startNodeWithoutWaiting("edge-1");
+
+    List<String> firstAddresses =
+        awaitCondition()
+            .ignoreExceptions()
+            .until(() -> fixture.queryAddresses(zone, "www"), list -> !list.isEmpty());
+    assertThat(firstAddresses).containsExactly("192.0.2.1");
+    fixture.waitUntilInSync(zone, version);
+  }
+
+  @Test
+  void appendsTheRecordOfAProducerThatOutlivesItsKafkaCluster() throws Exception {
+    try (EdgeLogWriter survivor = openWriter()) {
+      survivor.appendBarrier().join();
+      cluster.killNode("api-1");
+      cluster.killNode("builder-1");
+      emptyNodes("edge-1", "log-1");
+      cluster.startNode("log-1");
+      KafkaTopics.ensureTopics(cluster.readFile().createKafkaOptions());
+      long position = 0;
+      // One of these would get the survivor's producer id, and use its next sequence number.
+      for (int index = 0; index < MAX_PRODUCER_COUNT; index++) {
+        try (EdgeLogWriter writer = openWriter()) {
+          writer.appendBarrier().join();
+          position = writer.appendBarrier().join();
+        }
+      }
+
+      assertThat(survivor.appendBarrier().join()).isGreaterThan(position);
+    }
+  }
+
+  private EdgeLogWriter openWriter() {
+    return new KafkaLogWriter(cluster.readFile().createKafkaOptions(), "test", 1, Duration.ZERO);
+  }
+
+  /** Returns the last version. */
+  private long writeAddresses(int writeCount) {
+    long version = 0;
+    for (int index = 0; index < writeCount; index++) {
+      version = fixture.setAddress(zone, "www", "192.0.2." + index % 2).join();
+      fixture.api.waitUntilInSync(zone.id(), version, TestCluster.TIMEOUT);
+    }
+    return version;
+  }
+
+  private void emptyNodes(String... names) throws Exception {
+    for (String name : names) {
+      cluster.killNode(name);
+      cluster.emptyDataDirectory(name);
+    }
   }
 }

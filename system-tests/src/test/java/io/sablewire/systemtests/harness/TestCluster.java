@@ -247,6 +247,15 @@ public final class TestCluster implements AutoCloseable {
     return backup;
   }
 
+  /** Copies the data directory of a node that is stopped or paused, and returns the copy. */
+  public Path copyDataDirectory(String name) throws IOException, InterruptedException {
+    Path copy = Files.createTempDirectory(getDirectory(), "copy-").resolve(name);
+    CommandResult.runProgram(
+            List.of("cp", "-a", getDataDirectory(name).toString(), copy.toString()), "")
+        .requireOutput();
+    return copy;
+  }
+
   public String readLog(String name) throws IOException {
     return Files.readString(getContext(name).getLogFile());
   }

@@ -1,0 +1,54 @@
+package io.sablewire.edge.replication;
+
+import io.sablewire.edge.replica.FrameCache;
+import io.sablewire.store.format.Frames;
+import io.sablewire.store.format.LogIdentity;
+import io.sablewire.store.proto.StoreRpc.AppliedPosition;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The positions that a root's clients and peers have seen on any root, until this root has compared
+ * them with its log. They reveal lost records that no edge node still holds. Thread-safe.
+ */
+public final class ReportedHeads {
+  private static final int MAX_HEAD_COUNT = 1024;
+
+  private final NodeStatus status;
+  private final FrameCache frames;
+  private final NavigableSet<AppliedPosition> heads =
+      new TreeSet<>(LogIdentity.POSITION_ORDER.thenComparingInt(AppliedPosition::getFrameChecksum));
+
+  public ReportedHeads(NodeStatus status, FrameCache frames) {
+    this.status = status;
+    this.frames = frames;
+  }
+
+  /** Has no effect on a relay. */
+  public synchronized void addHead(AppliedPosition head) {
+    if (status.isRoot()
+        && head.getPosition() > 0
+        && heads.add(head)
+        && heads.size() > MAX_HEAD_COUNT) {
+      heads.removeFirst();
+    }
+  }
+
+  /**
+   * Compares the heads that the replica has reached with its frames, and records a loss if one
+   * differs. Returns the highest other head, or null if there is none.
+   */
+  synchronized @Nullable AppliedPosition compareHeads() {
+    AppliedPosition applied = status.store.getAppliedPosition();
+    while (!heads.isEmpty() && LogIdentity.POSITION_ORDER.compare(heads.first(), applied) <= 0) {
+      AppliedPosition head = heads.removeFirst();
+      byte[] frame =
+          head.getLogId() == applied.getLogId() ? frames.findFrame(head.getPosition()) : null;
+      if (frame != null && Frames.getChecksum(frame) != head.getFrameChecksum()) {
+        status.recordLoss(head.getLogId(), head.getPosition());
+      }
+    }
+    return heads.isEmpty() ? null : heads.last();
+  }
+}

@@ -1,0 +1,9 @@
+# A lost tail that no edge node held went unnoticed
+
+- **Found by** a review. With an old disk in the only broker and an emptied root, the root answered an address that was 50 versions old.
+- **Cause.** Only edge nodes' own positions revealed a loss, and a start-up barrier proves nothing in a log that has lost records.
+- **Fix.** Every store client keeps the highest position that a root reported, with that frame's checksum. It sends it when it connects, and to a serving root that stays behind.
+  A root compares it with its log (`ReportedHeads`), does not start to serve before that, and restarts the log on a mismatch. A log whose id is below a client's is restarted too.
+  A replica that was never flushed now replays its cached frames, so it remains a witness.
+- **Test.** `LostRootsTest.servesNothingOlderAfterALossOfRecordsThatNoEdgeNodeHolds`, seen failing with the old address. The lower log id has no test.
+- **Limit.** A witness must reach the root before its barrier does. Clients reconnect every 100 ms. If all witnesses are cut off, the root cannot tell this from a healthy start.
