@@ -10,8 +10,13 @@ import io.sablewire.runtime.dns.DnsExchange;
 import io.sablewire.runtime.dns.DnsHandler;
 import io.sablewire.runtime.dns.ReadScheduler;
 import java.util.Map;
+import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.xbill.DNS.DClass;
@@ -25,7 +30,18 @@ public final class DnsResponder implements DnsHandler {
   private static final ThreadLocal<ResponseEncoder> ENCODER =
       ThreadLocal.withInitial(ResponseEncoder::new);
 
+  private static final int SLOW_QUERY_THREAD_COUNT = 2;
+  private static final int MAX_SLOW_QUERY_COUNT = 16_384;
+
   private final DnsStore store;
+  private final ThreadPoolExecutor slowQueries =
+      new ThreadPoolExecutor(
+          SLOW_QUERY_THREAD_COUNT,
+          SLOW_QUERY_THREAD_COUNT,
+          0,
+          TimeUnit.SECONDS,
+          new ArrayBlockingQueue<>(MAX_SLOW_QUERY_COUNT),
+          Thread.ofPlatform().name("dns-slow-", 1).daemon().factory());
   private final Counter responses;
   private final Map<Integer, CounterDataPoint> responseCounters = new ConcurrentHashMap<>();
   private final AtomicLong udpCpuNanos = new AtomicLong();
@@ -33,6 +49,8 @@ public final class DnsResponder implements DnsHandler {
 
   public DnsResponder(DnsStore store, PrometheusRegistry metrics) {
     this.store = store;
+    // Threads that a UDP thread starts would inherit its priority and affinity.
+    slowQueries.prestartAllCoreThreads();
     responses =
         registerCounter(
             metrics, "sablewire_dns_responses_total", "DNS responses by response code", "rcode");
@@ -54,29 +72,65 @@ public final class DnsResponder implements DnsHandler {
   @Override
   public void handleMessage(byte[] message, DnsExchange exchange) {
     Query query = Query.decode(message);
-    if (query != null) {
-      ResponseEncoder encoder = ENCODER.get();
-      Response response;
-      int length;
-      try {
-        response = answerQuery(query);
-        length = encoder.encodeResponse(query, response, exchange.isTcp());
-      } catch (RuntimeException e) {
-        if (logLimiter.tryAcquire()) {
-          LOG.warn("Cannot answer a DNS query; replying with SERVFAIL", e);
-        }
-        response = Response.createError(Rcode.SERVFAIL);
-        length = encoder.encodeResponse(query, response, exchange.isTcp());
+    if (query == null) {
+      exchange.complete();
+      return;
+    }
+    try {
+      sendAnswer(query, exchange, store::openBoundedSnapshot);
+    } catch (SlowReadException e) {
+      deferQuery(query, exchange);
+    }
+  }
+
+  private void deferQuery(Query query, DnsExchange exchange) {
+    try {
+      slowQueries.execute(() -> sendDeferredAnswer(query, exchange));
+    } catch (RejectedExecutionException e) {
+      // A resolver repeats a lost datagram, but may cache SERVFAIL.
+      if (exchange.isTcp()) {
+        sendResponse(query, Response.createError(Rcode.SERVFAIL), exchange);
       }
-      responseCounters
-          .computeIfAbsent(response.rcode, rcode -> responses.labelValues(Rcode.string(rcode)))
-          .inc();
-      exchange.sendMessage(encoder.getBuffer(), length);
+      exchange.complete();
+    }
+  }
+
+  private void sendDeferredAnswer(Query query, DnsExchange exchange) {
+    try {
+      sendAnswer(query, exchange, store::openQuerySnapshot);
+    } catch (RuntimeException e) {
+      logFailure("Cannot send a deferred DNS response", e);
+    }
+  }
+
+  private void sendAnswer(Query query, DnsExchange exchange, Supplier<DnsSnapshot> snapshots) {
+    try {
+      sendResponse(query, answerQuery(query, snapshots), exchange);
+    } catch (SlowReadException e) {
+      throw e;
+    } catch (RuntimeException e) {
+      logFailure("Cannot answer a DNS query; replying with SERVFAIL", e);
+      sendResponse(query, Response.createError(Rcode.SERVFAIL), exchange);
     }
     exchange.complete();
   }
 
-  private Response answerQuery(Query query) {
+  private void sendResponse(Query query, Response response, DnsExchange exchange) {
+    ResponseEncoder encoder = ENCODER.get();
+    int length = encoder.encodeResponse(query, response, exchange.isTcp());
+    responseCounters
+        .computeIfAbsent(response.rcode, rcode -> responses.labelValues(Rcode.string(rcode)))
+        .inc();
+    exchange.sendMessage(encoder.getBuffer(), length);
+  }
+
+  private void logFailure(String message, RuntimeException failure) {
+    if (logLimiter.tryAcquire()) {
+      LOG.warn(message, failure);
+    }
+  }
+
+  private Response answerQuery(Query query, Supplier<DnsSnapshot> snapshots) {
     if (!store.canAnswer()) {
       return Response.createError(Rcode.SERVFAIL);
     }
@@ -100,7 +154,7 @@ public final class DnsResponder implements DnsHandler {
     if (rcode != Rcode.NOERROR) {
       return Response.createError(rcode);
     }
-    try (DnsSnapshot snapshot = store.openQuerySnapshot()) {
+    try (DnsSnapshot snapshot = snapshots.get()) {
       return QueryResolver.resolveQuestion(snapshot, question);
     }
   }

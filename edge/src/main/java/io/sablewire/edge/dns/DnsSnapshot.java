@@ -10,10 +10,7 @@ public interface DnsSnapshot extends AutoCloseable {
   /** Returns the value of the edge key {@code key}, or null if it is absent. */
   byte @Nullable [] getValue(byte[] key);
 
-  /**
-   * Returns whether any edge key starts with {@code prefix}. The work must be bounded: the seek
-   * stops at the end of the prefix, and throws rather than skip an unbounded number of tombstones.
-   */
+  /** Returns whether any edge key starts with {@code prefix}. Many tombstones make this slow. */
   boolean containsKeyWithPrefix(byte[] prefix);
 
   /**

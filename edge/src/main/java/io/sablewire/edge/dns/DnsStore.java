@@ -18,4 +18,9 @@ public interface DnsStore {
    * applied. Called once per query, so implementations should share one reference-counted snapshot.
    */
   DnsSnapshot openQuerySnapshot();
+
+  /** Like {@link #openQuerySnapshot}, but a slow read throws {@link SlowReadException}. */
+  default DnsSnapshot openBoundedSnapshot() {
+    return openQuerySnapshot();
+  }
 }

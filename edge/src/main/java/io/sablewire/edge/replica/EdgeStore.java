@@ -254,7 +254,13 @@ public final class EdgeStore implements DnsStore, AutoCloseable {
   @Override
   public DnsSnapshot openQuerySnapshot() {
     ReplicaSnapshot snapshot = openAnsweringSnapshot();
-    return snapshot.queryCache.createView(snapshot);
+    return snapshot.queryCache.createView(snapshot, false);
+  }
+
+  @Override
+  public DnsSnapshot openBoundedSnapshot() {
+    ReplicaSnapshot snapshot = openAnsweringSnapshot();
+    return snapshot.queryCache.createView(snapshot, true);
   }
 
   /**

@@ -99,12 +99,16 @@ record QueryCache(ValueCache values, DomainFilter domains, TombstoneRuns tombsto
   }
 
   /** Returns a view that takes over the caller's reference to {@code snapshot}. */
-  DnsSnapshot createView(ReplicaSnapshot snapshot) {
-    return new View(values, domains, tombstones, snapshot);
+  DnsSnapshot createView(ReplicaSnapshot snapshot, boolean isBounded) {
+    return new View(values, domains, tombstones, snapshot, isBounded);
   }
 
   private record View(
-      ValueCache values, DomainFilter domains, TombstoneRuns tombstones, ReplicaSnapshot snapshot)
+      ValueCache values,
+      DomainFilter domains,
+      TombstoneRuns tombstones,
+      ReplicaSnapshot snapshot,
+      boolean isBounded)
       implements DnsSnapshot {
     @Override
     public byte @Nullable [] getValue(byte[] key) {
@@ -120,14 +124,20 @@ record QueryCache(ValueCache values, DomainFilter domains, TombstoneRuns tombsto
     public boolean containsKeyWithPrefix(byte[] prefix) {
       KeyRange range = ReplicaKeys.getPrefixRange(Bytes.wrap(prefix));
       if (!EdgeKeys.hasName(Bytes.wrap(prefix), NameKey.WILDCARD)) {
-        return tombstones.containsKey(snapshot, range);
+        return containsKey(range);
       }
       byte[] marker =
           values.getValue(
               getExistenceKey(Bytes.wrap(prefix)),
               snapshot.getSequenceNumber(),
-              _ -> tombstones.containsKey(snapshot, range) ? Bytes.EMPTY.array() : null);
+              _ -> containsKey(range) ? Bytes.EMPTY.array() : null);
       return marker != null;
+    }
+
+    private boolean containsKey(KeyRange range) {
+      return isBounded
+          ? tombstones.containsKey(snapshot, range)
+          : tombstones.awaitContainsKey(snapshot, range);
     }
 
     @Override

@@ -15,6 +15,7 @@ import io.sablewire.core.model.DnsName;
 import io.sablewire.core.store.DomainState;
 import io.sablewire.core.store.EdgeBatch;
 import io.sablewire.edge.dns.DnsSnapshot;
+import io.sablewire.edge.dns.SlowReadException;
 import io.sablewire.store.format.LogIdentity;
 import io.sablewire.store.format.StoreCodec;
 import io.sablewire.store.proto.LogFormat.Build;
@@ -53,12 +54,10 @@ public final class ReplicaSnapshot implements DnsSnapshot {
    * @param key null if the seek is incomplete or the range has no key
    */
   record SeekResult(boolean isComplete, @Nullable Bytes key) {
-    /** Throws if the seek in {@code range} is incomplete. */
-    boolean hasKey(KeyRange range) {
+    /** Throws {@link SlowReadException} if the seek is incomplete. */
+    boolean hasKey() {
       if (!isComplete) {
-        throw new ReplicaException(
-            ReplicaException.Kind.OTHER,
-            "Cannot seek in range=%s: it starts with too many tombstones".formatted(range));
+        throw new SlowReadException();
       }
       return key != null;
     }
@@ -120,7 +119,7 @@ public final class ReplicaSnapshot implements DnsSnapshot {
   @Override
   public boolean containsKeyWithPrefix(byte[] prefix) {
     KeyRange range = ReplicaKeys.getPrefixRange(Bytes.wrap(prefix));
-    return seekFirstKey(range, LONG_SEEK_LIMIT).hasKey(range);
+    return seekFirstKey(range, Long.MAX_VALUE).hasKey();
   }
 
   @Override

@@ -6,6 +6,7 @@ import com.google.common.collect.Comparators;
 import io.sablewire.core.keys.KeyRange;
 import io.sablewire.core.model.Bytes;
 import io.sablewire.core.store.Mutation;
+import io.sablewire.edge.dns.SlowReadException;
 import io.sablewire.edge.replica.ReplicaSnapshot.SeekResult;
 import io.sablewire.runtime.ThreadAffinity;
 import io.sablewire.runtime.ThreadPriority;
@@ -45,6 +46,7 @@ final class TombstoneRuns {
     long lastUseNanos = System.nanoTime();
     // Null unless a scan runs. It completes with false when the scan exceeds longSeekLimit.
     @Nullable CompletableFuture<Boolean> scan;
+    CompletableFuture<Boolean> scanEnd = CompletableFuture.completedFuture(true);
 
     Run(Bytes end, long lastPutSequenceNumber) {
       this.end = end;
@@ -83,7 +85,10 @@ final class TombstoneRuns {
         });
   }
 
-  /** Throws if the result is unknown until a scan of more than {@code longSeekLimit} ends. */
+  /**
+   * Throws {@link SlowReadException} if the result is unknown until a scan of more than {@code
+   * longSeekLimit} ends.
+   */
   boolean containsKey(ReplicaSnapshot snapshot, KeyRange range) {
     KeyRange remainder = skipRun(snapshot, range);
     // A known run grows while a sweep deletes, so a long seek from its end would seldom succeed.
@@ -102,7 +107,22 @@ final class TombstoneRuns {
       return true;
     }
     long limit = scan.join() ? longSeekLimit : shortSeekLimit;
-    return snapshot.seekFirstKey(skipRun(snapshot, range), limit).hasKey(range);
+    return snapshot.seekFirstKey(skipRun(snapshot, range), limit).hasKey();
+  }
+
+  /** Like {@link #containsKey}, but waits for the whole scan. */
+  boolean awaitContainsKey(ReplicaSnapshot snapshot, KeyRange range) {
+    try {
+      return containsKey(snapshot, range);
+    } catch (SlowReadException e) {
+      findScanEnd(range).join();
+      return snapshot.seekFirstKey(skipRun(snapshot, range), Long.MAX_VALUE).hasKey();
+    }
+  }
+
+  private synchronized CompletableFuture<?> findScanEnd(KeyRange range) {
+    Run run = runs.get(range);
+    return run == null ? CompletableFuture.completedFuture(true) : run.scanEnd;
   }
 
   private KeyRange skipRun(ReplicaSnapshot snapshot, KeyRange range) {
@@ -147,6 +167,7 @@ final class TombstoneRuns {
     }
     CompletableFuture<Boolean> scan = new CompletableFuture<>();
     run.scan = scan;
+    run.scanEnd = new CompletableFuture<>();
     KeyRange remainder = new KeyRange(run.end, range.to());
     checkState(snapshot.tryRetain());
     Thread.ofPlatform()
@@ -191,6 +212,7 @@ final class TombstoneRuns {
     } finally {
       synchronized (this) {
         run.scan = null;
+        run.scanEnd.complete(true);
       }
       scan.complete(true);
     }

@@ -269,11 +269,26 @@ final class ParentSelector {
     /**
      * Chooses at random among the nearest nodes with the fewest uploads, because many may bootstrap
      * at once. The margin is wide, because a process that has just started measures delays
-     * imprecisely.
+     * imprecisely. Uploads share one rate, so an idle relay at any distance goes before a busy
+     * node.
      */
     private static Optional<Candidate> selectCheckpointSource(List<Candidate> available) {
+      Optional<Candidate> source = selectNearSource(available);
+      if (source.orElseThrow().reply().getUploadCount() == 0) {
+        return source;
+      }
+      // All sites depend on a root's CPU time.
+      return selectNearSource(
+              available.stream()
+                  .filter(
+                      node -> node.reply().getUploadCount() == 0 && node.reply().getPathCount() > 1)
+                  .toList())
+          .or(() -> source);
+    }
+
+    private static Optional<Candidate> selectNearSource(List<Candidate> available) {
       int lowestDelayMicros =
-          available.stream().mapToInt(Candidate::linkDelayMicros).min().orElseThrow();
+          available.stream().mapToInt(Candidate::linkDelayMicros).min().orElse(0);
       List<Candidate> nearest = new ArrayList<>(available);
       nearest.removeIf(node -> node.linkDelayMicros() > lowestDelayMicros + ACCEPTED_DETOUR_MICROS);
       Collections.shuffle(nearest);

@@ -61,6 +61,13 @@ class DnsResponderTest {
     return query;
   }
 
+  @Test
+  void answersAQueryWithASlowReadOnAnotherThread() throws IOException {
+    fixture.store.hasSlowReads = true;
+
+    assertThat(fixture.sendQuery("absent.z.", Type.A).getRcode()).isEqualTo(Rcode.NXDOMAIN);
+  }
+
   // Question: 017a0000010001 is "z. A IN". OPT: 00002904d000000000 and RDLENGTH.
   @ParameterizedTest
   @CsvSource({

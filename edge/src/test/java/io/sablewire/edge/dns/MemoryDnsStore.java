@@ -31,6 +31,7 @@ final class MemoryDnsStore implements DnsStore, DnsSnapshot {
   private final Map<Bytes, Long> domainVersions = new HashMap<>();
   private long lastZoneId;
   boolean isReady = true;
+  boolean hasSlowReads;
   boolean isLowerBoundExact = true;
   int getCount;
   int seekCount;
@@ -105,6 +106,14 @@ final class MemoryDnsStore implements DnsStore, DnsSnapshot {
   public DnsSnapshot openQuerySnapshot() {
     openSnapshotCount++;
     return this;
+  }
+
+  @Override
+  public DnsSnapshot openBoundedSnapshot() {
+    if (hasSlowReads) {
+      throw new SlowReadException();
+    }
+    return openQuerySnapshot();
   }
 
   @Override

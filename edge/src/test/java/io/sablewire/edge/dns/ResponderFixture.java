@@ -7,6 +7,7 @@ import io.sablewire.core.model.ZoneStatus;
 import io.sablewire.runtime.dns.DnsExchange;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -28,6 +29,11 @@ final class ResponderFixture {
   byte[] exchangeBytes(byte[] request, boolean isTcp) {
     RecordingExchange exchange = new RecordingExchange(isTcp);
     responder.handleMessage(request, exchange);
+    if (store.hasSlowReads) {
+      assertThat(exchange.completionThread)
+          .succeedsWithin(Duration.ofSeconds(60))
+          .isNotEqualTo(Thread.currentThread());
+    }
     assertThat(exchange.completionCount).isOne();
     assertThat(store.openSnapshotCount).isZero();
     return exchange.reply;
@@ -52,6 +58,7 @@ final class ResponderFixture {
     private final boolean isTcp;
     private byte[] reply;
     private int completionCount;
+    private final CompletableFuture<Thread> completionThread = new CompletableFuture<>();
 
     RecordingExchange(boolean isTcp) {
       this.isTcp = isTcp;
@@ -81,6 +88,7 @@ final class ResponderFixture {
     @Override
     public void complete() {
       completionCount++;
+      completionThread.complete(Thread.currentThread());
     }
   }
 }

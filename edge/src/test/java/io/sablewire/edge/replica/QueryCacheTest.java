@@ -131,7 +131,7 @@ final class QueryCacheTest {
       do {
         snapshots.addLast(store.openSnapshot());
         for (ReplicaSnapshot snapshot : List.of(snapshots.getFirst(), snapshots.getLast())) {
-          DnsSnapshot view = snapshot.queryCache.createView(snapshot);
+          DnsSnapshot view = snapshot.queryCache.createView(snapshot, true);
           int index = selectDomainIndex(random);
           byte[] domainKey = getDomainKey(index).array();
           for (Bytes bytes : listKeys(index)) {

@@ -4,15 +4,15 @@ import static io.sablewire.store.TestBatches.createBatch;
 import static io.sablewire.store.TestBatches.createKey;
 import static io.sablewire.store.TestBatches.createPuts;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.sablewire.core.KnownBug;
 import io.sablewire.core.keys.EdgeKeys;
 import io.sablewire.core.keys.KeyRange;
 import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.NameKey;
 import io.sablewire.core.store.Mutation;
 import io.sablewire.edge.dns.DnsSnapshot;
+import io.sablewire.edge.dns.SlowReadException;
 import io.sablewire.store.format.Frames;
 import io.sablewire.store.format.StoreCodec;
 import java.nio.file.Path;
@@ -49,14 +49,14 @@ final class TombstoneRunsTest {
   }
 
   @Test
-  void answersDuringAndAfterADeletionBeyondTheSeekLimit() throws InterruptedException {
+  void answersDuringAndAfterADeletionBeyondTheSeekLimit() {
     int keyCount = (int) ReplicaSnapshot.LONG_SEEK_LIMIT;
     applyMutations(createPuts(1, keyCount, 1));
     try (ReplicaSnapshot _ = store.openSnapshot()) {
       applyMutations(createDeletes(1, keyCount - 1));
       assertThat(queryZoneExistence()).isTrue();
       applyMutations(createDeletes(1, keyCount));
-      assertThat(waitForZoneExistence()).isFalse();
+      assertThat(queryZoneExistence()).isFalse();
       assertThat(queryZoneExistence()).isFalse();
       applyMutations(List.of(new Mutation.Put(createKey(1, keyCount / 2), Bytes.EMPTY)));
       assertThat(queryZoneExistence()).isTrue();
@@ -79,19 +79,20 @@ final class TombstoneRunsTest {
   }
 
   @Test
-  @KnownBug("K13")
   void answersTheFirstQueryAfterADeletionBeyondTheSeekLimit() {
     int keyCount = 2 * (int) ReplicaSnapshot.LONG_SEEK_LIMIT;
     applyMutations(createPuts(1, keyCount, 1));
     try (ReplicaSnapshot _ = store.openSnapshot()) {
       applyMutations(createDeletes(1, keyCount));
-      try (DnsSnapshot view = store.openQuerySnapshot()) {
+      try (DnsSnapshot view = store.openQuerySnapshot();
+          DnsSnapshot boundedView = store.openBoundedSnapshot()) {
         // After a later commit this view starts no scan, so the result does not depend on timing.
         applyMutations(List.of());
 
-        assertThatCode(
-                () -> view.containsKeyWithPrefix(EdgeKeys.getNameKey(1, NameKey.APEX).array()))
-            .doesNotThrowAnyException();
+        byte[] prefix = EdgeKeys.getNameKey(1, NameKey.APEX).array();
+        assertThatThrownBy(() -> boundedView.containsKeyWithPrefix(prefix))
+            .isInstanceOf(SlowReadException.class);
+        assertThat(view.containsKeyWithPrefix(prefix)).isFalse();
       }
     }
   }
@@ -142,7 +143,7 @@ final class TombstoneRunsTest {
         for (int index = 0; index < 3; index++, comparisonCount++) {
           KeyRange range = EdgeKeys.getZoneRange(selectZoneId(random, zoneCount));
           assertThat(runs.containsKey(snapshot, range))
-              .isEqualTo(snapshot.seekFirstKey(range, Long.MAX_VALUE).hasKey(range));
+              .isEqualTo(snapshot.seekFirstKey(range, Long.MAX_VALUE).hasKey());
         }
       }
     } while (isWriting.get());
@@ -151,17 +152,6 @@ final class TombstoneRunsTest {
 
   private static int selectZoneId(Random random, int zoneCount) {
     return random.nextInt(random.nextInt(4) == 0 ? zoneCount : 2);
-  }
-
-  private boolean waitForZoneExistence() throws InterruptedException {
-    while (true) {
-      try {
-        return queryZoneExistence();
-      } catch (ReplicaException e) {
-        assertThat(e).hasMessageContaining("too many tombstones");
-        Thread.sleep(10);
-      }
-    }
   }
 
   private boolean queryZoneExistence() {

@@ -121,6 +121,24 @@ final class ParentSelectorTest {
   }
 
   @Test
+  void spreadsJoiningNodesOverDistantRelaysWhileTheOnlyNearOneUploads()
+      throws InterruptedException {
+    root.setHasFrames(false).setSlotCostMicros(0);
+    addRelay("near", 105, 1).setHasFrames(false);
+    for (int index = 1; index <= 4; index++) {
+      addRelay("far-" + index, 105, 30 * index).setHasFrames(false);
+    }
+
+    List<String> sources = new ArrayList<>();
+    for (int index = 0; index < 5; index++) {
+      sources.add(selectParent(null, true));
+      requireNonNull(replies.get(sources.getLast())).setUploadCount(1);
+    }
+
+    assertThat(sources).containsExactly("near", "far-1", "far-2", "far-3", "far-4");
+  }
+
+  @Test
   void prefersACheckpointToANodeThatHasStalledBehindTheCaller() throws InterruptedException {
     root.setHasFrames(false).setSlotCostMicros(0);
     addRelay("stalled", 105, 1).setHasNoLaterFrame(true);
