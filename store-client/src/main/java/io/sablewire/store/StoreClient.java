@@ -194,12 +194,12 @@ public final class StoreClient implements StoreReader, AutoCloseable {
    * positions that a caller has kept are void once it rises.
    */
   public long getLogId() {
-    return Math.max(monitor.getLogId(), lastRead.get().getLogId());
+    return Math.max(monitor.getLogId(), requireNonNull(lastRead.get()).getLogId());
   }
 
   /** Returns the highest position at which this client has read the log {@link #getLogId}. */
   public long getReadPosition() {
-    AppliedPosition read = lastRead.get();
+    AppliedPosition read = requireNonNull(lastRead.get());
     return read.getLogId() < monitor.getLogId() ? 0 : read.getPosition();
   }
 
