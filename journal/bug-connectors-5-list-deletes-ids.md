@@ -6,4 +6,4 @@
 - **Test.** In `CloudflareRecordsTest`, seen failing without the fix: `keepsIdsWhileARollbackPointHoldsTheirRecords`.
 - **Rejected, not built.** No cleanup while any point exists: a zone that is imported weekly would keep its rows forever.
 - **Cost.** While such rows exist, a list looks up at most 5,000 names in each of at most 5 points.
-- **Not changed.** Rollback points hold no attributes of their own. A record that a Cloudflare write deletes or moves after the import returns without them.
+- Records that a Cloudflare write deletes or moves after the import: see `bug-writes-4-rollback-loses-record-ids.md`.

@@ -21,6 +21,7 @@ import io.sablewire.api.routes.RRsetRoutes;
 import io.sablewire.api.routes.RollbackRoutes;
 import io.sablewire.api.write.WriteFixture;
 import io.sablewire.api.write.WriteRequest;
+import io.sablewire.api.write.ZoneTarget;
 import io.sablewire.api.write.ZoneWriter;
 import io.sablewire.api.zonefile.ImportOptions;
 import io.sablewire.api.zonefile.ZoneFileRoutes;
@@ -33,6 +34,7 @@ import io.sablewire.runtime.Token;
 import io.sablewire.runtime.TokenHash;
 import io.sablewire.zonedb.Pipeline;
 import io.sablewire.zonedb.TestPostgres;
+import io.sablewire.zonedb.bulk.GenerationCleaner;
 import io.sablewire.zonedb.query.AccountStore;
 import io.sablewire.zonedb.query.Credential;
 import io.sablewire.zonedb.query.TokenScope;
@@ -259,6 +261,70 @@ class CloudflareRecordsTest {
         .containsExactly(id);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"delete", "replace", "move", "swap", "comment", "overwrite"})
+  void restoresTheIdsAndAttributesOfEachRollbackPoint(String edit) throws Exception {
+    String first = createAddress("a", "192.0.2.1", 60);
+    String second = createAddress("b", "192.0.2.1", 60);
+    patchRecords(first, "'comment':'ticket','tags':['team:dns']");
+    JsonNode original = listRecords();
+    long firstVersion = importZone("a 60 A 192.0.2.1\nb 60 A 192.0.2.1\n");
+    long secondVersion =
+        importZone(edit.equals("overwrite") ? "; empty\n" : "a 60 A 192.0.2.1\nb 60 A 192.0.2.1\n");
+    switch (edit) {
+      case "delete", "replace" -> fetchJson("DELETE", recordsPath + "/" + first, "");
+      case "move" -> patchRecords(first, "'name':'c','content':'192.0.2.3'");
+      case "swap" -> patchRecords(first, "'name':'b'", second, "'name':'a'");
+      case "comment" -> patchRecords(first, "'comment':'other','tags':[]");
+      default -> {}
+    }
+    if (edit.equals("replace") || edit.equals("overwrite")) {
+      createAddress("a", "192.0.2.1", 60);
+    }
+    JsonNode edited = listRecords();
+
+    long undoVersion = rollBack(nativePath, secondVersion).get("version").asLong();
+    assertThat(listRecords()).isEqualTo(original);
+    rollBack(nativePath, undoVersion);
+    assertThat(listRecords()).isEqualTo(edited);
+    rollBack(nativePath, firstVersion);
+    assertThat(listRecords()).isEqualTo(original);
+    assertThat(fetchJson("GET", recordsPath + "/" + first, "").get("result"))
+        .isEqualTo(original.get(0));
+  }
+
+  @Test
+  void restoresIdsFromEachPointOfADeletedZone() throws Exception {
+    String deletedId = createAddress("a", "192.0.2.1", 60);
+    String keptId = createAddress("b", "192.0.2.1", 60);
+    long importVersion = importZone("a 60 A 192.0.2.1\nb 60 A 192.0.2.1\n");
+    fetchJson("DELETE", recordsPath + "/" + deletedId, "");
+    long deletionVersion = deleteZone(zone.id());
+
+    for (long version : List.of(deletionVersion, importVersion)) {
+      long successorId = rollBack(nativePath, version).get("id").asLong();
+      recordsPath = "/client/v4/zones/%032x/dns_records".formatted(successorId);
+      assertThat(listMembers("id"))
+          .isEqualTo(version == importVersion ? List.of(deletedId, keptId) : List.of(keptId));
+      deleteZone(successorId);
+    }
+  }
+
+  @Test
+  void retainsOnlyOlderIdsAndDeletesThemWithTheirPoint() throws Exception {
+    String oldId = createAddress("a", "192.0.2.1", 60);
+    importZone("a 60 A 192.0.2.1");
+    for (String id : List.of(oldId, createAddress("b", "192.0.2.1", 60))) {
+      fetchJson("DELETE", recordsPath + "/" + id, "");
+    }
+    String query = "SELECT id FROM retained_record_ids WHERE generation = ?";
+    assertThat(fixture.queryTexts(zone, query, zone.generation())).containsExactly(oldId);
+
+    var cleaner = new GenerationCleaner(fixture.database.getShard(zone.id()), Duration.ofHours(1));
+    while (cleaner.cleanBatch() > 0) {}
+    assertThat(fixture.queryTexts(zone, query, zone.generation())).isEmpty();
+  }
+
   @Test
   void encodesAnRRsetOnceForTheLargestBatch() throws Exception {
     importZone(
@@ -477,6 +543,18 @@ class CloudflareRecordsTest {
     return fetchJson("PUT", nativePath + "/zonefile?allow_mass_deletion=true", file)
         .get("version")
         .asLong();
+  }
+
+  private static JsonNode rollBack(String zonePath, long version) throws Exception {
+    return fetchJson("POST", zonePath + "/rollback", "{'version':%d}".formatted(version));
+  }
+
+  private static long deleteZone(long zoneId) throws Exception {
+    return fixture.execute(new WriteRequest.DeleteZone(new ZoneTarget(zoneId, null))).getVersion();
+  }
+
+  private JsonNode listRecords() throws Exception {
+    return fetchJson("GET", recordsPath + "?order=name", "").get("result");
   }
 
   private List<String> listMembers(String name) throws Exception {

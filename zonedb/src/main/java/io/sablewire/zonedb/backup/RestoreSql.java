@@ -35,7 +35,7 @@ final class RestoreSql {
       SET LOCAL lock_timeout TO DEFAULT
       """
           .formatted(
-              "partition_move, domains, detached_generations, zones, rrsets, name_segments, record_ids, changes");
+              "partition_move, domains, detached_generations, zones, rrsets, name_segments, record_ids, retained_record_ids, changes");
 
   /**
    * A domain keeps the backup's version if neither the shard nor the edge has another. Otherwise it
@@ -85,6 +85,7 @@ final class RestoreSql {
         WHERE zone_id IN (SELECT id FROM staged_zones);
       DELETE FROM rrsets WHERE generation IN (SELECT generation FROM replaced);
       DELETE FROM name_segments WHERE generation IN (SELECT generation FROM replaced);
+      DELETE FROM retained_record_ids WHERE generation IN (SELECT generation FROM replaced);
       DELETE FROM record_ids WHERE zone_id IN (SELECT zone_id FROM replaced);
       DELETE FROM zones WHERE id IN (SELECT id FROM staged_zones);
       UPDATE zones SET deleted = true, version = restored.version
@@ -109,6 +110,8 @@ final class RestoreSql {
         SELECT * FROM staged_rrsets WHERE generation IN (SELECT generation FROM retained);
       INSERT INTO name_segments
         SELECT * FROM staged_name_segments WHERE generation IN (SELECT generation FROM retained);
+      INSERT INTO retained_record_ids
+        SELECT * FROM staged_retained_record_ids WHERE generation IN (SELECT generation FROM retained);
       INSERT INTO record_ids
         SELECT * FROM staged_record_ids WHERE zone_id IN (SELECT zone_id FROM retained)
       """;

@@ -256,8 +256,13 @@ public final class ShardRestore implements AutoCloseable {
     String legacyTable = shadowTable(tools, file, "legacy_generations");
     for (MovedTable table : tables) {
       String staged = "staged_" + table.name();
-      tools.loadTable(
-          connection, file, table.name(), staged, table.formatPartitionFilter(selected));
+      String filter = table.formatPartitionFilter(selected);
+      if (table.name().equals("retained_record_ids")) {
+        // The backups of earlier releases lack this table.
+        tools.loadTableIfPresent(connection, file, table.name(), staged, filter);
+      } else {
+        tools.loadTable(connection, file, table.name(), staged, filter);
+      }
       if (table.columns().contains("generation")) {
         executeSql(
             """

@@ -55,6 +55,7 @@ public final class GenerationCleaner {
   private final Table rrsets = new Table("rrsets", "generation", "name_key");
   private final Table segments = new Table("name_segments", "generation", "last_key");
   private final Table recordIds = new Table("record_ids", "zone_id", "name_key");
+  private final Table retainedIds = new Table("retained_record_ids", "generation", "name_key");
 
   /** Creates a cleaner that keeps no rollback point. */
   public GenerationCleaner(Shard shard, Duration importExpiry) {
@@ -106,6 +107,9 @@ public final class GenerationCleaner {
         if (rowBudget > 0) {
           rowBudget -= rrsets.deleteRows(connection, generation, rowBudget);
         }
+        if (rowBudget > 0) {
+          rowBudget -= retainedIds.deleteRows(connection, generation, rowBudget);
+        }
         if (rowBudget > 0 && retired.isZoneDeleted()) {
           rowBudget -= recordIds.deleteRows(connection, retired.zoneId(), rowBudget);
         }
@@ -130,6 +134,7 @@ public final class GenerationCleaner {
       rrsets.resetCursor();
       segments.resetCursor();
       recordIds.resetCursor();
+      retainedIds.resetCursor();
       throw e;
     }
   }
@@ -162,8 +167,8 @@ public final class GenerationCleaner {
               UPDATE detached_generations SET state = 'retired'
               WHERE generation = ANY (ARRAY(SELECT generation FROM locked WHERE state <> 'retired')))
             SELECT generation, zone_id, (SELECT deleted FROM zones WHERE id = zone_id) AND NOT EXISTS (
-              SELECT FROM zones JOIN detached_generations AS point USING (generation)
-              WHERE zones.id = locked.zone_id AND replaced_at IS NOT NULL)
+              SELECT FROM zones JOIN detached_generations AS point USING (domain)
+              WHERE zones.id = locked.zone_id AND point.zone_id = zones.id AND replaced_at IS NOT NULL)
             FROM locked ORDER BY generation
             """,
         row -> new Retired(row.getLong(1), row.getLong(2), row.getBoolean(3)),

@@ -35,6 +35,8 @@ public record MovedTable(String name, List<String> keyColumns, List<String> colu
           GENERATION_PARTITION,
           "record_ids",
           "zone_id & 255",
+          "retained_record_ids",
+          GENERATION_PARTITION,
           "rrsets",
           GENERATION_PARTITION,
           "signed_updates",

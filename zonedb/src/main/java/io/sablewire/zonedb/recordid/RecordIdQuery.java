@@ -40,7 +40,8 @@ public final class RecordIdQuery {
   /** Adds the query to {@code pipeline}, whose execution fills {@code identities}. */
   public Pipeline addStatement(Pipeline pipeline, Map<RecordKey, RecordIdentity> identities) {
     return pipeline.addQuery(
-        "SELECT * FROM record_ids WHERE " + clause,
+        "SELECT zone_id, name_key, type, rdata_hash, id, attributes FROM record_ids WHERE "
+            + clause,
         row ->
             identities.put(
                 new RecordKey(

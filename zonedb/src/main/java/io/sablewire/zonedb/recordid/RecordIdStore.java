@@ -110,7 +110,7 @@ public final class RecordIdStore {
           long zoneVersion = lockDomain(shard, zone, connection);
           Pipeline pipeline = new Pipeline();
           if (zoneVersion != DELETED_ZONE_VERSION && zoneVersion <= version) {
-            updates.addStatements(pipeline);
+            updates.addListStatements(pipeline);
           }
           return pipeline;
         });
@@ -137,7 +137,7 @@ public final class RecordIdStore {
     RecordIdUpdates updates = new RecordIdUpdates();
     identities.forEach(updates::putIdentity);
     Pipeline pipeline = new Pipeline();
-    updates.addStatements(pipeline, "DO NOTHING");
+    updates.addListStatements(pipeline);
     return pipeline;
   }
 

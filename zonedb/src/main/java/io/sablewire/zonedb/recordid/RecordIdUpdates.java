@@ -5,6 +5,7 @@ import static io.sablewire.zonedb.Pipeline.toInts;
 import static io.sablewire.zonedb.Pipeline.toLongs;
 import static io.sablewire.zonedb.Pipeline.toTexts;
 
+import com.google.common.collect.Sets;
 import io.sablewire.zonedb.Pipeline;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -25,10 +26,16 @@ public final class RecordIdUpdates {
           WHERE (record_ids.zone_id, record_ids.name_key, record_ids.type, record_ids.rdata_hash)
             = (old.zone_id, old.name_key, old.type, old.rdata_hash)
           """;
+  private static final String DELETE_AND_RETAIN = RetainedRecordIds.formatRemoval(DELETE);
   private static final String INSERT =
-      "INSERT INTO record_ids (zone_id, name_key, type, rdata_hash, id, attributes) SELECT * FROM "
-          + KEYS
-          + ", ?::text[], ?::text[]) ON CONFLICT (zone_id, name_key, type, rdata_hash) ";
+      """
+      INSERT INTO record_ids (zone_id, name_key, type, rdata_hash, id, attributes, written_version)
+      SELECT *, %%s FROM %s, ?::text[], ?::text[]) AS new(zone_id) ON CONFLICT DO NOTHING
+      """
+          .formatted(KEYS);
+  private static final String INSERT_ASSIGNED = INSERT.formatted("0");
+  private static final String INSERT_WRITTEN =
+      INSERT.formatted("(SELECT version FROM zones WHERE zones.id = new.zone_id)");
 
   private final Set<RecordKey> removed = new HashSet<>();
   private final Map<RecordKey, RecordIdentity> stored = new LinkedHashMap<>();
@@ -53,20 +60,30 @@ public final class RecordIdUpdates {
     identities.putAll(stored);
   }
 
-  /** Adds the statements to a transaction that holds the domain locks. No constraint can fail. */
-  public void addStatements(Pipeline pipeline) {
-    addStatements(pipeline, "DO UPDATE SET id = excluded.id, attributes = excluded.attributes");
+  /**
+   * Adds the statements of a write to a transaction that holds the domain locks. Rollback points
+   * keep the previous rows. No constraint can fail.
+   */
+  public void addWriteStatements(Pipeline pipeline) {
+    addStatements(
+        pipeline, DELETE_AND_RETAIN, Sets.union(removed, stored.keySet()), INSERT_WRITTEN);
   }
 
-  void addStatements(Pipeline pipeline, String conflictAction) {
-    if (!removed.isEmpty()) {
-      pipeline.addCommand(DELETE, createKeyParameters(removed).toArray());
+  /** Adds the statements of a list, which replaces no row. */
+  void addListStatements(Pipeline pipeline) {
+    addStatements(pipeline, DELETE, removed, INSERT_ASSIGNED);
+  }
+
+  private void addStatements(
+      Pipeline pipeline, String deletion, Set<RecordKey> deletedKeys, String insertion) {
+    if (!deletedKeys.isEmpty()) {
+      pipeline.addCommand(deletion, createKeyParameters(deletedKeys).toArray());
     }
     if (!stored.isEmpty()) {
       List<Object> parameters = createKeyParameters(stored.keySet());
       parameters.add(toTexts(stored.values(), RecordIdentity::id));
       parameters.add(toTexts(stored.values(), RecordIdentity::attributes));
-      pipeline.addCommand(INSERT + conflictAction, parameters.toArray());
+      pipeline.addCommand(insertion, parameters.toArray());
     }
   }
 

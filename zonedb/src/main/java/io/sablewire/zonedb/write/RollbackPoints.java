@@ -49,11 +49,18 @@ final class RollbackPoints {
       FOR UPDATE
       """;
 
-  private static final String MOVE_RECORD_IDS =
+  private static final String COPY_RECORD_IDS =
       """
-      WITH removed AS (DELETE FROM record_ids WHERE zone_id = ? RETURNING *)
       INSERT INTO record_ids (zone_id, type, name_key, rdata_hash, id, attributes)
-      SELECT ?, type, name_key, rdata_hash, id, attributes FROM removed
+      SELECT ?, type, name_key, rdata_hash, id, attributes FROM record_ids WHERE zone_id = ?
+      """;
+
+  /** Otherwise the cleaner deletes the rows with the zone's last rollback point. */
+  private static final String DELETE_UNNEEDED_RECORD_IDS =
+      """
+      DELETE FROM record_ids WHERE zone_id = ? AND NOT EXISTS (
+        SELECT FROM zones JOIN detached_generations AS point USING (domain)
+        WHERE zones.id = ? AND point.zone_id = zones.id AND replaced_at IS NOT NULL)
       """;
 
   private RollbackPoints() {}
@@ -75,7 +82,9 @@ final class RollbackPoints {
 
   /** Record ids, comments and tags follow the records of a deleted zone into its successor. */
   static void addRecordIdMove(Pipeline pipeline, long deletedZoneId, long successorId) {
-    pipeline.addCommand(MOVE_RECORD_IDS, deletedZoneId, successorId);
+    pipeline
+        .addCommand(COPY_RECORD_IDS, successorId, deletedZoneId)
+        .addCommand(DELETE_UNNEEDED_RECORD_IDS, deletedZoneId, deletedZoneId);
   }
 
   static void addRetention(Pipeline pipeline, List<RetainedGeneration> points) {

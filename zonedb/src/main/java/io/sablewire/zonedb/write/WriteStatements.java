@@ -10,8 +10,10 @@ import com.google.common.collect.Lists;
 import io.sablewire.core.model.Change;
 import io.sablewire.core.model.DnsName;
 import io.sablewire.core.model.RRset;
+import io.sablewire.core.model.Zone;
 import io.sablewire.core.model.ZoneSettings;
 import io.sablewire.zonedb.Pipeline;
+import io.sablewire.zonedb.recordid.RetainedRecordIds;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -125,13 +127,14 @@ final class WriteStatements {
   /** The last statement fails if the database's clock has passed {@code deadlineEpochMillis}. */
   static Pipeline addStatements(Pipeline pipeline, WorkingSet rows, long deadlineEpochMillis) {
     WriteStatements statements = new WriteStatements(pipeline, rows);
+    // First, because a deletion's rollback point includes the edits of its batch.
+    rows.recordIds.addWriteStatements(pipeline);
     statements.addGenerations();
     if (!rows.changes.isEmpty()) {
       statements.addHistory();
       statements.addSignedUpdates();
       statements.addZones();
       statements.addRRsets();
-      rows.recordIds.addStatements(statements.pipeline);
       Collections.addAll(statements.partValues, statements.expectedRowCount, deadlineEpochMillis);
       statements.pipeline.addCommand(
           COMBINED_STATEMENTS.computeIfAbsent(statements.parts, WriteStatements::combineParts),
@@ -329,6 +332,13 @@ final class WriteStatements {
         (zoneId, successorId) -> RollbackPoints.addRecordIdMove(pipeline, zoneId, successorId));
     if (!rows.retainedGenerations.isEmpty()) {
       RollbackPoints.addRetention(pipeline, rows.retainedGenerations);
+    }
+    for (WorkingSet.RetainedGeneration point : rows.retainedGenerations) {
+      if (point.undoneVersion() != 0) {
+        Zone zone = requireNonNull(rows.findZone(point.change().zoneId())).zone();
+        RetainedRecordIds.addRestoration(
+            pipeline, zone.id(), zone.generation(), point.change().version().number());
+      }
     }
   }
 }

@@ -36,6 +36,12 @@ class ShardRestoreTest {
     database = TestPostgres.openDatabase(1);
     executeSql(
         "INSERT INTO domains VALUES ('a.', 0); INSERT INTO zones VALUES (256, 'a.', 'acme', 'active', '{}', 256, 0, 0)");
+    executeSql(
+        """
+        INSERT INTO detached_generations (generation, zone_id, state, replaced_at)
+          VALUES (512, 256, 'retired', now());
+        INSERT INTO retained_record_ids VALUES (512, 1, '', '', 'id', '')
+        """);
     saveKeyedWrite();
     try (DatabaseDump dumper = new DatabaseDump()) {
       dumper.exportSnapshots(database.getShards());
@@ -57,6 +63,14 @@ class ShardRestoreTest {
       restoreDump(empty);
       assertThat(queryNumbers(empty, REQUEST_IDS)).containsExactly(1);
     }
+  }
+
+  @Test
+  void restoresTheRecordIdsOfRollbackPoints() throws Exception {
+    executeSql("UPDATE retained_record_ids SET type = 2");
+    saveKeyedWrite();
+    restoreDump(database);
+    assertThat(queryNumbers(database, "SELECT type FROM retained_record_ids")).containsExactly(1);
   }
 
   @Test

@@ -1,0 +1,62 @@
+package io.sablewire.zonedb.recordid;
+
+import io.sablewire.zonedb.Pipeline;
+
+/**
+ * Gives rollback points their ids, comments and tags by copy-on-write: a point shares the rows of
+ * {@code record_ids} until a write removes or replaces them.
+ */
+public final class RetainedRecordIds {
+  /** Finds the rows that have the key of a retained row, or to which its id has moved. */
+  private static final String REMOVE_SUCCESSORS =
+      formatRemoval(
+          """
+          DELETE FROM record_ids WHERE ctid = ANY (ARRAY(
+            SELECT found.ctid FROM retained_record_ids AS old, LATERAL (
+              SELECT ctid FROM record_ids
+              WHERE (zone_id, name_key, type, rdata_hash) = (?, old.name_key, old.type, old.rdata_hash)
+              UNION ALL
+              SELECT ctid FROM record_ids WHERE id = old.id AND zone_id IS NOT DISTINCT FROM ?) AS found
+            WHERE old.generation = ?))
+          """);
+
+  private static final String RESTORE_ROWS =
+      """
+      WITH restored AS (DELETE FROM retained_record_ids WHERE generation = ? RETURNING *)
+      INSERT INTO record_ids (zone_id, written_version, name_key, type, rdata_hash, id, attributes)
+      SELECT ?, ?, name_key, type, rdata_hash, id, attributes FROM restored
+      """;
+
+  private RetainedRecordIds() {}
+
+  /**
+   * Extends a DELETE from {@code record_ids}, so that the rollback points keep its rows. The row
+   * lock keeps the cleaner from deleting a point before those rows are visible.
+   */
+  static String formatRemoval(String deletion) {
+    return """
+      WITH removed AS (%s RETURNING record_ids.*),
+      points AS MATERIALIZED (
+        SELECT point.generation, point.zone_id, point.replaced_version
+        FROM zones JOIN detached_generations AS point
+          ON (point.domain, point.zone_id) = (zones.domain, zones.id)
+        WHERE zones.id = ANY (ARRAY(SELECT DISTINCT zone_id FROM removed)) AND replaced_at IS NOT NULL
+        FOR KEY SHARE OF point)
+      INSERT INTO retained_record_ids (generation, name_key, type, rdata_hash, id, attributes)
+      SELECT generation, name_key, type, rdata_hash, id, attributes
+      FROM removed JOIN points USING (zone_id) WHERE written_version < replaced_version
+      ON CONFLICT DO NOTHING
+      """
+        .formatted(deletion);
+  }
+
+  /**
+   * Restores the rows of {@code generation}, which the rollback at {@code version} makes live. The
+   * rollback's own point must exist by then.
+   */
+  public static void addRestoration(Pipeline pipeline, long zoneId, long generation, long version) {
+    pipeline
+        .addCommand(REMOVE_SUCCESSORS, zoneId, zoneId, generation)
+        .addCommand(RESTORE_ROWS, generation, zoneId, version);
+  }
+}
