@@ -6,4 +6,22 @@ A row without that checksum still matches, so that a retry across the upgrade ge
 
 Test: `ConfirmationTest.answersACopyOfAnImportAndRefusesAnotherFileWithItsKey`, which fails on f822414.
 
-The other half of K37 has no fix in a server: a request with neither header that the network delayed is identical to a new one.
+## Late requests with neither header
+
+Found by reading each path from a client that gives up to a commit.
+
+| Path | Before | Now | Test |
+| --- | --- | --- | --- |
+| The request arrives together with the disconnect; an import's client leaves during the load | Committed: only writes that were 100 ms old were checked | Every write is checked | `DelayedRequestTest.dropsALateRequestThatArrivesWithTheEndOfItsConnection` |
+| The client leaves while the transaction waits for its lock | Committed | Checked again under the domain lock, so a write that passes precedes whatever the client sends next | `dropsWritesWhoseClientsLeaveDuringTheirTransaction` |
+| A zone's creation | Never checked | Checked | The same |
+| A forwarded write | The owner saw only the peer's connection | The peer reports the disconnect with its next message, or within 100 ms | `ForwardingTest.tellsTheOwnerThatAClientHasLeft` |
+| `zones import FILE` | No key, no retry | One key, and retries on the next node | `ApiClientTest.repeatsImportWithTheSameIdempotencyKeyAndFile` |
+
+Cost: a client that closes its sending side after the request, and so gets no reply, can no longer count on its write. An import whose client or proxy times out is dropped.
+
+## What no server can fix
+
+Take two runs. In one, a client sends A, gives up, sends B and gets its reply; a proxy then delivers A on an open connection. In the other, a client sends B and then A.
+The nodes get the same bytes in the same order. The first run must end with B and the second with A, so every server is wrong in one of them. Only a value from the client, a key or a deadline,
+tells them apart, and requiring one would refuse curl and every Cloudflare client. `DelayedRequestTest.keepsALaterWriteAfterALateRequestWithoutRetryHeaders` shows the first run as a `@KnownBug`.

@@ -161,7 +161,8 @@ final class CloudflareZones {
                     ZoneStatus.PENDING,
                     settings,
                     false,
-                    request.createRetryGuard(null)))
+                    request.createRetryGuard(null),
+                    request.getAbandonmentCheck()))
             .join();
     return Envelope.createResponse(formatZone(result.zone(), account));
   }

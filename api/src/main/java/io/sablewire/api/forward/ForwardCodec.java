@@ -44,7 +44,7 @@ import java.util.function.Supplier;
  * enums that it holds, needs a new {@link #PATH}: nodes of different versions then do not connect.
  */
 final class ForwardCodec {
-  static final String PATH = "/v1/forwarded-writes/2";
+  static final String PATH = "/v1/forwarded-writes/3";
 
   private static final int MAX_PATCH_COUNT = 16;
   private static final int MAX_RDATA_BYTES = 4096;

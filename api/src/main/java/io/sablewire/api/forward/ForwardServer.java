@@ -13,6 +13,8 @@ import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.ServerWebSocket;
 import io.vertx.ext.web.Router;
 import io.vertx.ext.web.RoutingContext;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -49,7 +51,8 @@ record ForwardServer(
   }
 
   private void serveSocket(ServerWebSocket socket) {
-    MessageBatcher replies = new MessageBatcher(socket, LINGER_MILLIS);
+    MessageBatcher replies = new MessageBatcher(socket, LINGER_MILLIS, () -> {});
+    Set<Long> awaitedSequences = ConcurrentHashMap.newKeySet();
     AtomicBoolean isClosed = new AtomicBoolean();
     socket.closeHandler(_ -> isClosed.set(true));
     socket.exceptionHandler(error -> LOG.debug("A forwarding connection failed", error));
@@ -63,14 +66,22 @@ record ForwardServer(
               message,
               input -> {
                 long sequence = input.readLong();
+                if (sequence < 0) {
+                  awaitedSequences.remove(~sequence);
+                  return;
+                }
+                awaitedSequences.add(sequence);
+                BooleanSupplier isAbandoned =
+                    () -> isClosed.get() || !awaitedSequences.contains(sequence);
                 var _ =
                     writer
-                        .submit(ForwardCodec.readRequest(input, isClosed::get, tokenChecks))
+                        .submit(ForwardCodec.readRequest(input, isAbandoned, tokenChecks))
                         .whenComplete(
-                            (result, error) ->
-                                replies.addEntry(
-                                    output ->
-                                        writeReply(output.writeLong(sequence), result, error)));
+                            (result, error) -> {
+                              awaitedSequences.remove(sequence);
+                              replies.addEntry(
+                                  output -> writeReply(output.writeLong(sequence), result, error));
+                            });
               });
         });
   }

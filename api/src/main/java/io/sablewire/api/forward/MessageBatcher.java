@@ -17,11 +17,13 @@ final class MessageBatcher {
   private final WebSocketBase socket;
   private final Context context;
   private final long lingerMillis;
+  private final Runnable beforeFlush;
   private final ByteBuf entries = Unpooled.buffer();
   private boolean isFlushScheduled;
 
-  /** Must be called on the event loop of {@code socket}. */
-  MessageBatcher(WebSocketBase socket, long lingerMillis) {
+  /** Must be called on the event loop of {@code socket}. {@code beforeFlush} may add entries. */
+  MessageBatcher(WebSocketBase socket, long lingerMillis, Runnable beforeFlush) {
+    this.beforeFlush = beforeFlush;
     this.socket = socket;
     this.lingerMillis = lingerMillis;
     context = Vertx.currentContext();
@@ -46,6 +48,7 @@ final class MessageBatcher {
   }
 
   private void flushEntries() {
+    beforeFlush.run();
     Buffer message;
     synchronized (this) {
       isFlushScheduled = false;

@@ -91,6 +91,7 @@ final class PeerChannel {
   /** One connection. Its fields are guarded by the channel. */
   private final class Session {
     final Map<Long, CompletableFuture<WriteResult>> pendingWrites = new HashMap<>();
+    private final Map<Long, ZoneWrite> awaitedRequests = new HashMap<>();
     boolean isReady;
     private @Nullable WebSocket socket;
     private @Nullable MessageBatcher batcher;
@@ -112,7 +113,7 @@ final class PeerChannel {
           message -> MessageBatcher.readEntries(message, this::readReply));
       synchronized (PeerChannel.this) {
         socket = connected;
-        batcher = new MessageBatcher(connected, LINGER_MILLIS);
+        batcher = new MessageBatcher(connected, LINGER_MILLIS, this::reportAbandonedWrites);
         timerId = context.owner().setPeriodic(STALL_CHECK_MILLIS, _ -> checkProgress());
         var _ = sendWrite(probe).whenComplete((_, error) -> finishProbe(error));
       }
@@ -136,6 +137,7 @@ final class PeerChannel {
       long sequence = nextSequence++;
       CompletableFuture<WriteResult> reply = new CompletableFuture<>();
       pendingWrites.put(sequence, reply);
+      awaitedRequests.put(sequence, request);
       requireNonNull(batcher)
           .addEntry(output -> ForwardCodec.writeRequest(output.writeLong(sequence), request));
       return reply;
@@ -148,6 +150,7 @@ final class PeerChannel {
       CompletableFuture<WriteResult> reply;
       synchronized (PeerChannel.this) {
         reply = pendingWrites.remove(sequence);
+        awaitedRequests.remove(sequence);
         if (reply != null && result != null) {
           progressNanos = System.nanoTime();
           backoffNanos = MIN_BACKOFF_NANOS;
@@ -160,7 +163,21 @@ final class PeerChannel {
       }
     }
 
+    /** An entry with the complement of a sequence number says that its client has left. */
+    private void reportAbandonedWrites() {
+      synchronized (PeerChannel.this) {
+        for (var requests = awaitedRequests.entrySet().iterator(); requests.hasNext(); ) {
+          Map.Entry<Long, ZoneWrite> request = requests.next();
+          if (request.getValue().hasClientLeft()) {
+            requireNonNull(batcher).addEntry(output -> output.writeLong(~request.getKey()));
+            requests.remove();
+          }
+        }
+      }
+    }
+
     private void checkProgress() {
+      reportAbandonedWrites();
       synchronized (PeerChannel.this) {
         if (pendingWrites.isEmpty()
             || System.nanoTime() - progressNanos < STALL_TIMEOUT.toNanos()) {
@@ -181,6 +198,7 @@ final class PeerChannel {
         backoffNanos = Math.min(MAX_BACKOFF_NANOS, 2 * backoffNanos);
         replies = List.copyOf(pendingWrites.values());
         pendingWrites.clear();
+        awaitedRequests.clear();
       }
       LOG.warn("Not forwarding writes to {}: {}", name, reason);
       context.owner().cancelTimer(timerId);

@@ -14,6 +14,7 @@ import io.vertx.core.http.HttpHeaders;
 import io.vertx.ext.web.RoutingContext;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -90,8 +91,13 @@ public final class ApiRequest {
         zoneId,
         principal.account(),
         getIfMatchVersion(),
-        context.response()::closed,
+        getAbandonmentCheck(),
         createRetryGuard(null));
+  }
+
+  /** Returns a check of whether the client has disconnected. */
+  public BooleanSupplier getAbandonmentCheck() {
+    return MemoryLease.getLease(context)::isStreamClosed;
   }
 
   /** Returns the guard of a write with this request's deadlines and credential. */
@@ -107,7 +113,7 @@ public final class ApiRequest {
         zoneId,
         principal.account(),
         getIfMatchVersion(),
-        context.response()::closed,
+        getAbandonmentCheck(),
         getRetryGuard(zoneId));
   }
 

@@ -4,6 +4,7 @@ import io.vertx.core.http.HttpConnection;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.HttpServerResponse;
 import io.vertx.core.http.HttpVersion;
+import io.vertx.core.net.impl.ConnectionBase;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
@@ -26,6 +27,7 @@ final class ClientMemory {
   final SharedQuota largeBodyBytes;
   final SharedQuota largeReplyBytes;
   final SharedQuota uploadBufferBytes;
+  final UnreadReplies unreadReplies;
 
   // Each inner map is confined to its connection's event loop.
   private final Map<HttpConnection, Map<HttpServerResponse, MemoryLease>> leasesByConnection =
@@ -39,6 +41,7 @@ final class ClientMemory {
     // A parsed body needs several times its size.
     largeBodyBytes = new SharedQuota(Math.max(4L * BodyReader.MAX_BODY_BYTES, heapBytes / 16));
     largeReplyBytes = new SharedQuota(heapBytes / 8);
+    unreadReplies = new UnreadReplies(largeReplyBytes);
     uploadBufferBytes = new SharedQuota(heapBytes / 8);
     maxAnonymousBytes = heapBytes / 8;
   }
@@ -53,7 +56,7 @@ final class ClientMemory {
         _ -> {
           leasesByConnection.remove(connection);
           removeAnonymousBytes(connection);
-          leases.values().forEach(MemoryLease::release);
+          leases.values().forEach(MemoryLease::closeStream);
           leases.clear();
         });
   }
@@ -77,7 +80,7 @@ final class ClientMemory {
     Runnable releaseOnce =
         () -> {
           if (leases.remove(response) != null) {
-            lease.release();
+            lease.closeStream();
           }
         };
     // An HTTP/2 stream closes when both sides have sent everything, or after a reset.
@@ -112,7 +115,15 @@ final class ClientMemory {
               .getKey();
       removeAnonymousBytes(largest);
     }
-    largest.close();
+    abortConnection(largest);
+  }
+
+  /**
+   * Discards unsent bytes, as Vert.x does for an idle connection. {@link HttpConnection#close}
+   * would wait until the client has read them.
+   */
+  static void abortConnection(HttpConnection connection) {
+    var _ = ((ConnectionBase) connection).channelHandlerContext().close();
   }
 
   private synchronized void removeAnonymousBytes(HttpConnection connection) {

@@ -1,6 +1,8 @@
 package io.sablewire.api.http;
 
 import com.google.common.base.Strings;
+import io.vertx.core.Context;
+import io.vertx.core.Vertx;
 import io.vertx.core.http.HttpConnection;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.HttpVersion;
@@ -23,12 +25,14 @@ public final class MemoryLease {
 
   private final ClientMemory memory;
   private final HttpServerRequest request;
+  private final Context eventLoop = Vertx.currentContext();
   private @Nullable String account;
   private boolean isAdmitted;
   private int referenceCount = 1;
   private long requestBytes;
   private long largeBodyBytes;
-  private long largeReplyBytes;
+  private UnreadReplies.@Nullable Reservation largeReply;
+  private volatile boolean isStreamClosed;
 
   MemoryLease(ClientMemory memory, HttpServerRequest request) {
     this.memory = memory;
@@ -88,11 +92,17 @@ public final class MemoryLease {
       requestBytes += byteCount;
       return;
     }
-    // A reply above the share takes all of it. The operator has a share like an account.
-    long chargedBytes = Math.min(byteCount, memory.largeReplyBytes.getAccountShare());
-    if (memory.largeReplyBytes.tryAcquire(Strings.nullToEmpty(account), chargedBytes)) {
-      largeReplyBytes += chargedBytes;
-    } else if (isReadOnly) {
+    releaseLargeReply();
+    // The operator has a share like an account.
+    largeReply =
+        memory.unreadReplies.tryReserve(
+            Strings.nullToEmpty(account),
+            byteCount,
+            () -> eventLoop.runOnContext(_ -> dropReply()));
+    if (largeReply != null) {
+      return;
+    }
+    if (isReadOnly) {
       throw new ApiException(429, "Too many large replies are still unread; retry later");
     } else if (!tryAddRequestBytes(byteCount)) {
       throw new ApiException(
@@ -142,9 +152,31 @@ public final class MemoryLease {
       memory.addAnonymousBytes(request.connection(), -requestBytes);
     }
     releaseLargeBody();
-    if (largeReplyBytes > 0) {
-      memory.largeReplyBytes.release(Strings.nullToEmpty(account), largeReplyBytes);
+    releaseLargeReply();
+  }
+
+  private void releaseLargeReply() {
+    if (largeReply != null) {
+      memory.unreadReplies.release(largeReply);
     }
+  }
+
+  /** Vert.x cannot reset an HTTP/2 stream whose response has ended. */
+  private synchronized void dropReply() {
+    if (referenceCount > 0) {
+      ClientMemory.abortConnection(request.connection());
+    }
+  }
+
+  /** Ends the reference of the request's stream. */
+  void closeStream() {
+    isStreamClosed = true;
+    release();
+  }
+
+  /** Returns whether the client has disconnected, or the reply has been sent. Takes no lock. */
+  boolean isStreamClosed() {
+    return isStreamClosed;
   }
 
   private boolean tryAddRequestBytes(long byteCount) {

@@ -4,7 +4,10 @@ import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** A capacity of which one account can hold at most half, so that others still get a share. */
+/**
+ * A capacity of which an account can hold half of what the others leave, so that a few accounts
+ * cannot fill it. Its first acquisition may take what is free, up to half of the capacity.
+ */
 final class SharedQuota {
   private final long capacity;
   // Has no entry for an account that holds nothing.
@@ -17,13 +20,20 @@ final class SharedQuota {
 
   /** Takes {@code amount} if it is available. A null {@code account} may use the whole capacity. */
   synchronized boolean tryAcquire(@Nullable String account, long amount) {
-    if (totalUsage + amount > capacity
-        || (account != null
-            && usageByAccount.getOrDefault(account, 0L) + amount > getAccountShare())) {
+    if (totalUsage + amount > capacity || (account != null && exceedsShare(account, amount))) {
       return false;
     }
     addUsage(account, amount);
     return true;
+  }
+
+  private boolean exceedsShare(String account, long amount) {
+    long usage = getUsage(account);
+    return usage + amount > (usage == 0 ? getAccountShare() : (capacity - totalUsage + usage) / 2);
+  }
+
+  synchronized long getUsage(String account) {
+    return usageByAccount.getOrDefault(account, 0L);
   }
 
   /** Takes {@code amount} even beyond the limits, so that later acquisitions fail. */

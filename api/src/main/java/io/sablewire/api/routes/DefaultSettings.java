@@ -99,7 +99,8 @@ public final class DefaultSettings {
               create.status(),
               defaults.deepCopy().setAll(create.settings().deepCopy().removeNulls()),
               create.allowsTakeover(),
-              create.guard());
+              create.guard(),
+              create.isAbandoned());
       case WriteRequest.UpdateZone update
           when update.settings().valueStream().anyMatch(JsonNode::isNull) -> {
         ObjectNode patch = update.settings().deepCopy();

@@ -46,7 +46,8 @@ final class WriteParser {
         status,
         parseSettings(body),
         body.isMemberTrue("allow_takeover"),
-        request.getRetryGuard(domain));
+        request.getRetryGuard(domain),
+        request.getAbandonmentCheck());
   }
 
   static WriteRequest.UpdateZone parseZoneUpdate(ApiRequest request, JsonInput body) {

@@ -55,9 +55,6 @@ import org.slf4j.LoggerFactory;
 final class BatchCommitter {
   private static final Logger LOG = LoggerFactory.getLogger(BatchCommitter.class);
 
-  /** Asking takes the connection's lock, which a write without delay has no reason to pay for. */
-  private static final long MIN_ABANDONED_AGE_NANOS = Duration.ofMillis(100).toNanos();
-
   private static final long MAX_LOOKUP_WAIT_NANOS = Duration.ofMillis(500).toNanos();
   private static final long MIN_STALL_NANOS = Duration.ofMillis(200).toNanos();
 
@@ -126,11 +123,10 @@ final class BatchCommitter {
   }
 
   private void expireWrites(List<Slice> slices) {
+    dropAbandonedWrites(listWrites(slices));
     long now = System.nanoTime();
     for (PendingWrite write : listWrites(slices)) {
-      if (isAbandoned(write, now)) {
-        write.fail(Reason.UNAVAILABLE, "The client disconnected while the write was queued", null);
-      } else if (now - write.arrivalNanos > requestTimeout.toNanos()) {
+      if (now - write.arrivalNanos > requestTimeout.toNanos()) {
         write.fail(
             Reason.UNAVAILABLE,
             "This node, the database or the domain's lock was unavailable for %d s"
@@ -191,11 +187,12 @@ final class BatchCommitter {
   }
 
   /** A write that may be committed is kept, so that its event is published promptly. */
-  private static boolean isAbandoned(PendingWrite write, long nowNanos) {
-    return nowNanos - write.arrivalNanos > MIN_ABANDONED_AGE_NANOS
-        && write.uncertainResult == null
-        && write.request instanceof ZoneWrite request
-        && request.target().isAbandoned().getAsBoolean();
+  private static void dropAbandonedWrites(List<PendingWrite> writes) {
+    for (PendingWrite write : writes) {
+      if (write.uncertainResult == null && write.request.hasClientLeft()) {
+        write.fail(Reason.UNAVAILABLE, "The client disconnected while the write was queued", null);
+      }
+    }
   }
 
   private static void removeFinishedWrites(List<Slice> slices) {
@@ -281,6 +278,9 @@ final class BatchCommitter {
       List<PendingWrite> unsavedWrites = listUnsavedWrites(held, rows);
       transaction.readNames(listAddresses(unsavedWrites, rows));
       postponeSlices(held, write -> detectSlowWrite(write, rows));
+      // Under the domain locks, so whatever a client sends after leaving follows the other writes.
+      dropAbandonedWrites(listWrites(held));
+      removeFinishedWrites(held);
       nanos = metrics.read.recordSince(nanos);
       RequestExecutor executor = new RequestExecutor(rows);
       executeWithinBudgets(held, write -> executeWrite(write, executor, saved, unsavedReplies));

@@ -9,6 +9,7 @@ import io.sablewire.core.model.ZoneStatus;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +28,15 @@ public sealed interface WriteRequest {
               write.target().zoneId());
       case CreateZone create -> new Flow(create.account(), create.domain());
       case AcceptHistory accept -> new Flow(Flow.OPERATOR, accept.domain());
+    };
+  }
+
+  /** Returns whether the client is known to have stopped waiting for the reply. */
+  default boolean hasClientLeft() {
+    return switch (this) {
+      case ZoneWrite write -> write.target().isAbandoned().getAsBoolean();
+      case CreateZone create -> create.isAbandoned().getAsBoolean();
+      case AcceptHistory _ -> false;
     };
   }
 
@@ -84,8 +94,19 @@ public sealed interface WriteRequest {
       ZoneStatus status,
       ObjectNode settings,
       boolean allowsTakeover,
-      RetryGuard guard)
+      RetryGuard guard,
+      BooleanSupplier isAbandoned)
       implements DomainWrite {
+    public CreateZone(
+        DnsName domain,
+        String account,
+        ZoneStatus status,
+        ObjectNode settings,
+        boolean allowsTakeover,
+        RetryGuard guard) {
+      this(domain, account, status, settings, allowsTakeover, guard, () -> false);
+    }
+
     public CreateZone(DnsName domain, String account, ZoneStatus status, ObjectNode settings) {
       this(domain, account, status, settings, false, RetryGuard.NONE);
     }

@@ -9,8 +9,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param account the account that must own the zone; null for an operator
  * @param ifMatchVersion refuses the write if the zone changed after this version; null for none
- * @param isAbandoned whether the client has disconnected; a write that is still queued is then
- *     dropped
+ * @param isAbandoned whether the client has disconnected; a write that has not been executed is
+ *     then dropped
  */
 public record ZoneTarget(
     long zoneId,

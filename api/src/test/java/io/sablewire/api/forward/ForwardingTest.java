@@ -125,6 +125,24 @@ class ForwardingTest {
   }
 
   @Test
+  void tellsTheOwnerThatAClientHasLeft() {
+    ZoneTarget target = new ZoneTarget(zone.id(), null, null, () -> true);
+    isOwnerStalled = true;
+    CompletableFuture<WriteResult> reply =
+        writer.submit(new PatchRRsets(target, createEdit(zone, "www", 1).patches()));
+    await().atMost(Duration.ofMinutes(1)).until(() -> !heldRequests.isEmpty());
+    WriteRequest forwarded = heldRequests.remove();
+    isOwnerStalled = false;
+
+    // Saved writes keep the channel open, whose closing would abandon all its writes.
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .pollInterval(Duration.ofMillis(10))
+        .until(() -> execute(createEdit(zone, "other", 1)) != null && forwarded.hasClientLeft());
+    assertThat(reply).failsWithin(Duration.ofMinutes(1));
+  }
+
+  @Test
   void letsTheOwnerCheckTheToken() {
     CredentialCheck credential =
         new CredentialCheck(Secrets.hashToken("revoked"), () -> CredentialCheck.State.VALID);

@@ -8,12 +8,15 @@ import static org.awaitility.Awaitility.await;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.sablewire.api.TestTickers;
 import io.sablewire.api.auth.Authenticator;
+import io.sablewire.api.auth.Secrets;
 import io.sablewire.api.overload.OverloadPolicy;
 import io.sablewire.runtime.Token;
 import io.sablewire.runtime.TokenHash;
 import io.sablewire.zonedb.TestPostgres;
 import io.sablewire.zonedb.ZoneDatabase;
 import io.sablewire.zonedb.query.AccountStore;
+import io.sablewire.zonedb.query.Credential;
+import io.sablewire.zonedb.query.TokenScope;
 import io.vertx.core.Context;
 import io.vertx.core.Future;
 import io.vertx.core.Promise;
@@ -31,6 +34,7 @@ import io.vertx.core.net.PemKeyCertOptions;
 import io.vertx.core.net.PemTrustOptions;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -50,7 +54,7 @@ class ClientMemoryTest {
   /** Exceeds the socket buffers, and an account's share of reply memory. */
   private static final ApiResponse LARGE_REPLY = ApiResponse.ok("x".repeat(48 << 20));
 
-  private final Token token = Token.generate();
+  private volatile Token token = Token.generate();
   private final Vertx vertx = Vertx.vertx();
   private final Context clientContext = vertx.getOrCreateContext();
   private final ClientMemory memory = new ClientMemory(HEAP_BYTES);
@@ -78,7 +82,8 @@ class ClientMemoryTest {
                             .setKeyPath(certificate.keyPath())),
                 new PrometheusRegistry(),
                 new OverloadPolicy(TestTickers.createTicker(() -> 0), new PrometheusRegistry()),
-                new Authenticator(TokenHash.compute(token.value()), new AccountStore(database)),
+                new Authenticator(
+                    TokenHash.compute(token.value()), new AccountStore(database), _ -> false),
                 List.of(this::registerRoutes),
                 memory)
             .getPort();
@@ -105,6 +110,41 @@ class ClientMemoryTest {
     awaitStatus(client, HttpMethod.GET, "/large", 200);
     awaitStatus(client, HttpMethod.GET, "/large", 200);
     awaitEmptyQuota(memory.requestBytes);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"HTTP_1_1", "HTTP_2"})
+  void dropsAStalledReplyForAnAccountWithoutOne(HttpVersion version) throws Exception {
+    String accountToken = Secrets.generateToken();
+    new AccountStore(database)
+        .addCredential(
+            new Credential(
+                "id",
+                "alice",
+                Credential.Kind.TOKEN,
+                Secrets.hashToken(accountToken),
+                "",
+                Instant.now(),
+                TokenScope.UNLIMITED));
+    HttpClientResponse unread = requestUnreadReply(createClient(version));
+    Future<Void> unreadEnd = unread.end();
+    memory.largeReplyBytes.forceAcquire("other", memory.largeReplyBytes.getAccountShare());
+
+    token = new Token(accountToken);
+    awaitStatus(createClient(version), HttpMethod.GET, "/large", 200);
+
+    awaitEmptyQuota(memory.requestBytes);
+    unread.resume();
+    assertThat(unreadEnd.map(true).otherwise(false).await(TIMEOUT)).isFalse();
+  }
+
+  @Test
+  void leavesAPartOfAQuotaAfterSeveralAccountsHaveTakenTheirShare() {
+    SharedQuota quota = new SharedQuota(1024);
+    for (String account : List.of("first", "second", "third", "fourth")) {
+      while (quota.tryAcquire(account, 1)) {}
+    }
+    assertThat(quota.tryAcquire("fifth", 64)).isTrue();
   }
 
   @Test

@@ -2,6 +2,7 @@ package io.sablewire.cli.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Streams;
+import com.google.common.io.ByteSource;
 import com.google.common.net.UrlEscapers;
 import io.sablewire.launcher.local.ClusterFile;
 import java.io.IOException;
@@ -146,9 +147,20 @@ public final class ApiClient implements AutoCloseable {
   /** Uploads a zone file with the query parameters {@code query}. */
   public JsonNode importZoneFile(String zoneId, InputStream zoneFile, Map<String, String> query)
       throws IOException {
+    ApiRequest request = createImportRequest(zoneId, query);
+    return transport.uploadBody(request, zoneFile, 0).requireSuccess(request).parseJson();
+  }
+
+  /** Uploads a file that can be read again, and so retries an unknown outcome. */
+  public JsonNode importZoneFile(String zoneId, ByteSource zoneFile, Map<String, String> query)
+      throws IOException {
+    ApiRequest request = createImportRequest(zoneId, query);
+    return transport.uploadRepeatably(request, zoneFile).requireSuccess(request).parseJson();
+  }
+
+  private static ApiRequest createImportRequest(String zoneId, Map<String, String> query) {
     String path = getZonePath(zoneId) + "/zonefile" + formatQuery(query);
-    ApiRequest request = new ApiRequest("PUT", path, null).withHeader("Content-Type", "text/dns");
-    return transport.uploadBody(request, zoneFile).requireSuccess(request).parseJson();
+    return new ApiRequest("PUT", path, null).withHeader("Content-Type", "text/dns");
   }
 
   /** Downloads a zone file in constant memory. Blocks. */

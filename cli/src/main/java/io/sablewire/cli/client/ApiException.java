@@ -8,8 +8,13 @@ public final class ApiException extends RuntimeException {
 
   ApiException(ApiRequest request, ApiResponse response) {
     super(
-        "%s %s failed with status=%d: %s"
-            .formatted(request.method(), request.path(), response.status(), response.getDetail()));
+        "%s %s failed with status=%d: %s%s"
+            .formatted(
+                request.method(),
+                request.path(),
+                response.status(),
+                response.getDetail(),
+                response.mayHaveDuplicate() ? " (an earlier attempt has an unknown outcome)" : ""));
     this.status = response.status();
   }
 

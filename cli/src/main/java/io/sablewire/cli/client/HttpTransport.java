@@ -5,7 +5,10 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.common.base.Stopwatch;
+import com.google.common.io.ByteSource;
 import com.google.common.primitives.Longs;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.sablewire.runtime.CoalescingTlsEngine;
 import io.vertx.core.Context;
 import io.vertx.core.Future;
@@ -57,6 +60,15 @@ final class HttpTransport implements AutoCloseable {
   /** {@code replyNanos} has the time of each node's last reply on this loop. */
   private record EventLoop(
       Context context, HttpClient client, HttpClient secureClient, AtomicLongArray replyNanos) {}
+
+  /** An upload got no reply, and may take effect. */
+  private static final class TransferException extends IOException {
+    private static final long serialVersionUID = 1L;
+
+    TransferException(String message, @Nullable Throwable cause) {
+      super(message, cause);
+    }
+  }
 
   private final List<URI> nodeUrls;
   private final String authorization;
@@ -122,9 +134,44 @@ final class HttpTransport implements AutoCloseable {
     return exchange.result;
   }
 
+  /**
+   * Streams {@code body} with one idempotency key, again on the next node while the outcome is
+   * unknown. The retry timeout starts with the first failure. Blocks.
+   */
+  ApiResponse uploadRepeatably(ApiRequest request, ByteSource body) throws IOException {
+    ApiRequest keyedRequest = request.withHeader("Idempotency-Key", createIdempotencyKey());
+    Stopwatch sinceFailure = Stopwatch.createUnstarted();
+    for (int attempt = 0; ; attempt++) {
+      ApiResponse response = null;
+      IOException failure = null;
+      try (InputStream input = body.openStream()) {
+        response = uploadBody(keyedRequest, input, attempt);
+      } catch (TransferException e) {
+        failure = e;
+      }
+      if (response != null && response.status() < 500) {
+        return attempt == 0 || response.isSuccess()
+            ? response
+            : new ApiResponse(response.status(), response.headers(), response.body(), true);
+      }
+      if (attempt == 0) {
+        sinceFailure.start();
+      }
+      if (options.retryTimeout().isZero()
+          || (attempt + 1 >= Math.max(2, nodeUrls.size())
+              && sinceFailure.elapsed().compareTo(options.retryTimeout()) > 0)) {
+        if (response == null) {
+          throw Objects.requireNonNull(failure);
+        }
+        return response;
+      }
+      Uninterruptibles.sleepUninterruptibly(Duration.ofNanos(NODE_BACKOFF_NANOS));
+    }
+  }
+
   /** Streams {@code body} and stops early if the server replies first. Blocks. */
-  ApiResponse uploadBody(ApiRequest request, InputStream body) throws IOException {
-    HttpClientRequest httpRequest = connectToAnyNode(request).setChunked(true);
+  ApiResponse uploadBody(ApiRequest request, InputStream body, int attempt) throws IOException {
+    HttpClientRequest httpRequest = connectToAnyNode(request, attempt).setChunked(true);
     NodeWatchdog watchdog = watchNode(httpRequest);
     Future<ApiResponse> response =
         watchdog.limitWait(httpRequest.response().compose(r -> readResponse(r, false)));
@@ -139,11 +186,19 @@ final class HttpTransport implements AutoCloseable {
         }
         if (chunk.length == 0) {
           httpRequest.end();
-          return response.await();
+          break;
         }
         previousWrite = httpRequest.write(Buffer.buffer(chunk));
       }
-      return response.await();
+      response.otherwiseEmpty().await();
+      if (response.failed()) {
+        throw new TransferException(
+            "%s %s failed (outcome unknown): %s"
+                .formatted(
+                    request.method(), httpRequest.absoluteURI(), response.cause().getMessage()),
+            response.cause());
+      }
+      return response.result();
     } finally {
       if (!response.succeeded() || !response.result().isSuccess()) {
         // Closing without the final chunk makes the server discard a partial upload.
@@ -154,7 +209,7 @@ final class HttpTransport implements AutoCloseable {
 
   /** Streams the body of a 2xx reply to {@code output}. Blocks. */
   void downloadBody(ApiRequest request, OutputStream output) throws IOException {
-    HttpClientRequest httpRequest = connectToAnyNode(request);
+    HttpClientRequest httpRequest = connectToAnyNode(request, 0);
     Future<Stream<Buffer>> chunks =
         httpRequest
             .response()
@@ -178,21 +233,24 @@ final class HttpTransport implements AutoCloseable {
         eventLoop.context().owner(), eventLoop.client(), transfer, options.attemptTimeout());
   }
 
-  private HttpClientRequest connectToAnyNode(ApiRequest request) throws IOException {
+  private HttpClientRequest connectToAnyNode(ApiRequest request, int attempt) throws IOException {
     Throwable failure = null;
     for (int i = 0; i < nodeUrls.size(); i++) {
       Future<HttpClientRequest> connection =
           eventLoops
               .getFirst()
               .client()
-              .request(createRequestOptions(request, null, selectNode(i)));
+              .request(createRequestOptions(request, null, selectNode(attempt + i)));
       connection.otherwiseEmpty().await();
       if (connection.succeeded()) {
         return connection.result();
       }
       failure = connection.cause();
     }
-    throw new IOException("Cannot connect to any of " + nodeUrls, failure);
+    String message = "Cannot connect to any of " + nodeUrls;
+    throw attempt == 0
+        ? new IOException(message, failure)
+        : new TransferException(message + " after an attempt (outcome unknown)", failure);
   }
 
   private RequestOptions createRequestOptions(

@@ -49,8 +49,7 @@ final class NodeWatchdog implements AutoCloseable {
     if (failureCount == MAX_FAILURE_COUNT) {
       failure.fail(
           new IOException(
-              "node=%s stopped answering during the transfer (outcome unknown)"
-                  .formatted(url.getAuthority())));
+              "node=%s stopped answering during the transfer".formatted(url.getAuthority())));
       transfer.connection().close();
       return;
     }

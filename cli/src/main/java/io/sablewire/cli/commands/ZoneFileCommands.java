@@ -6,6 +6,7 @@ import static java.nio.file.attribute.PosixFilePermission.OWNER_WRITE;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Sets;
+import com.google.common.io.ByteSource;
 import com.google.common.io.CountingInputStream;
 import java.io.FileDescriptor;
 import java.io.FileInputStream;
@@ -20,6 +21,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -73,26 +75,22 @@ final class ZoneFileCommands {
     private void importFile(Session session) throws IOException {
       String zoneId = session.findZone(zone).getId();
       boolean isStandardInput = file.toString().equals(STANDARD_STREAM);
-      long totalBytes = isStandardInput ? 0 : file.toFile().length();
+      Map<String, String> query =
+          new Fields<String>()
+              .addField("apex", importsApex ? "import" : null)
+              .addField("dry_run", isDryRun ? "true" : null)
+              .addField("allow_mass_deletion", allowsMassDeletion ? "true" : null)
+              .toMap();
       JsonNode reply;
-      try (CountingInputStream input =
-              new CountingInputStream(
-                  isStandardInput ? System.in : new FileInputStream(file.toFile()));
-          ProgressBar progressBar = session.progressBar()) {
-        InputStream reportingInput =
-            new FilterInputStream(input) {
-              @Override
-              public int read(byte[] buffer, int offset, int length) throws IOException {
-                progressBar.drawBytes("uploading", input.getCount(), totalBytes);
-                return input.read(buffer, offset, length);
-              }
-            };
-        Fields<String> query =
-            new Fields<String>()
-                .addField("apex", importsApex ? "import" : null)
-                .addField("dry_run", isDryRun ? "true" : null)
-                .addField("allow_mass_deletion", allowsMassDeletion ? "true" : null);
-        reply = session.client().importZoneFile(zoneId, reportingInput, query.toMap());
+      try (ProgressBar progressBar = session.progressBar()) {
+        ByteSource source = createSource(isStandardInput, progressBar);
+        if (!isStandardInput && Files.isRegularFile(file)) {
+          reply = session.client().importZoneFile(zoneId, source, query);
+        } else {
+          try (InputStream input = source.openStream()) {
+            reply = session.client().importZoneFile(zoneId, input, query);
+          }
+        }
       }
       if (!session.printer().printsJson()) {
         printReport(session, reply);
@@ -102,6 +100,25 @@ final class ZoneFileCommands {
       } else if (session.printer().printsJson()) {
         session.printer().printObject(reply);
       }
+    }
+
+    private ByteSource createSource(boolean isStandardInput, ProgressBar progressBar) {
+      return new ByteSource() {
+        @Override
+        public InputStream openStream() throws IOException {
+          long totalBytes = isStandardInput ? 0 : file.toFile().length();
+          CountingInputStream input =
+              new CountingInputStream(
+                  isStandardInput ? System.in : new FileInputStream(file.toFile()));
+          return new FilterInputStream(input) {
+            @Override
+            public int read(byte[] buffer, int offset, int length) throws IOException {
+              progressBar.drawBytes("uploading", input.getCount(), totalBytes);
+              return input.read(buffer, offset, length);
+            }
+          };
+        }
+      };
     }
 
     private void printReport(Session session, JsonNode reply) {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.io.ByteSource;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
@@ -18,6 +19,7 @@ import java.net.ServerSocket;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -82,6 +84,33 @@ final class ApiClientTest {
     }
     assertThat(UUID.fromString(keys.get(0)).version()).isEqualTo(7);
     assertThat(keys.get(1)).isEqualTo(keys.get(0)).isNotEqualTo(keys.get(2));
+  }
+
+  @Test
+  void repeatsImportWithTheSameIdempotencyKeyAndFile() throws IOException {
+    List<String> attempts = new CopyOnWriteArrayList<>();
+    HttpHandler handler =
+        exchange -> {
+          String file = new String(exchange.getRequestBody().readAllBytes(), UTF_8);
+          attempts.add(exchange.getRequestHeaders().getFirst("Idempotency-Key") + " " + file);
+          switch (attempts.size()) {
+            case 1 -> exchange.close();
+            case 2, 4 -> sendReply(exchange, 503, "{}");
+            case 3 -> sendReply(exchange, 200, "{\"version\": 7}");
+            default -> sendReply(exchange, 429, "{}");
+          }
+        };
+    ByteSource file = ByteSource.wrap("records".getBytes(UTF_8));
+    try (ApiClient client =
+        new ApiClient(List.of(startServer(handler), startServer(handler)), "token")) {
+      assertThat(client.importZoneFile("1", file, Map.of()).path("version").asLong()).isEqualTo(7);
+      assertThat(attempts).containsOnly(attempts.getFirst());
+      assertThat(attempts.getFirst()).matches("[-0-9a-f]{36} records");
+
+      assertThatThrownBy(() -> client.importZoneFile("1", file, Map.of()))
+          .hasMessageContaining("status=429")
+          .hasMessageContaining("unknown outcome");
+    }
   }
 
   @Test
