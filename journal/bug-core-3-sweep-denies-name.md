@@ -1,15 +1,30 @@
-# A sweep answers NXDOMAIN for a name that resolves before and after it (open)
+# A sweep answered NXDOMAIN for a name that resolves before and after it
 
 Found by an independent test (model-run). An import replaced a wildcard with explicit names, and the sweep deleted `*` first.
-Other answers that depend on two names mix too: a new CNAME may be written before its target, or an old target deleted before its
-CNAME changes. A name that an `in_sync` edit deleted matches a removed wildcard until the sweep reaches that wildcard.
 
-**A failed fix.** A range left out the deletion of a wildcard until the cursor had left its subtree. The reproducer held, but names
-one label deeper still got NXDOMAIN. The fix caused [two worse bugs](bug-builder-1-postponed-wildcard.md) and was undone.
+**Cause.** Each key was old or new, but an answer reads several: the name, the cuts at its ancestors, the existence of those
+ancestors, and their wildcards. All of these sort before the name, so the sweep changed them first.
 
-**Tests.** `keepsAWildcardUntilTheNamesThatReplaceItAreWritten`, `findsADeletedNameThatARemovedWildcardStillMatches` and
-`writesTheTargetOfANewAliasFirst` in `SweepAnswersTest` are
-expected failures.
+**Fix.** Every such key that is below the cursor, for a name that is not, is an ancestor of the cursor or the wildcard of one. The
+sweep keeps their old values and their old and new existence in its state (`SweepBoundary`). `SweepMatcher` answers a name from the
+cursor on with the old state, and any other with the new one. The keys and their order are unchanged, so an older builder can finish the sweep.
+What cannot be proven gets SERVFAIL: an alias to an absent name, an absent name in a split build, and the cases of docs/dns.md.
+`StaleCutFinder` reports an edit as `delayed` while an old wildcard answers for its name.
 
-**Left to try.** Passes for additions, updates and deletions would triple each sweep and still not order chains. A complete fix
-writes the import under a second key prefix and switches at the end, which changes the key format. Neither was attempted.
+**Failed and rejected.**
+
+- Postponing the deletion of a wildcard caused [two worse bugs](bug-builder-1-postponed-wildcard.md) and was undone.
+- Additions before removals: the first `n0.eu` makes `eu` exist, so `*` stops matching its unwritten siblings.
+- SERVFAIL for every unproven name would take a wildcard out of DNS for each import, even an unchanged one.
+- A second key prefix with a switch at the end writes every key of every import.
+
+**Tests.** `SweepMatcherTest` checks the answers after each name of a sweep, also for 200 random pairs of zones. 12 of its first 17
+cases failed with the matcher disabled. It replaces two expected failures of `SweepAnswersTest` that asserted an order of keys; the
+third now passes. `sweep_denies_existing_name.py` and the four cases of `sweep_answers.py` hold (one run each).
+
+**Costs.** The SERVFAILs. A query of a `delayed` zone reads and decodes the domain's state; that was not measured. Edge nodes must be
+upgraded before builders, as before. A sweep that an older builder has touched has no boundary, and answers as it did.
+
+**Open.** A name that an edit deletes matches a removed wildcard that the sweep or split build has not reached
+(`doesNotMatchADeletedNameWithARemovedWildcardAfterTheCursor`). By reading, not shown: after a second import during a sweep, an ancestor
+of the cursor at that moment may seem to exist because of the first import's names.

@@ -4,6 +4,7 @@ import io.sablewire.core.keys.EdgeKeys;
 import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.DnsName;
 import io.sablewire.core.model.DomainVersion;
+import io.sablewire.core.model.NameKey;
 import io.sablewire.core.plan.ScopeKind;
 import io.sablewire.core.store.BuildRecord;
 import io.sablewire.core.store.DomainState;
@@ -14,9 +15,12 @@ import io.sablewire.core.store.Pass;
 import io.sablewire.core.store.PendingActivation;
 import io.sablewire.core.store.SplitBuild;
 import io.sablewire.core.store.Sweep;
+import io.sablewire.core.store.SweepBoundary;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Synthetic batches. The batch with id N has version and sequence N, and the parent N - 1. */
@@ -53,7 +57,13 @@ public final class TestBatches {
             new Pass(11, Bytes.parseHex("0b"), 31),
             new Pass(12, Bytes.parseHex("0c"), Pass.NO_IMPORT),
             13,
-            build);
+            build,
+            new SweepBoundary(
+                Map.of(NameKey.WILDCARD, Bytes.parseHex("0d")),
+                Set.of(DnsName.parse("old").key()),
+                Set.of(DnsName.parse("new").key()),
+                Set.of(DnsName.parse("edited").key()),
+                true));
     DomainState state =
         new DomainState(
             DnsName.parse("all-fields.test"),

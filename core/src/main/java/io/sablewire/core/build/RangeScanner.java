@@ -2,13 +2,15 @@ package io.sablewire.core.build;
 
 import io.sablewire.core.keys.EdgeKeys;
 import io.sablewire.core.keys.KeyRange;
+import io.sablewire.core.keys.KeyValue;
 import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.DnsName;
 import io.sablewire.core.model.NameKey;
 import io.sablewire.core.model.Zone;
-import io.sablewire.core.store.Mutation;
 import io.sablewire.core.store.Sweep;
+import io.sablewire.core.store.SweepBoundary;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
 
 /** Compares one short range of a swept zone in the database and in the store. */
@@ -78,10 +80,8 @@ public final class RangeScanner {
           && storedPage.entries().get(storedCount - 1).key().compareTo(endKey) >= 0) {
         storedCount--;
       }
-      List<Mutation> mutations =
-          KeyDiff.computeMutations(
-              KeyDiff.compileNames(zone, page.names()),
-              storedPage.entries().subList(0, storedCount));
+      List<KeyValue> oldEntries = storedPage.entries().subList(0, storedCount);
+      List<KeyValue> newEntries = KeyDiff.compileNames(zone, page.names());
       return new Result.Scanned(
           new SweepRange(
               zoneId,
@@ -90,8 +90,20 @@ public final class RangeScanner {
               zone.generation(),
               row.version(),
               new KeyRange(names.from(), page.next()),
-              mutations,
-              KeyDiff.countRows(page.names())));
+              KeyDiff.computeMutations(newEntries, oldEntries),
+              KeyDiff.countRows(page.names()),
+              listBoundaryNames(page.next(), oldEntries),
+              listBoundaryNames(page.next(), newEntries)));
     }
+  }
+
+  /**
+   * Lists the boundary names of {@code cursor} that have one of {@code entries} at or under them.
+   */
+  private static Set<NameKey> listBoundaryNames(Bytes cursor, List<KeyValue> entries) {
+    Set<NameKey> names = SweepBoundary.listNames(cursor);
+    names.removeIf(
+        name -> entries.stream().noneMatch(entry -> EdgeKeys.hasNameWithin(entry.key(), name)));
+    return names;
   }
 }

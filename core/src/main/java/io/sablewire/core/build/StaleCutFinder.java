@@ -1,5 +1,6 @@
 package io.sablewire.core.build;
 
+import com.google.common.collect.Sets;
 import io.sablewire.core.keys.EdgeKeys;
 import io.sablewire.core.keys.NameValue;
 import io.sablewire.core.model.Bytes;
@@ -10,91 +11,149 @@ import io.sablewire.core.model.NameRecords;
 import io.sablewire.core.model.RRset;
 import io.sablewire.core.model.Zone;
 import io.sablewire.core.store.DomainState;
+import io.sablewire.core.store.Sweep;
+import io.sablewire.core.store.SweepBoundary;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
-import org.xbill.DNS.Type;
 
 /**
- * Finds edits that a delegation or DNAME hides on the edge, although the database has removed it.
+ * Finds edits whose names the edge answers from a delegation, DNAME or wildcard that the database
+ * no longer has.
  */
 public record StaleCutFinder(
     StoreReader store, Function<DnsName, ? extends ZoneSnapshot> snapshots) {
   private static final int MAX_ANCESTORS = 20_000;
+  private static final long MAX_READ_BYTES = BuildLimits.DEFAULT.maxReadBytes();
 
   /**
-   * Returns a position from which no such cut hides a name of {@code change}, or nothing if one
-   * does or there are too many to check. The store had {@code state} at {@code position}.
+   * Returns a position from which no such record answers for a name of {@code change}, or nothing
+   * if one does or there are too many to check. The store had {@code state} at {@code position}.
    */
   public OptionalLong findVisiblePosition(Change change, DomainState state, long position) {
-    long zoneId = change.zoneId();
-    Set<NameKey> ancestors = state.isDelayed(zoneId) ? listAncestors(change) : Set.of();
-    if (ancestors.isEmpty()) {
+    if (!state.isDelayed(change.zoneId()) || change.names().isEmpty()) {
       return OptionalLong.of(position);
     }
+    Set<NameKey> ancestors = listAncestors(change.names());
     if (ancestors.size() > MAX_ANCESTORS) {
       return OptionalLong.empty();
     }
-    List<Bytes> keys = ancestors.stream().map(name -> EdgeKeys.getNameKey(zoneId, name)).toList();
     try {
-      StoreReader.Result stored =
-          store.read(
-              new StoreReader.Query(
-                  position, List.of(), keys, List.of(), BuildLimits.DEFAULT.maxReadBytes(), false));
-      Map<NameKey, Set<Integer>> cuts = new HashMap<>();
-      stored
-          .values()
-          .forEach(
-              (key, value) ->
-                  cuts.put(EdgeKeys.decodeName(key), listCutTypes(NameValue.decode(value))));
-      cuts.values().removeIf(Set::isEmpty);
-      return cuts.isEmpty() || hasCurrentCuts(change, cuts)
-          ? OptionalLong.of(stored.position())
-          : OptionalLong.empty();
+      Set<NameKey> wildcards = listWildcards(ancestors);
+      wildcards.removeIf(name -> isWritten(state, change.zoneId(), name));
+      // The first batch of a sweep writes the apex.
+      ancestors.remove(NameKey.APEX);
+      StoreReader.Result stored = readKeys(change, Sets.union(ancestors, wildcards), position);
+      Map<NameKey, Bytes> values = new HashMap<>();
+      stored.values().forEach((key, value) -> values.put(EdgeKeys.decodeName(key), value));
+      Map<NameKey, Bytes> current = readCurrentValues(change, values, ancestors, wildcards);
+      Set<NameKey> staleWildcards =
+          Sets.filter(wildcards, name -> !Objects.equals(values.get(name), current.get(name)));
+      boolean isHidden =
+          ancestors.stream()
+                  .anyMatch(
+                      name -> !listCutTypes(name, current).containsAll(listCutTypes(name, values)))
+              || isOverridden(change, stored, Set.copyOf(staleWildcards));
+      return isHidden ? OptionalLong.empty() : OptionalLong.of(stored.position());
     } catch (ReadLimitException e) {
       return OptionalLong.empty();
     }
   }
 
-  /** Leaves out the apex, which the first batch of a sweep writes. */
-  private static Set<NameKey> listAncestors(Change change) {
+  private static boolean isWritten(DomainState state, long zoneId, NameKey name) {
+    return !state.isSplit(zoneId)
+        && state
+            .findSweep(zoneId)
+            .filter(sweep -> sweep.nextPass() == null && name.bytes().compareTo(sweep.cursor()) < 0)
+            .isPresent();
+  }
+
+  private static Set<NameKey> listAncestors(Collection<NameKey> names) {
     Set<NameKey> ancestors = new HashSet<>();
-    for (NameKey name : change.names()) {
+    for (NameKey name : names) {
       for (NameKey ancestor = name; !ancestor.isApex() && ancestors.size() <= MAX_ANCESTORS; ) {
         ancestor = ancestor.getParent();
-        if (!ancestor.isApex()) {
-          ancestors.add(ancestor);
-        }
+        ancestors.add(ancestor);
       }
     }
     return ancestors;
   }
 
-  private static Set<Integer> listCutTypes(List<RRset> rrsets) {
-    return rrsets.stream()
-        .map(RRset::type)
-        .filter(type -> type == Type.NS || type == Type.DNAME)
+  private static Set<NameKey> listWildcards(Set<NameKey> ancestors) {
+    return ancestors.stream()
+        .map(name -> name.resolve(NameKey.WILDCARD))
         .collect(Collectors.toSet());
   }
 
-  private boolean hasCurrentCuts(Change change, Map<NameKey, Set<Integer>> cuts) {
+  private static List<Integer> listCutTypes(NameKey name, Map<NameKey, Bytes> values) {
+    return NameValue.listCuts(name, values.getOrDefault(name, Bytes.EMPTY)).stream()
+        .map(RRset::type)
+        .toList();
+  }
+
+  private StoreReader.Result readKeys(Change change, Collection<NameKey> names, long position) {
+    List<Bytes> keys =
+        names.stream().map(name -> EdgeKeys.getNameKey(change.zoneId(), name)).toList();
+    return store.read(
+        new StoreReader.Query(
+            position, List.of(change.domain()), keys, List.of(), MAX_READ_BYTES, false));
+  }
+
+  /** Reads the wildcards, and the ancestors that have a stored cut, from the database. */
+  private Map<NameKey, Bytes> readCurrentValues(
+      Change change, Map<NameKey, Bytes> stored, Set<NameKey> ancestors, Set<NameKey> wildcards) {
+    Set<NameKey> names =
+        Sets.union(
+            wildcards, Sets.filter(ancestors, name -> !listCutTypes(name, stored).isEmpty()));
+    if (names.isEmpty()) {
+      return Map.of();
+    }
     try (ZoneSnapshot snapshot = snapshots.apply(change.domain())) {
       Zone zone = snapshot.readDomain(change.domain()).findZone(change.zoneId()).orElse(null);
       if (zone == null) {
-        return false;
+        return Map.of();
       }
-      ZoneSnapshot.NameQuery query = new ZoneSnapshot.NameQuery(zone.generation(), cuts.keySet());
-      return snapshot
-          .readNames(List.of(query), BuildLimits.DEFAULT.maxReadBytes())
-          .getFirst()
-          .stream()
-          .collect(Collectors.toMap(NameRecords::name, records -> listCutTypes(records.rrsets())))
-          .equals(cuts);
+      ZoneSnapshot.NameQuery query =
+          new ZoneSnapshot.NameQuery(zone.generation(), Set.copyOf(names));
+      return snapshot.readNames(List.of(query), MAX_READ_BYTES).getFirst().stream()
+          .collect(Collectors.toMap(NameRecords::name, NameValue::encode));
     }
+  }
+
+  /** Returns whether a stale wildcard or an old value of the sweep answers for an edited name. */
+  private boolean isOverridden(
+      Change change, StoreReader.Result stored, Set<NameKey> staleWildcards) {
+    DomainState state = stored.states().getFirst();
+    Optional<Sweep> sweep = state.findSweep(change.zoneId());
+    SweepBoundary boundary = sweep.map(Sweep::boundary).orElse(SweepBoundary.EMPTY);
+    Bytes cursor = sweep.map(Sweep::cursor).orElse(Bytes.EMPTY);
+    Set<NameKey> requiredNames = new HashSet<>();
+    for (NameKey name : change.names()) {
+      boolean usesOldValues =
+          name.bytes().compareTo(cursor) >= 0 && !boundary.editedNames().contains(name);
+      if (boundary.oldValues().containsKey(name)
+          || (usesOldValues && boundary.overridesName(name, true))) {
+        return true;
+      }
+      if (boundary.isAmbiguous()
+          || state.isSplit(change.zoneId())
+          || (usesOldValues && boundary.overridesName(name, false))
+          || !Collections.disjoint(staleWildcards, listWildcards(listAncestors(List.of(name))))) {
+        requiredNames.add(name);
+      }
+    }
+    // A wildcard does not match a name that is stored.
+    return !requiredNames.isEmpty()
+        && readKeys(change, requiredNames, stored.position()).values().size()
+            < requiredNames.size();
   }
 }

@@ -3,6 +3,7 @@ package io.sablewire.core.build;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Sets;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.sablewire.core.compile.Compiler;
 import io.sablewire.core.keys.EdgeKeys;
@@ -19,6 +20,7 @@ import io.sablewire.core.store.EdgeBatch;
 import io.sablewire.core.store.Mutation;
 import io.sablewire.core.store.PendingActivation;
 import io.sablewire.core.store.Sweep;
+import io.sablewire.core.store.SweepBoundary;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -57,6 +59,7 @@ final class ZoneBuild {
   private final DomainState state;
   private final long toVersion;
   private final List<Mutation> mutations = new ArrayList<>();
+  private final BoundaryBuild boundary = new BoundaryBuild();
   private Phase phase;
   private @Nullable Sweep sweep;
   // The history entry of a sweep that this batch opens, extends or advances.
@@ -156,6 +159,7 @@ final class ZoneBuild {
     if (plan.hasUnlistedNames()) {
       sweep = sweep.coverUnlistedNames();
     }
+    boundary.addTrigger(sweep.cursor());
     sweepRecord = sweep.build();
   }
 
@@ -173,13 +177,37 @@ final class ZoneBuild {
         sweepKeyCount += range.mutations().size();
         sweepRowsRead += range.rowsRead();
         sweepRecord = sweep.build();
-        sweep = sweep.advance(range.names().to(), range.startVersion(), state.sequence() + 1);
+        Bytes end = range.names().to();
+        sweep =
+            sweep
+                .updateBoundary(old -> old.advance(end, range.oldNames(), range.newNames()))
+                .advance(end, range.startVersion(), state.sequence() + 1);
       }
+    }
+    if (sweep != null && !mutations.isEmpty() && !sweep.cursor().equals(Sweep.FIRST_KEY)) {
+      rereadBoundaryNames(sweep.cursor());
     }
   }
 
+  /** Diffs the changed boundary names again, because a scan's stored values may be outdated. */
+  private void rereadBoundaryNames(Bytes cursor) {
+    Set<Bytes> keys = Set.copyOf(listNameKeys(SweepBoundary.listNames(cursor)));
+    for (Mutation mutation : mutations) {
+      if (keys.contains(mutation.key())
+          && !plan.names.contains(EdgeKeys.decodeName(mutation.key()))) {
+        boundary.sweptNames.add(EdgeKeys.decodeName(mutation.key()));
+      }
+    }
+    Set<Bytes> rereadKeys = Set.copyOf(listNameKeys(boundary.sweptNames));
+    int previousCount = mutations.size();
+    mutations.removeIf(mutation -> rereadKeys.contains(mutation.key()));
+    sweepKeyCount -= previousCount - mutations.size();
+  }
+
   Set<NameKey> getNamesToRead() {
-    return phase == Phase.COMPARED ? Set.of() : plan.names;
+    return phase == Phase.COMPARED
+        ? Set.of()
+        : Sets.union(plan.names, Sets.union(boundary.sweptNames, boundary.comparedNames));
   }
 
   boolean needsMetadata() {
@@ -202,6 +230,10 @@ final class ZoneBuild {
     if (phase != Phase.COMPARED) {
       checkPhase(Phase.READING_NAMES);
       diffMetadata(stored);
+      if (sweep != null) {
+        Bytes cursor = sweep.cursor();
+        sweep = sweep.updateBoundary(old -> boundary.updateBoundary(old, cursor, isOwner()));
+      }
     }
     phase = Phase.DIFFED;
     return mutations;
@@ -211,15 +243,21 @@ final class ZoneBuild {
   @CanIgnoreReturnValue
   long diffNames(Collection<NameKey> names, List<NameRecords> nameRecords, StoredValues stored) {
     checkPhase(Phase.READING_NAMES);
-    rowsRead += KeyDiff.countRows(nameRecords);
     int previousCount = mutations.size();
     Map<NameKey, NameRecords> recordsByName = new HashMap<>();
     nameRecords.forEach(records -> recordsByName.put(records.name(), records));
     for (NameKey name : names) {
       NameRecords records = recordsByName.getOrDefault(name, new NameRecords(name, List.of()));
       Bytes key = EdgeKeys.getNameKey(zoneId, name);
-      KeyDiff.addDifference(
-          key, Compiler.compileOwner(getZone(), records), stored.getValue(key), mutations);
+      Bytes expected = Compiler.compileOwner(getZone(), records);
+      if (sweep != null) {
+        boundary.addDifference(name, expected, stored.getValue(key));
+      }
+      boolean isPlanned = plan.names.contains(name);
+      rowsRead += isPlanned ? records.rrsets().size() : 0;
+      if (isPlanned || boundary.sweptNames.contains(name)) {
+        KeyDiff.addDifference(key, expected, stored.getValue(key), mutations);
+      }
     }
     return EdgeBatch.estimateSizeBytes(mutations.subList(previousCount, mutations.size()));
   }

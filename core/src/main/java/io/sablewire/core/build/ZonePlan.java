@@ -133,7 +133,9 @@ final class ZonePlan {
             range.scanVersion(),
             range.names(),
             current,
-            range.rowsRead()));
+            range.rowsRead(),
+            range.oldNames(),
+            range.newNames()));
   }
 
   ScopeKind getKind() {

@@ -1,11 +1,15 @@
 package io.sablewire.core.keys;
 
 import io.sablewire.core.model.Bytes;
+import io.sablewire.core.model.InvalidInputException;
+import io.sablewire.core.model.NameKey;
 import io.sablewire.core.model.NameRecords;
 import io.sablewire.core.model.RRset;
+import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import org.xbill.DNS.Type;
 
 /**
  * The value of a name key. For each RRset in type order: type (2 bytes), TTL (4), the length of
@@ -28,6 +32,18 @@ public final class NameValue {
           .put(rdata.array());
     }
     return Bytes.wrap(buffer.array());
+  }
+
+  /** Returns the RRsets that occlude the descendants of {@code name}; none of a corrupt value. */
+  public static List<RRset> listCuts(NameKey name, Bytes value) {
+    try {
+      return decode(value).stream()
+          .filter(
+              rrset -> rrset.type() == Type.DNAME || (rrset.type() == Type.NS && !name.isApex()))
+          .toList();
+    } catch (BufferUnderflowException | InvalidInputException e) {
+      return List.of();
+    }
   }
 
   public static List<RRset> decode(Bytes value) {

@@ -113,6 +113,17 @@ public record NameKey(Bytes bytes) implements Comparable<NameKey> {
     return new NameKey(bytes.concat(relative.bytes));
   }
 
+  /** Returns whether this name is {@code ancestor} or one of its descendants. */
+  public boolean isWithin(NameKey ancestor) {
+    return bytes.startsWith(ancestor.bytes);
+  }
+
+  /** Returns whether the leftmost label is {@code *}. */
+  public boolean isWildcard() {
+    int start = bytes.length() - WILDCARD.bytes.length();
+    return start >= 0 && bytes.array()[start] == '*' && findLabelStart(bytes.length()) == start;
+  }
+
   /** Returns whether any label is {@code *}: {@code a.*} makes {@code *} exist (RFC 4592). */
   public boolean hasWildcardLabel() {
     byte[] key = bytes.array();

@@ -81,8 +81,11 @@ public record DomainState(
 
   /** Returns whether the zone has an open sweep or is part of a split build. */
   public boolean isDelayed(long zoneId) {
-    return findSweep(zoneId).isPresent()
-        || (splitBuild != null && splitBuild.findRange(zoneId).isPresent());
+    return findSweep(zoneId).isPresent() || isSplit(zoneId);
+  }
+
+  public boolean isSplit(long zoneId) {
+    return splitBuild != null && splitBuild.findRange(zoneId).isPresent();
   }
 
   /** Returns the build state of a zone whose last change is {@code zoneVersion}. */

@@ -50,9 +50,13 @@ public record EdgeBatch(
         + (state.splitBuild() == null
             ? 0
             : (long) MAX_ZONE_RANGE_BYTES * state.splitBuild().zones().size())
-        + (long) MAX_SWEEP_BYTES * state.sweeps().size()
+        + state.sweeps().stream().mapToLong(EdgeBatch::estimateSweepBytes).sum()
         + (long) MAX_BUILD_RECORD_BYTES * builds.size()
         + estimateSizeBytes(mutations);
+  }
+
+  private static long estimateSweepBytes(Sweep sweep) {
+    return MAX_SWEEP_BYTES + (sweep.boundary() == null ? 0 : sweep.boundary().estimateSizeBytes());
   }
 
   public static long estimateSizeBytes(List<Mutation> mutations) {

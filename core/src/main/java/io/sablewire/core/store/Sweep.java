@@ -2,6 +2,7 @@ package io.sablewire.core.store;
 
 import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.NameKey;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param cursor the name keys below it are done in {@code pass}
  * @param nextPass repeats the keys that {@code pass} visited before the newest trigger
  * @param expectedRows an estimate of {@code build.rowsRead} at the end; 0 if unknown
+ * @param boundary null if a builder of an earlier release has written a batch of the sweep
  */
 public record Sweep(
     long startVersion,
@@ -24,14 +26,23 @@ public record Sweep(
     Pass pass,
     @Nullable Pass nextPass,
     long expectedRows,
-    BuildRecord build) {
+    BuildRecord build,
+    @Nullable SweepBoundary boundary) {
   /** The apex is written by the batch that triggers a sweep, so passes start after it. */
   public static final Bytes FIRST_KEY = NameKey.APEX.bytes().getSuccessor();
 
   public static Sweep open(BuildRecord build, long expectedRows, long importVersion) {
     Pass pass = new Pass(build.fromVersion() + 1, NameKey.UPPER_BOUND, importVersion);
     return new Sweep(
-        build.toVersion(), 0, build.sequence(), FIRST_KEY, pass, null, expectedRows, build);
+        build.toVersion(),
+        0,
+        build.sequence(),
+        FIRST_KEY,
+        pass,
+        null,
+        expectedRows,
+        build,
+        SweepBoundary.EMPTY);
   }
 
   public long zoneId() {
@@ -67,7 +78,8 @@ public record Sweep(
         pass.withEnd(NameKey.UPPER_BOUND),
         repeat,
         build.rowsRead() + zoneRows,
-        build);
+        build,
+        boundary);
   }
 
   /**
@@ -83,7 +95,15 @@ public record Sweep(
             : nextPass;
     if (rangeEnd.compareTo(pass.end()) < 0) {
       return new Sweep(
-          startVersion, unlistedVersion, passId, rangeEnd, pass, repeat, expectedRows, build);
+          startVersion,
+          unlistedVersion,
+          passId,
+          rangeEnd,
+          pass,
+          repeat,
+          expectedRows,
+          build,
+          boundary);
     }
     if (repeat == null || repeat.end().equals(FIRST_KEY)) {
       return null;
@@ -98,17 +118,42 @@ public record Sweep(
         repeat,
         null,
         expectedRows,
-        build);
+        build,
+        boundary == null || boundary.isAmbiguous() ? boundary : SweepBoundary.EMPTY);
   }
 
   /** Records that the names of some edits up to the start version are unknown. */
   public Sweep coverUnlistedNames() {
     return new Sweep(
-        startVersion, startVersion, passId, cursor, pass, nextPass, expectedRows, build);
+        startVersion, startVersion, passId, cursor, pass, nextPass, expectedRows, build, boundary);
   }
 
   public Sweep withBuild(BuildRecord newBuild) {
     return new Sweep(
-        startVersion, unlistedVersion, passId, cursor, pass, nextPass, expectedRows, newBuild);
+        startVersion,
+        unlistedVersion,
+        passId,
+        cursor,
+        pass,
+        nextPass,
+        expectedRows,
+        newBuild,
+        boundary);
+  }
+
+  /** Applies {@code update} to the boundary, if there is one. */
+  public Sweep updateBoundary(UnaryOperator<SweepBoundary> update) {
+    return boundary == null
+        ? this
+        : new Sweep(
+            startVersion,
+            unlistedVersion,
+            passId,
+            cursor,
+            pass,
+            nextPass,
+            expectedRows,
+            build,
+            update.apply(boundary));
   }
 }

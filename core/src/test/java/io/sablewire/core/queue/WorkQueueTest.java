@@ -212,7 +212,9 @@ class WorkQueueTest {
             new DomainVersion(1, 1),
             new KeyRange(Bytes.EMPTY, NameKey.UPPER_BOUND),
             Collections.nCopies(BuildLimits.DEFAULT.stepKeys(), new Mutation.Delete(Bytes.EMPTY)),
-            0);
+            0,
+            Set.of(),
+            Set.of());
     for (int i = 0; i < count; i++) {
       var _ = queue.addRange(DOMAIN, PARTITION, range);
     }

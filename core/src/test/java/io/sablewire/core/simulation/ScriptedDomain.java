@@ -44,7 +44,7 @@ import org.xbill.DNS.Type;
 /**
  * One domain whose writes and builds a test runs step by step, under the simulation's invariants.
  */
-final class ScriptedDomain {
+public final class ScriptedDomain {
   final List<StoreReader.Query> storeQueries = new ArrayList<>();
   private final Random random = new Random(0);
   private final ModelDatabase database = new ModelDatabase(1);
@@ -54,7 +54,7 @@ final class ScriptedDomain {
   private final Invariants invariants = new Invariants(database);
   private final BatchBuilder builder;
 
-  ScriptedDomain(BuildLimits limits) {
+  public ScriptedDomain(BuildLimits limits) {
     builder =
         new BatchBuilder(BuildPlanner.TARGETED, limits, this::readStore, database::generateId);
   }
@@ -87,7 +87,7 @@ final class ScriptedDomain {
     return database.heads.get(domain);
   }
 
-  long createZone(ZoneStatus status) {
+  public long createZone(ZoneStatus status) {
     long id = database.generateZoneId(domain);
     commitZone(
         Change.Kind.CREATE_ZONE,
@@ -109,7 +109,7 @@ final class ScriptedDomain {
   }
 
   /** Imports 20 ordinary names and {@code records}. */
-  Change importRecords(long zoneId, NameRecords... records) {
+  public Change importRecords(long zoneId, NameRecords... records) {
     NavigableMap<NameKey, NameRecords> names = createNames(20, 4);
     names.putAll(Maps.uniqueIndex(List.of(records), NameRecords::name));
     return commitZone(
@@ -120,17 +120,17 @@ final class ScriptedDomain {
     return store.getHead().keys().containsKey(EdgeKeys.getNameKey(zoneId, name));
   }
 
-  boolean isVisible(Change edit) {
+  public boolean isVisible(Change edit) {
     return new StaleCutFinder(this::readStore, _ -> openSnapshot())
         .findVisiblePosition(edit, getState(), 0)
         .isPresent();
   }
 
-  Change editNames(long zoneId, int nameCount, int rdataBytes) {
+  public Change editNames(long zoneId, int nameCount, int rdataBytes) {
     return editRecords(zoneId, createNames(nameCount, rdataBytes));
   }
 
-  Change editRecords(long zoneId, Map<NameKey, NameRecords> edited) {
+  public Change editRecords(long zoneId, Map<NameKey, NameRecords> edited) {
     DomainImage.ZoneImage zone = getHead().zones.get(zoneId);
 
     NavigableMap<NameKey, NameRecords> names = new TreeMap<>(zone.names());
@@ -174,7 +174,7 @@ final class ScriptedDomain {
   }
 
   /** Builds all unbuilt changes as one batch. */
-  DomainState applyBatch(SweepRange... ranges) {
+  public DomainState applyBatch(SweepRange... ranges) {
     BuildOutcome outcome = computeOutcome(BuildMode.LARGE, List.of(ranges));
     assertThat(outcome).isInstanceOf(BuildOutcome.Built.class);
     EdgeBatch batch = ((BuildOutcome.Built) outcome).batch();
@@ -189,10 +189,14 @@ final class ScriptedDomain {
     store.applyBatch(((BuildOutcome.Built) outcome).batch(), BatchGuard::accepts);
   }
 
-  DomainState advanceSweep(long zoneId) {
+  public DomainState advanceSweep(long zoneId) {
+    return advanceSweep(zoneId, 4);
+  }
+
+  public DomainState advanceSweep(long zoneId, int maxRows) {
     Sweep sweep = getState().findSweep(zoneId).orElseThrow();
     RangeScanner.Result result =
-        new RangeScanner(this::readStore, 4)
+        new RangeScanner(this::readStore, maxRows)
             .scanRange(
                 domain,
                 zoneId,
@@ -202,7 +206,11 @@ final class ScriptedDomain {
     return applyBatch(((RangeScanner.Result.Scanned) result).range());
   }
 
-  DomainState getState() {
+  public Map<Bytes, Bytes> getStoredKeys() {
+    return store.getHead().keys();
+  }
+
+  public DomainState getState() {
     return store.getHead().getState(domain);
   }
 

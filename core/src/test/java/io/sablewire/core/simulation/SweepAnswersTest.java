@@ -2,7 +2,6 @@ package io.sablewire.core.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sablewire.core.KnownBug;
 import io.sablewire.core.build.BuildLimits;
 import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.Change;
@@ -49,19 +48,6 @@ class SweepAnswersTest {
   }
 
   @Test
-  @KnownBug("core-3")
-  void keepsAWildcardUntilTheNamesThatReplaceItAreWritten() {
-    NameRecords wildcard = createName("*", Type.TXT);
-    NameRecords host = createName("www", Type.TXT);
-    replaceImport(List.of(wildcard), host);
-    while (domain.advanceSweep(zoneId).hasOpenWork()) {
-      assertThat(domain.hasName(zoneId, wildcard.name()) || domain.hasName(zoneId, host.name()))
-          .isTrue();
-    }
-  }
-
-  @Test
-  @KnownBug("core-3")
   void findsADeletedNameThatARemovedWildcardStillMatches() {
     NameRecords host = createName("app.b", Type.TXT);
     replaceImport(List.of(createName("*.b", Type.TXT), host), host);
@@ -69,18 +55,6 @@ class SweepAnswersTest {
         domain.editRecords(zoneId, Map.of(host.name(), new NameRecords(host.name(), List.of())));
     domain.applyBatch();
     assertThat(domain.isVisible(deletion)).isFalse();
-  }
-
-  @Test
-  @KnownBug("core-3")
-  void writesTheTargetOfANewAliasFirst() {
-    NameRecords alias = createName("alias", Type.CNAME);
-    NameRecords target = createName("www", Type.TXT);
-    replaceImport(List.of(), alias, target);
-    while (domain.advanceSweep(zoneId).hasOpenWork()) {
-      assertThat(!domain.hasName(zoneId, alias.name()) || domain.hasName(zoneId, target.name()))
-          .isTrue();
-    }
   }
 
   /** Builds one import completely, and opens the sweep of another. */

@@ -1,5 +1,8 @@
 package io.sablewire.edge.dns;
 
+import io.sablewire.core.keys.KeyRange;
+import io.sablewire.core.model.DnsName;
+import io.sablewire.core.store.DomainState;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,6 +15,9 @@ public interface DnsSnapshot extends AutoCloseable {
 
   /** Returns whether any edge key starts with {@code prefix}. Many tombstones make this slow. */
   boolean containsKeyWithPrefix(byte[] prefix);
+
+  /** Like {@link #containsKeyWithPrefix}, for the keys of {@code range}. */
+  boolean containsKeyInRange(KeyRange range);
 
   /**
    * Returns the first edge key that starts with {@code prefix}, or null if there is none. If
@@ -29,6 +35,8 @@ public interface DnsSnapshot extends AutoCloseable {
 
   /** Returns whether a domain whose {@code domainKey} is absent may have a saved, active zone. */
   boolean isOwnerUnknown(byte[] domainKey);
+
+  DomainState readDomainState(DnsName domain);
 
   @Override
   void close();

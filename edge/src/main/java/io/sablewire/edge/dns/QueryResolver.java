@@ -119,9 +119,23 @@ final class QueryResolver {
         return addRedirection(name, redirection);
       }
       case ZoneReader.Delegation delegation -> addReferral(name, delegation);
-      case ZoneReader.Absent _ -> addNegativeAnswer(name, Rcode.NXDOMAIN);
+      case ZoneReader.Absent _ -> {
+        // The alias may be new and its target unwritten, or the reverse.
+        if (zone.isDelayed() && !response.entries.isEmpty()) {
+          setServerFailure();
+        } else {
+          addNegativeAnswer(name, Rcode.NXDOMAIN);
+        }
+      }
+      case ZoneReader.Unknown _ -> setServerFailure();
     }
     return null;
+  }
+
+  private void setServerFailure() {
+    response.rcode = Rcode.SERVFAIL;
+    response.isAuthoritative = false;
+    response.entries.clear();
   }
 
   /** ANY gets one RRset, which limits amplification (RFC 8482 section 4.1). */

@@ -9,13 +9,15 @@ import io.sablewire.core.model.DnsName;
 import io.sablewire.core.model.NameKey;
 import io.sablewire.core.model.RRset;
 import io.sablewire.core.model.ZoneTraits;
+import io.sablewire.core.store.DomainState;
+import io.sablewire.core.store.Sweep;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.xbill.DNS.Type;
 
 /** Matches names in one zone of one snapshot (RFC 1034 section 4.3.2, RFC 4592, RFC 6672). */
-final class ZoneReader {
+final class ZoneReader implements NameView {
   /** The result of matching a name. */
   sealed interface Match {}
 
@@ -29,6 +31,9 @@ final class ZoneReader {
   record Redirection(NameKey owner, RRset dname) implements Match {}
 
   record Absent() implements Match {}
+
+  /** The zone is delayed, and the stored keys prove neither the old answer nor the new one. */
+  record Unknown() implements Match {}
 
   /**
    * What remains to be read of a name's proper ancestors.
@@ -45,6 +50,8 @@ final class ZoneReader {
   private final DnsName domain;
   private final long zoneId;
   private final ZoneMetadata metadata;
+  // Null unless the zone is delayed.
+  private final @Nullable DomainState state;
 
   ZoneReader(DnsSnapshot snapshot, DnsName domain, long zoneId) {
     this.snapshot = snapshot;
@@ -56,6 +63,9 @@ final class ZoneReader {
           "Cannot answer for domain=%s: zoneId=%d has no metadata key".formatted(domain, zoneId));
     }
     metadata = ZoneMetadata.decode(Bytes.wrap(value));
+    DomainState stored =
+        metadata.traits().equals(ZoneTraits.ALL) ? snapshot.readDomainState(domain) : null;
+    state = stored != null && stored.isDelayed(zoneId) ? stored : null;
   }
 
   static @Nullable RRset findRRset(List<RRset> rrsets, int type) {
@@ -82,34 +92,53 @@ final class ZoneReader {
     return new RRset(Type.SOA, metadata.negativeTtl(), List.of(rdata));
   }
 
-  /** Returns the RRsets stored at {@code name}, even if a zone cut or a DNAME occludes it. */
-  List<RRset> readRRsets(NameKey name) {
+  @Override
+  public List<RRset> readRRsets(NameKey name) {
     byte[] value = snapshot.getValue(EdgeKeys.getNameKey(zoneId, name).array());
     return value == null ? List.of() : NameValue.decode(Bytes.wrap(value));
   }
 
+  /** Returns whether two names of the zone may be matched in different versions. */
+  boolean isDelayed() {
+    return state != null;
+  }
+
   Match matchName(NameKey name, int queryType) {
+    if (state == null) {
+      return matchInView(this, name, queryType);
+    }
+    Sweep sweep = state.findSweep(zoneId).orElse(null);
+    Match match =
+        sweep == null || sweep.boundary() == null
+            ? matchInView(this, name, queryType)
+            : new SweepMatcher(snapshot, zoneId, this, sweep.cursor(), sweep.boundary())
+                .matchName(name, view -> matchInView(view, name, queryType));
+    // A later edit, such as the deletion of a wildcard, overtakes the names of a split build.
+    return match instanceof Absent && state.isSplit(zoneId) ? new Unknown() : match;
+  }
+
+  private Match matchInView(NameView view, NameKey name, int queryType) {
     ZoneTraits traits = metadata.traits();
     if (traits.hasDelegation() || traits.hasDname()) {
-      Match occlusion = findOccludingAncestor(name);
+      Match occlusion = findOccludingAncestor(view, name);
       if (occlusion != null) {
         return occlusion;
       }
     }
-    List<RRset> rrsets = readRRsets(name);
-    if (!rrsets.isEmpty() || nameExists(name)) {
+    List<RRset> rrsets = view.readRRsets(name);
+    if (!rrsets.isEmpty() || view.nameExists(name)) {
       return matchRRsets(name, rrsets, queryType);
     }
-    return traits.hasWildcard() ? matchWildcard(name, queryType) : new Absent();
+    return traits.hasWildcard() ? matchWildcard(view, name, queryType) : new Absent();
   }
 
   /** Returns the zone cut or DNAME that is closest to the apex and strictly above {@code name}. */
-  private @Nullable Match findOccludingAncestor(NameKey name) {
-    for (NameKey ancestor : findAncestors(name).possiblyStored()) {
+  private @Nullable Match findOccludingAncestor(NameView view, NameKey name) {
+    for (NameKey ancestor : findAncestors(view, name).possiblyStored()) {
       if (ancestor.isApex() && !metadata.traits().hasDname()) {
         continue;
       }
-      List<RRset> rrsets = readRRsets(ancestor);
+      List<RRset> rrsets = view.readRRsets(ancestor);
       RRset nameservers = findRRset(rrsets, Type.NS);
       if (nameservers != null && !ancestor.isApex()) {
         return new Delegation(ancestor, nameservers);
@@ -123,7 +152,7 @@ final class ZoneReader {
   }
 
   /** Skips absent ancestors of a deep name with seeks, so that its cost is not one read a label. */
-  private Ancestors findAncestors(NameKey name) {
+  private Ancestors findAncestors(NameView view, NameKey name) {
     List<NameKey> parents = new ArrayList<>();
     for (NameKey ancestor = name; !ancestor.isApex(); parents.add(ancestor)) {
       ancestor = ancestor.getParent();
@@ -134,6 +163,9 @@ final class ZoneReader {
     }
     List<NameKey> possiblyStored = new ArrayList<>(List.of(NameKey.APEX));
     int depth = 0;
+    while (depth + 1 < path.size() && view.overridesName(path.get(depth + 1))) {
+      possiblyStored.add(path.get(++depth));
+    }
     while (depth + 1 < path.size()) {
       byte[] key =
           snapshot.findLowerBound(EdgeKeys.getNameKey(zoneId, path.get(depth + 1)).array());
@@ -153,16 +185,18 @@ final class ZoneReader {
   }
 
   /** Matches the wildcard child of the closest encloser of {@code name}, which does not exist. */
-  private Match matchWildcard(NameKey name, int queryType) {
-    for (NameKey encloser = findAncestors(name).deepest(); ; encloser = encloser.getParent()) {
+  private Match matchWildcard(NameView view, NameKey name, int queryType) {
+    for (NameKey encloser = findAncestors(view, name).deepest();
+        ;
+        encloser = encloser.getParent()) {
       // A stored wildcard proves that its parent exists, which saves a seek.
       NameKey wildcard = encloser.resolve(NameKey.WILDCARD);
-      List<RRset> rrsets = readRRsets(wildcard);
+      List<RRset> rrsets = view.readRRsets(wildcard);
       if (!rrsets.isEmpty()) {
         return matchRRsets(name, rrsets, queryType);
       }
-      if (encloser.isApex() || nameExists(encloser)) {
-        return nameExists(wildcard) ? new Records(List.of()) : new Absent();
+      if (encloser.isApex() || view.nameExists(encloser)) {
+        return view.nameExists(wildcard) ? new Records(List.of()) : new Absent();
       }
     }
   }
@@ -173,8 +207,8 @@ final class ZoneReader {
     return nameservers == null ? new Records(rrsets) : new Delegation(name, nameservers);
   }
 
-  /** Returns whether {@code name} or any of its descendants is stored. */
-  private boolean nameExists(NameKey name) {
+  @Override
+  public boolean nameExists(NameKey name) {
     return snapshot.containsKeyWithPrefix(EdgeKeys.getNameKey(zoneId, name).array());
   }
 }

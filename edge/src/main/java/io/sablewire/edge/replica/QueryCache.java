@@ -6,6 +6,7 @@ import com.google.common.primitives.Longs;
 import io.sablewire.core.keys.EdgeKeys;
 import io.sablewire.core.keys.KeyRange;
 import io.sablewire.core.model.Bytes;
+import io.sablewire.core.model.DnsName;
 import io.sablewire.core.model.NameKey;
 import io.sablewire.core.store.DomainState;
 import io.sablewire.core.store.Mutation;
@@ -138,6 +139,16 @@ record QueryCache(ValueCache values, DomainFilter domains, TombstoneRuns tombsto
       return isBounded
           ? tombstones.containsKey(snapshot, range)
           : tombstones.awaitContainsKey(snapshot, range);
+    }
+
+    @Override
+    public boolean containsKeyInRange(KeyRange range) {
+      return tombstones.containsKey(snapshot, range);
+    }
+
+    @Override
+    public DomainState readDomainState(DnsName domain) {
+      return snapshot.readDomainState(domain);
     }
 
     @Override

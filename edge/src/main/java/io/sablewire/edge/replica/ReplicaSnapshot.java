@@ -118,7 +118,11 @@ public final class ReplicaSnapshot implements DnsSnapshot {
 
   @Override
   public boolean containsKeyWithPrefix(byte[] prefix) {
-    KeyRange range = ReplicaKeys.getPrefixRange(Bytes.wrap(prefix));
+    return containsKeyInRange(ReplicaKeys.getPrefixRange(Bytes.wrap(prefix)));
+  }
+
+  @Override
+  public boolean containsKeyInRange(KeyRange range) {
     return seekFirstKey(range, Long.MAX_VALUE).hasKey();
   }
 
@@ -172,8 +176,12 @@ public final class ReplicaSnapshot implements DnsSnapshot {
 
   @Override
   public boolean isOwnerUnknown(byte[] domainKey) {
-    return StoreCodec.decodeState(readState(EdgeKeys.decodeDomain(Bytes.wrap(domainKey))))
-        .isOwnerUnknown();
+    return readDomainState(EdgeKeys.decodeDomain(Bytes.wrap(domainKey))).isOwnerUnknown();
+  }
+
+  @Override
+  public DomainState readDomainState(DnsName domain) {
+    return StoreCodec.decodeState(readState(domain));
   }
 
   /** Passes each domain that has open work to {@code consumer}. */

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sablewire.core.compile.Compiler;
 import io.sablewire.core.keys.EdgeKeys;
+import io.sablewire.core.keys.KeyRange;
 import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.DnsName;
 import io.sablewire.core.model.NameKey;
@@ -13,6 +14,7 @@ import io.sablewire.core.model.Zone;
 import io.sablewire.core.model.ZoneSettings;
 import io.sablewire.core.model.ZoneStatus;
 import io.sablewire.core.model.ZoneTraits;
+import io.sablewire.core.store.DomainState;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -29,6 +31,7 @@ import org.xbill.DNS.SOARecord;
 final class MemoryDnsStore implements DnsStore, DnsSnapshot {
   final NavigableMap<Bytes, Bytes> keys = new TreeMap<>();
   private final Map<Bytes, Long> domainVersions = new HashMap<>();
+  DomainState state = DomainState.createEmpty(DnsName.ROOT);
   private long lastZoneId;
   boolean isReady = true;
   boolean hasSlowReads;
@@ -126,6 +129,17 @@ final class MemoryDnsStore implements DnsStore, DnsSnapshot {
   @Override
   public boolean containsKeyWithPrefix(byte[] prefix) {
     return findFirstKey(prefix) != null;
+  }
+
+  @Override
+  public boolean containsKeyInRange(KeyRange range) {
+    seekCount++;
+    return !keys.subMap(range.from(), range.to()).isEmpty();
+  }
+
+  @Override
+  public DomainState readDomainState(DnsName domain) {
+    return state;
   }
 
   @Override

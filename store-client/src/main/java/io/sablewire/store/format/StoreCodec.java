@@ -18,7 +18,9 @@ import io.sablewire.core.store.Pass;
 import io.sablewire.core.store.PendingActivation;
 import io.sablewire.core.store.SplitBuild;
 import io.sablewire.core.store.Sweep;
+import io.sablewire.core.store.SweepBoundary;
 import io.sablewire.store.proto.LogFormat.Batch;
+import io.sablewire.store.proto.LogFormat.Boundary;
 import io.sablewire.store.proto.LogFormat.Build;
 import io.sablewire.store.proto.LogFormat.BuildFailure;
 import io.sablewire.store.proto.LogFormat.LogRecord;
@@ -27,6 +29,10 @@ import io.sablewire.store.proto.LogFormat.OpenSweep;
 import io.sablewire.store.proto.LogFormat.State;
 import io.sablewire.store.proto.LogFormat.SweepPass;
 import io.sablewire.store.proto.LogFormat.Write;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
 
 /** Converts between the core store types and their protobuf messages. */
 public final class StoreCodec {
@@ -213,6 +219,9 @@ public final class StoreCodec {
     if (sweep.nextPass() != null) {
       message.setNextPass(encodePass(sweep.nextPass()));
     }
+    if (sweep.boundary() != null) {
+      message.setBoundary(encodeBoundary(sweep.boundary()));
+    }
     return message.build();
   }
 
@@ -225,7 +234,47 @@ public final class StoreCodec {
         decodePass(sweep.getPass()),
         sweep.hasNextPass() ? decodePass(sweep.getNextPass()) : null,
         sweep.getExpectedRows(),
-        decodeBuild(sweep.getBuild()));
+        decodeBuild(sweep.getBuild()),
+        sweep.hasBoundary() ? decodeBoundary(sweep.getBoundary()) : null);
+  }
+
+  private static Boundary.Builder encodeBoundary(SweepBoundary boundary) {
+    Boundary.Builder message =
+        Boundary.newBuilder()
+            .addAllOldNames(encodeNames(boundary.oldNames()))
+            .addAllNewNames(encodeNames(boundary.newNames()))
+            .addAllEditedNames(encodeNames(boundary.editedNames()))
+            .setIsAmbiguous(boundary.isAmbiguous());
+    boundary
+        .oldValues()
+        .forEach(
+            (name, value) ->
+                message
+                    .addOldValuesBuilder()
+                    .setName(encodeBytes(name.bytes()))
+                    .setValue(encodeBytes(value)));
+    return message;
+  }
+
+  private static SweepBoundary decodeBoundary(Boundary boundary) {
+    Map<NameKey, Bytes> oldValues = new HashMap<>();
+    for (Boundary.OldValue old : boundary.getOldValuesList()) {
+      oldValues.put(new NameKey(decodeBytes(old.getName())), decodeBytes(old.getValue()));
+    }
+    return new SweepBoundary(
+        oldValues,
+        decodeNames(boundary.getOldNamesList()),
+        decodeNames(boundary.getNewNamesList()),
+        decodeNames(boundary.getEditedNamesList()),
+        boundary.getIsAmbiguous());
+  }
+
+  private static List<ByteString> encodeNames(Set<NameKey> names) {
+    return names.stream().map(name -> encodeBytes(name.bytes())).toList();
+  }
+
+  private static Set<NameKey> decodeNames(List<ByteString> names) {
+    return Set.copyOf(Lists.transform(names, name -> new NameKey(decodeBytes(name))));
   }
 
   private static SweepPass encodePass(Pass pass) {
