@@ -7,7 +7,7 @@ retried.
 
 **Fix.** Scans for purges, and all scans of a shared group, end at 1,000 tombstones in a row. The purge is then a range delete,
 and a full build is isolated. If a read times out although a probe of the store answers within 1 s, each domain of the group is
-isolated; that path has no test. Moving purges to the bulk lane was rejected: the scan would still time out, and any build can
+isolated (`RetryPolicyTest`). Moving purges to the bulk lane was rejected: the scan would still time out, and any build can
 discover a purge.
 
 **Tests.** `TombstoneRunsTest.endsALimitedScanAtALongRunOfTombstones` and

@@ -33,9 +33,6 @@ final class BuildWorker implements Node.Task {
 
   private static final Duration LARGE_BUILD_RETRY_DELAY = Duration.ofMillis(50);
 
-  /** Keeps a domain whose reads time out from occupying a bulk worker all the time. */
-  private static final Duration SLOW_DOMAIN_RETRY_DELAY = Duration.ofSeconds(2);
-
   private static final Duration MAX_HEALTHY_READ_TIME = Duration.ofSeconds(1);
 
   /** What the workers of one pool share. */
@@ -108,7 +105,9 @@ final class BuildWorker implements Node.Task {
       }
       if (TransientErrors.isTransient(e)) {
         LOG.warn("Cannot build {} domains; retrying: {}", tasks.size(), e.toString());
-        retryBuilds(tasks, e instanceof StoreUnavailableException && isStoreHealthy());
+        boolean hasSlowDomain = e instanceof StoreUnavailableException && isStoreHealthy();
+        queue.run(locked -> RetryPolicy.retryBuilds(locked, tasks, hasSlowDomain));
+        backoff.sleep();
         return;
       }
       // Building each domain alone finds the one that causes the error.
@@ -123,22 +122,6 @@ final class BuildWorker implements Node.Task {
     } else {
       completeBuilds(tasks, outcomes, BulkWindow.NO_RELEASE);
     }
-  }
-
-  /** If one of the domains made a read time out, each is built alone, so it delays no other. */
-  private void retryBuilds(List<BuildTask> tasks, boolean hasSlowDomain)
-      throws InterruptedException {
-    queue.run(
-        locked -> {
-          for (BuildTask task : tasks) {
-            if (hasSlowDomain && task.getRequest().mode() == BuildMode.SHARED) {
-              var _ = locked.completeBuild(task, new BuildOutcome.NeedsIsolation());
-            } else {
-              locked.retryBuild(task, hasSlowDomain ? SLOW_DOMAIN_RETRY_DELAY : Duration.ZERO);
-            }
-          }
-        });
-    backoff.sleep();
   }
 
   private boolean isStoreHealthy() {

@@ -114,6 +114,7 @@ record WarmUp(
     return new BuildRequest(
         change.domain(),
         version,
+        change.version().historyToken(),
         OptionalLong.of(version - 1),
         scopes,
         scopes,

@@ -92,14 +92,15 @@ final class TopicSetup {
         action = "describe topic=" + topic.name();
         Optional<TopicDescription> description =
             findDescription(requireNonNull(descriptions.get(topic.name())));
+        if (description.isEmpty()) {
+          // Only the next attempt's description shows which optional limits the brokers have.
+          createTopic(topic, liveBrokerIds);
+        }
         isComplete &=
-            description.isEmpty()
-                ? createTopic(topic, liveBrokerIds)
-                : correctLayout(topic, description.get(), liveBrokerIds)
-                    && correctConfig(
-                        topic,
-                        description.get(),
-                        requireNonNull(configs.get(toResource(topic))).get());
+            description.isPresent()
+                && correctLayout(topic, description.get(), liveBrokerIds)
+                && correctConfig(
+                    topic, description.get(), requireNonNull(configs.get(toResource(topic))).get());
       }
       return isComplete;
     } catch (ExecutionException e) {
@@ -139,8 +140,8 @@ final class TopicSetup {
     }
   }
 
-  /** Returns false while a starting cluster has too few brokers. */
-  private boolean createTopic(TopicSpec topic, List<Integer> liveBrokerIds)
+  /** Does nothing while a starting cluster has too few brokers. */
+  private void createTopic(TopicSpec topic, List<Integer> liveBrokerIds)
       throws ExecutionException, InterruptedException {
     action = "create topic=" + topic.name();
     List<Integer> brokerIds = listBrokerIds(true);
@@ -154,10 +155,9 @@ final class TopicSetup {
           brokerIds,
           bootstrapCount,
           brokerFactor);
-      return false;
+      return;
     }
     admin.createTopics(List.of(topic.defineTopic(brokerIds))).all().get();
-    return true;
   }
 
   /** Returns the highest replication factor that a broker is configured for, or 1 if unreadable. */

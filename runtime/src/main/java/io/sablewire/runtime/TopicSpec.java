@@ -30,6 +30,13 @@ record TopicSpec(
   private static final Set<String> LOWER_BOUNDS =
       Set.of(TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG, TopicConfig.MAX_MESSAGE_BYTES_CONFIG);
 
+  /**
+   * Upper bounds that older brokers do not know. A consumer decompresses a record whole before its
+   * size can be checked.
+   */
+  private static final Map<String, Integer> OPTIONAL_LIMITS =
+      Map.of(TopicConfig.MAX_DECOMPRESSED_MESSAGE_BYTES_CONFIG, KafkaTopics.MAX_RECORD_BYTES);
+
   /** In a cluster of more than three brokers Kafka assigns replicas, because it knows the racks. */
   NewTopic defineTopic(List<Integer> brokerIds) {
     int replicaCount = Math.min(MAX_REPLICA_COUNT, brokerIds.size());
@@ -46,6 +53,19 @@ record TopicSpec(
 
   /** Returns the settings to change in a topic whose effective settings are {@code actual}. */
   Map<String, String> findCorrections(Map<String, String> actual, int replicaCount) {
+    Map<String, String> corrections = new TreeMap<>(findRequiredCorrections(actual, replicaCount));
+    OPTIONAL_LIMITS.forEach(
+        (name, limit) -> {
+          String value = actual.get(name);
+          if (value != null && Long.parseLong(value) > limit) {
+            corrections.put(name, limit.toString());
+          }
+        });
+    return corrections;
+  }
+
+  private Map<String, String> findRequiredCorrections(
+      Map<String, String> actual, int replicaCount) {
     return Maps.filterEntries(
         createConfig(replicaCount),
         expected -> {

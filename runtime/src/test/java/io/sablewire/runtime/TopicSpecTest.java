@@ -30,6 +30,17 @@ class TopicSpecTest {
   }
 
   @Test
+  void limitsDecompressedRecordsOnlyIfTheBrokersKnowTheSetting() {
+    String name = "max.decompressed.message.bytes";
+    Map<String, String> actual = new HashMap<>(TOPIC.defineTopic(List.of(1)).configs());
+    assertThat(actual).doesNotContainKey(name);
+    assertThat(TOPIC.findCorrections(actual, 1)).isEmpty();
+
+    actual.put(name, "2147483639");
+    assertThat(TOPIC.findCorrections(actual, 1)).isEqualTo(Map.of(name, "8388608"));
+  }
+
+  @Test
   void correctsOnlySettingsThatAreWeakerThanRequired() {
     Map<String, String> actual = new HashMap<>(TOPIC.defineTopic(List.of(1, 2, 3)).configs());
     actual.put("min.insync.replicas", "3");

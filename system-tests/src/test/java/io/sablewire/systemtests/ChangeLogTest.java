@@ -3,6 +3,7 @@ package io.sablewire.systemtests;
 import static io.sablewire.systemtests.harness.TestCluster.TIMEOUT;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.sablewire.changelog.EventCodec;
@@ -22,10 +23,13 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Properties;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.InvalidRecordException;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -101,6 +105,22 @@ class ChangeLogTest {
     assertThat(api.listBuilds(zoneId).join().findValuesAsText("scope"))
         .containsOnly("full")
         .hasSize(2);
+  }
+
+  @Test
+  void refusesAnEventThatDecompressesBeyondTheRecordLimit() {
+    Properties properties = kafka.createProducerProperties("test");
+    properties.put(ProducerConfig.COMPRESSION_TYPE_CONFIG, "zstd");
+    properties.put(ProducerConfig.MAX_REQUEST_SIZE_CONFIG, 4 * KafkaTopics.MAX_RECORD_BYTES);
+    byte[] event = new byte[2 * KafkaTopics.MAX_RECORD_BYTES];
+    try (var producer = new KafkaProducer<byte[], byte[]>(properties)) {
+      assertThatThrownBy(
+              () ->
+                  producer
+                      .send(new ProducerRecord<>(KafkaTopics.CHANGES, partition, null, event))
+                      .get())
+          .hasCauseInstanceOf(InvalidRecordException.class);
+    }
   }
 
   private byte[] updateSettings(String patch) throws Exception {

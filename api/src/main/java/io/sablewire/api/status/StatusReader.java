@@ -189,10 +189,7 @@ public final class StatusReader {
     if (result != null) {
       DomainState state = result.states().getFirst();
       Change change = retainedChange.orElseGet(() -> describeExpiredChange(row, version, state));
-      progress = state.getProgress(change);
-      if (progress == BuildState.IN_SYNC && !sharesHistory(state, retainedChange)) {
-        progress = BuildState.PENDING;
-      }
+      progress = state.getProvenProgress(change, () -> sharesHistory(state, retainedChange));
       OptionalLong visiblePosition =
           progress == BuildState.IN_SYNC
               ? findVisiblePosition(change, result)

@@ -75,11 +75,8 @@ record LiveZoneReader(
 
   private Page readPage(KeyRange range) {
     Shard shard = database.getShard(domain);
-    try (ZoneSnapshot snapshot = SNAPSHOTS.openPreferringStandby(shard)) {
-      DomainRow row = snapshot.readDomain(domain);
-      if (row.version().number() >= minVersion) {
-        return readPage(snapshot, row, range);
-      }
+    try (ZoneSnapshot snapshot = SNAPSHOTS.openAtSavedVersion(shard, domain, minVersion)) {
+      return readPage(snapshot, snapshot.readDomain(domain), range);
     } catch (SnapshotException _) {
       // The standby has failed, or has cancelled the query.
     }

@@ -2,6 +2,7 @@ package io.sablewire.api.zonefile;
 
 import static java.util.Comparator.comparing;
 
+import com.google.common.primitives.Longs;
 import io.sablewire.api.http.ApiException;
 import io.sablewire.api.zonefile.SpillSpace.BlockBuffer;
 import io.sablewire.api.zonefile.SpillSpace.BlockFile;
@@ -26,6 +27,9 @@ final class SpillFile implements AutoCloseable {
   private static final int MAX_RECORD_BYTES = 128 << 10;
   private static final int MAX_RUN_COUNT = 8_192;
 
+  /** For all merges of one file. It admits {@link #MAX_RUN_COUNT} runs of records up to 4 KiB. */
+  private static final long MAX_MERGE_BYTES = 192 << 20;
+
   private static final int MIN_SLICE_LENGTH = 256;
   private static final int MAX_SLICES_PER_RUN = 32;
 
@@ -36,6 +40,8 @@ final class SpillFile implements AutoCloseable {
   // Guarded by this.
   private final List<List<RunSlice>> runs = new ArrayList<>();
   private long recordCount;
+  // What one merge holds at most: the largest block and the largest record of each run.
+  private long mergeBytes;
 
   SpillFile(SpillSpace space) throws IOException {
     file = space.createFile();
@@ -51,12 +57,17 @@ final class SpillFile implements AutoCloseable {
     ByteBuffer block = ByteBuffer.allocate(BLOCK_BYTES + MAX_RECORD_BYTES);
     int sliceLength = Math.max(MIN_SLICE_LENGTH, Math.ceilDiv(runLength, MAX_SLICES_PER_RUN));
     int[] offsets = new int[Math.ceilDiv(runLength, sliceLength)];
+    int maxBlockBytes = 0;
+    int maxRecordBytes = 0;
     try (BlockBuffer blocks = new BlockBuffer()) {
       for (int i = 0; i < offsets.length; i++) {
         offsets[i] = blocks.getByteCount();
         int end = Math.min(runLength, (i + 1) * sliceLength);
         for (int index = i * sliceLength; index < end; index++) {
+          int start = block.position();
           records.copyRecord(index, block);
+          maxRecordBytes = Math.max(maxRecordBytes, block.position() - start);
+          maxBlockBytes = Math.max(maxBlockBytes, block.position());
           if (block.position() >= BLOCK_BYTES || index == end - 1) {
             blocks.addBlock(block.array(), 0, block.position());
             block.clear();
@@ -73,19 +84,26 @@ final class SpillFile implements AutoCloseable {
                 Math.min(sliceLength, runLength - start),
                 range.skipBytes(offsets[i])));
       }
-      registerRun(slices, runLength);
+      registerRun(slices, runLength, maxBlockBytes + maxRecordBytes);
       records.clearRecords();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
 
-  private synchronized void registerRun(List<RunSlice> run, int runRecordCount) {
+  private synchronized void registerRun(List<RunSlice> run, int runRecordCount, int runMergeBytes) {
     if (runs.size() == MAX_RUN_COUNT) {
       throw new ApiException(
           413,
           "The zone file is too large: it needs more than %d sorted runs".formatted(MAX_RUN_COUNT));
     }
+    if (mergeBytes + runMergeBytes > MAX_MERGE_BYTES) {
+      throw new ApiException(
+          413,
+          "The zone file is too large: merging its %d sorted runs of large records needs more than %d MiB"
+              .formatted(runs.size() + 1, MAX_MERGE_BYTES >> 20));
+    }
+    mergeBytes += runMergeBytes;
     runs.add(run);
     recordCount += runRecordCount;
   }
@@ -100,10 +118,15 @@ final class SpillFile implements AutoCloseable {
 
   /**
    * Divides all name keys into at most {@code maxCount} ranges of similar record counts, and into
-   * fewer if their merges would together hold more than {@link #MAX_RUN_COUNT} blocks.
+   * fewer if their merges would together hold more than {@link #MAX_RUN_COUNT} blocks or {@link
+   * #MAX_MERGE_BYTES}.
    */
   synchronized List<KeyRange> splitKeys(int maxCount) {
-    int rangeCount = Math.min(maxCount, MAX_RUN_COUNT / Math.max(1, runs.size()));
+    long rangeCount =
+        Longs.min(
+            maxCount,
+            MAX_RUN_COUNT / Math.max(1, runs.size()),
+            MAX_MERGE_BYTES / Math.max(1, mergeBytes));
     List<KeyRange> ranges = new ArrayList<>();
     Bytes from = Bytes.EMPTY;
     long precedingCount = 0;

@@ -125,15 +125,10 @@ public final class ZoneSpooler {
     /** Reads the primary first, and later a standby unless that is behind the previous snapshot. */
     Outcome readNextSnapshot() throws IOException {
       Shard shard = database.getShard(domain);
-      if (spool != null) {
-        try (ZoneSnapshot snapshot = SNAPSHOTS.openPreferringStandby(shard)) {
-          DomainRow row = snapshot.readDomain(domain);
-          if (row.version().number() >= version.number()) {
-            return readSnapshot(snapshot, row);
-          }
-        }
-      }
-      try (ZoneSnapshot snapshot = SNAPSHOTS.openOnPrimary(shard)) {
+      try (ZoneSnapshot snapshot =
+          spool == null
+              ? SNAPSHOTS.openOnPrimary(shard)
+              : SNAPSHOTS.openAtSavedVersion(shard, domain, version.number())) {
         return readSnapshot(snapshot, snapshot.readDomain(domain));
       }
     }

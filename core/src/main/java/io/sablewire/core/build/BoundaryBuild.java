@@ -71,6 +71,7 @@ final class BoundaryBuild {
       return SweepBoundary.AMBIGUOUS;
     }
     Map<NameKey, Bytes> oldValues = new HashMap<>(replacedValues);
+    oldValues.keySet().retainAll(SweepBoundary.listNames(cursor));
     oldValues.putAll(boundary.oldValues());
     // An edit applies to both sides of the cursor.
     oldValues.keySet().removeAll(overwrittenNames);

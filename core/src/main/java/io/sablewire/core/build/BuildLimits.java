@@ -8,7 +8,8 @@ import io.sablewire.core.store.SplitBuild;
 /**
  * Bounds on one build.
  *
- * @param maxFullRows a full build of more RRsets or edge keys becomes a sweep
+ * @param maxFullRows a full build of more RRsets becomes a sweep. Stored keys beyond this many are
+ *     not compared, but deleted as a range.
  * @param maxNames the changed names of the owner, and of all other zones together. Zones that
  *     exceed it go to a {@link SplitBuild}.
  * @param stepKeys the keys that one batch of a sweep or a split build writes

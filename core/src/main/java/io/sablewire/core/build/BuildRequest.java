@@ -1,6 +1,7 @@
 package io.sablewire.core.build;
 
 import io.sablewire.core.model.DnsName;
+import io.sablewire.core.model.DomainVersion;
 import io.sablewire.core.plan.BuildScope;
 import io.sablewire.core.plan.ScopeKind;
 import io.sablewire.core.store.EdgeBatch;
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * The merged work of one domain.
  *
  * @param eventVersion the highest version among the events; 0 without events
+ * @param eventToken the history token of {@code eventVersion}; 0 if unknown
  * @param expectedVersion a guess of the store's version of the domain, which lets the database be
  *     read beside the store; empty if the store must be read first
  * @param expectedScopes the first planning pass, by zone id. It only chooses what to read ahead.
@@ -27,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 public record BuildRequest(
     DnsName domain,
     long eventVersion,
+    long eventToken,
     OptionalLong expectedVersion,
     Map<Long, BuildScope> expectedScopes,
     Map<Long, BuildScope> repairScopes,
@@ -53,11 +56,17 @@ public record BuildRequest(
         || expectedScopes.values().stream().anyMatch(scope -> scope.kind() != ScopeKind.NAMES);
   }
 
+  /** Returns the highest version that is known to be committed, given the store's. */
+  DomainVersion getCommittedVersion(DomainVersion stored) {
+    return eventVersion > stored.number() ? new DomainVersion(eventVersion, eventToken) : stored;
+  }
+
   /** Returns a request to bring {@code domain} to at least {@code eventVersion}. */
   public static BuildRequest of(DnsName domain, long eventVersion) {
     return new BuildRequest(
         domain,
         eventVersion,
+        0,
         OptionalLong.empty(),
         Map.of(),
         Map.of(),
@@ -72,6 +81,7 @@ public record BuildRequest(
     return new BuildRequest(
         domain,
         eventVersion,
+        eventToken,
         expectedVersion,
         expectedScopes,
         repairScopes,

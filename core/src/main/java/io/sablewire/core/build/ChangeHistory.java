@@ -3,6 +3,7 @@ package io.sablewire.core.build;
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterators;
 import io.sablewire.core.model.Change;
+import io.sablewire.core.model.DnsName;
 import io.sablewire.core.model.DomainVersion;
 import io.sablewire.core.store.DomainState;
 import java.util.Collections;
@@ -30,6 +31,20 @@ public final class ChangeHistory {
     this.snapshot = snapshot;
     this.row = row;
     this.firstPageAfter = firstPageAfter;
+  }
+
+  /** Returns whether the domain's row or its next change proves that it has had {@code version}. */
+  public static boolean containsVersion(
+      ZoneSnapshot snapshot, DnsName domain, DomainVersion version) {
+    if (snapshot.readDomain(domain).version().equals(version)) {
+      return true;
+    }
+    return snapshot.readChanges(new ZoneSnapshot.ChangeQuery(domain, version.number())).stream()
+        .limit(1)
+        .anyMatch(
+            next ->
+                next.version().number() == version.number() + 1
+                    && next.previousToken() == version.historyToken());
   }
 
   /** Returns whether {@code state}, read before this snapshot, has a fork that is not accepted. */

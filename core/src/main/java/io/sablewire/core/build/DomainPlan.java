@@ -275,8 +275,8 @@ final class DomainPlan {
   }
 
   /**
-   * Adds a scanned range without the names that changed after its scan. Every other name has the
-   * same rows now, so its scanned value is its value at this snapshot.
+   * Adds a scanned range without the names that changed after the store was scanned. Every other
+   * name has the same rows now, so its scanned value is its value at this snapshot.
    */
   private void addRange(SweepRange range) {
     Zone zone = liveZones.get(range.zoneId());
@@ -291,6 +291,13 @@ final class DomainPlan {
             change -> {
               if (change.zoneId() == zone.id()) {
                 kinds.add(change.kind());
+              }
+            });
+    history
+        .iterateChanges(Math.min(range.scanVersion().number(), range.storedVersion()))
+        .forEachRemaining(
+            change -> {
+              if (change.zoneId() == zone.id()) {
                 change.names().stream()
                     .filter(name -> range.names().contains(name.bytes()))
                     .forEach(name -> changedKeys.add(EdgeKeys.getNameKey(zone.id(), name)));

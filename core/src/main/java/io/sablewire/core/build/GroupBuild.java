@@ -86,7 +86,8 @@ final class GroupBuild {
               ? states.get().get(i).version().number()
               : request.expectedVersion().orElseThrow();
       for (SweepRange range : request.ranges()) {
-        afterVersion = Math.min(afterVersion, range.scanVersion().number());
+        afterVersion =
+            Math.min(afterVersion, Math.min(range.scanVersion().number(), range.storedVersion()));
       }
       queries.add(new ZoneSnapshot.ChangeQuery(request.domain(), afterVersion));
       expectedScopes.putAll(request.expectedScopes());
@@ -198,12 +199,11 @@ final class GroupBuild {
               state,
               row,
               new ChangeHistory(snapshot, row, queries.get(i).afterVersion()));
-      // A standby above the known versions may show a commit that a failover would lose.
+      // A standby at another version may show a commit that a failover has lost or would lose.
       // A failure flag stands for events of unknown versions, so only a current snapshot clears it.
       if ((!isCurrent && state.failure() != null)
           || (!snapshot.isPrimary()
-              && row.version().number()
-                  != Math.max(state.version().number(), request.eventVersion()))) {
+              && !row.version().equals(request.getCommittedVersion(state.version())))) {
         setOutcome(i, new BuildOutcome.Lagging());
       } else if (nameCount > limits.maxNames()) {
         setOutcome(i, new BuildOutcome.NeedsIsolation());

@@ -77,8 +77,8 @@ final class OwnerSelector {
     long version = change.version().number();
     skipVersionsThrough(version - 1);
     replayedVersion = version;
-    if (isFirstBuild && change.kind() == Change.Kind.REBUILD) {
-      // A restore commits a change of this kind for each domain.
+    if (isFirstBuild && change.kind() == Change.Kind.REBUILD && change.previousToken() == 0) {
+      // A restore commits such a change for each domain. A requested rebuild has a predecessor.
       isPreviousOwnerKnown = false;
     }
     if (change.kind() != Change.Kind.CREATE_ZONE

@@ -58,6 +58,7 @@ final class PagedBuild {
       } else {
         comparison.addStoredKeys(
             stored.readPages(List.of(comparison.createStoreQuery()), false).getFirst());
+        comparison.deleteExcessKeys();
       }
       long totalBytes = mutationBytes + comparison.getMutationBytes();
       if (!isLarge && !comparison.isOversized()) {

@@ -7,6 +7,7 @@ import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.DnsName;
 import io.sablewire.core.model.NameKey;
 import io.sablewire.core.model.Zone;
+import io.sablewire.core.store.DomainState;
 import io.sablewire.core.store.Sweep;
 import io.sablewire.core.store.SweepBoundary;
 import java.util.List;
@@ -51,7 +52,8 @@ public final class RangeScanner {
                 List.of(domain),
                 List.of(),
                 List.of(new StoreReader.RangeQuery(keys, maxRows))));
-    Sweep sweep = stored.states().getFirst().findSweep(zoneId).orElse(null);
+    DomainState state = stored.states().getFirst();
+    Sweep sweep = state.findSweep(zoneId).orElse(null);
     if (sweep == null) {
       return new Result.Obsolete();
     }
@@ -89,6 +91,8 @@ public final class RangeScanner {
               sweep.startVersion(),
               zone.generation(),
               row.version(),
+              state.version().number(),
+              state.isSplit(zoneId),
               new KeyRange(names.from(), page.next()),
               KeyDiff.computeMutations(newEntries, oldEntries),
               KeyDiff.countRows(page.names()),

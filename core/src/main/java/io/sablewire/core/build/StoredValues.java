@@ -63,6 +63,10 @@ final class StoredValues {
         if (batch.mutations().size() <= keys.size()) {
           batch.mutations().forEach(this::applyUnconfirmed);
         } else {
+          // A put inside a deleted range hides that range from the search.
+          batch.mutations().stream()
+              .filter(Mutation.DeleteRange.class::isInstance)
+              .forEach(this::applyUnconfirmed);
           values.keySet().forEach(key -> applyLastMutation(batch.mutations(), key));
         }
       }

@@ -12,6 +12,9 @@ import java.util.Set;
  *
  * @param startVersion the sweep's start version, which both reads were at or after
  * @param scanVersion the domain version of the database snapshot
+ * @param storedVersion the version of the store that was compared. A later build may write a name
+ *     from newer rows than the scan read, even for an older change, if they were changed by hand.
+ * @param overlapsSplitBuild whether a split build had yet to write names of earlier versions
  * @param oldNames the boundary names of the range's end that have stored keys in the range
  * @param newNames those that have rows in it
  */
@@ -21,6 +24,8 @@ public record SweepRange(
     long startVersion,
     long generation,
     DomainVersion scanVersion,
+    long storedVersion,
+    boolean overlapsSplitBuild,
     KeyRange names,
     List<Mutation> mutations,
     long rowsRead,

@@ -173,8 +173,12 @@ final class ZoneBuild {
       if (sweep != null
           && range.passId() == sweep.passId()
           && range.names().from().equals(sweep.cursor())) {
-        mutations.addAll(range.mutations());
-        sweepKeyCount += range.mutations().size();
+        if (range.overlapsSplitBuild()) {
+          range.mutations().forEach(mutation -> rereadName(mutation.key()));
+        } else {
+          mutations.addAll(range.mutations());
+          sweepKeyCount += range.mutations().size();
+        }
         sweepRowsRead += range.rowsRead();
         sweepRecord = sweep.build();
         Bytes end = range.names().to();
@@ -192,16 +196,18 @@ final class ZoneBuild {
   /** Diffs the changed boundary names again, because a scan's stored values may be outdated. */
   private void rereadBoundaryNames(Bytes cursor) {
     Set<Bytes> keys = Set.copyOf(listNameKeys(SweepBoundary.listNames(cursor)));
-    for (Mutation mutation : mutations) {
-      if (keys.contains(mutation.key())
-          && !plan.names.contains(EdgeKeys.decodeName(mutation.key()))) {
-        boundary.sweptNames.add(EdgeKeys.decodeName(mutation.key()));
-      }
-    }
+    mutations.stream().map(Mutation::key).filter(keys::contains).forEach(this::rereadName);
     Set<Bytes> rereadKeys = Set.copyOf(listNameKeys(boundary.sweptNames));
     int previousCount = mutations.size();
     mutations.removeIf(mutation -> rereadKeys.contains(mutation.key()));
     sweepKeyCount -= previousCount - mutations.size();
+  }
+
+  private void rereadName(Bytes key) {
+    NameKey name = EdgeKeys.decodeName(key);
+    if (!plan.names.contains(name)) {
+      boundary.sweptNames.add(name);
+    }
   }
 
   Set<NameKey> getNamesToRead() {

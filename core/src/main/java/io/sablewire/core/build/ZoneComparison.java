@@ -105,6 +105,18 @@ final class ZoneComparison {
     diffCommonRange();
   }
 
+  /** Deletes the unread stored keys as one range, if more than the limit have been read. */
+  void deleteExcessKeys() {
+    if (storedKeyCount > getMaxStoredKeys()) {
+      storedKeyCount = 0;
+      if (hasUnreadKeys()) {
+        mutations.add(new Mutation.DeleteRange(new KeyRange(nextStoredKey, zoneKeys.to())));
+        nextStoredKey = zoneKeys.to();
+      }
+      diffCommonRange();
+    }
+  }
+
   private Bytes getNextExpectedKey() {
     if (nextName.equals(Bytes.EMPTY)) {
       return zoneKeys.from();

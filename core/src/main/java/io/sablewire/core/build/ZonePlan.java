@@ -131,6 +131,8 @@ final class ZonePlan {
             range.startVersion(),
             range.generation(),
             range.scanVersion(),
+            range.storedVersion(),
+            range.overlapsSplitBuild(),
             range.names(),
             current,
             range.rowsRead(),

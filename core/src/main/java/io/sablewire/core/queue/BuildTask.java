@@ -34,6 +34,7 @@ public final class BuildTask {
         new BuildRequest(
             entry.domain,
             work.eventVersion,
+            work.eventToken,
             guessStoredVersion(),
             selectExpectedScopes(),
             Map.copyOf(work.repairScopes),

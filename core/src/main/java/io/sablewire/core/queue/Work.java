@@ -32,6 +32,7 @@ final class Work {
   long createdNanos;
   long firstOffset = Long.MAX_VALUE;
   long eventVersion;
+  long eventToken;
   int eventCount;
   long nameCount;
   long sizeBytes;
@@ -50,6 +51,7 @@ final class Work {
     Work work = new Work(nowNanos);
     work.firstOffset = offset;
     work.eventVersion = change.version().number();
+    work.eventToken = change.version().historyToken();
     work.eventCount = 1;
     work.nameCount = scope.names().size();
     work.hasEdits = !scope.names().isEmpty() || scope.kind() == ScopeKind.PURGE;
@@ -73,6 +75,7 @@ final class Work {
     // The queue time of an event starts at its arrival, even if older ranges are queued.
     createdNanos = eventCount == 0 ? later.createdNanos : createdNanos;
     firstOffset = Math.min(firstOffset, later.firstOffset);
+    eventToken = later.eventVersion >= eventVersion ? later.eventToken : eventToken;
     eventVersion = Math.max(eventVersion, later.eventVersion);
     eventCount += later.eventCount;
     nameCount += later.nameCount;

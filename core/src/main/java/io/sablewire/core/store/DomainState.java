@@ -8,6 +8,7 @@ import io.sablewire.core.plan.BuildPlanner;
 import io.sablewire.core.plan.ScopeKind;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -115,6 +116,14 @@ public record DomainState(
       return failure != null && failure.isFork() ? BuildState.FAILED : BuildState.IN_SYNC;
     }
     return failure == null ? progress : BuildState.FAILED;
+  }
+
+  /** Like {@link #getProgress(Change)}, with that check. */
+  public BuildState getProvenProgress(Change change, BooleanSupplier isInSameHistory) {
+    BuildState progress = getProgress(change);
+    return progress == BuildState.IN_SYNC && !isInSameHistory.getAsBoolean()
+        ? BuildState.PENDING
+        : progress;
   }
 
   private boolean isDeferred(Change change) {

@@ -210,6 +210,8 @@ class WorkQueueTest {
             1,
             ZONE_ID,
             new DomainVersion(1, 1),
+            1,
+            false,
             new KeyRange(Bytes.EMPTY, NameKey.UPPER_BOUND),
             Collections.nCopies(BuildLimits.DEFAULT.stepKeys(), new Mutation.Delete(Bytes.EMPTY)),
             0,

@@ -13,6 +13,8 @@ import io.sablewire.core.store.DomainState;
 import io.sablewire.core.store.Sweep;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Reads and memory are bounded, and only the limits of a batch make a change non-atomic. */
 class BuildBudgetTest {
@@ -28,6 +30,18 @@ class BuildBudgetTest {
       domain.importNames(owner, nameCount, RDATA_BYTES);
       assertThat(domain.applyBatch().hasOpenWork()).isFalse();
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 100})
+  void replacesAnOversizedZoneWithASmallOneAtomically(int nameCount) {
+    domain.importNames(owner, 300, 4);
+    domain.applyBatch();
+    while (domain.getState().hasOpenWork()) {
+      domain.advanceSweep(owner, 100);
+    }
+    domain.importNames(owner, nameCount, 4);
+    assertThat(domain.applyBatch().hasOpenWork()).isFalse();
   }
 
   @Test

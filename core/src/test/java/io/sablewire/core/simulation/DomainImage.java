@@ -8,9 +8,11 @@ import io.sablewire.core.model.NameKey;
 import io.sablewire.core.model.NameRecords;
 import io.sablewire.core.model.ZoneStatus;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -23,6 +25,8 @@ final class DomainImage {
   final Change change;
   final long acceptedToken;
   final SortedMap<Long, ZoneImage> zones;
+  // The keys of the names in the request of an edit, whether or not their rows changed.
+  final Set<Bytes> requestedKeys = new HashSet<>();
   private NavigableMap<Bytes, Bytes> expectedKeys;
 
   /** A zone with its rows. {@code settings} holds only those that were set. */

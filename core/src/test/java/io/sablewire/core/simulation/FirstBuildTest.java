@@ -44,9 +44,16 @@ class FirstBuildTest {
   }
 
   @Test
+  void letsTheParentZoneAnswerAfterARequestedRebuild() {
+    domain.requestRebuild(zoneId);
+    domain.setStatus(zoneId, ZoneStatus.ACTIVE);
+    assertThat(domain.applyBatch().isOwnerUnknown()).isFalse();
+  }
+
+  @Test
   void reportsAnUnknownOwnerForARestoredDomain() {
     domain.setStatus(zoneId, ZoneStatus.ACTIVE);
-    domain.restoreAndAccept(0);
+    domain.commitRestore(zoneId);
     assertThat(domain.applyBatch().isOwnerUnknown()).isTrue();
     assertThat(domain.advanceSweep(zoneId).isOwnerUnknown()).isTrue();
   }

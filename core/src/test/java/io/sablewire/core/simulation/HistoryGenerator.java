@@ -1,6 +1,7 @@
 package io.sablewire.core.simulation;
 
 import com.google.common.collect.Iterables;
+import io.sablewire.core.keys.EdgeKeys;
 import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.Change;
 import io.sablewire.core.model.Change.Kind;
@@ -19,6 +20,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
 import java.util.SortedMap;
@@ -35,6 +37,8 @@ final class HistoryGenerator {
   private static final List<Integer> TYPES = List.of(1, 1, 1, 1, 16, 16, 2, 39);
   private static final int MAX_ZONES = 3;
 
+  // A wrong rule that a test may enable.
+  boolean omitsUnchangedNames;
   private final ModelDatabase database;
   private final Random random;
 
@@ -144,6 +148,7 @@ final class HistoryGenerator {
 
   DomainImage commitEdit(
       DomainImage head, ZoneImage zone, Set<NameKey> editedNames, Set<Integer> editedTypes) {
+    Map<NameKey, NameRecords> oldNames = head.zones.get(zone.id()).names();
     SortedMap<Long, ZoneImage> zones = new TreeMap<>(head.zones);
     zones.put(zone.id(), zone);
     Change change =
@@ -153,10 +158,17 @@ final class HistoryGenerator {
             head.version.historyToken(),
             zone.id(),
             Kind.EDIT_RECORDS,
-            List.copyOf(editedNames),
+            editedNames.stream()
+                .filter(
+                    name ->
+                        !omitsUnchangedNames
+                            || !Objects.equals(oldNames.get(name), zone.names().get(name)))
+                .toList(),
             List.copyOf(editedTypes),
             List.of());
-    return commitChange(head, change, zones);
+    DomainImage image = commitChange(head, change, zones);
+    editedNames.forEach(name -> image.requestedKeys.add(EdgeKeys.getNameKey(zone.id(), name)));
+    return image;
   }
 
   private ZoneImage editRows(ZoneImage zone, long generation, int maxEdits) {

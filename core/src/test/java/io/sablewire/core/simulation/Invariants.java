@@ -11,7 +11,6 @@ import io.sablewire.core.keys.KeyRange;
 import io.sablewire.core.keys.NameValue;
 import io.sablewire.core.keys.ZoneMetadata;
 import io.sablewire.core.model.Bytes;
-import io.sablewire.core.model.Change;
 import io.sablewire.core.model.DnsName;
 import io.sablewire.core.model.NameRecords;
 import io.sablewire.core.model.ZoneTraits;
@@ -29,6 +28,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 
 /** Checks the store after every accepted batch. Each failure names its invariant. */
@@ -81,6 +81,21 @@ final class Invariants {
         "NoFalseFork",
         "%s",
         state);
+  }
+
+  /** A change of the database's history is in sync only if the edge's version descends from it. */
+  void checkStatuses(DomainState state, BooleanSupplier isInSameHistory) {
+    List<DomainImage> served = database.findImage(state).listHistory();
+    for (DomainImage image : database.heads.get(state.domain()).listHistory()) {
+      check(
+          image.change == null
+              || served.contains(image)
+              || state.getProvenProgress(image.change, isInSameHistory) != BuildState.IN_SYNC,
+          "NoInSyncAfterFork",
+          "%s at %s",
+          image.change,
+          state);
+    }
   }
 
   NavigableMap<Bytes, Bytes> selectKeys(ModelStore.Image store, DnsName domain) {
@@ -187,18 +202,12 @@ final class Invariants {
     long floor =
         Math.max(keyFloors.getOrDefault(key, 0L), exactVersions.getOrDefault(state.domain(), 0L));
     long version = findVersion(history, key, value, floor, "MonotonicName");
-    // Rows that were changed by hand have no version. The model changes them with the request.
-    if (history.stream()
-        .noneMatch(
-            old ->
-                old.version.number() == version
-                    && old.change != null
-                    && old.change.kind() == Change.Kind.REBUILD)) {
-      keyFloors.put(key, version);
-    }
+    keyFloors.put(key, version);
     for (DomainImage old : history.reversed()) {
       if (old.change != null
-          && !Objects.equals(old.getExpectedKeys().get(key), old.parent.getExpectedKeys().get(key))
+          && (old.requestedKeys.contains(key)
+              || !Objects.equals(
+                  old.getExpectedKeys().get(key), old.parent.getExpectedKeys().get(key)))
           && state.getProgress(old.change) == BuildState.IN_SYNC) {
         findVersion(history, key, value, old.version.number(), "NoEarlyInSync");
         break;
@@ -220,14 +229,14 @@ final class Invariants {
   }
 
   private static void checkNoRedundantWrites(ModelStore.Image before, EdgeBatch batch) {
+    NavigableMap<Bytes, Bytes> keys = new TreeMap<>(before.keys());
     for (Mutation mutation : batch.mutations()) {
+      if (mutation instanceof Mutation.DeleteRange(KeyRange range)) {
+        keys.subMap(range.from(), range.to()).clear();
+        continue;
+      }
       Bytes value = mutation instanceof Mutation.Put put ? put.value() : null;
-      check(
-          mutation instanceof Mutation.DeleteRange
-              || !Objects.equals(value, before.keys().get(mutation.key())),
-          "NoRedundantWrite",
-          "%s",
-          mutation);
+      check(!Objects.equals(value, keys.get(mutation.key())), "NoRedundantWrite", "%s", mutation);
     }
   }
 }

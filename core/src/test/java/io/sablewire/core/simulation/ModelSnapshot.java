@@ -40,14 +40,15 @@ final class ModelSnapshot implements ZoneSnapshot {
   private final Random random;
   private final Runnable beforeRead;
 
-  /** A standby lags by up to three commits of each domain. */
-  ModelSnapshot(ModelDatabase database, boolean isPrimary, Random random, Runnable beforeRead) {
+  /** The snapshot lags by up to {@code maxLag} commits of each domain. */
+  ModelSnapshot(
+      ModelDatabase database, boolean isPrimary, int maxLag, Random random, Runnable beforeRead) {
     this.isPrimary = isPrimary;
     this.random = random;
     this.beforeRead = beforeRead;
     droppedVersions = Map.copyOf(database.droppedVersions);
     for (DomainImage head : database.heads.values()) {
-      int lag = isPrimary || random.nextBoolean() ? 0 : random.nextInt(4);
+      int lag = maxLag == 0 || random.nextBoolean() ? 0 : random.nextInt(maxLag + 1);
       DomainImage image = ModelDatabase.findAncestor(head, lag);
       images.put(image.domain, image);
       for (ZoneImage zone : image.zones.values()) {

@@ -45,7 +45,7 @@ class PurgeEvidenceTest {
         builder.buildDomains(
             List.of(BuildRequest.of(domain, 0)),
             store.getPosition(),
-            () -> new ModelSnapshot(database, true, random, () -> {}));
+            () -> new ModelSnapshot(database, true, 0, random, () -> {}));
     return ((BuildOutcome.Built) outcomes.getFirst()).batch();
   }
 }

@@ -21,11 +21,14 @@ import io.sablewire.core.keys.KeyRange;
 import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.Change;
 import io.sablewire.core.model.DnsName;
+import io.sablewire.core.model.DomainVersion;
 import io.sablewire.core.model.NameKey;
 import io.sablewire.core.model.NameRecords;
 import io.sablewire.core.model.RRset;
 import io.sablewire.core.model.ZoneStatus;
 import io.sablewire.core.plan.BuildPlanner;
+import io.sablewire.core.queue.Lane;
+import io.sablewire.core.queue.WorkQueue;
 import io.sablewire.core.store.BatchGuard;
 import io.sablewire.core.store.DomainState;
 import io.sablewire.core.store.EdgeBatch;
@@ -79,8 +82,13 @@ public final class ScriptedDomain {
     return result;
   }
 
-  private ZoneSnapshot openSnapshot() {
-    return new ModelSnapshot(database, true, random, () -> {});
+  ZoneSnapshot openSnapshot() {
+    return new ModelSnapshot(database, true, 0, random, () -> {});
+  }
+
+  /** Returns a standby that has every commit so far, and gets no other. */
+  ZoneSnapshot openStandby() {
+    return new ModelSnapshot(database, false, 0, random, () -> {});
   }
 
   private DomainImage getHead() {
@@ -141,9 +149,31 @@ public final class ScriptedDomain {
         .change;
   }
 
+  void loseCommits(int lostCount) {
+    database.restoreDomain(domain, lostCount);
+  }
+
+  /** Changes the rows of {@code names} by hand, and requests a rebuild. */
+  void requestRebuild(long zoneId, NameRecords... names) {
+    DomainImage.ZoneImage zone = getHead().zones.get(zoneId);
+    NavigableMap<NameKey, NameRecords> rows = new TreeMap<>(zone.names());
+    rows.putAll(Maps.uniqueIndex(List.of(names), NameRecords::name));
+    commitZone(Change.Kind.REBUILD, zone.withNames(zone.generation(), rows));
+  }
+
+  /** Commits the change that the restore command appends, which has no predecessor's token. */
+  void commitRestore(long zoneId) {
+    DomainVersion version =
+        new DomainVersion(getHead().version.number() + 1, database.generateId());
+    Change change =
+        new Change(
+            domain, version, 0, zoneId, Change.Kind.REBUILD, List.of(), List.of(), List.of());
+    database.commitImage(new DomainImage(getHead(), change, 0, getHead().zones));
+  }
+
   /** Loses the last {@code lostCount} commits, and accepts the remaining history. */
   void restoreAndAccept(int lostCount) {
-    database.restoreDomain(domain, lostCount);
+    loseCommits(lostCount);
     generator.acceptHistory(getState());
   }
 
@@ -156,9 +186,12 @@ public final class ScriptedDomain {
   }
 
   private NavigableMap<NameKey, NameRecords> createNames(int nameCount, int rdataBytes) {
+    return createNames(nameCount, (int) database.generateId(), rdataBytes);
+  }
+
+  static NavigableMap<NameKey, NameRecords> createNames(int nameCount, int ttl, int rdataBytes) {
     NavigableMap<NameKey, NameRecords> names = new TreeMap<>();
-    RRset rrset =
-        new RRset(Type.TXT, (int) database.generateId(), List.of(Bytes.wrap(new byte[rdataBytes])));
+    RRset rrset = new RRset(Type.TXT, ttl, List.of(Bytes.wrap(new byte[rdataBytes])));
     for (int i = 0; i < nameCount; i++) {
       NameKey name = DnsName.parse("n" + i).key();
       names.put(name, new NameRecords(name, List.of(rrset)));
@@ -169,8 +202,16 @@ public final class ScriptedDomain {
   BuildOutcome computeOutcome(BuildMode mode, List<SweepRange> ranges) {
     BuildRequest request =
         new BuildRequest(
-            domain, 0, OptionalLong.empty(), Map.of(), Map.of(), ranges, List.of(), null, mode);
+            domain, 0, 0, OptionalLong.empty(), Map.of(), Map.of(), ranges, List.of(), null, mode);
     return builder.buildDomains(List.of(request), 0, this::openSnapshot).getFirst();
+  }
+
+  /** Builds {@code event} from {@code snapshot}, as the work queue requests it. */
+  BuildOutcome buildEvent(Change event, ZoneSnapshot snapshot) {
+    WorkQueue queue = new WorkQueue(BuildPlanner.TARGETED, BuildLimits.DEFAULT, () -> 0);
+    queue.addEvent(event, 0, 0);
+    BuildRequest request = queue.startBuilds(Lane.values()).getFirst().getRequest();
+    return builder.buildDomains(List.of(request), 0, () -> snapshot).getFirst();
   }
 
   /** Builds all unbuilt changes as one batch. */
@@ -194,6 +235,10 @@ public final class ScriptedDomain {
   }
 
   public DomainState advanceSweep(long zoneId, int maxRows) {
+    return applyBatch(scanRange(zoneId, maxRows));
+  }
+
+  SweepRange scanRange(long zoneId, int maxRows) {
     Sweep sweep = getState().findSweep(zoneId).orElseThrow();
     RangeScanner.Result result =
         new RangeScanner(this::readStore, maxRows)
@@ -203,7 +248,7 @@ public final class ScriptedDomain {
                 new KeyRange(sweep.cursor(), sweep.pass().end()),
                 0,
                 this::openSnapshot);
-    return applyBatch(((RangeScanner.Result.Scanned) result).range());
+    return ((RangeScanner.Result.Scanned) result).range();
   }
 
   public Map<Bytes, Bytes> getStoredKeys() {

@@ -4,6 +4,7 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
 import io.sablewire.core.build.BuildLimits;
+import io.sablewire.core.build.ChangeHistory;
 import io.sablewire.core.build.StoreReader;
 import io.sablewire.core.build.ZoneSnapshot;
 import io.sablewire.core.keys.EdgeKeys;
@@ -43,9 +44,11 @@ final class Simulation {
       boolean isAuditing,
       boolean prefersHandovers,
       BuildPlanner planner,
-      BiPredicate<DomainState, EdgeBatch> guard) {
+      BiPredicate<DomainState, EdgeBatch> guard,
+      Set<PlantedBug> bugs) {
     static Options withFaults(Fault... faults) {
-      return new Options(Set.of(faults), false, false, BuildPlanner.TARGETED, BatchGuard::accepts);
+      return new Options(
+          Set.of(faults), false, false, BuildPlanner.TARGETED, BatchGuard::accepts, Set.of());
     }
 
     /** Enables a random subset of the faults, so that no fault always hides another. */
@@ -55,20 +58,35 @@ final class Simulation {
       faults.removeIf(
           fault -> random.nextInt(100) < (fault.compareTo(Fault.RETENTION_GAPS) < 0 ? 30 : 65));
       return new Options(
-          faults, random.nextBoolean(), false, BuildPlanner.TARGETED, BatchGuard::accepts);
+          faults,
+          random.nextBoolean(),
+          false,
+          BuildPlanner.TARGETED,
+          BatchGuard::accepts,
+          Set.of());
     }
 
     Options withHandovers() {
-      return new Options(faults, isAuditing, true, planner, guard);
+      return new Options(faults, isAuditing, true, planner, guard, bugs);
     }
 
     Options withPlanner(BuildPlanner replacement) {
-      return new Options(faults, isAuditing, prefersHandovers, replacement, guard);
+      return new Options(faults, isAuditing, prefersHandovers, replacement, guard, bugs);
     }
 
     Options withGuard(BiPredicate<DomainState, EdgeBatch> replacement) {
-      return new Options(faults, isAuditing, prefersHandovers, planner, replacement);
+      return new Options(faults, isAuditing, prefersHandovers, planner, replacement, bugs);
     }
+
+    Options withBug(PlantedBug bug) {
+      return new Options(faults, isAuditing, prefersHandovers, planner, guard, Set.of(bug));
+    }
+  }
+
+  /** Wrong rules of an API node. */
+  enum PlantedBug {
+    TRUSTS_HIGHER_VERSION,
+    OMITS_UNCHANGED_NAMES
   }
 
   /** An unreachable database or store. */
@@ -118,6 +136,7 @@ final class Simulation {
             : BuildLimits.DEFAULT;
     database = new ModelDatabase(random.nextInt(1, 4));
     generator = new HistoryGenerator(database, random);
+    generator.omitsUnchangedNames = options.bugs().contains(PlantedBug.OMITS_UNCHANGED_NAMES);
     invariants = new Invariants(database);
     writePercent = random.nextInt(2, 15);
     remainingWrites = random.nextInt(10, 60);
@@ -153,6 +172,7 @@ final class Simulation {
           countSituation("incomplete planned scope");
         }
         publishChange(image.change);
+        checkStatuses(image.domain);
       }
     } else if (choice < 30) {
       applyAppend();
@@ -163,6 +183,17 @@ final class Simulation {
     } else {
       generator.chooseElement(builders).runStep();
     }
+  }
+
+  private void checkStatuses(DnsName domain) {
+    DomainState state = store.getHead().getState(domain);
+    // A separate generator keeps the schedule independent of this read.
+    ZoneSnapshot snapshot = new ModelSnapshot(database, true, 0, new Random(0), () -> {});
+    invariants.checkStatuses(
+        state,
+        () ->
+            options.bugs().contains(PlantedBug.TRUSTS_HIGHER_VERSION)
+                || ChangeHistory.containsVersion(snapshot, domain, state.version()));
   }
 
   boolean isInjected(Fault fault, int percent) {
@@ -225,7 +256,7 @@ final class Simulation {
   ZoneSnapshot openSnapshot(boolean prefersStandby) {
     interruptRead();
     boolean isStandby = prefersStandby && options.faults().contains(Fault.LAGGING_STANDBYS);
-    return new ModelSnapshot(database, !isStandby, random, this::interruptRead);
+    return new ModelSnapshot(database, !isStandby, isStandby ? 3 : 0, random, this::interruptRead);
   }
 
   private void interruptRead() {
@@ -269,6 +300,7 @@ final class Simulation {
     if (isAccepted) {
       countSituations(batch.state());
       invariants.checkBatch(before, batch, store.getHead());
+      checkStatuses(batch.domain());
       DomainImage image = database.findImage(batch.state());
       if (!batch.builds().stream()
           .allMatch(build -> ScopeOracle.isReportedAsDocumented(build, image))) {

@@ -15,6 +15,7 @@ import java.util.function.BiPredicate;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -83,11 +84,24 @@ class SimulationTest {
                 && batch.state().version().number() >= current.version().number());
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "TRUSTS_HIGHER_VERSION, RESTORES, NoInSyncAfterFork",
+    "OMITS_UNCHANGED_NAMES, LOW_LIMITS, NoEarlyInSync"
+  })
+  void detectsInSyncWithoutProof(Simulation.PlantedBug bug, Fault fault, String invariant) {
+    assertDetected(Simulation.Options.withFaults(fault).withBug(bug), invariant);
+  }
+
   private static void assertDetected(BiPredicate<DomainState, EdgeBatch> guard) {
-    Simulation.Options options =
-        Simulation.Options.withFaults(Fault.FAILOVERS, Fault.UNRELIABLE_LOG).withGuard(guard);
+    assertDetected(
+        Simulation.Options.withFaults(Fault.FAILOVERS, Fault.UNRELIABLE_LOG).withGuard(guard),
+        "ExactBytes|NoRedundantWrite");
+  }
+
+  private static void assertDetected(Simulation.Options options, String invariantPattern) {
     assertThatThrownBy(
             () -> LongStream.range(0, 3000).forEach(seed -> Simulation.runSchedule(seed, options)))
-        .hasMessageMatching("(?s).*(ExactBytes|NoRedundantWrite).*");
+        .hasMessageMatching("(?s).*(" + invariantPattern + ").*");
   }
 }

@@ -3,6 +3,9 @@ package io.sablewire.core.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sablewire.core.build.BuildLimits;
+import io.sablewire.core.build.SweepRange;
+import io.sablewire.core.keys.EdgeKeys;
+import io.sablewire.core.keys.NameValue;
 import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.Change;
 import io.sablewire.core.model.DnsName;
@@ -55,6 +58,29 @@ class SweepAnswersTest {
         domain.editRecords(zoneId, Map.of(host.name(), new NameRecords(host.name(), List.of())));
     domain.applyBatch();
     assertThat(domain.isVisible(deletion)).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsARowThatWasChangedByHandAfterTheScan(boolean isInSplitBuild) {
+    replaceImport(List.of());
+    NameRecords edited = createName("a", Type.TXT);
+    NameRecords loaded = createName("a", Type.PTR);
+    if (isInSplitBuild) {
+      domain.editNames(zoneId, 11, 4);
+    }
+    domain.editRecords(zoneId, Map.of(edited.name(), edited));
+    if (isInSplitBuild) {
+      domain.applyBatch();
+    }
+    SweepRange range = domain.scanRange(zoneId, 2);
+    domain.requestRebuild(zoneId, loaded);
+    while (domain.applyBatch().splitBuild() != null) {
+      assertThat(isInSplitBuild).isTrue();
+    }
+    domain.applyBatch(range);
+    assertThat(domain.getStoredKeys())
+        .containsEntry(EdgeKeys.getNameKey(zoneId, loaded.name()), NameValue.encode(loaded));
   }
 
   /** Builds one import completely, and opens the sweep of another. */

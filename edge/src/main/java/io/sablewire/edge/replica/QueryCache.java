@@ -125,25 +125,21 @@ record QueryCache(ValueCache values, DomainFilter domains, TombstoneRuns tombsto
     public boolean containsKeyWithPrefix(byte[] prefix) {
       KeyRange range = ReplicaKeys.getPrefixRange(Bytes.wrap(prefix));
       if (!EdgeKeys.hasName(Bytes.wrap(prefix), NameKey.WILDCARD)) {
-        return containsKey(range);
+        return containsKeyInRange(range);
       }
       byte[] marker =
           values.getValue(
               getExistenceKey(Bytes.wrap(prefix)),
               snapshot.getSequenceNumber(),
-              _ -> containsKey(range) ? Bytes.EMPTY.array() : null);
+              _ -> containsKeyInRange(range) ? Bytes.EMPTY.array() : null);
       return marker != null;
-    }
-
-    private boolean containsKey(KeyRange range) {
-      return isBounded
-          ? tombstones.containsKey(snapshot, range)
-          : tombstones.awaitContainsKey(snapshot, range);
     }
 
     @Override
     public boolean containsKeyInRange(KeyRange range) {
-      return tombstones.containsKey(snapshot, range);
+      return isBounded
+          ? tombstones.containsKey(snapshot, range)
+          : tombstones.awaitContainsKey(snapshot, range);
     }
 
     @Override

@@ -173,10 +173,10 @@ final class SweepMatcherTest {
   @Test
   @KnownBug("core-3")
   void doesNotMatchADeletedNameWithARemovedWildcardAfterTheCursor() {
-    createZone("*.x:TXT:old www.x:TXT:host");
-    importZone("www.x:TXT:host");
-    deleteName("www.x");
-    assertThat(queryName("www.x")).isNotEqualTo("old");
+    createZone("*.b:TXT:old www.b:TXT:host");
+    importZone("www.b:TXT:host");
+    deleteName("www.b");
+    assertThat(queryName("www.b")).isNotEqualTo("old");
   }
 
   private Change deleteName(String name) {

@@ -21,6 +21,8 @@ import io.sablewire.systemtests.harness.TestCluster;
 import io.sablewire.systemtests.harness.TestShard;
 import io.sablewire.zonedb.SessionProfile;
 import io.sablewire.zonedb.Shard;
+import java.io.ByteArrayInputStream;
+import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -135,6 +137,52 @@ class BuilderTest {
     } finally {
       shard.runSql(paused, "SELECT pg_wal_replay_resume()");
     }
+  }
+
+  @Test
+  void backfillsADomainThatThePausedStandbyLacks() throws Exception {
+    TestShard shard = new TestShard(fixture.cluster);
+    List<String> standbys = shard.listOtherDatabases(shard.waitForReplicatedPrimary());
+    TestZone zone = new TestZone("0", TestCluster.createDomainName());
+    shard.runSql(standbys.getFirst(), "SELECT pg_wal_replay_pause()");
+    try (AutoCloseable _ = shard.hideFromClients(standbys.getLast(), BUILDERS)) {
+      // Without a change there is no event, as for the domains of a refill.
+      fixture.executeSql(
+          zone,
+          """
+          WITH d AS (INSERT INTO domains VALUES ('%s', %d, 1, 42) RETURNING name, generate_zone_id(partition) AS id)
+          INSERT INTO zones (id, domain, account, status, generation, version) SELECT id, name, 'first', 'active', id, 1 FROM d"""
+              .formatted(
+                  DnsName.parse(zone.domain()),
+                  Partitions.getPartition(DnsName.parse(zone.domain()))));
+      for (String builder : BUILDERS) {
+        fixture.cluster.sendAdminRequest(builder, new ApiRequest("POST", "/v1/backfill", null));
+      }
+      awaitCondition().until(() -> fixture.readState(zone).version().number() == 1);
+    } finally {
+      shard.runSql(standbys.getFirst(), "SELECT pg_wal_replay_resume()");
+    }
+  }
+
+  @Test
+  void replacesAnOversizedZoneWithASmallFileInOneBatch() throws Exception {
+    TestZone zone = fixture.createZone();
+    fixture.waitUntilInSync(zone, fixture.importHosts(zone, 500, OLD_ADDRESS));
+    long sequence = fixture.readState(zone).sequence();
+    byte[] file = (formatHost(400) + " 300 A " + NEW_ADDRESS).getBytes(StandardCharsets.UTF_8);
+
+    fixture.waitUntilInSync(
+        zone,
+        fixture
+            .api
+            .importZoneFile(
+                zone.id(), new ByteArrayInputStream(file), Map.of("allow_mass_deletion", "true"))
+            .get("version")
+            .asLong());
+
+    assertThat(fixture.readState(zone).sequence()).isEqualTo(sequence + 1);
+    assertThat(fixture.queryAddresses(zone, formatHost(400))).containsExactly(NEW_ADDRESS);
+    assertThat(fixture.queryAddresses(zone, formatHost(499))).isEmpty();
   }
 
   @Test

@@ -1,5 +1,8 @@
 package io.sablewire.zonedb.snapshot;
 
+import io.sablewire.core.build.StandbySelector;
+import io.sablewire.core.build.ZoneSnapshot;
+import io.sablewire.core.model.DnsName;
 import io.sablewire.zonedb.SessionProfile;
 import io.sablewire.zonedb.Shard;
 import java.sql.SQLException;
@@ -81,6 +84,12 @@ public final class SnapshotSource {
     }
     standby.ifPresent(PostgresSnapshot::close);
     return openOnPrimary(shard);
+  }
+
+  /** Opens a snapshot, preferably on a standby, with a saved version from {@code minVersion} on. */
+  public ZoneSnapshot openAtSavedVersion(Shard shard, DnsName domain, long minVersion) {
+    return new StandbySelector(() -> openPreferringStandby(shard), () -> openOnPrimary(shard))
+        .openSnapshot(domain, minVersion);
   }
 
   /** Opens a snapshot on a standby, or on the primary if no standby answers. */

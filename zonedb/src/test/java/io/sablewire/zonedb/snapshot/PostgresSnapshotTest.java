@@ -192,6 +192,25 @@ class PostgresSnapshotTest {
   }
 
   @Test
+  void limitsTheRRsetsOfOneReadHoweverSmallTheyAre() throws Exception {
+    executeSql(
+        shard,
+        """
+        INSERT INTO rrsets SELECT 77, type, 60, name, '\\x0000'
+        FROM generate_series(1000, 45000) type, unnest('{a,b,c}'::text[]) label, LATERAL (SELECT label::bytea || '\\x00'::bytea) key(name)""");
+    List<NameKey> names = List.of(parseName("a"), parseName("b"), parseName("c"));
+    try (ZoneSnapshot snapshot = SOURCE.openOnPrimary(shard)) {
+      assertThatThrownBy(() -> snapshot.readNames(List.of(new NameQuery(77, names)), 1 << 30))
+          .isInstanceOf(ReadLimitException.class);
+      assertThat(
+              snapshot
+                  .readNames(List.of(new NameQuery(77, names.subList(0, 2))), 1 << 30)
+                  .getFirst())
+          .hasSize(2);
+    }
+  }
+
+  @Test
   void answersExpectedReadsWithoutAnotherRoundTrip() throws Exception {
     executeSql(
         shard,

@@ -1,0 +1,144 @@
+package io.sablewire.core.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sablewire.core.build.BatchBuilder;
+import io.sablewire.core.build.BuildLimits;
+import io.sablewire.core.build.BuildMode;
+import io.sablewire.core.build.BuildOutcome;
+import io.sablewire.core.build.BuildRequest;
+import io.sablewire.core.model.Change;
+import io.sablewire.core.model.DnsName;
+import io.sablewire.core.model.NameKey;
+import io.sablewire.core.model.NameRecords;
+import io.sablewire.core.model.ZoneStatus;
+import io.sablewire.core.plan.BuildPlanner;
+import io.sablewire.core.queue.BuildTask;
+import io.sablewire.core.queue.Lane;
+import io.sablewire.core.queue.WorkQueue;
+import io.sablewire.core.store.BatchGuard;
+import io.sablewire.core.store.EdgeBatch;
+import io.sablewire.core.store.Mutation;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.OptionalLong;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+import org.xbill.DNS.Type;
+
+/** Builds through the work queue: of several domains at once, and on unconfirmed batches. */
+class GroupBuildTest {
+  private static final BuildLimits LIMITS = new BuildLimits(10, 100, 4, 8000, 200_000, 8);
+
+  private final Random random = new Random(0);
+  private final ModelDatabase database = new ModelDatabase(2);
+  private final HistoryGenerator generator = new HistoryGenerator(database, random);
+  private final ModelStore store = new ModelStore();
+  private final WorkQueue queue = new WorkQueue(BuildPlanner.TARGETED, LIMITS, () -> 0);
+  private final BatchBuilder builder =
+      new BatchBuilder(
+          BuildPlanner.TARGETED,
+          LIMITS,
+          query -> store.read(query, 0, random),
+          database::generateId);
+  private final DnsName first = database.heads.firstKey();
+  private final DnsName second = database.heads.lastKey();
+
+  @Test
+  void keepsASmallEditInItsLaneIfAnotherDomainExceedsTheReadLimit() {
+    createZone(first);
+    createZone(second);
+    queue.addEvent(editNames(first, 20, 1000), 0, 0);
+    queue.addEvent(editNames(second, 1, 4), 0, 1);
+    assertThat(
+            buildDomains(
+                queue.startBuilds(Lane.EDITS).stream().map(BuildTask::getRequest).toList()))
+        .hasExactlyElementsOfTypes(BuildOutcome.NeedsIsolation.class, BuildOutcome.Built.class);
+  }
+
+  @Test
+  void restoresANameThatAnUnconfirmedRangeDeleteRemoved() {
+    createZone(first);
+    editNames(first, 40, 4);
+    applyBatch(BuildRequest.of(first, 0));
+    DomainImage.ZoneImage full = getZone(first);
+    NavigableMap<NameKey, NameRecords> kept =
+        new TreeMap<>(full.names().subMap(parseName("n4"), parseName("n6")));
+    generator.commitZone(
+        database.heads.get(first),
+        Change.Kind.IMPORT,
+        full.withNames(database.generateId(), kept),
+        List.of());
+    EdgeBatch unconfirmed =
+        ((BuildOutcome.Built) buildDomains(List.of(BuildRequest.of(first, 0))).getFirst()).batch();
+
+    NameKey restored = parseName("n9");
+    NavigableMap<NameKey, NameRecords> names = new TreeMap<>(kept);
+    names.put(restored, full.names().get(restored));
+    generator.commitEdit(
+        database.heads.get(first),
+        getZone(first).withNames(getZone(first).generation(), names),
+        Set.of(restored),
+        Set.of(Type.TXT));
+    BuildRequest request =
+        new BuildRequest(
+            first,
+            0,
+            0,
+            OptionalLong.empty(),
+            Map.of(),
+            Map.of(),
+            List.of(),
+            List.of(unconfirmed),
+            null,
+            BuildMode.SHARED);
+
+    assertThat(((BuildOutcome.Built) buildDomains(List.of(request)).getFirst()).batch().mutations())
+        .singleElement()
+        .isInstanceOf(Mutation.Put.class);
+  }
+
+  private static NameKey parseName(String name) {
+    return DnsName.parse(name).key();
+  }
+
+  private DomainImage.ZoneImage getZone(DnsName domain) {
+    return database.heads.get(domain).zones.firstEntry().getValue();
+  }
+
+  private void createZone(DnsName domain) {
+    long id = database.generateZoneId(domain);
+    generator.commitZone(
+        database.heads.get(domain),
+        Change.Kind.CREATE_ZONE,
+        new DomainImage.ZoneImage(id, ZoneStatus.ACTIVE, Map.of(), id, new TreeMap<>()),
+        List.of());
+    applyBatch(BuildRequest.of(domain, 0));
+  }
+
+  private Change editNames(DnsName domain, int nameCount, int rdataBytes) {
+    NavigableMap<NameKey, NameRecords> names =
+        ScriptedDomain.createNames(nameCount, 60, rdataBytes);
+    DomainImage.ZoneImage zone = getZone(domain);
+    return generator.commitEdit(
+            database.heads.get(domain),
+            zone.withNames(zone.generation(), names),
+            names.keySet(),
+            Set.of(Type.TXT))
+        .change;
+  }
+
+  private void applyBatch(BuildRequest request) {
+    store.applyBatch(
+        ((BuildOutcome.Built) buildDomains(List.of(request)).getFirst()).batch(),
+        BatchGuard::accepts);
+  }
+
+  private List<BuildOutcome> buildDomains(List<BuildRequest> requests) {
+    return builder.buildDomains(
+        requests, 0, () -> new ModelSnapshot(database, true, 0, random, () -> {}));
+  }
+}
