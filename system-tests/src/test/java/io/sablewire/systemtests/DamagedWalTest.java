@@ -6,7 +6,6 @@ import static io.sablewire.systemtests.harness.TestShard.QUORUM_SIZE_QUERY;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import io.sablewire.core.KnownBug;
 import io.sablewire.launcher.node.Commands;
 import io.sablewire.systemtests.harness.TestDatabases;
 import io.sablewire.systemtests.harness.TestShard;
@@ -47,7 +46,6 @@ class DamagedWalTest extends AbstractFailoverTest {
     assertThat(cluster.readLog(stuck).substring(logLength)).contains("Replay is stuck");
   }
 
-  @KnownBug("K8")
   @Test
   void keepsReplayedWalWhenAStreamRestartsFromADamagedSource() throws Throwable {
     String primary = shard.waitForReplicatedPrimary();
@@ -63,12 +61,10 @@ class DamagedWalTest extends AbstractFailoverTest {
           shard.runSql(primary, emit);
           shard.waitUntilReplayed(standby);
           TestShard.WalByte expected = shard.damageWal(primary, recordEnd);
-          long receiverPid = shard.findPid(standby, "walreceiver");
-          Commands.sendSignal("TERM", List.of(receiverPid));
-          shard.waitUntilTrue(
-              standby, "SELECT pid <> %d FROM pg_stat_wal_receiver".formatted(receiverPid));
+          restartStream(standby);
           shard.runSql(primary, emit);
           shard.waitUntilReplayed(standby);
+          waitUntilPrefixIsRestored(standby);
           TestShard.WalByte actual =
               shard.readWalByte(standby, "'%s'::pg_lsn - 8".formatted(recordEnd));
           // A second inversion repairs the byte.
@@ -79,6 +75,47 @@ class DamagedWalTest extends AbstractFailoverTest {
 
           assertThat(actual).isEqualTo(expected);
         });
+  }
+
+  /** Crash recovery ends at the damage on each node that has it. */
+  @Test
+  void keepsCommitsWhenAllNodesCrashAfterStreamsRestartFromADamagedSource() throws Throwable {
+    String primary = shard.waitForReplicatedPrimary();
+    String emit = "SELECT pg_logical_emit_message(true, '', repeat('x', 20000))";
+
+    shard.runWhilePaused(
+        List.of("api-1"),
+        () -> {
+          shard.runSql(primary, "SELECT pg_switch_wal()");
+          String recordEnd = shard.runSql(primary, emit);
+          shard.runSql(primary, emit);
+          shard.runSql(primary, "CREATE TABLE after_damage ()");
+          shard.waitForReplicatedPrimary();
+          shard.damageWal(primary, recordEnd);
+          for (String standby : shard.listOtherDatabases(primary)) {
+            restartStream(standby);
+            shard.waitUntilTrue(
+                standby,
+                "SELECT written_lsn > '%s' FROM pg_stat_wal_receiver".formatted(recordEnd));
+          }
+          shard.killNodes(DATABASES);
+        });
+    cluster.startAll();
+
+    assertThat(shard.runSql(shard.waitForPrimary(), "SELECT to_regclass('after_damage')"))
+        .isEqualTo("after_damage");
+  }
+
+  private void restartStream(String standby) throws Exception {
+    long receiverPid = shard.findPid(standby, "walreceiver");
+    Commands.sendSignal("TERM", List.of(receiverPid));
+    shard.waitUntilTrue(
+        standby, "SELECT pid <> %d FROM pg_stat_wal_receiver".formatted(receiverPid));
+  }
+
+  private void waitUntilPrefixIsRestored(String standby) {
+    shard.waitUntilTrue(
+        standby, "SELECT NOT EXISTS (SELECT FROM pg_ls_waldir() WHERE name LIKE '%.replayed')");
   }
 
   @Test

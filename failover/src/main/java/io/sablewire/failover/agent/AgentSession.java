@@ -9,7 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The agent's connection to its own server, which is reopened after an error. Not thread-safe. */
+/** The agent's connection to its own server, which is reopened after an error. Thread-safe. */
 final class AgentSession implements AutoCloseable {
   interface RowReader<T> {
     T readRow(ResultSet row) throws SQLException;
@@ -23,7 +23,7 @@ final class AgentSession implements AutoCloseable {
     this.config = config;
   }
 
-  <T> List<T> queryRows(String sql, RowReader<T> reader) throws SQLException {
+  synchronized <T> List<T> queryRows(String sql, RowReader<T> reader) throws SQLException {
     if (connection == null || connection.isClosed()) {
       connection = config.openConnection(config.address(), Timeouts.scaleMillis(10_000), true);
       publishedStatus = "";
@@ -48,7 +48,7 @@ final class AgentSession implements AutoCloseable {
   }
 
   /** Shows readiness in the session's name, and a degraded disk in an advisory lock. */
-  void publishStatus(boolean isReady, boolean isDiskDegraded) throws SQLException {
+  synchronized void publishStatus(boolean isReady, boolean isDiskDegraded) throws SQLException {
     String sql =
         "SELECT set_config('application_name', '%s', false), %s"
             .formatted(
@@ -63,7 +63,7 @@ final class AgentSession implements AutoCloseable {
   }
 
   @Override
-  public void close() throws SQLException {
+  public synchronized void close() throws SQLException {
     if (connection != null) {
       connection.close();
     }

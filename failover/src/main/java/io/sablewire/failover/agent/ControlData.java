@@ -54,9 +54,11 @@ record ControlData(Map<String, String> fields) {
 
   /** Returns the newest timeline of which a record is known to have been replayed. */
   int getTimelineId() {
-    return Math.max(
-        getNumber("Latest checkpoint's TimeLineID"),
-        getNumber("Min recovery ending loc's timeline"));
+    return Math.max(getCheckpointTimelineId(), getNumber("Min recovery ending loc's timeline"));
+  }
+
+  int getCheckpointTimelineId() {
+    return getNumber("Latest checkpoint's TimeLineID");
   }
 
   int getSegmentBytes() {

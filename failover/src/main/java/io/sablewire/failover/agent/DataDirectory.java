@@ -138,8 +138,9 @@ final class DataDirectory {
     History expected = history == null ? files.readNewestHistory() : history;
     files.writeFiles(expected, expected.findNewest().id());
     files.deleteFilesAfter(expected.findNewest().id());
-    files.completeFirstSegments(
-        expected, control.get().getTimelineId(), control.get().getSegmentBytes());
+    int segmentBytes = control.get().getSegmentBytes();
+    new ReplayedPrefix(files, segmentBytes).restorePrefix();
+    files.completeFirstSegments(expected, control.get().getCheckpointTimelineId(), segmentBytes);
     return control;
   }
 

@@ -22,7 +22,8 @@ final class DurableFiles {
   }
 
   static void writeFile(Path file, byte[] content) throws IOException {
-    Path temporaryFile = file.resolveSibling("failover.tmp");
+    Path temporaryFile =
+        file.resolveSibling("failover-" + Thread.currentThread().getName() + ".tmp");
     OpenOption[] options = {CREATE, TRUNCATE_EXISTING, WRITE, SYNC};
     moveFile(Files.write(temporaryFile, content, options), file);
   }

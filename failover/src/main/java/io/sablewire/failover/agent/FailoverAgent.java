@@ -63,7 +63,7 @@ public final class FailoverAgent {
   private final Backoff restartBackoff = new Backoff(Duration.ofMillis(100), Duration.ofSeconds(3));
   private final Backoff copyBackoff = new Backoff(Duration.ofMillis(100), Duration.ofSeconds(15));
   private long nextCopyNanos;
-  private @Nullable ServerRun server;
+  private volatile @Nullable ServerRun server;
   private @Nullable BaseBackup backup;
   private @Nullable PrimaryProbe probe;
   private @Nullable Run failedCopySource;
@@ -91,6 +91,9 @@ public final class FailoverAgent {
       startThread("clock", clock::runSteps);
       startThread("disk-probe", disk::runProbes);
       startThread("writeback", () -> new TableWriteback(data.getPath()).runWriteback());
+      startThread(
+          "connection-gate",
+          new ConnectionGate(config.directory(), this::prepareStream)::serveConnections);
       startThread("etcd-leadership", this::keepStoreLeaderOffDegradedDisk);
       runSteps();
       if (backup != null) {
@@ -346,6 +349,16 @@ public final class FailoverAgent {
     }
     if (control.isPresent()) {
       server = new ServerRun(config, data, control.get(), clock, events::release);
+    }
+  }
+
+  private void prepareStream() throws IOException, SQLException {
+    ServerRun current = server;
+    if (current == null) {
+      throw new IOException("no server is running");
+    }
+    if (current.saveReplayedPrefix()) {
+      events.release();
     }
   }
 

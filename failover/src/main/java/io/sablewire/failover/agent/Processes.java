@@ -34,6 +34,8 @@ final class Processes {
         new ProcessBuilder(command).directory(new File("/")).redirectErrorStream(true);
     builder.environment().keySet().removeIf(variable -> variable.startsWith("PG"));
     builder.environment().put("PGPASSWORD", config.password());
+    Path serviceFile = ConnectionGate.resolveServiceFile(config.directory());
+    builder.environment().put("PGSERVICEFILE", serviceFile.toString());
     builder.environment().put("HOME", config.directory().toString());
     builder.environment().put("LC_ALL", "C");
     return builder.start();

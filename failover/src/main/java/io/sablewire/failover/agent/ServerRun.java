@@ -56,6 +56,7 @@ final class ServerRun {
   private final AgentSession session;
   private final ReplicationSlots slots;
   private final CopySlots copySlots;
+  private final ReplayedPrefix replayedPrefix;
   private final Process process;
   private final Thread logReader;
   private final Stopwatch replayIdleTime;
@@ -88,6 +89,7 @@ final class ServerRun {
     session = new AgentSession(config);
     slots = new ReplicationSlots(session, clock, id);
     copySlots = new CopySlots(session, clock);
+    replayedPrefix = new ReplayedPrefix(data.getTimelineFiles(), control.getSegmentBytes());
     replayIdleTime = Stopwatch.createStarted(clock);
     settings.writeParameters(null, settingsVersion);
     settings.writeAuthenticationRules(false);
@@ -169,6 +171,8 @@ final class ServerRun {
       hasOpened = true;
     }
     trackProgress(next);
+    replayedPrefix.restoreIfPassed(
+        source == null && hasReplayEnded ? Long.MAX_VALUE : next.replayedLsn());
     clientReports = session.queryRows(REPORTS_QUERY, row -> row.getString(1));
     if (source != null) {
       // A standby with a source has no slots.
@@ -224,6 +228,12 @@ final class ServerRun {
 
   private int readTimelineId() throws SQLException {
     return session.queryRow("IDENTIFY_SYSTEM", row -> row.getInt("timeline"));
+  }
+
+  /** Runs in the thread of {@link ConnectionGate}, while the WAL receiver waits to connect. */
+  boolean saveReplayedPrefix() throws IOException, SQLException {
+    long lsn = session.queryRow(PROGRESS_QUERY, row -> row.getLong(1));
+    return replayedPrefix.savePrefix(new Position(readTimelineId(), lsn));
   }
 
   /** Makes a fenced server follow {@code history} by streaming from {@code next}. */
@@ -287,6 +297,7 @@ final class ServerRun {
     process.toHandle().destroyForcibly();
     process.waitFor();
     logReader.join(Timeouts.scaleMillis(1000));
+    replayedPrefix.close();
     try {
       session.close();
     } catch (SQLException _) {

@@ -76,7 +76,11 @@ record ServerSettings(AgentConfig config, Run run, ControlData control) {
     if (source != null) {
       // A restartpoint then follows each checkpoint promptly, which shortens a crash recovery.
       parameters.put("checkpoint_timeout", "30s");
-      parameters.put("primary_conninfo", config.formatConnectionString(source.address()));
+      parameters.put(
+          "primary_conninfo",
+          "service=%s %s"
+              .formatted(
+                  ConnectionGate.SERVICE_NAME, config.formatConnectionString(source.address())));
       parameters.put("primary_slot_name", formatSlotName(source.id(), run.id()));
     }
     List<String> lines = new ArrayList<>();

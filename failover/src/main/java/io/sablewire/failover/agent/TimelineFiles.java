@@ -91,9 +91,10 @@ record TimelineFiles(Path walDirectory) {
 
   /**
    * A timeline's first segment begins with a copy of its parent's WAL, and hides the parent's file
-   * from recovery. A standby that crashed while it received that part would lose replayed commits.
+   * from recovery. A standby that received only some of that part, or a damaged one, would lose
+   * replayed commits in a crash.
    */
-  void completeFirstSegments(History history, int replayedTimelineId, int segmentBytes)
+  void completeFirstSegments(History history, int checkpointTimelineId, int segmentBytes)
       throws IOException {
     List<Timeline> timelines = history.timelines();
     for (int index = 1; index < timelines.size(); index++) {
@@ -104,14 +105,10 @@ record TimelineFiles(Path walDirectory) {
         parentIndex--;
       }
       Path parent = resolveSegment(timelines.get(parentIndex).id(), forkLsn, segmentBytes);
-      if (timelines.get(index).id() > replayedTimelineId
+      if (timelines.get(index).id() > checkpointTimelineId
           && Files.exists(child)
           && Files.exists(parent)) {
-        int length = (int) (forkLsn % segmentBytes);
-        byte[] prefix = readPrefix(parent, length);
-        if (!Arrays.equals(prefix, readPrefix(child, length))) {
-          Files.write(child, prefix, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
-        }
+        writePrefix(child, readPrefix(parent, (int) (forkLsn % segmentBytes)));
       }
     }
   }
@@ -144,13 +141,22 @@ record TimelineFiles(Path walDirectory) {
     }
   }
 
-  private static byte[] readPrefix(Path file, int length) throws IOException {
+  /** Makes {@code file} begin with {@code prefix}, and returns whether that changed it. */
+  static boolean writePrefix(Path file, byte[] prefix) throws IOException {
+    boolean isDifferent = !Arrays.equals(prefix, readPrefix(file, prefix.length));
+    if (isDifferent) {
+      Files.write(file, prefix, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
+    }
+    return isDifferent;
+  }
+
+  static byte[] readPrefix(Path file, int length) throws IOException {
     try (InputStream input = Files.newInputStream(file)) {
       return input.readNBytes(length);
     }
   }
 
-  private Path resolveSegment(int timelineId, long lsn, int segmentBytes) {
+  Path resolveSegment(int timelineId, long lsn, int segmentBytes) {
     return walDirectory.resolve(
         "%08X%08X%08X".formatted(timelineId, lsn >>> 32, (lsn & 0xFFFFFFFFL) / segmentBytes));
   }

@@ -44,7 +44,7 @@ class TimelineFilesTest {
   }
 
   @Test
-  void completesFirstSegmentOnlyOfATimelineThatWasNotReplayed() throws IOException {
+  void completesFirstSegmentOnlyOfATimelineAfterTheLastCheckpoint() throws IOException {
     Files.writeString(directory.resolve("000000010000000000000001"), "parent-parent---");
     Path child = Files.writeString(directory.resolve("000000040000000000000001"), "pa______");
     TimelineFiles files = new TimelineFiles(directory);

@@ -1,0 +1,94 @@
+package io.sablewire.failover.agent;
+
+import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.sablewire.runtime.LibC;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.lang.foreign.Arena;
+import java.lang.invoke.MethodHandle;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.sql.SQLException;
+import java.time.Duration;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs a hook before each connection of the WAL receiver, which reconnects without the agent.
+ * libpq's connection service file is a named pipe, so the receiver blocks until the hook has ended,
+ * and does not connect if the hook fails.
+ */
+final class ConnectionGate {
+  /** The service that a gated connection string names. */
+  static final String SERVICE_NAME = "stream";
+
+  private static final Logger LOG = LoggerFactory.getLogger(ConnectionGate.class);
+  private static final MethodHandle MKFIFO = LibC.linkFunction("mkfifo", ADDRESS, JAVA_INT);
+  private static final Duration RETRY_INTERVAL = Duration.ofMillis(10);
+
+  interface Hook {
+    void prepareConnection() throws IOException, SQLException;
+  }
+
+  private final Path pipe;
+  private final Hook hook;
+
+  ConnectionGate(Path nodeDirectory, Hook hook) {
+    pipe = resolveServiceFile(nodeDirectory);
+    this.hook = hook;
+  }
+
+  /** Returns the value of PGSERVICEFILE. */
+  static Path resolveServiceFile(Path nodeDirectory) {
+    return nodeDirectory.resolve("pg_service.fifo");
+  }
+
+  void serveConnections() {
+    String lastError = "";
+    while (true) {
+      try {
+        if (!Files.exists(pipe) || Files.isRegularFile(pipe)) {
+          replacePipe();
+        }
+        serveConnection();
+        lastError = "";
+      } catch (IOException | SQLException e) {
+        if (!e.toString().equals(lastError)) {
+          lastError = e.toString();
+          LOG.info("The WAL receiver did not connect: {}", lastError);
+        }
+        Uninterruptibles.sleepUninterruptibly(RETRY_INTERVAL);
+      }
+    }
+  }
+
+  private void serveConnection() throws IOException, SQLException {
+    try (OutputStream output = Files.newOutputStream(pipe, StandardOpenOption.WRITE)) {
+      // Only a reader that was blocked before the hook started can then get this definition.
+      replacePipe();
+      hook.prepareConnection();
+      output.write(("[" + SERVICE_NAME + "]\n").getBytes(UTF_8));
+    }
+  }
+
+  private void replacePipe() throws IOException {
+    Path temporaryPipe = pipe.resolveSibling(pipe.getFileName() + ".tmp");
+    Files.deleteIfExists(temporaryPipe);
+    int result;
+    try (Arena arena = Arena.ofConfined()) {
+      result = (int) MKFIFO.invokeExact(arena.allocateFrom(temporaryPipe.toString()), 0600);
+    } catch (Throwable e) {
+      throw new IllegalStateException("Cannot call mkfifo", e);
+    }
+    if (result != 0) {
+      throw new IOException("Cannot create the named pipe=" + temporaryPipe);
+    }
+    Files.move(temporaryPipe, pipe, StandardCopyOption.ATOMIC_MOVE);
+  }
+}
