@@ -18,7 +18,7 @@ final class DiskProbe {
   private static final Duration DEGRADED_LATENCY = Timeouts.scaleMillis(100);
   private static final Duration DEGRADED_TIMEOUT = Timeouts.scaleMillis(2000);
   private static final Duration FAST_LATENCY = DEGRADED_LATENCY.dividedBy(4);
-  private static final long MIN_FREE_BYTES = 32 << 20;
+  static final long MIN_FREE_BYTES = 32 << 20;
 
   private final Path file;
   private final AwakeClock clock;

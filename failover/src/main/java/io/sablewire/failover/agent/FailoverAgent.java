@@ -31,6 +31,7 @@ import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -59,6 +60,7 @@ public final class FailoverAgent {
   private final RememberedRecord remembered;
   private final AwakeClock clock = new AwakeClock();
   private final DiskProbe disk;
+  private final List<DiskReserve> reserves;
   private final Semaphore events = new Semaphore(0);
   private final Backoff restartBackoff = new Backoff(Duration.ofMillis(100), Duration.ofSeconds(3));
   private final Backoff copyBackoff = new Backoff(Duration.ofMillis(100), Duration.ofSeconds(15));
@@ -81,6 +83,12 @@ public final class FailoverAgent {
     forceFile = new ForceFile(config.directory().resolve(FORCE_PROMOTION_FILE), clock);
     remembered = new RememberedRecord(config.directory());
     disk = new DiskProbe(data.getPath().resolveSibling("disk-probe"), clock);
+    // The data directory may be a link to another file system.
+    reserves =
+        Stream.of(config.directory().toRealPath(), data.getPath().resolveSibling(""))
+            .distinct()
+            .map(directory -> new DiskReserve(directory.resolve("disk-reserve")))
+            .toList();
   }
 
   /** Returns after SIGTERM, once PostgreSQL has shut down. */
@@ -129,6 +137,7 @@ public final class FailoverAgent {
         }
         if (action != Command.WAIT) {
           logOnce(action.toString());
+          reserves.forEach(DiskReserve::releaseIfFull);
           executeAction(action, state, local);
           isRecordCurrent = isStoreReachable;
           lastChangeNanos = System.nanoTime();
@@ -141,7 +150,9 @@ public final class FailoverAgent {
         isRecordCurrent &= delay.isZero();
       } catch (IOException | SQLException e) {
         logOnce("Step failed: " + e);
+        reserves.forEach(DiskReserve::releaseIfFull);
       }
+      reserves.forEach(DiskReserve::refillReserve);
       if (events.tryAcquire(delay.toNanos(), TimeUnit.NANOSECONDS)) {
         events.drainPermits();
         lastChangeNanos = System.nanoTime();
@@ -195,7 +206,10 @@ public final class FailoverAgent {
     }
     claimNodeName(known);
     hasHeldName = true;
-    remembered.saveRecord(store.getRecord());
+    if (!store.getRecord().equals(known)) {
+      reserves.forEach(DiskReserve::releaseIfFull);
+      remembered.saveRecord(store.getRecord());
+    }
   }
 
   /** A new machine takes over its node's name, and the machine that it replaces must not run. */
@@ -299,6 +313,7 @@ public final class FailoverAgent {
       probe.requestSegmentSwitch();
     }
     return probe.judgeHealth(
+        state,
         server == null ? null : server.findMessageAge(primary),
         disk.isFast(),
         server != null && server.areClientsCutOff(primary));

@@ -4,6 +4,7 @@ import com.google.common.net.HostAndPort;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.sablewire.failover.rules.Observation.PrimaryHealth;
 import io.sablewire.failover.rules.Run;
+import io.sablewire.failover.rules.ShardState;
 import io.sablewire.runtime.ReachabilityReports;
 import io.sablewire.runtime.Timeouts;
 import java.net.ConnectException;
@@ -29,9 +30,6 @@ final class PrimaryProbe {
 
   /** For a promotion, and for a shutdown during which the last WAL is still being sent. */
   private static final Duration TRANSITION_TIMEOUT = Timeouts.scaleMillis(5000);
-
-  /** If a degraded primary is not replaced within a transition, it serves until this has passed. */
-  private static final Duration DEGRADED_RETRY_INTERVAL = Timeouts.scaleMillis(30_000);
 
   /** After the primary's return, clients may report it as unreachable for this long. */
   private static final Duration CLIENT_RECONNECT_TIME = Timeouts.scaleMillis(3000);
@@ -63,11 +61,11 @@ final class PrimaryProbe {
   private final AwakeClock clock;
   private final Run primary;
   private final Runnable listener;
+  private final SuspicionWindow window; // Guarded by this.
   private Answer answer = Answer.NONE; // This and the times are guarded by this.
   private long answerNanos;
   private long changeNanos;
   private long responsiveNanos; // Since then, every answer was the same and on time.
-  private long healthyNanos;
   private volatile boolean isSwitchRequested;
   private volatile boolean isOwnNodeCutOff;
   private volatile boolean isClosed;
@@ -77,6 +75,7 @@ final class PrimaryProbe {
     this.clock = clock;
     this.primary = primary;
     this.listener = listener;
+    window = new SuspicionWindow(config.node(), clock);
     answerNanos = clock.read();
     changeNanos = answerNanos;
   }
@@ -92,7 +91,11 @@ final class PrimaryProbe {
 
   /** {@code messageAge} is that of the primary's last replication message, if it is connected. */
   synchronized PrimaryHealth judgeHealth(
-      @Nullable Duration messageAge, boolean isOwnDiskFast, boolean areClientsCutOff) {
+      ShardState state,
+      @Nullable Duration messageAge,
+      boolean isOwnDiskFast,
+      boolean areClientsCutOff) {
+    window.observeState(state);
     boolean isTransitionOver = clock.hasElapsed(changeNanos, TRANSITION_TIMEOUT);
     boolean isStreaming = messageAge != null && messageAge.compareTo(SILENCE_TIMEOUT) < 0;
     boolean hasFailed =
@@ -111,12 +114,9 @@ final class PrimaryProbe {
     }
     boolean isCutOff = areClientsCutOff && clock.hasElapsed(responsiveNanos, CLIENT_RECONNECT_TIME);
     if (answer != Answer.DEGRADED && !isCutOff) {
-      healthyNanos = clock.read();
+      window.restartWindow();
     }
-    long degradedNanos =
-        (clock.read() - Math.max(changeNanos, healthyNanos)) % DEGRADED_RETRY_INTERVAL.toNanos();
-    return (isCutOff || (answer == Answer.DEGRADED && isOwnDiskFast))
-            && degradedNanos < TRANSITION_TIMEOUT.toNanos()
+    return (isCutOff || (answer == Answer.DEGRADED && isOwnDiskFast)) && window.isOpen()
         ? PrimaryHealth.DEGRADED
         : PrimaryHealth.HEALTHY;
   }
@@ -190,6 +190,7 @@ final class PrimaryProbe {
     if (next != answer) {
       answer = next;
       changeNanos = answerNanos;
+      window.restartWindow();
       listener.run();
     }
   }
