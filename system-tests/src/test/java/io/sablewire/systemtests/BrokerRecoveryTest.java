@@ -124,11 +124,9 @@ class BrokerRecoveryTest {
   /** Returns that leader: the broker that the controller fenced last, which may be any. */
   private static String restartAllButLastKnownLeader() throws Exception {
     crashBrokers();
-    cluster.startNodeWithoutWaiting("log-1");
-    cluster.startNodeWithoutWaiting("log-2");
-    for (String broker : List.of("log-1", "log-2")) {
-      Files.createFile(cluster.getContext(broker).resolveFile("disk-is-current"));
-    }
+    startWithConfirmedDisk("log-1");
+    startWithConfirmedDisk("log-2");
+    cluster.startNode("log-2");
     String lastLeader =
         "log-"
             + await()
@@ -139,9 +137,15 @@ class BrokerRecoveryTest {
                 .id();
     if (!lastLeader.equals("log-3")) {
       cluster.killNode(lastLeader);
-      cluster.startNodeWithoutWaiting("log-3");
+      startWithConfirmedDisk("log-3");
+      cluster.startNode("log-3");
     }
     return lastLeader;
+  }
+
+  private static void startWithConfirmedDisk(String broker) throws Exception {
+    cluster.startNodeWithoutWaiting(broker);
+    Files.createFile(cluster.getContext(broker).resolveFile("disk-is-current"));
   }
 
   private static TopicPartitionInfo describeEdgeLog() throws Exception {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sablewire.launcher.node.ClusterLayout;
 import io.sablewire.launcher.node.NodeGroup;
+import io.sablewire.launcher.node.PrivateFiles;
 import io.sablewire.launcher.node.Role;
 import io.sablewire.systemtests.harness.CommandResult;
 import io.sablewire.systemtests.harness.EditLoad;
@@ -14,9 +15,12 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A generated deployment with TLS, in which loopback addresses stand in for the machines. */
 class MachineReplacementTest {
@@ -58,6 +62,8 @@ class MachineReplacementTest {
       load.waitForMoreSavedEdits();
 
       assertFenced(replaced);
+      emptyDataDirectories(replaced);
+      assertFenced(replaced);
 
       // The database, Kafka and etcd now all depend on the new machine.
       openNodes("127.0.0.3").killAll();
@@ -65,13 +71,24 @@ class MachineReplacementTest {
       restartHost("127.0.0.3");
       openNodes("127.0.0.4").killAll();
       load.waitForMoreSavedEdits();
+
+      // The first machine is repaired, and replaces its successor.
+      restartHost("127.0.0.4");
+      openNodes("127.0.0.5").killAll();
+      generateDeployment(List.of("127.0.0.2", "127.0.0.3", "127.0.0.4"), "--replace=127.0.0.5");
+      emptyDataDirectories(replaced);
+      restartHost(CLIENT_HOST);
+      restartHost("127.0.0.2");
+      openNodes("127.0.0.3").killAll();
+      load.waitForMoreSavedEdits();
       load.assertSavedEditsVisible();
     }
     workspace.assertVerified();
   }
 
-  @Test
-  void replacesAMachineThatStaysAwayAfterAllWereKilled() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void replacesAMachineThatStaysAwayAfterAllWereKilled(boolean areDisksConfirmed) throws Exception {
     try (EditLoad load = new EditLoad(workspace.readFile())) {
       NodeGroup all =
           new NodeGroup(
@@ -81,8 +98,17 @@ class MachineReplacementTest {
       for (String host : List.of(CLIENT_HOST, "127.0.0.2", "127.0.0.3")) {
         openNodes(host).startAll(false);
       }
-      for (String host : List.of("127.0.0.2", "127.0.0.3")) {
-        openNodes(host).selectRoles(role -> role == Role.COORDINATOR).waitUntilAllReady();
+      NodeGroup survivors =
+          new NodeGroup(
+              Stream.of("127.0.0.2", "127.0.0.3")
+                  .flatMap(host -> openNodes(host).processes().stream())
+                  .toList());
+      survivors.selectRoles(Role.COORDINATOR::equals).waitUntilAllReady();
+      if (areDisksConfirmed) {
+        NodeGroup brokers = survivors.selectRoles(Role.LOG::equals);
+        brokers.applyInParallel(
+            broker -> Files.createFile(broker.context().resolveFile("disk-is-current")));
+        brokers.waitUntilAllReady();
       }
 
       generateDeployment(List.of("127.0.0.2", "127.0.0.3", "127.0.0.5"), "--replace=127.0.0.4");
@@ -95,8 +121,9 @@ class MachineReplacementTest {
   }
 
   private static void assertFenced(NodeGroup replaced) throws Exception {
-    for (Role role : List.of(Role.COORDINATOR, Role.DATABASE)) {
+    for (Role role : List.of(Role.COORDINATOR, Role.DATABASE, Role.LOG)) {
       NodeGroup nodes = replaced.selectRoles(role::equals);
+      nodes.applyInParallel(node -> Files.deleteIfExists(node.context().getLogFile()));
       assertThatThrownBy(
               () -> {
                 nodes.startAll(false);
@@ -104,6 +131,11 @@ class MachineReplacementTest {
               })
           .hasMessageContaining("was replaced by");
     }
+  }
+
+  private static void emptyDataDirectories(NodeGroup nodes) throws Exception {
+    nodes.applyInParallel(
+        node -> PrivateFiles.deleteRecursively(node.context().getDataDirectory()));
   }
 
   private void generateDeployment(List<String> servers, String... flags) throws Exception {

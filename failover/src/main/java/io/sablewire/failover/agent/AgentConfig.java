@@ -1,6 +1,7 @@
 package io.sablewire.failover.agent;
 
 import com.google.common.net.HostAndPort;
+import io.sablewire.failover.rules.StoredRecord.Claim;
 import io.sablewire.runtime.JdbcAddresses;
 import io.sablewire.runtime.Timeouts;
 import java.nio.file.Path;
@@ -16,6 +17,7 @@ import org.postgresql.Driver;
 /**
  * The settings of one database node.
  *
+ * @param formerHosts the hosts of the machines that had this node's name before this one
  * @param shardNodes the names of the shard's three nodes
  * @param directory holds {@code data}, its copies, and the files that the agent generates
  * @param authorityFile the certificate authority of the shard's servers, or null without TLS
@@ -26,6 +28,7 @@ import org.postgresql.Driver;
 public record AgentConfig(
     String node,
     String address,
+    List<String> formerHosts,
     List<String> shardNodes,
     Path directory,
     Path programDirectory,
@@ -37,6 +40,14 @@ public record AgentConfig(
     String database,
     Map<String, String> parameters,
     List<String> authenticationRules) {
+
+  /** Returns whether this machine was generated to take the name that {@code claim} holds. */
+  boolean succeedsClaim(Claim claim) {
+    String host = HostAndPort.fromString(claim.address()).getHost();
+    // A name can return to a former host, so the host alone does not show which is the later one.
+    return host.equals(HostAndPort.fromString(address).getHost())
+        || (formerHosts.contains(host) && formerHosts.size() >= claim.generation());
+  }
 
   String findProgram(String name) {
     return programDirectory.resolve(name).toString();

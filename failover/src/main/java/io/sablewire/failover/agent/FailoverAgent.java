@@ -219,7 +219,9 @@ public final class FailoverAgent {
       return;
     }
     Claim ownClaim = known.findClaim(config.node());
-    if (claim != null && !claim.equals(ownClaim) && (hasHeldName || data.hasUsedData())) {
+    if (claim != null
+        && !claim.equals(ownClaim)
+        && (hasHeldName || data.hasUsedData() || !config.succeedsClaim(claim))) {
       throw new UsageException(
           "node=%s was replaced by the machine with address=%s", config.node(), claim.address());
     }

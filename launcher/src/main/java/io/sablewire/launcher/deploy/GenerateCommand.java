@@ -3,6 +3,7 @@ package io.sablewire.launcher.deploy;
 import io.sablewire.launcher.local.ClusterFile;
 import io.sablewire.launcher.local.ClusterFiles;
 import io.sablewire.launcher.node.ClusterLayout;
+import io.sablewire.launcher.node.FormerHosts;
 import io.sablewire.launcher.node.JsonFiles;
 import io.sablewire.launcher.node.NodeContext;
 import io.sablewire.launcher.node.NodeSpec;
@@ -69,6 +70,7 @@ final class GenerateCommand implements Callable<Integer> {
     Path secrets = directory.resolve(ClusterFiles.SECRETS_DIRECTORY);
     ClusterLayout layout = createLayout(directory);
     Secret.generateMissing(secrets);
+    recordReplacement(directory);
     JsonFiles.write(directory.resolve(ClusterLayout.FILE_NAME), layout);
     for (String host : layout.nodes().stream().map(NodeSpec::host).distinct().toList()) {
       JsonFiles.write(resolveHostDirectory(host).resolve(ClusterLayout.FILE_NAME), layout);
@@ -76,6 +78,8 @@ final class GenerateCommand implements Callable<Integer> {
     for (NodeSpec node : layout.nodes()) {
       // The directory assigns the node to its host, and some ways of copying drop empty ones.
       JsonFiles.write(resolveNodeDirectory(layout, node).resolve("node.json"), node);
+      FormerHosts.readFile(resolveFormerHostsFile(node))
+          .writeFile(resolveNodeDirectory(layout, node).resolve(FormerHosts.FILE_NAME));
       Secret.copyForNode(node, secrets, resolveNodeDirectory(layout, node));
     }
     if (layout.tls()) {
@@ -145,6 +149,23 @@ final class GenerateCommand implements Callable<Integer> {
         layout.tls(),
         layout.overrides(),
         NodeNumbers.assignNumbers(layout, existing, this::isReplaced));
+  }
+
+  /** Must precede the new layout, in which the replaced host no longer appears. */
+  private void recordReplacement(Path directory) throws IOException {
+    if (replacedHost == null) {
+      return;
+    }
+    for (NodeSpec node : ClusterLayout.read(directory).nodes()) {
+      if (isReplaced(node)) {
+        Path file = resolveFormerHostsFile(node);
+        FormerHosts.readFile(file).addHost(node.host()).writeFile(file);
+      }
+    }
+  }
+
+  private Path resolveFormerHostsFile(NodeSpec node) {
+    return output.resolve(FormerHosts.FILE_NAME).resolve(node.name());
   }
 
   private boolean areUnchangedOrReplaced(List<NodeSpec> before, List<NodeSpec> after) {

@@ -58,12 +58,13 @@ public final class AgentProgram {
         List.of(configFile.toString()));
   }
 
-  private static AgentConfig createConfig(NodeContext context) {
+  private static AgentConfig createConfig(NodeContext context) throws IOException {
     ClusterLayout layout = context.layout();
     NodeSpec node = context.node();
     return new AgentConfig(
         node.name(),
         node.formatAddress("client"),
+        FormerHosts.readForNode(context).hosts(),
         layout.findShardNodes(node.shard()).stream().map(NodeSpec::name).toList(),
         context.getDirectory(),
         Path.of(Installation.findPostgresProgram("")),

@@ -16,6 +16,7 @@ import javax.net.ssl.SSLContext;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AdminClientConfig;
 import org.apache.kafka.clients.admin.QuorumInfo;
+import org.apache.kafka.clients.admin.RaftVoterEndpoint;
 import org.apache.kafka.common.KafkaException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,12 +43,14 @@ final class ControllerBarrier {
   private final List<NodeSpec> peers;
   private final ControllerRank rank;
   private final String directoryProperties;
+  private final List<String> formerHosts;
   private final CompletableFuture<String> reason = new CompletableFuture<>();
 
   ControllerBarrier(KafkaDriver driver) throws IOException {
     context = driver.context();
     peers = driver.findControllers().stream().filter(n -> !n.equals(context.node())).toList();
     rank = ControllerRank.read(driver.getMetadataDirectory(), context.node().number());
+    formerHosts = FormerHosts.readForNode(context).hosts();
     directoryProperties =
         Files.readString(driver.getMetadataDirectory().resolve("meta.properties"));
   }
@@ -177,10 +180,12 @@ final class ControllerBarrier {
   /** Kafka's automatic joining would give this node its successor's vote. */
   private void refuseReplacedMachine(QuorumInfo quorum) {
     QuorumInfo.Node voter = quorum.nodes().get(rank.nodeId());
-    if (rank.isVoter()
-        && !KafkaDriver.hasVoter(quorum, directoryProperties)
-        && voter != null
-        && voter.endpoints().stream().noneMatch(e -> e.host().equals(context.node().host()))) {
+    if (voter == null || KafkaDriver.hasVoter(quorum, directoryProperties)) {
+      return;
+    }
+    List<String> hosts = voter.endpoints().stream().map(RaftVoterEndpoint::host).toList();
+    if (!hosts.contains(context.node().host())
+        && (rank.isVoter() || !formerHosts.containsAll(hosts))) {
       throw new UsageException(
           "node=%s was replaced by endpoints=%s", context.node().name(), voter.endpoints());
     }

@@ -118,9 +118,7 @@ record EtcdDriver(NodeContext context) implements RoleDriver {
               .anyMatch(
                   index -> peerUrls.equals(members.getJsonObject(index).getJsonArray("peerURLs")));
       if (!isMember && members.size() >= context.layout().findNodes(Role.COORDINATOR).size()) {
-        throw new UsageException(
-            "node=%s was replaced by another machine: etcd has members=%s",
-            context.node().name(), members);
+        throw createReplacedException(members);
       }
       if (isMember && !isDataRejected(client)) {
         return;
@@ -131,11 +129,26 @@ record EtcdDriver(NodeContext context) implements RoleDriver {
       // A member that has never started has no name, and a replaced machine had another URL.
       if (peerUrls.equals(member.getJsonArray("peerURLs"))
           || context.node().name().equals(member.getString("name"))) {
+        if (!isOwnOrFormerHost(member.getJsonArray("peerURLs").getString(0))) {
+          throw createReplacedException(members);
+        }
         callMemberApi(client, peer, "remove", JsonObject.of("ID", member.getString("ID")));
       }
     }
     PrivateFiles.deleteRecursively(getMemberDirectory());
     callMemberApi(client, peer, "add", JsonObject.of("peerURLs", peerUrls));
+  }
+
+  private boolean isOwnOrFormerHost(String url) throws IOException {
+    String host = HostAndPort.fromString(URI.create(url).getAuthority()).getHost();
+    return host.equals(context.node().host())
+        || FormerHosts.readForNode(context).hosts().contains(host);
+  }
+
+  private UsageException createReplacedException(JsonArray members) {
+    return new UsageException(
+        "node=%s was replaced by another machine: etcd has members=%s",
+        context.node().name(), members);
   }
 
   /** The data directory itself may be a mount point. */

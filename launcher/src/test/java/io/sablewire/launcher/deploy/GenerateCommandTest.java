@@ -116,6 +116,19 @@ class GenerateCommandTest {
   }
 
   @Test
+  void tellsEachMachineOnlyItsPredecessors() throws IOException {
+    String hosts = "database d\nlog l\napi a\nbuilder a\nedge a\n";
+    runGenerate(hosts, "--small");
+    runGenerate(hosts.replace("database d", "database e"), "--replace=D");
+    runGenerate(hosts.replace("database d", "database f"), "--replace=e");
+    runGenerate(hosts.replace("database d", "database f"), "--small");
+
+    assertThat(output.resolve("hosts/d/nodes/database-1/former-hosts")).doesNotExist();
+    assertThat(output.resolve("hosts/e/nodes/database-1/former-hosts")).hasContent("d");
+    assertThat(output.resolve("hosts/f/nodes/database-1/former-hosts")).hasContent("d\ne");
+  }
+
+  @Test
   void keepsNodeNamesWhenALineIsRemoved() throws IOException {
     runGenerate(HOSTS + "relay c\nrelay d\napi c\napi d\n", "--allow-insecure");
 
