@@ -11,11 +11,12 @@ import io.sablewire.systemtests.harness.InTestNetwork;
 import io.sablewire.systemtests.harness.TestCluster;
 import io.sablewire.systemtests.harness.TestPartitions;
 import io.sablewire.systemtests.harness.TestShard;
+import java.nio.file.Files;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 
-/** Drops packets of a primary that still reaches etcd. */
+/** Drops packets of a primary. */
 @ExtendWith(InTestNetwork.class)
 class DatabasePartitionTest {
   @Test
@@ -68,6 +69,32 @@ class DatabasePartitionTest {
                   .node())
           .isEqualTo(successors.getLast());
       partitions.healLinks();
+      load.assertSavedEditsVisible();
+    }
+  }
+
+  @Test
+  void revertsForcedPromotionBesideAPairThatKeptSaving() throws Exception {
+    try (TestCluster cluster = TestCluster.start("--small", "--standbys=2");
+        EditLoad load = new EditLoad(cluster.readFile())) {
+      TestPartitions partitions = new TestPartitions(cluster);
+      TestShard shard = new TestShard(cluster);
+      String forced = shard.listOtherDatabases(shard.waitForReplicatedPrimary()).getFirst();
+      Run primary = shard.readState().primary();
+      for (String node : shard.listOtherDatabases(forced)) {
+        partitions.cutLinks(node, List.of("coordinator-1", "coordinator-2", "coordinator-3"));
+        partitions.cutLinks(node, List.of(forced));
+      }
+      Files.createFile(cluster.getContext(forced).resolveFile("force-promotion"));
+      shard.waitForState(state -> state.primary().node().equals(forced));
+      load.waitForMoreSavedEdits();
+
+      partitions.healLinks();
+
+      shard.waitForState(state -> state.standbys().size() == 2);
+      assertThat(shard.readState().primary()).isEqualTo(primary);
+      shard.waitForReplicatedPrimary();
+      load.waitForMoreSavedEdits();
       load.assertSavedEditsVisible();
     }
   }

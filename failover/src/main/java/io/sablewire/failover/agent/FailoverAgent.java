@@ -206,9 +206,25 @@ public final class FailoverAgent {
     }
     claimNodeName(known);
     hasHeldName = true;
+    revertForcedPromotion(known);
     if (!store.getRecord().equals(known)) {
       reserves.forEach(DiskReserve::releaseIfFull);
       remembered.saveRecord(store.getRecord());
+    }
+  }
+
+  /** A primary that was cut off from etcd and from the forced node may have kept saving. */
+  private void revertForcedPromotion(StoredRecord known) throws IOException, InterruptedException {
+    Optional<StoredRecord> reverted = store.getRecord().revertForcedPromotion(config.node(), known);
+    if (reverted.isPresent() && server != null && server.isOrFollows(known.state().primary())) {
+      LOG.warn(
+          "Reverting the forced promotion of run={}: primary={} is still running",
+          store.getState().primary(),
+          known.state().primary());
+      store.updateRecord(reverted.get());
+      if (!store.getRecord().equals(reverted.get())) {
+        throw new IOException("Another node changed the record before the reversion");
+      }
     }
   }
 

@@ -37,6 +37,9 @@ final class ServerRun {
       FROM pg_stat_get_wal_receiver()
       """;
 
+  private static final String STREAMING_QUERY =
+      "SELECT status = 'streaming' FROM pg_stat_get_wal_receiver()";
+
   /** The session of a node that has lost power stays open, so only recent probes count. */
   static final String REPORTS_QUERY =
       """
@@ -124,6 +127,20 @@ final class ServerRun {
     return source != null && source.equals(sender) && progress.messageAgeMillis() >= 0
         ? Duration.ofMillis(progress.messageAgeMillis())
         : null;
+  }
+
+  /** Returns whether this run is {@code primary}, or is connected to it. */
+  boolean isOrFollows(@Nullable Run primary) {
+    if (run.equals(primary)) {
+      return isPromotionComplete && isAlive();
+    }
+    try {
+      return source != null
+          && source.equals(primary)
+          && session.queryRow(STREAMING_QUERY, row -> row.getBoolean(1));
+    } catch (SQLException _) {
+      return false;
+    }
   }
 
   /**

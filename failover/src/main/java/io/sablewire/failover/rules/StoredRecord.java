@@ -8,6 +8,7 @@ import io.sablewire.failover.rules.ShardState.Standby;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** A shard's state with its ancestry, from which a node can tell that etcd has lost updates. */
@@ -72,6 +73,38 @@ public record StoredRecord(ShardState state, Ancestry ancestry) {
     return history == null
         || timelineId < ancestry.forcedTimelineId
         || history.timelines().stream().noneMatch(timeline -> timeline.id() == timelineId);
+  }
+
+  /**
+   * Returns the record that gives the shard back to the primary of {@code remembered}, if a forced
+   * promotion is the only one since then. Until a standby has joined it, it has saved nothing.
+   */
+  public Optional<StoredRecord> revertForcedPromotion(String node, StoredRecord remembered) {
+    ShardState known = remembered.state;
+    Run forced = state.primary();
+    if (forced == null
+        || known.primary() == null
+        || known.isPrimaryNode(forced.node())
+        || !state.standbys().isEmpty()
+        || state.lastTimelineId() != ancestry.forcedTimelineId
+        || state.lastTimelineId() != known.lastTimelineId() + 1) {
+      return Optional.empty();
+    }
+    // The forced node may have become a member, and acknowledged commits, after that record.
+    ShardState members = known.withStandby(forced.node(), new Standby(forced, false, false));
+    // The higher id orders this record after the forced one if etcd returns to that.
+    ShardState next =
+        new ShardState(
+            known.history(),
+            state.lastTimelineId() + 1,
+            known.primary(),
+            members.standbys(),
+            false,
+            Map.of(),
+            Map.of());
+    Ancestry reverted =
+        new Ancestry(ancestry.updateCounts, remembered.ancestry.forcedTimelineId, ancestry.claims);
+    return Optional.of(new StoredRecord(state, reverted).applyUpdate(node, next));
   }
 
   /** Returns the record that replaces this one, which lacks updates of {@code remembered}. */
