@@ -69,8 +69,7 @@ public final class Node implements AutoCloseable {
     SLF4JBridgeHandler.removeHandlersForRootLogger();
     SLF4JBridgeHandler.install();
     KafkaClock.installClock();
-    Thread.setDefaultUncaughtExceptionHandler(
-        (thread, error) -> halt("Uncaught exception in thread=" + thread.getName(), error));
+    Thread.setDefaultUncaughtExceptionHandler(Node::haltAfterUncaught);
     Node node = new Node(options);
     Runtime.getRuntime().addShutdownHook(new Thread(node::closeWithTimeout, "shutdown"));
     node.startRole(role);
@@ -97,6 +96,11 @@ public final class Node implements AutoCloseable {
     } finally {
       Runtime.getRuntime().halt(FATAL_EXIT_CODE);
     }
+  }
+
+  /** An {@link Thread.UncaughtExceptionHandler} that calls {@link #halt}. */
+  public static void haltAfterUncaught(Thread thread, Throwable error) {
+    halt("Uncaught exception in thread=" + thread.getName(), error);
   }
 
   public Vertx getVertx() {

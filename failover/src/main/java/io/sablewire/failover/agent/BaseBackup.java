@@ -70,7 +70,10 @@ final class BaseBackup {
       // A later run on the same address could have been a donor, or have had an old disk.
       checkSource(false);
       // A primary's backup ends at its current LSN, and a standby's at its minimum recovery point.
-      long lsn = ControlData.readFrom(config, directory).orElseThrow().getMinRecoveryLsn();
+      long lsn =
+          ControlData.readFrom(config, directory)
+              .orElseThrow(() -> new IOException("its pg_control is damaged"))
+              .getMinRecoveryLsn();
       if (isStandby && lsn < request.minLsn()) {
         throw new IOException("it ends at lsn=" + lsn);
       }

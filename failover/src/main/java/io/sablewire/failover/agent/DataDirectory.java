@@ -6,6 +6,7 @@ import io.sablewire.failover.rules.History;
 import io.sablewire.runtime.FileTruncation;
 import io.sablewire.runtime.UsageException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
@@ -208,7 +209,7 @@ final class DataDirectory {
         }
       }
       MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
-    } catch (IOException | InterruptedException e) {
+    } catch (IOException | UncheckedIOException | InterruptedException e) {
       LOG.warn("Cannot delete directory={}: {}", directory, e.toString());
     }
   }

@@ -14,7 +14,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 
 /** File changes that are atomic, and that survive a power loss once they return. */
-final class DurableFiles {
+public final class DurableFiles {
   private DurableFiles() {}
 
   static void writeFile(Path file, String content) throws IOException {
@@ -28,12 +28,12 @@ final class DurableFiles {
     moveFile(Files.write(temporaryFile, content, options), file);
   }
 
-  static void moveFile(Path source, Path target) throws IOException {
+  public static void moveFile(Path source, Path target) throws IOException {
     Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
     flushParent(target);
   }
 
-  static void deleteFile(Path file) throws IOException {
+  public static void deleteFile(Path file) throws IOException {
     if (Files.deleteIfExists(file)) {
       flushParent(file);
     }

@@ -5,6 +5,7 @@ import static java.util.Comparator.comparing;
 import com.google.common.collect.Maps;
 import io.sablewire.failover.agent.AgentConfig;
 import io.sablewire.failover.agent.FailoverAgent;
+import io.sablewire.runtime.Node;
 import io.sablewire.runtime.Timeouts;
 import java.io.IOException;
 import java.net.http.HttpClient;
@@ -28,6 +29,8 @@ public final class AgentProgram {
   private AgentProgram() {}
 
   public static void main(String[] arguments) throws Exception {
+    // The server ends with this process.
+    Thread.setDefaultUncaughtExceptionHandler(Node::haltAfterUncaught);
     AgentConfig config = JsonFiles.read(Path.of(arguments[0]), AgentConfig.class);
     new FailoverAgent(config, createStoreClient(config)).runAgent();
   }

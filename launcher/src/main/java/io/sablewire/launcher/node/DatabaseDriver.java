@@ -1,5 +1,6 @@
 package io.sablewire.launcher.node;
 
+import io.sablewire.failover.agent.DurableFiles;
 import io.sablewire.failover.agent.FailoverAgent;
 import io.sablewire.runtime.JdbcAddresses;
 import io.sablewire.runtime.UsageException;
@@ -140,7 +141,7 @@ public record DatabaseDriver(NodeContext context) implements RoleDriver {
       PrivateFiles.write(newDirectory.resolve(FailoverAgent.BOOTSTRAP_FILE), "");
     }
     PrivateFiles.deleteRecursively(context.getDataDirectory());
-    Files.move(newDirectory, context.getDataDirectory());
+    DurableFiles.moveFile(newDirectory, context.getDataDirectory());
   }
 
   private List<String> prepareAgentCommand() throws IOException {
@@ -148,7 +149,7 @@ public record DatabaseDriver(NodeContext context) implements RoleDriver {
     Path incompleteMarker = context.resolveFile("incomplete-data");
     if (Files.exists(incompleteMarker)) {
       if (!Files.exists(context.resolveFile(FailoverAgent.FORCE_PROMOTION_FILE))) {
-        Files.deleteIfExists(context.getDataDirectory().resolve("PG_VERSION"));
+        DurableFiles.deleteFile(context.getDataDirectory().resolve("PG_VERSION"));
       }
       Files.delete(incompleteMarker);
     }

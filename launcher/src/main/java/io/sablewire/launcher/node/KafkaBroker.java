@@ -42,12 +42,10 @@ public final class KafkaBroker {
             .startThread("observer-watch");
       }
       KafkaOptions kafka = KafkaDriver.createClientOptions(context, List.of(context.node()));
-      Thread.ofPlatform()
-          .name("partition-recovery")
-          .daemon()
-          .start(
-              new PartitionRecovery(
-                  context.node().number(), kafka.createAdminProperties("partition-recovery")));
+      CriticalThreads.startThread(
+          "partition-recovery",
+          new PartitionRecovery(
+              context.node().number(), kafka.createAdminProperties("partition-recovery")));
       if (layout.hasSeveralHosts()) {
         new SlowDiskMonitor(context.getDataDirectory()).startThreads();
         new QuorumMonitor(context.node().findPort("client")).startThread();

@@ -26,13 +26,8 @@ public record NodeProcess(NodeContext context) {
     static Optional<ProcessIdentity> readIfRunning(long pid) {
       try {
         String stat = Files.readString(Path.of("/proc/" + pid + "/stat"));
-        List<String> fields =
-            Splitter.on(' ').splitToList(stat.substring(stat.lastIndexOf(')') + 2));
         String bootId = Files.readString(Path.of("/proc/sys/kernel/random/boot_id")).strip();
-        // A zombie is in state X while its parent reaps it.
-        return List.of("Z", "X").contains(fields.getFirst())
-            ? Optional.empty()
-            : Optional.of(new ProcessIdentity(pid, bootId, fields.get(19)));
+        return parseStartTicks(stat).map(ticks -> new ProcessIdentity(pid, bootId, ticks));
       } catch (IOException e) {
         return Optional.empty();
       }
@@ -41,6 +36,15 @@ public record NodeProcess(NodeContext context) {
     boolean isRunning() {
       return readIfRunning(pid).equals(Optional.of(this));
     }
+  }
+
+  /** Returns the start time in the content of /proc/PID/stat, unless the process has ended. */
+  static Optional<String> parseStartTicks(String stat) {
+    List<String> fields = Splitter.on(' ').splitToList(stat.substring(stat.lastIndexOf(')') + 2));
+    // A zombie is in state X while its parent reaps it.
+    return List.of("Z", "X").contains(fields.getFirst())
+        ? Optional.empty()
+        : Optional.of(fields.get(19));
   }
 
   public String getName() {

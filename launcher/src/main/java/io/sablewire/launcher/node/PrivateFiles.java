@@ -3,11 +3,11 @@ package io.sablewire.launcher.node;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.util.concurrent.Striped;
+import io.sablewire.failover.agent.DurableFiles;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -25,7 +25,8 @@ public final class PrivateFiles {
     Path directory = Files.createDirectories(file.toAbsolutePath().resolveSibling(""));
     Path temporaryFile = Files.createTempFile(directory, ".write", null);
     Files.writeString(temporaryFile, content, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
-    return Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+    DurableFiles.moveFile(temporaryFile, file.toAbsolutePath());
+    return file;
   }
 
   /** Writes {@code key = value} lines, which Kafka and Sablewire nodes both read. */

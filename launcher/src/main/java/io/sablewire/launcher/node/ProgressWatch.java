@@ -12,7 +12,7 @@ record ProgressWatch(LongSupplier progress, Duration timeout, Action action) {
   }
 
   void startThread(String name) {
-    Thread.ofPlatform().name(name).daemon().start(this::watchProgress);
+    CriticalThreads.startThread(name, this::watchProgress);
   }
 
   private void watchProgress() {

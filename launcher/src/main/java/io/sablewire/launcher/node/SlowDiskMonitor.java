@@ -51,7 +51,7 @@ public final class SlowDiskMonitor {
   void startThreads() {
     // Loads the classes while the disk is fast.
     ProcessSockets.shutDownAll(_ -> false);
-    Thread.ofPlatform().name("disk-probe").daemon().start(this::probeDisk);
+    CriticalThreads.startThread("disk-probe", this::probeDisk);
     new ProgressWatch(fastProbeCount::get, SLOW_DURATION, this::isolateLeader)
         .startThread("slow-disk-monitor");
   }
