@@ -62,6 +62,10 @@ final class DataDirectory {
     return new TimelineFiles(path.resolve("pg_wal"));
   }
 
+  ReplayedPrefix createReplayedPrefix(int segmentBytes) {
+    return new ReplayedPrefix(getTimelineFiles(), segmentBytes, new WalDump(config, segmentBytes));
+  }
+
   boolean hasUsableData() {
     return !isUnusable && Files.exists(path.resolve("PG_VERSION"));
   }
@@ -140,7 +144,7 @@ final class DataDirectory {
     files.writeFiles(expected, expected.findNewest().id());
     files.deleteFilesAfter(expected.findNewest().id());
     int segmentBytes = control.get().getSegmentBytes();
-    new ReplayedPrefix(files, segmentBytes).restorePrefix();
+    createReplayedPrefix(segmentBytes).restorePrefix();
     files.completeFirstSegments(expected, control.get().getCheckpointTimelineId(), segmentBytes);
     return control;
   }

@@ -6,6 +6,7 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.Arrays;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -20,12 +21,19 @@ final class ReplayedPrefix {
   private static final int SEGMENT_NAME_LENGTH = 24;
   private static final long NOT_SAVED = Long.MAX_VALUE;
 
+  interface Verifier {
+    /** Returns whether consecutive valid records of {@code segment} span both offsets. */
+    boolean isRangeValid(Path segment, int firstOffset, int lastOffset) throws IOException;
+  }
+
   private final TimelineFiles files;
+  private final Verifier verifier;
   private final int segmentBytes;
   private long savedLsn = NOT_SAVED;
   private boolean isClosed;
 
-  ReplayedPrefix(TimelineFiles files, int segmentBytes) {
+  ReplayedPrefix(TimelineFiles files, int segmentBytes, Verifier verifier) {
+    this.verifier = verifier;
     this.files = files;
     this.segmentBytes = segmentBytes;
   }
@@ -82,15 +90,30 @@ final class ReplayedPrefix {
     try (DirectoryStream<Path> segments = Files.newDirectoryStream(files.walDirectory(), pattern)) {
       for (Path segment : segments) {
         try {
-          if (segment.getFileName().toString().compareTo(name) >= 0
-              && TimelineFiles.writePrefix(segment, prefix)) {
-            LOG.warn(
-                "Restored the replayed WAL in segment={}, which a stream had changed", segment);
+          if (segment.getFileName().toString().compareTo(name) >= 0) {
+            restoreSegment(segment, prefix);
           }
         } catch (NoSuchFileException _) {
           // A restartpoint has recycled the segment.
         }
       }
+    }
+  }
+
+  private void restoreSegment(Path segment, byte[] prefix) throws IOException {
+    byte[] actual = Arrays.copyOf(TimelineFiles.readPrefix(segment, prefix.length), prefix.length);
+    int firstOffset = Arrays.mismatch(prefix, actual);
+    if (firstOffset < 0) {
+      return;
+    }
+    int lastOffset = prefix.length - 1;
+    while (prefix[lastOffset] == actual[lastOffset]) {
+      lastOffset--;
+    }
+    // Other valid records show that this node has diverged. Its peers may need the source's.
+    if (!verifier.isRangeValid(segment, firstOffset, lastOffset)) {
+      TimelineFiles.writePrefix(segment, prefix);
+      LOG.warn("Restored the replayed WAL in segment={}, which a stream had damaged", segment);
     }
   }
 }

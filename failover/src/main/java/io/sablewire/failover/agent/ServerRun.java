@@ -92,7 +92,7 @@ final class ServerRun {
     session = new AgentSession(config);
     slots = new ReplicationSlots(session, clock, id);
     copySlots = new CopySlots(session, clock);
-    replayedPrefix = new ReplayedPrefix(data.getTimelineFiles(), control.getSegmentBytes());
+    replayedPrefix = data.createReplayedPrefix(control.getSegmentBytes());
     replayIdleTime = Stopwatch.createStarted(clock);
     settings.writeParameters(null, settingsVersion);
     settings.writeAuthenticationRules(false);

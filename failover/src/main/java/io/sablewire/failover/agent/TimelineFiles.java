@@ -141,13 +141,11 @@ record TimelineFiles(Path walDirectory) {
     }
   }
 
-  /** Makes {@code file} begin with {@code prefix}, and returns whether that changed it. */
-  static boolean writePrefix(Path file, byte[] prefix) throws IOException {
-    boolean isDifferent = !Arrays.equals(prefix, readPrefix(file, prefix.length));
-    if (isDifferent) {
+  /** Makes {@code file} begin with {@code prefix}. */
+  static void writePrefix(Path file, byte[] prefix) throws IOException {
+    if (!Arrays.equals(prefix, readPrefix(file, prefix.length))) {
       Files.write(file, prefix, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
     }
-    return isDifferent;
   }
 
   static byte[] readPrefix(Path file, int length) throws IOException {

@@ -55,8 +55,23 @@ class ReplayedPrefixTest {
     assertThat(later).hasContent("abcdef__");
   }
 
+  @Test
+  void keepsOtherValidRecordsOfTheSource() throws IOException {
+    Path segment = writeSegment(2, "abyz____");
+    createPrefix().savePrefix(new Position(2, 12));
+    writeSegment(2, "abcdef__");
+
+    createPrefix().restorePrefix();
+
+    assertThat(segment).hasContent("abcdef__");
+  }
+
   private ReplayedPrefix createPrefix() {
-    return new ReplayedPrefix(new TimelineFiles(directory), SEGMENT_BYTES);
+    return new ReplayedPrefix(
+        new TimelineFiles(directory),
+        SEGMENT_BYTES,
+        (segment, first, last) ->
+            !Files.readString(segment).substring(first, last + 1).contains("X"));
   }
 
   private Path writeSegment(int timelineId, String content) throws IOException {
