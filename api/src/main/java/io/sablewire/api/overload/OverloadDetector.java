@@ -19,6 +19,12 @@ final class OverloadDetector {
   /** The limit is what finishes in this time. One account gets half of it. */
   private static final long LIMIT_NANOS = Duration.ofSeconds(1).toNanos();
 
+  /** After a stall, a new primary has this long to warm up before the backlog must shrink. */
+  private static final long WARM_UP_NANOS = Duration.ofSeconds(4).toNanos();
+
+  /** As a fraction of the backlog at the stall's end. */
+  private static final double MIN_DRAIN_PER_SECOND = 0.06;
+
   private long eventLimit = UNLIMITED;
   private int congestedWindowCount;
 
@@ -29,8 +35,14 @@ final class OverloadDetector {
   private long fastEventCount;
   private boolean hasRefused;
 
+  private long lastFinishNanos;
+  private boolean wasLastWindowSlow;
+  private long stallEndNanos;
+  private long stallBacklogCount;
+
   OverloadDetector(long nowNanos) {
     windowStartNanos = nowNanos;
+    lastFinishNanos = nowNanos;
   }
 
   /** Returns the current limit, which lapses if no write has finished for a while. */
@@ -49,8 +61,16 @@ final class OverloadDetector {
   /** Records a finished write. {@code pendingCount} is the number of events still in progress. */
   void recordWrite(
       long eventCount, boolean isSaved, long startNanos, long nowNanos, long pendingCount) {
+    boolean endsStall =
+        !wasLastWindowSlow
+            && Math.min(nowNanos - lastFinishNanos, nowNanos - startNanos) >= WINDOW_NANOS;
+    lastFinishNanos = nowNanos;
     if (nowNanos - windowStartNanos >= WINDOW_NANOS) {
       closeWindow(nowNanos, pendingCount);
+    }
+    if (endsStall) {
+      stallEndNanos = nowNanos;
+      stallBacklogCount = pendingCount;
     }
     savedEventCount += isSaved ? eventCount : 0;
     if (nowNanos - startNanos > SLOW_WRITE_NANOS) {
@@ -60,11 +80,19 @@ final class OverloadDetector {
     }
   }
 
+  /** A stall's backlog may grow by half during the warm-up, and must then keep shrinking. */
+  private boolean isRecovering(long nowNanos, long pendingCount) {
+    double overdueSeconds = Math.max(0, nowNanos - stallEndNanos - WARM_UP_NANOS) / 1e9;
+    return pendingCount < stallBacklogCount * (1.5 - MIN_DRAIN_PER_SECOND * overdueSeconds);
+  }
+
   private void closeWindow(long nowNanos, long pendingCount) {
     long lengthNanos = nowNanos - windowStartNanos;
     boolean hasStalled = lengthNanos > 3 * WINDOW_NANOS;
     boolean isDraining = pendingCount < windowStartPendingCount * 0.9;
-    boolean isCongested = slowEventCount > fastEventCount && !hasStalled && !isDraining;
+    wasLastWindowSlow = slowEventCount > fastEventCount;
+    boolean isCongested =
+        wasLastWindowSlow && !hasStalled && !isDraining && !isRecovering(nowNanos, pendingCount);
     congestedWindowCount = isCongested ? congestedWindowCount + 1 : 0;
     if (hasRefused || congestedWindowCount >= WINDOWS_UNTIL_LIMIT) {
       // By Little's law, this limit rises while writes are fast and falls while they are slow.

@@ -10,6 +10,8 @@ import com.google.common.collect.Multiset;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Admission in front of a simulated first-in, first-out server, in steps of one millisecond. */
 class OverloadTest {
@@ -73,6 +75,34 @@ class OverloadTest {
     simulateLoad(6000, 5, 10);
     assertThat(refusals).isEmpty();
     assertThat(queue).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1200, 1800, 2500, 4000})
+  void admitsTheBacklogOfAFailoverThatDrainsSlowly(int outageMs) {
+    simulateLoad(2000, 10, 12);
+    simulateLoad(outageMs, 10, 0);
+    // The new primary has cold caches at first.
+    simulateLoad(1500, 10, 8);
+    simulateLoad(30_000, 10, 12);
+    assertThat(refusals).isEmpty();
+    assertThat(queue).isEmpty();
+  }
+
+  @Test
+  void limitsAnOverloadThatBeginsWithAFailover() {
+    simulateLoad(2000, 4, 5);
+    simulateLoad(2000, 4, 0);
+    simulateLoad(4000, 10, 4);
+    assertThat(refusals.elementSet()).containsExactly("product");
+  }
+
+  @Test
+  void limitsABacklogOfAFailoverThatDoesNotDrain() {
+    simulateLoad(2000, 4, 5);
+    simulateLoad(2000, 4, 0);
+    simulateLoad(15_000, 4, 4);
+    assertThat(refusals.elementSet()).containsExactly("product");
   }
 
   /** Rates are per millisecond. A customer adds one write every 50 ms. */
