@@ -85,9 +85,9 @@ class DatabasePartitionTest {
         partitions.cutLinks(node, List.of("coordinator-1", "coordinator-2", "coordinator-3"));
         partitions.cutLinks(node, List.of(forced));
       }
-      Files.createFile(cluster.getContext(forced).resolveFile("force-promotion"));
-      shard.waitForState(state -> state.primary().node().equals(forced));
       load.waitForMoreSavedEdits();
+      Files.createFile(cluster.getContext(forced).resolveFile("force-promotion"));
+      shard.waitUntilTrue(forced, "SELECT NOT pg_is_in_recovery()");
 
       partitions.healLinks();
 
