@@ -30,19 +30,24 @@ final class ConfirmingProxy extends AbstractInvocationHandler {
 
   private final Connection connection;
   private final Scope scope;
+  private final boolean confirmsCommits;
   private final Confirmation confirmation;
   private boolean isSuspended;
 
-  private ConfirmingProxy(Connection connection, Scope scope, Confirmation confirmation) {
+  private ConfirmingProxy(
+      Connection connection, Scope scope, boolean confirmsCommits, Confirmation confirmation) {
+    this.confirmsCommits = confirmsCommits;
     this.connection = connection;
     this.scope = scope;
     this.confirmation = confirmation;
   }
 
+  /** {@code confirmsCommits} is for a server on which a reload can end a commit's wait silently. */
   static PrimaryConnection wrapConnection(
-      Connection connection, Scope scope, Confirmation confirmation) {
+      Connection connection, Scope scope, boolean confirmsCommits, Confirmation confirmation) {
     return Reflection.newProxy(
-        PrimaryConnection.class, new ConfirmingProxy(connection, scope, confirmation));
+        PrimaryConnection.class,
+        new ConfirmingProxy(connection, scope, confirmsCommits, confirmation));
   }
 
   @Override
@@ -63,7 +68,7 @@ final class ConfirmingProxy extends AbstractInvocationHandler {
       isSuspended = false;
     }
     Object result = invokeMethod(connection, method, arguments);
-    if (name.equals("commit") && connection.getWarnings() != null) {
+    if (name.equals("commit") && (confirmsCommits || connection.getWarnings() != null)) {
       confirmation.awaitStandby();
     }
     return result instanceof Statement statement

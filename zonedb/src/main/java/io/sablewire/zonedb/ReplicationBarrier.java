@@ -41,7 +41,7 @@ final class ReplicationBarrier implements AutoCloseable {
 
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(50);
 
-  private final String serverName;
+  private final Server server;
   private final ScopedValue.CallableOp<Connection, SQLException> connector;
 
   // Guarded by this.
@@ -50,9 +50,8 @@ final class ReplicationBarrier implements AutoCloseable {
   private boolean isClosed;
 
   /** {@code connector} opens a session of {@link #PROFILE} whose commits are synchronous. */
-  ReplicationBarrier(
-      String serverName, ScopedValue.CallableOp<Connection, SQLException> connector) {
-    this.serverName = serverName;
+  ReplicationBarrier(Server server, ScopedValue.CallableOp<Connection, SQLException> connector) {
+    this.server = server;
     this.connector = connector;
   }
 
@@ -80,7 +79,7 @@ final class ReplicationBarrier implements AutoCloseable {
   SQLException createException(String reason, @Nullable Throwable cause) {
     return new SQLTransientConnectionException(
         "No standby has confirmed the state of database server=%s: %s"
-            .formatted(serverName, reason),
+            .formatted(server.getAddress(), reason),
         "08006",
         cause);
   }
@@ -90,7 +89,10 @@ final class ReplicationBarrier implements AutoCloseable {
       throw createException("it is no longer the primary", null);
     }
     if (!isStarted) {
-      Thread.ofPlatform().daemon().name("database-barrier-" + serverName).start(this::runCommits);
+      Thread.ofPlatform()
+          .daemon()
+          .name("database-barrier-" + server.getAddress())
+          .start(this::runCommits);
       isStarted = true;
     }
     if (nextCommit == null) {
@@ -139,6 +141,10 @@ final class ReplicationBarrier implements AutoCloseable {
       // A commit whose wait is cancelled succeeds with a warning.
       if (statement.getWarnings() != null) {
         throw createException("the commit returned a warning", statement.getWarnings());
+      }
+      if (!server.hasAgent()) {
+        DurabilityCheck.addCheck(new Pipeline(), server.expectsStandby())
+            .execute(statement.getConnection());
       }
       row.next();
       return row.getString(1);

@@ -39,17 +39,12 @@ final class Server implements AutoCloseable {
       SELECT CASE WHEN pg_is_in_recovery() THEN 0
         ELSE ('x' || left(pg_walfile_name(pg_current_wal_lsn()), 8))::bit(32)::int END,
         pg_is_in_recovery() AND current_setting('sablewire.untrusted_pages', true) = 'on',
-        CASE WHEN current_setting('sablewire.skip_durability_checks', true) = 'on' THEN NULL
-          WHEN NOT current_setting('fsync')::bool THEN 'fsync=off'
-          WHEN NOT current_setting('full_page_writes')::bool THEN 'full_page_writes=off'
-          WHEN ? AND NOT pg_is_in_recovery() AND current_setting('synchronous_standby_names') = ''
-            THEN 'synchronous_standby_names is empty although the URL lists several servers' END,
+        %s,
         set_config('application_name', ?, false),
-        current_setting('synchronous_standby_names') <> ''
-      """;
-
-  /** SQLSTATE object_not_in_prerequisite_state. */
-  private static final String NOT_DURABLE_STATE = "55000";
+        current_setting('synchronous_standby_names') <> '',
+        current_setting('sablewire.run_id', true) <> ''
+      """
+          .formatted(DurabilityCheck.UNSAFE_SETTING);
 
   /** A standby if {@code timeline} is 0, or else a primary. Each promotion raises the timeline. */
   record Role(int timeline) {
@@ -72,6 +67,8 @@ final class Server implements AutoCloseable {
   private volatile @Nullable SQLException lastError;
   private volatile long lastPrimaryNanos = System.nanoTime();
   private volatile boolean requiresStandby = true;
+  private volatile boolean expectsStandby;
+  private volatile boolean hasAgent;
   private volatile boolean isClosed;
 
   /**
@@ -88,6 +85,7 @@ final class Server implements AutoCloseable {
     this.sessionName = sessionName;
     this.url = url;
     this.address = address;
+    expectsStandby = url.servers().size() > 1;
     prober =
         Thread.ofPlatform()
             .daemon()
@@ -144,10 +142,22 @@ final class Server implements AutoCloseable {
     return requiresStandby;
   }
 
+  /** Returns whether the URL lists several servers, or this one has had synchronous standbys. */
+  boolean expectsStandby() {
+    return expectsStandby;
+  }
+
+  /**
+   * Returns whether the failover agent runs this server, so that no reload removes its standbys.
+   */
+  boolean hasAgent() {
+    return hasAgent;
+  }
+
   /** Returns whether the last probe found a setting with which a crash can lose commits. */
   boolean hasUnsafeSetting() {
     SQLException error = lastError;
-    return error != null && NOT_DURABLE_STATE.equals(error.getSQLState());
+    return error != null && DurabilityCheck.NOT_DURABLE_STATE.equals(error.getSQLState());
   }
 
   /** Connections of {@code source} must be opened through a {@link SocketGroup}. */
@@ -174,14 +184,18 @@ final class Server implements AutoCloseable {
         boolean hasAnswered = false;
         try (Connection connection = probeSockets.openConnection(source::getConnection);
             PreparedStatement statement = connection.prepareStatement(PROBE_QUERY)) {
-          statement.setBoolean(1, url.servers().size() > 1);
           while (!isClosed) {
+            statement.setBoolean(1, expectsStandby);
             statement.setString(2, sessionName.get());
             try (ResultSet row = statement.executeQuery()) {
               row.next();
               hasAnswered = true;
-              checkDurability(row.getString(3));
+              DurabilityCheck.refuseSetting(row.getString(3));
               requiresStandby = row.getBoolean(5);
+              hasAgent = row.getBoolean(6);
+              if (requiresStandby) {
+                expectsStandby = true;
+              }
               if (row.getBoolean(2)) {
                 updateRole(
                     null, new SQLException("sablewire.untrusted_pages=on", "57P03"), listener);
@@ -201,15 +215,6 @@ final class Server implements AutoCloseable {
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
-    }
-  }
-
-  private static void checkDurability(@Nullable String unsafeSetting) throws SQLException {
-    if (unsafeSetting != null) {
-      throw new SQLException(
-          unsafeSetting
-              + ", so a failure could lose saved changes; the shard is not used until that is corrected",
-          NOT_DURABLE_STATE);
     }
   }
 

@@ -51,7 +51,7 @@ final class ServerPools implements AutoCloseable {
   ServerPools(Server server, Server.Role role) {
     this.server = server;
     this.role = role;
-    barrier = new ReplicationBarrier(server.getAddress().toString(), this::openBarrierConnection);
+    barrier = new ReplicationBarrier(server, this::openBarrierConnection);
   }
 
   Server.Role getRole() {
@@ -71,7 +71,10 @@ final class ServerPools implements AutoCloseable {
       throws SQLException {
     Connection connection = borrowPooledConnection(profile);
     return ConfirmingProxy.wrapConnection(
-        connection, scope, () -> confirmReads(connection, profile));
+        connection,
+        scope,
+        scope != Scope.NONE && !server.hasAgent(),
+        () -> confirmReads(connection, profile));
   }
 
   private Connection borrowPooledConnection(SessionProfile profile) throws SQLException {

@@ -129,6 +129,12 @@ public final class Shard implements AutoCloseable {
         () -> primary, pools -> pools.borrowPrimaryConnection(profile, ConfirmingProxy.Scope.NONE));
   }
 
+  /** Adds a COMMIT that fails, with an unknown outcome, if a server setting can lose it. */
+  public Pipeline addDurableCommit(Pipeline pipeline) {
+    return DurabilityCheck.addCheck(
+        pipeline.addCommand("COMMIT"), servers.getFirst().expectsStandby());
+  }
+
   /** Returns a connection to the next standby in turn, or to the primary if no standby answers. */
   public Connection getStandbyConnection(SessionProfile profile) throws SQLException {
     return borrowConnection(

@@ -91,6 +91,24 @@ class ProductInterfaceTest {
   }
 
   @Test
+  void raisesSynchronousCommitAgainWhenAProductCommits() throws Exception {
+    Zone zone = fixture.createZone("lowered.test");
+    try (Connection connection = fixture.database.getShard(0).getPrimaryConnection()) {
+      connection.setAutoCommit(false);
+      new Pipeline()
+          .addCommand("SET LOCAL ROLE sablewire_product")
+          .addCommand("SET LOCAL application_name = 'product'")
+          .addCommand(UPDATE, zone.id(), "{}")
+          .addCommand("SET LOCAL synchronous_commit = off")
+          // The first step of a commit, whose level is not visible afterward.
+          .addCommand("SET CONSTRAINTS ALL IMMEDIATE")
+          .execute(connection);
+      assertThat(Pipeline.queryRows(connection, "SHOW synchronous_commit", row -> row.getString(1)))
+          .containsExactly("on");
+    }
+  }
+
+  @Test
   void letsTheProductRoleCallTheFunctionAndTouchNoTable() throws Exception {
     Zone zone = fixture.createZone("role.test");
     try (Connection connection = fixture.database.getShard(0).getPrimaryConnection()) {

@@ -301,9 +301,8 @@ public final class WriteTransaction implements AutoCloseable {
   public void commit(long deadlineEpochMillis) throws SQLException {
     Pipeline pipeline = new Pipeline();
     ownerLocks.addMoveFence(pipeline);
-    WriteStatements.addStatements(pipeline, rows, deadlineEpochMillis)
-        .addCommand("COMMIT")
-        .execute(connection);
+    WriteStatements.addStatements(pipeline, rows, deadlineEpochMillis);
+    shard.addDurableCommit(pipeline).execute(connection);
     isEnded = true;
     if (rows.changes.isEmpty()) {
       // This commit has waited for no standby, but refusals and repeated replies rest on its reads.

@@ -1,0 +1,113 @@
+package io.sablewire.zonedb;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import io.sablewire.zonedb.write.LockRequest;
+import io.sablewire.zonedb.write.WriteTransaction;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** Reloads that switch durability off between two probes, behind a single address. */
+@Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class DurabilityCheckTest {
+  private static final Duration TIMEOUT = Duration.ofMinutes(1);
+
+  @AutoClose private ZoneDatabase database;
+  @AutoClose private TestPostgres primary;
+  @AutoClose private TestPostgres standby;
+  private Shard shard;
+
+  @BeforeEach
+  void startPrimary() throws Exception {
+    primary = TestPostgres.startPrimary();
+    primary.execute("ALTER ROLE postgres SET sablewire.skip_durability_checks = off");
+  }
+
+  @Test
+  void confirmsNoWriteAfterFsyncIsSwitchedOff() throws Exception {
+    openShard();
+    try (WriteTransaction transaction = new WriteTransaction(shard)) {
+      transaction.extendIdleTimeout();
+      transaction.lockDomains(new LockRequest(), Duration.ZERO);
+      // A probe cannot retire the pools while this thread holds the shard's monitor.
+      Shard monitor = shard;
+      synchronized (monitor) {
+        changeSetting("fsync", "off");
+        assertThatThrownBy(() -> transaction.commit(Long.MAX_VALUE))
+            .hasMessageContaining("fsync=off");
+      }
+    }
+  }
+
+  @Test
+  void confirmsNoCommitWhoseWaitAReloadEnds() throws Exception {
+    standby = primary.startStandby();
+    primary.requireStandby();
+    openShard();
+    try (Connection connection = shard.getPrimaryConnection()) {
+      connection.setAutoCommit(false);
+      new Pipeline().addCommand("CREATE TABLE items ()").execute(connection);
+      standby.crash();
+      FutureTask<Boolean> commit =
+          new FutureTask<>(
+              () -> {
+                connection.commit();
+                return true;
+              });
+      Thread.ofPlatform().daemon().start(commit);
+      await()
+          .atMost(TIMEOUT)
+          .until(
+              () ->
+                  !queryValues("SELECT pid FROM pg_stat_activity WHERE wait_event = 'SyncRep'")
+                      .isEmpty());
+
+      changeSetting("synchronous_standby_names", "");
+
+      assertThatThrownBy(() -> commit.get(60, SECONDS)).hasCauseInstanceOf(SQLException.class);
+      waitUntilRefused();
+    }
+  }
+
+  @Test
+  void refusesAPrimaryWithoutTheStandbyThatItsDatabaseRequires() throws Exception {
+    primary.execute("ALTER DATABASE postgres SET sablewire.requires_standby = on");
+    database = ZoneDatabase.open(List.of(TestPostgres.formatUrl("postgres", primary)));
+    shard = database.getShards().getFirst();
+
+    waitUntilRefused();
+  }
+
+  private void openShard() throws Exception {
+    database = ZoneDatabase.open(List.of(TestPostgres.formatUrl("postgres", primary)));
+    database.migrateSchema();
+    shard = database.getShards().getFirst();
+  }
+
+  private void waitUntilRefused() {
+    await().atMost(TIMEOUT).until(() -> shard.describeServers().contains("names is empty"));
+    await().atMost(TIMEOUT).until(() -> !shard.hasPrimary());
+  }
+
+  /** Returns once the postmaster has signalled the existing sessions. */
+  private void changeSetting(String name, String value) throws SQLException {
+    primary.execute("ALTER SYSTEM SET %s = '%s'".formatted(name, value));
+    primary.execute("SELECT pg_reload_conf()");
+    await().atMost(TIMEOUT).until(() -> queryValues("SHOW " + name).equals(List.of(value)));
+  }
+
+  private List<String> queryValues(String sql) throws SQLException {
+    try (Connection connection = primary.connect("postgres")) {
+      return Pipeline.queryRows(connection, sql, row -> row.getString(1));
+    }
+  }
+}
