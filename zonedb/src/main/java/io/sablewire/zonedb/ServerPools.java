@@ -1,6 +1,7 @@
 package io.sablewire.zonedb;
 
 import com.google.common.collect.MapMaker;
+import com.google.common.reflect.Reflection;
 import com.zaxxer.hikari.HikariConfig;
 import com.zaxxer.hikari.HikariDataSource;
 import io.sablewire.zonedb.ConfirmingProxy.Scope;
@@ -79,7 +80,23 @@ final class ServerPools implements AutoCloseable {
 
   private Connection borrowPooledConnection(SessionProfile profile) throws SQLException {
     HikariDataSource pool = pools.get(profile);
-    return shares.borrowConnection(profile, pool != null ? pool : createPool(profile));
+    return tolerateClosedPool(shares.borrowConnection(profile, pool != null ? pool : createPool(profile)));
+  }
+
+  /** HikariCP resets a connection's state on its return, although a closed pool has discarded it. */
+  private Connection tolerateClosedPool(Connection connection) {
+    return Reflection.newProxy(
+        Connection.class,
+        (_, method, arguments) -> {
+          try {
+            return ConfirmingProxy.invokeMethod(connection, method, arguments);
+          } catch (NullPointerException e) {
+            if (isClosed && method.getName().equals("close")) {
+              return null;
+            }
+            throw e;
+          }
+        });
   }
 
   private void confirmReads(Connection connection, SessionProfile profile) throws SQLException {

@@ -27,6 +27,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.postgresql.jdbc.PgConnection;
 
 /** Server settings that lose commits, and servers that stop answering over TLS. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -111,6 +112,20 @@ class ShardTest {
             .startsWith("00000002");
       }
     }
+  }
+
+  @Test
+  void closesAManualCommitConnectionAfterItsPoolWasRetired() throws Exception {
+    Connection connection;
+    try (Shard shard = openShard("", primary)) {
+      connection = shard.getPrimaryConnection();
+      connection.setAutoCommit(false);
+    }
+    await().atMost(TIMEOUT).until(connection.unwrap(PgConnection.class)::isClosed);
+
+    connection.close();
+
+    assertThat(connection.isClosed()).isTrue();
   }
 
   @Test

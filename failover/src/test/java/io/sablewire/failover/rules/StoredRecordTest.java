@@ -1,0 +1,57 @@
+package io.sablewire.failover.rules;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sablewire.failover.rules.History.Position;
+import io.sablewire.failover.rules.ShardState.Standby;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** The reversion of a forced promotion, which the simulation leaves out. */
+class StoredRecordTest {
+  private static final Run PRIMARY = new Run("a", "", "1");
+  private static final Run VOTER = new Run("b", "", "2");
+  private static final Run FORCED = new Run("c", "", "3");
+  private static final History HISTORY = History.INITIAL.fork(2, new Position(1, 100));
+  private static final StoredRecord KNOWN =
+      StoredRecord.ABSENT.applyUpdate(
+          "a", createState(HISTORY, PRIMARY).withStandby("b", new Standby(VOTER, true, false)));
+
+  @Test
+  void restoresThePrimaryWithTheForcedNodeAsAMember() {
+    StoredRecord forced = forcePromotion(3);
+
+    StoredRecord reverted = forced.revertForcedPromotion("b", KNOWN).orElseThrow();
+
+    assertThat(reverted.state().history()).isEqualTo(HISTORY);
+    assertThat(reverted.state().trustsRun(VOTER)).isTrue();
+    assertThat(reverted.state().standbys()).containsEntry("c", new Standby(FORCED, false, false));
+    assertThat(reverted.mayLackCommitsOf(2)).isFalse();
+    // etcd returns to the forced record.
+    assertThat(forced.repairRollback("a", reverted).state()).isEqualTo(reverted.state());
+  }
+
+  @Test
+  void keepsAForcedPrimaryThatMayHaveSaved() {
+    StoredRecord forced = forcePromotion(3);
+    StoredRecord joined =
+        forced.applyUpdate("b", forced.state().withStandby("b", new Standby(VOTER, false, false)));
+
+    assertThat(joined.revertForcedPromotion("a", KNOWN)).isEmpty();
+  }
+
+  @Test
+  void restoresNoPrimaryThatAnotherPromotionHasReplaced() {
+    assertThat(forcePromotion(4).revertForcedPromotion("a", KNOWN)).isEmpty();
+  }
+
+  private static StoredRecord forcePromotion(int timelineId) {
+    return KNOWN.applyUpdate(
+        "c", createState(HISTORY.fork(timelineId, new Position(2, 200)), FORCED));
+  }
+
+  private static ShardState createState(History history, Run primary) {
+    return new ShardState(
+        history, history.findNewest().id(), primary, Map.of(), false, Map.of(), Map.of());
+  }
+}
