@@ -80,10 +80,13 @@ final class ServerPools implements AutoCloseable {
 
   private Connection borrowPooledConnection(SessionProfile profile) throws SQLException {
     HikariDataSource pool = pools.get(profile);
-    return tolerateClosedPool(shares.borrowConnection(profile, pool != null ? pool : createPool(profile)));
+    return tolerateClosedPool(
+        shares.borrowConnection(profile, pool != null ? pool : createPool(profile)));
   }
 
-  /** HikariCP resets a connection's state on its return, although a closed pool has discarded it. */
+  /**
+   * HikariCP resets a connection's state on its return, although a closed pool has discarded it.
+   */
   private Connection tolerateClosedPool(Connection connection) {
     return Reflection.newProxy(
         Connection.class,

@@ -127,7 +127,7 @@ public final class RecordIdStore {
           Shard shard = database.getShard(zone.id());
           try (PrimaryConnection connection = shard.getUnconfirmedConnection(PROFILE)) {
             connection.setAutoCommit(false);
-            body.prepareCommit(shard, connection).addCommand("COMMIT").execute(connection);
+            shard.addDurableCommit(body.prepareCommit(shard, connection)).execute(connection);
           }
           return true;
         });

@@ -1,0 +1,27 @@
+# Commits were confirmed after durability was switched off
+
+Found by a review (model-run). Each part was shown by a test that failed without the fix.
+
+| Part | Cause | Fix | Test |
+| --- | --- | --- | --- |
+| Up to 0.4 s of commits after a reload | Only the probe checked | The same check follows `COMMIT` in its round trip, and each barrier on a server without an agent. There, explicit commits are confirmed too | `DurabilityCheckTest` |
+| One virtual address | Standbys were expected only of a URL with several servers | A node that has seen a standby requires one from then on, and `sablewire.requires_standby` says so from the start | `DurabilityCheckTest` |
+| A product lowers `synchronous_commit` after its call | The function set it only once | A deferred trigger sets it again | `ProductInterfaceTest.raisesSynchronousCommitAgainWhenAProductCommits` |
+
+A check before the commit would not do. When a reload empties `synchronous_standby_names`, PostgreSQL releases the waiting commits without a warning.
+
+**What no check in a client reaches.**
+
+- With `fsync` or `full_page_writes` off, a checkpoint and a crash can corrupt commits from before the reload.
+- A node that starts behind one address, without `requires_standby`, sees exactly what a single server shows.
+- A setting that is switched off and on again within one commit.
+- A product that runs `SET CONSTRAINTS ALL IMMEDIATE` and then lowers the level.
+
+**Not fixed.** A standby's own `fsync` still counts from its next probe; a loss needs that standby's power loss and the loss of the primary. On a single server, writes of accounts and credentials
+also rely on the probe. Products' sessions are not refused on an unsafe server.
+
+**Cost.** One more statement in each write transaction. With your own PostgreSQL and standbys, one more round trip for each barrier, and a barrier for each commit of a move, a restore or the outbox.
+Behind one address, removing the last standby stops the shard until the nodes restart.
+
+**Also found.** The new test hit a `NullPointerException` in HikariCP, which resets the auto-commit mode of a returned connection although the closed pool has discarded it. Every
+failover closes the pools. `ServerPools` now ignores that, and `ShardTest.closesAManualCommitConnectionAfterItsPoolWasRetired` failed before.

@@ -1,0 +1,8 @@
+# An agent or broker ran on without one of its threads
+
+Found by reading (model-run); no trigger is known.
+
+An unchecked exception silently ended a probe or the partition recovery, and the process still looked ready. The agent now halts on any uncaught exception, and a broker on one in its own
+watches, so that systemd restarts it. `CriticalThreadsTest` runs a failing watch in a process of its own. The agent's handler has no test.
+
+The launcher also renamed its files and a new data directory without flushing their directory. It now does. That has no test, because it needs a power loss.
