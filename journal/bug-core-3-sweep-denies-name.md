@@ -25,6 +25,8 @@ third now passes. `sweep_denies_existing_name.py` and the four cases of `sweep_a
 **Costs.** The SERVFAILs. A query of a `delayed` zone reads and decodes the domain's state; that was not measured. Edge nodes must be
 upgraded before builders, as before. A sweep that an older builder has touched has no boundary, and answers as it did.
 
-**Open.** A name that an edit deletes matches a removed wildcard that the sweep or split build has not reached
-(`doesNotMatchADeletedNameWithARemovedWildcardAfterTheCursor`). By reading, not shown: after a second import during a sweep, an ancestor
-of the cursor at that moment may seem to exist because of the first import's names.
+**Second step.** A name that an edit deleted still matched a removed wildcard that the sweep had not reached. Such an edit now compares the unswept
+wildcards above its names, and the boundary lists those that differ. A split build has no boundary, so its wildcard matches get SERVFAIL too. So does
+a referral whose required glue is unwritten, which another independent test found (tc-1).
+
+**Not shown, by reading.** After a second import during a sweep, an ancestor of the cursor at that moment may seem to exist because of the first import's names.

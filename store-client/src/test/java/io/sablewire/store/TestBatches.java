@@ -63,6 +63,7 @@ public final class TestBatches {
                 Set.of(DnsName.parse("old").key()),
                 Set.of(DnsName.parse("new").key()),
                 Set.of(DnsName.parse("edited").key()),
+                Set.of(DnsName.parse("*.stale").key()),
                 true));
     DomainState state =
         new DomainState(

@@ -30,9 +30,15 @@ public record BuildStatus(BuildState state, @Nullable String reason, double prog
           new BuildStatus(
               buildState,
               sweep == null
-                  ? "The changed names do not fit one batch"
+                  ? describeDelay(state, row.zone().id())
                   : "The full build does not fit one batch: " + sweep.build().reason(),
               progress);
     };
+  }
+
+  private static String describeDelay(DomainState state, long zoneId) {
+    return state.isSplit(zoneId)
+        ? "The changed names do not fit one batch"
+        : "The zone is served until its successor is complete";
   }
 }

@@ -21,12 +21,19 @@ final class BoundaryBuild {
   private static final int MAX_OWNER_BYTES = 32 << 10;
   private static final int MAX_OTHER_BYTES = 2 << 10;
 
+  private static final int MAX_WILDCARDS_PER_NAME = 8;
+  private static final int MIN_WILDCARD_LIMIT = 128;
+
   /** Names that the batch writes for the sweep, and not for an edit. */
   final Set<NameKey> sweptNames = new HashSet<>();
 
   /** Names whose values an earlier import left, and the rest of this pass will be served with. */
-  final Set<NameKey> comparedNames = new HashSet<>();
+  private final Set<NameKey> comparedNames = new HashSet<>();
 
+  /** Wildcards that the sweep has not reached, and that may match a name that an edit deletes. */
+  private final Set<NameKey> unsweptWildcards = new HashSet<>();
+
+  private final Set<NameKey> staleWildcards = new HashSet<>();
   private final Map<NameKey, Bytes> replacedValues = new HashMap<>();
   private final Set<NameKey> overwrittenNames = new HashSet<>();
   private final Set<NameKey> editedNames = new HashSet<>();
@@ -43,11 +50,37 @@ final class BoundaryBuild {
     }
   }
 
+  Set<NameKey> listNamesToRead() {
+    return Sets.union(sweptNames, Sets.union(comparedNames, unsweptWildcards));
+  }
+
+  /** Lists the {@link #unsweptWildcards} of the batch's {@code names}. */
+  void addEdits(Set<NameKey> names, Bytes cursor) {
+    for (NameKey name : names) {
+      for (NameKey candidate : SweepBoundary.listNames(name.bytes())) {
+        if (candidate.isWildcard()
+            && candidate.bytes().compareTo(cursor) >= 0
+            && !names.contains(candidate)) {
+          unsweptWildcards.add(candidate);
+        }
+      }
+      if (unsweptWildcards.size() > MIN_WILDCARD_LIMIT + MAX_WILDCARDS_PER_NAME * names.size()) {
+        unsweptWildcards.clear();
+        isAmbiguous = true;
+        return;
+      }
+    }
+  }
+
   void addDifference(NameKey name, @Nullable Bytes expected, @Nullable Bytes stored) {
     boolean isChanged = !Objects.equals(expected, stored);
     boolean affectsOtherNames =
         isChanged && (name.isWildcard() || changesCuts(name, expected, stored));
-    if (comparedNames.contains(name)) {
+    if (unsweptWildcards.contains(name)) {
+      if (isChanged) {
+        staleWildcards.add(name);
+      }
+    } else if (comparedNames.contains(name)) {
       isAmbiguous |= affectsOtherNames;
     } else if (!sweptNames.contains(name)) {
       (expected == null ? deletedNames : editedNames).add(name);
@@ -78,22 +111,25 @@ final class BoundaryBuild {
     Set<NameKey> oldNames =
         Sets.filter(
             boundary.oldNames(), name -> !name.isWildcard() || !overwrittenNames.contains(name));
+    Set<NameKey> neededWildcards =
+        new HashSet<>(Sets.difference(boundary.staleWildcards(), overwrittenNames));
+    deletedNames.forEach(
+        name ->
+            neededWildcards.addAll(
+                Sets.intersection(SweepBoundary.listNames(name.bytes()), staleWildcards)));
     SweepBoundary updated =
-        new SweepBoundary(oldValues, oldNames, boundary.newNames(), Set.of(), false);
+        new SweepBoundary(
+            oldValues, oldNames, boundary.newNames(), Set.of(), neededWildcards, false);
     int maxBytes = isOwner ? MAX_OWNER_BYTES : MAX_OTHER_BYTES;
     if (updated.estimateSizeBytes() > maxBytes) {
       return SweepBoundary.AMBIGUOUS;
     }
     Set<NameKey> candidates = new HashSet<>(Sets.union(deletedNames, boundary.editedNames()));
-    // The first range has yet to show whether the apex's wildcard changes.
     candidates.removeIf(
-        name -> !cursor.equals(Sweep.FIRST_KEY) && !updated.overridesName(name, false));
+        name -> !updated.hasStaleWildcard(name) && !updated.overridesName(name, false));
     candidates.addAll(Sets.filter(editedNames, name -> updated.overridesName(name, true)));
     candidates.removeIf(name -> name.bytes().compareTo(cursor) < 0);
     SweepBoundary complete = updated.withEditedNames(candidates);
-    // Edits that do not fit are reported as delayed.
-    return complete.estimateSizeBytes() <= maxBytes
-        ? complete
-        : updated.withEditedNames(boundary.editedNames());
+    return complete.estimateSizeBytes() <= maxBytes ? complete : SweepBoundary.AMBIGUOUS;
   }
 }

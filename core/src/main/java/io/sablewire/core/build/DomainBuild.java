@@ -16,9 +16,11 @@ import io.sablewire.core.store.SplitBuild;
 import io.sablewire.core.store.Sweep;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
@@ -90,8 +92,11 @@ final class DomainBuild {
     List<BuildRecord> records = new ArrayList<>();
     long rowsRead = 0;
     for (ZoneBuild zone : plan.getZoneBuilds()) {
-      if (activation != null && zone.isRetainedBy(activation)) {
+      if (isRetained(zone)) {
         continue;
+      }
+      if (zone.getZoneId() == state.retainedZoneId()) {
+        zone.endRetention();
       }
       mutations.addAll(zone.computeMutations(stored));
       records.addAll(zone.recordBuilds(records.isEmpty() ? domainKeyMutations.size() : 0));
@@ -128,8 +133,11 @@ final class DomainBuild {
   private List<Sweep> listSweeps() {
     SortedMap<Long, Sweep> sweeps = new TreeMap<>();
     state.sweeps().forEach(sweep -> sweeps.put(sweep.zoneId(), sweep));
-    plan.getZoneBuilds()
-        .forEach(zone -> sweeps.compute(zone.getZoneId(), (_, _) -> zone.getSweep()));
+    for (ZoneBuild zone : plan.getZoneBuilds()) {
+      if (!isRetained(zone) || row.findZone(zone.getZoneId()).isEmpty()) {
+        sweeps.compute(zone.getZoneId(), (_, _) -> zone.getSweep());
+      }
+    }
     return List.copyOf(sweeps.values());
   }
 
@@ -150,19 +158,48 @@ final class DomainBuild {
     Bytes expected = Compiler.compileDomain(row.zones());
     List<Sweep> sweeps = listSweeps();
     if (expected != null && (!sweeps.isEmpty() || plan.getSplitBuild() != null)) {
+      expected = selectOwner(sweeps, stored.getValue(key), DomainValue.decode(expected));
+    }
+    KeyDiff.addDifference(key, expected, stored.getValue(key), domainKeyMutations);
+  }
+
+  /**
+   * Returns the domain key, and sets {@link #activation}. A former owner's later changes are never
+   * served: its zone is retained if it is served already, and otherwise not served at all.
+   */
+  private @Nullable Bytes selectOwner(
+      List<Sweep> sweeps, @Nullable Bytes storedKey, DomainValue owner) {
+    Set<Long> excludedZoneIds = new HashSet<>();
+    if (state.retainedZoneId() != owner.zoneId()) {
+      excludedZoneIds.add(state.retainedZoneId());
+    }
+    while (true) {
       OwnerSelector selector =
           new OwnerSelector(
               state,
-              stored.getValue(key),
-              DomainValue.decode(expected),
+              storedKey,
+              owner,
               plan.hasCompleteChain(),
-              (zoneId, version) -> isComplete(sweeps, zoneId, version));
+              (zoneId, version) ->
+                  !excludedZoneIds.contains(zoneId) && isComplete(sweeps, zoneId, version));
       plan.iterateChanges().forEachRemaining(selector::replayChange);
       selector.finishReplay(row.version().number());
-      expected = selector.getDomainKey();
-      activation = selector.getPendingActivation(row);
+      long formerZoneId = selector.getFormerZoneId();
+      boolean isChanged =
+          formerZoneId != 0
+              && (excludedZoneIds.contains(formerZoneId)
+                  || row.findZone(formerZoneId).isEmpty()
+                  || plan.changesContentAfter(formerZoneId, selector.getFirstUnservedVersion()));
+      // The second replay shows whether the zone is served without the writes of this batch.
+      if (!isChanged || !excludedZoneIds.add(formerZoneId)) {
+        activation = selector.getPendingActivation(isChanged);
+        return selector.getDomainKey();
+      }
     }
-    KeyDiff.addDifference(key, expected, stored.getValue(key), domainKeyMutations);
+  }
+
+  private boolean isRetained(ZoneBuild zone) {
+    return activation != null && activation.retainedZoneId() == zone.getZoneId();
   }
 
   private boolean isComplete(List<Sweep> sweeps, long zoneId, long version) {

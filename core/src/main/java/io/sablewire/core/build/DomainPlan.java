@@ -81,6 +81,7 @@ final class DomainPlan {
     }
     request.repairScopes().forEach(this::addRepair);
     reconcileZoneIds();
+    planRetainedZone();
     for (SweepRange range : request.ranges()) {
       addRange(range);
     }
@@ -258,6 +259,17 @@ final class DomainPlan {
     liveZones.keySet().forEach(zoneId -> getZonePlan(zoneId).widenToUnlistedNames(reason));
   }
 
+  /** A live zone that was retained lacks unknown changes, and this batch may end its retention. */
+  private void planRetainedZone() {
+    Zone zone = liveZones.get(state.retainedZoneId());
+    if (zone != null && zone.status().isOwner()) {
+      getZonePlan(zone.id()).widenToUnlistedNames(ZoneBuild.RETENTION_REASON);
+    } else if (zone != null) {
+      getZonePlan(zone.id())
+          .widenScope(BuildScope.of(ScopeKind.APEX_AND_METADATA), ZoneBuild.RETENTION_REASON);
+    }
+  }
+
   /** Purges built zones that no longer exist, and builds zones that the store lacks. */
   private void reconcileZoneIds() {
     Set<Long> builtZoneIds = Set.copyOf(state.builtZoneIds());
@@ -310,6 +322,11 @@ final class DomainPlan {
 
   private ZonePlan getZonePlan(long zoneId) {
     return zonePlans.computeIfAbsent(zoneId, _ -> new ZonePlan(zoneId, liveZones.get(zoneId)));
+  }
+
+  boolean changesContentAfter(long zoneId, long version) {
+    ZonePlan zone = zonePlans.get(zoneId);
+    return zone != null && zone.changesContentAfter(version);
   }
 
   boolean editsOnlyNames() {

@@ -141,16 +141,29 @@ final class OwnerSelector {
     return served == null ? null : served.encode();
   }
 
-  @Nullable PendingActivation getPendingActivation(ZoneSnapshot.DomainRow row) {
+  /** Returns the zone that the key serves while another's activation waits; 0 if none. */
+  long getFormerZoneId() {
+    return owner == null
+            || served == null
+            || served.isSuspended()
+            || served.zoneId() == owner.zoneId()
+        ? 0
+        : served.zoneId();
+  }
+
+  long getFirstUnservedVersion() {
+    return firstUnservedVersion;
+  }
+
+  @Nullable PendingActivation getPendingActivation(boolean retainsFormerZone) {
     if (owner == null || !isWaiting) {
       return null;
     }
-    long servedZoneId = served == null || served.isSuspended() ? 0 : served.zoneId();
     return new PendingActivation(
         owner.zoneId(),
         ownerVersion,
         firstUnservedVersion,
-        row.findZone(servedZoneId).isEmpty() ? servedZoneId : 0,
+        retainsFormerZone ? getFormerZoneId() : 0,
         isPreviousOwnerKnown);
   }
 }

@@ -18,7 +18,6 @@ import io.sablewire.core.store.BuildRecord;
 import io.sablewire.core.store.DomainState;
 import io.sablewire.core.store.EdgeBatch;
 import io.sablewire.core.store.Mutation;
-import io.sablewire.core.store.PendingActivation;
 import io.sablewire.core.store.Sweep;
 import io.sablewire.core.store.SweepBoundary;
 import java.util.ArrayList;
@@ -53,6 +52,8 @@ final class ZoneBuild {
     DIFFED,
     RECORDED
   }
+
+  static final String RETENTION_REASON = "changes after the loss of the domain";
 
   private final ZonePlan plan;
   private final long zoneId;
@@ -109,13 +110,9 @@ final class ZoneBuild {
     return plan.isOwner();
   }
 
-  boolean isRetainedBy(PendingActivation activation) {
-    return plan.zone == null && zoneId == activation.retainedZoneId();
-  }
-
   /** Returns whether the zone is deleted and an earlier batch postponed its purge. */
   boolean wasRetained() {
-    return state.activation() != null && isRetainedBy(state.activation());
+    return plan.zone == null && zoneId == state.retainedZoneId();
   }
 
   ScopeKind getKind() {
@@ -151,16 +148,26 @@ final class ZoneBuild {
   /** Opens or extends the sweep of a full build that does not fit the batch. */
   void triggerSweep(long zoneRows) {
     transition(Phase.UNDECIDED, Phase.TARGETED);
+    boundary.addTrigger(
+        startLap(zoneRows, plan.getImportVersion(), plan.hasUnlistedNames()).cursor());
+  }
 
-    sweep =
-        sweep == null
-            ? Sweep.open(createRecord(0, 0, 0), zoneRows, plan.getImportVersion())
-            : sweep.extend(state.version().number(), toVersion, zoneRows, plan.getImportVersion());
-    if (plan.hasUnlistedNames()) {
-      sweep = sweep.coverUnlistedNames();
+  /** Leaves the changes that a retained zone did not get to a sweep. The zone is not served. */
+  void endRetention() {
+    if (phase != Phase.COMPARED && !isOwner()) {
+      setTraits(ZoneTraits.ALL);
+      var _ = startLap(0, 0, true);
     }
-    boundary.addTrigger(sweep.cursor());
+  }
+
+  private Sweep startLap(long zoneRows, long importVersion, boolean hasUnlistedNames) {
+    Sweep next =
+        sweep == null
+            ? Sweep.open(createRecord(0, 0, 0), zoneRows, importVersion)
+            : sweep.extend(state.version().number(), toVersion, zoneRows, importVersion);
+    sweep = hasUnlistedNames ? next.coverUnlistedNames() : next;
     sweepRecord = sweep.build();
+    return sweep;
   }
 
   /** Applies the ranges that continue the sweep from its cursor. The others are scanned again. */
@@ -191,6 +198,9 @@ final class ZoneBuild {
     if (sweep != null && !mutations.isEmpty() && !sweep.cursor().equals(Sweep.FIRST_KEY)) {
       rereadBoundaryNames(sweep.cursor());
     }
+    if (sweep != null) {
+      boundary.addEdits(plan.names, sweep.cursor());
+    }
   }
 
   /** Diffs the changed boundary names again, because a scan's stored values may be outdated. */
@@ -211,9 +221,7 @@ final class ZoneBuild {
   }
 
   Set<NameKey> getNamesToRead() {
-    return phase == Phase.COMPARED
-        ? Set.of()
-        : Sets.union(plan.names, Sets.union(boundary.sweptNames, boundary.comparedNames));
+    return phase == Phase.COMPARED ? Set.of() : Sets.union(plan.names, boundary.listNamesToRead());
   }
 
   boolean needsMetadata() {

@@ -33,6 +33,7 @@ final class ZonePlan {
   // The oldest and newest of the merged changes that list names; 0 if there are none.
   private long firstEditVersion;
   private long lastEditVersion;
+  private long lastContentVersion;
   private boolean isDeferred;
   private @Nullable String reason;
   private int eventCount;
@@ -50,16 +51,33 @@ final class ZonePlan {
   void addChange(Change change, BuildScope scope) {
     eventCount++;
     long version = change.version().number();
+    if (change.kind() != Change.Kind.UPDATE_STATUS || !change.settingNames().isEmpty()) {
+      lastContentVersion = version;
+    }
     if (!scope.names().isEmpty()) {
       firstEditVersion = firstEditVersion == 0 ? version : firstEditVersion;
       lastEditVersion = version;
     }
     joinScope(
         isDeferred ? BuildScope.of(scope.kind()) : scope,
-        change.kind() == Change.Kind.REBUILD ? Pass.NO_IMPORT : version,
+        changesRecords(change) ? version : Pass.NO_IMPORT,
         change.settingNames().isEmpty()
             ? change.kind().toString()
             : change.kind() + ": " + String.join(", ", change.settingNames()));
+  }
+
+  private static boolean changesRecords(Change change) {
+    return switch (change.kind()) {
+      case REBUILD, UPDATE_SETTINGS, UPDATE_STATUS -> false;
+      case CREATE_ZONE, EDIT_RECORDS, IMPORT, DELETE_ZONE, UNKNOWN -> true;
+    };
+  }
+
+  /**
+   * Returns whether the build may include a change of records or settings after {@code version}.
+   */
+  boolean changesContentAfter(long version) {
+    return hasUnlistedNames || lastContentVersion > version;
   }
 
   /** Joins {@code scope} into the plan. The reason of the widest scope is reported. */

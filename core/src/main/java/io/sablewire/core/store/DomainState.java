@@ -76,6 +76,11 @@ public record DomainState(
     return activation == null ? 0 : activation.zoneId();
   }
 
+  /** See {@link PendingActivation#retainedZoneId}. */
+  public long retainedZoneId() {
+    return activation == null ? 0 : activation.retainedZoneId();
+  }
+
   public Optional<Sweep> findSweep(long zoneId) {
     return sweeps.stream().filter(sweep -> sweep.zoneId() == zoneId).findAny();
   }
@@ -94,7 +99,7 @@ public record DomainState(
     if (failure != null) {
       return BuildState.FAILED;
     }
-    if (isDelayed(zoneId)) {
+    if (isDelayed(zoneId) || (activation != null && activation.defersZone(zoneId, zoneVersion))) {
       return BuildState.DELAYED;
     }
     return version.number() < zoneVersion ? BuildState.PENDING : BuildState.IN_SYNC;

@@ -8,7 +8,7 @@ import io.sablewire.core.model.Bytes;
  * @param firstVersion the oldest change that is unfinished until this pass is complete
  * @param importVersion the oldest import, or other change of any name, that is unfinished until
  *     then; 0 if its version is unknown, and {@link #NO_IMPORT} if there are only requested
- *     rebuilds
+ *     rebuilds and unknown settings
  */
 public record Pass(long firstVersion, Bytes end, long importVersion) {
   public static final long NO_IMPORT = Long.MAX_VALUE;

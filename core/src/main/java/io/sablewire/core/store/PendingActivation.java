@@ -9,7 +9,8 @@ import io.sablewire.core.model.ZoneStatus;
  *
  * @param version the version since which {@code zoneId} has been active; 0 if unknown
  * @param firstUnservedVersion the domain key shows no change of ownership from this version on
- * @param retainedZoneId a deleted zone that is served, and keeps its keys, until then; 0 if none
+ * @param retainedZoneId the served zone, if it was deleted or changed after it lost the domain. It
+ *     keeps its keys as they are until then; 0 if none
  * @param isPreviousOwnerKnown the domain key, or its absence, is known to be what was served before
  *     the activation. False after a restore into an empty store, or after a failed build.
  */
@@ -19,6 +20,13 @@ public record PendingActivation(
     long firstUnservedVersion,
     long retainedZoneId,
     boolean isPreviousOwnerKnown) {
+  /**
+   * Returns whether the zone is retained, or its last change is the unserved loss of the domain.
+   */
+  boolean defersZone(long id, long zoneVersion) {
+    return id == retainedZoneId || zoneVersion == firstUnservedVersion;
+  }
+
   boolean defersChange(Change change) {
     boolean mayChangeOwner =
         switch (change.kind()) {

@@ -23,6 +23,8 @@ import java.util.Set;
  * @param oldNames the boundary names that had a key at or under them, and below the cursor
  * @param newNames the same, after the sweep wrote those keys
  * @param editedNames edited names from the cursor on, to which {@code oldValues} do not apply
+ * @param staleWildcards wildcards from the cursor on that the sweep has yet to change, and that may
+ *     match some of {@code editedNames}
  * @param isAmbiguous the other members are incomplete, so only a stored name has a known answer
  */
 public record SweepBoundary(
@@ -30,11 +32,12 @@ public record SweepBoundary(
     Set<NameKey> oldNames,
     Set<NameKey> newNames,
     Set<NameKey> editedNames,
+    Set<NameKey> staleWildcards,
     boolean isAmbiguous) {
   public static final SweepBoundary EMPTY =
-      new SweepBoundary(Map.of(), Set.of(), Set.of(), Set.of(), false);
+      new SweepBoundary(Map.of(), Set.of(), Set.of(), Set.of(), Set.of(), false);
   public static final SweepBoundary AMBIGUOUS =
-      new SweepBoundary(Map.of(), Set.of(), Set.of(), Set.of(), true);
+      new SweepBoundary(Map.of(), Set.of(), Set.of(), Set.of(), Set.of(), true);
 
   private static final int ENTRY_OVERHEAD_BYTES = 16;
 
@@ -44,6 +47,7 @@ public record SweepBoundary(
     oldNames = ImmutableSortedSet.copyOf(oldNames);
     newNames = ImmutableSortedSet.copyOf(newNames);
     editedNames = ImmutableSortedSet.copyOf(editedNames);
+    staleWildcards = ImmutableSortedSet.copyOf(staleWildcards);
   }
 
   /** Lists the proper ancestors of {@code key}, which need not be a name, and their wildcards. */
@@ -71,11 +75,16 @@ public record SweepBoundary(
         Sets.intersection(Sets.union(oldNames, oldNamesInRange), names),
         Sets.intersection(Sets.union(newNames, newNamesInRange), names),
         Sets.filter(editedNames, name -> name.bytes().compareTo(cursor) >= 0),
+        Sets.filter(staleWildcards, name -> name.bytes().compareTo(cursor) >= 0),
         false);
   }
 
   public SweepBoundary withEditedNames(Set<NameKey> names) {
-    return new SweepBoundary(oldValues, oldNames, newNames, names, isAmbiguous);
+    return new SweepBoundary(oldValues, oldNames, newNames, names, staleWildcards, isAmbiguous);
+  }
+
+  public boolean hasStaleWildcard(NameKey name) {
+    return staleWildcards.stream().anyMatch(wildcard -> name.isWithin(wildcard.getParent()));
   }
 
   /** Returns whether an old value decides the answer for {@code name}, instead of its own key. */
@@ -94,7 +103,8 @@ public record SweepBoundary(
   /** Returns an upper bound on the encoded size. */
   public long estimateSizeBytes() {
     long sizeBytes = ENTRY_OVERHEAD_BYTES;
-    for (NameKey name : Iterables.concat(oldValues.keySet(), oldNames, newNames, editedNames)) {
+    for (NameKey name :
+        Iterables.concat(oldValues.keySet(), oldNames, newNames, editedNames, staleWildcards)) {
       sizeBytes += ENTRY_OVERHEAD_BYTES + name.bytes().length();
     }
     return sizeBytes + oldValues.values().stream().mapToLong(Bytes::length).sum();

@@ -5,11 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sablewire.core.build.BuildLimits;
 import io.sablewire.core.keys.DomainValue;
 import io.sablewire.core.model.Change;
+import io.sablewire.core.model.DnsName;
+import io.sablewire.core.model.NameKey;
 import io.sablewire.core.model.ZoneStatus;
 import io.sablewire.core.store.BuildState;
 import io.sablewire.core.store.DomainState;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What the domain key shows while a new owner waits for its import. */
 class ActivationTest {
@@ -120,6 +124,52 @@ class ActivationTest {
     assertThat(state.getProgress(edit)).isEqualTo(BuildState.IN_SYNC);
     assertThat(state.getZoneProgress(oldZone, edit.version().number()))
         .isEqualTo(BuildState.IN_SYNC);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void servesNoLaterChangeOfTheFormerOwner(boolean isImport) {
+    Change imported = activateAfterImport();
+    Change change = isImport ? domain.importNames(oldZone, 5, 4) : domain.editNames(oldZone, 5, 4);
+    NameKey added = DnsName.parse("n4").key();
+    assertThat(domain.applyBatch().getProgress(change)).isEqualTo(BuildState.DELAYED);
+    assertThat(domain.hasName(oldZone, added)).isFalse();
+
+    assertSwitchesAfter(imported);
+    while (domain.getState().hasOpenWork()) {
+      domain.advanceSweep(oldZone);
+    }
+    assertThat(domain.hasName(oldZone, added)).isTrue();
+  }
+
+  @Test
+  void servesTheWithheldChangesOfAFormerOwnerThatIsActivatedAgain() {
+    activateAfterImport();
+    Change edit = domain.editNames(oldZone, 5, 4);
+    domain.applyBatch();
+    domain.setStatus(oldZone, ZoneStatus.ACTIVE);
+    assertThat(domain.applyBatch().getProgress(edit)).isEqualTo(BuildState.IN_SYNC);
+    assertThat(domain.hasName(oldZone, DnsName.parse("n4").key())).isTrue();
+  }
+
+  @Test
+  void reportsAMovedZoneAsDelayedWhileItIsServed() {
+    long activationVersion = activateAfterImport().version().number() + 1;
+    assertThat(domain.getState().getZoneProgress(oldZone, activationVersion))
+        .isEqualTo(BuildState.DELAYED);
+  }
+
+  @Test
+  void doesNotWaitForTheSweepOfAnUnknownSetting() {
+    domain.importNames(newZone, 20, 4);
+    domain.applyBatch();
+    while (domain.getState().hasOpenWork()) {
+      domain.advanceSweep(newZone);
+    }
+    domain.updateUnknownSetting(newZone);
+    domain.setStatus(newZone, ZoneStatus.ACTIVE);
+    assertThat(domain.applyBatch().sweeps()).hasSize(1);
+    assertThat(domain.findServedOwner()).contains(new DomainValue(newZone, false));
   }
 
   private Change activateAfterImport() {

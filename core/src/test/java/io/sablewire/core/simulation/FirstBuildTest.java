@@ -2,6 +2,7 @@ package io.sablewire.core.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sablewire.core.KnownBug;
 import io.sablewire.core.build.BuildLimits;
 import io.sablewire.core.keys.DomainValue;
 import io.sablewire.core.model.ZoneStatus;
@@ -48,6 +49,15 @@ class FirstBuildTest {
     domain.requestRebuild(zoneId);
     domain.setStatus(zoneId, ZoneStatus.ACTIVE);
     assertThat(domain.applyBatch().isOwnerUnknown()).isFalse();
+  }
+
+  @Test
+  @KnownBug("tc-3")
+  void servesAnActiveCreationThatIsMergedWithALaterImport() {
+    long activeZoneId = domain.createZone(ZoneStatus.ACTIVE);
+    domain.importNames(activeZoneId, 20, 4);
+    domain.applyBatch();
+    assertThat(domain.findServedOwner()).contains(new DomainValue(activeZoneId, false));
   }
 
   @Test

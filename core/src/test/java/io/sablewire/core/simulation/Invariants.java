@@ -147,10 +147,11 @@ final class Invariants {
         key -> {
           long zoneId = EdgeKeys.ALL_ZONE_KEYS.contains(key) ? EdgeKeys.decodeZoneId(key) : 0;
           return image.zones.containsKey(zoneId)
+              && zoneId != state.retainedZoneId()
               && ((state.splitBuild() != null && state.splitBuild().findRange(zoneId).isPresent())
                   || state.findSweep(zoneId).isPresent());
         };
-    long retainedZoneId = state.activation() == null ? 0 : state.activation().retainedZoneId();
+    long retainedZoneId = state.retainedZoneId();
     checkExact(
         image,
         keys,

@@ -85,10 +85,12 @@ final class OwnerInvariants {
         "NoEarlyInSync",
         "%s",
         state);
-    if (isActive(served) && !image.zones.containsKey(served.zoneId())) {
+    if (state.retainedZoneId() != 0
+        || (isActive(served) && !image.zones.containsKey(served.zoneId()))) {
       KeyRange range = EdgeKeys.getZoneRange(served.zoneId());
       check(
           served.equals(previouslyServed)
+              && served.zoneId() == state.retainedZoneId()
               && keys.subMap(range.from(), range.to())
                   .equals(before.keys().subMap(range.from(), range.to())),
           "WholeRetainedZone",
@@ -101,6 +103,7 @@ final class OwnerInvariants {
     }
     if (hasAllChanges) {
       checkUnservedHandovers();
+      checkFormerOwner();
       check(
           isActive(served)
               || !isActive(previouslyServed)
@@ -118,6 +121,30 @@ final class OwnerInvariants {
         "PromptActivation",
         "%s",
         state);
+  }
+
+  /**
+   * Each key of a served former owner is of a version at which it still owned the domain, or older.
+   */
+  private void checkFormerOwner() {
+    if (!isActive(served) || served.zoneId() == state.withheldZoneId()) {
+      return;
+    }
+    List<DomainImage> history =
+        image.listHistory().reversed().stream()
+            .dropWhile(old -> !served.equals(findOwner(old)))
+            .toList();
+    for (NameKey name : HistoryGenerator.NAMES) {
+      Bytes key = EdgeKeys.getNameKey(served.zoneId(), name);
+      check(
+          corruptKeys.contains(key)
+              || history.stream()
+                  .anyMatch(old -> Objects.equals(old.getExpectedKeys().get(key), keys.get(key))),
+          "NoChangeOfFormerOwner",
+          "name=%s in %s",
+          name,
+          state);
+    }
   }
 
   /** The key changes only to an owner of {@code previousVersion} or a later version. */

@@ -149,6 +149,14 @@ public final class ScriptedDomain {
         .change;
   }
 
+  void updateUnknownSetting(long zoneId) {
+    generator.commitZone(
+        getHead(),
+        Change.Kind.UPDATE_SETTINGS,
+        getHead().zones.get(zoneId),
+        List.of(HistoryGenerator.UNKNOWN_SETTING));
+  }
+
   void loseCommits(int lostCount) {
     database.restoreDomain(domain, lostCount);
   }

@@ -206,7 +206,15 @@ final class QueryResolver {
     response.isAuthoritative = !response.entries.isEmpty();
     DnsName cut = zone.getDomain().resolve(delegation.owner());
     addRRset(Section.AUTHORITY, name.getSuffix(cut), delegation.nameservers(), true);
+    int entryCount = response.entries.size();
     addGlue(delegation.nameservers(), cut);
+    // Without glue, which a sweep writes after the cut, no resolver can reach these servers.
+    if (zone.isDelayed()
+        && response.entries.size() == entryCount
+        && delegation.nameservers().rdata().stream()
+            .allMatch(server -> WireName.fromWire(server.array()).name().isWithin(cut))) {
+      setServerFailure();
+    }
   }
 
   /**

@@ -20,16 +20,12 @@ record SweepMatcher(
     DnsSnapshot snapshot, long zoneId, NameView stored, Bytes cursor, SweepBoundary boundary) {
   /** {@code matcher} matches {@code name} in a view. */
   Match matchName(NameKey name, Function<NameView, Match> matcher) {
-    if (boundary.isAmbiguous()) {
-      Match match = matcher.apply(stored);
-      boolean isKnown =
-          stored.nameExists(name)
-              || match instanceof ZoneReader.Redirection
-              || (match instanceof ZoneReader.Delegation cut && !cut.owner().equals(name));
-      return isKnown ? match : new ZoneReader.Unknown();
+    boolean isEdited = boundary.editedNames().contains(name);
+    if (boundary.isAmbiguous() || (isEdited && boundary.hasStaleWildcard(name))) {
+      return rejectUnstoredName(stored, name, matcher.apply(stored));
     }
     if (!isSwept(name)) {
-      return matcher.apply(boundary.editedNames().contains(name) ? stored : new OldView(this));
+      return matcher.apply(isEdited ? stored : new OldView(this));
     }
     NewView view = new NewView(this, true);
     Match match = matcher.apply(view);
@@ -38,6 +34,15 @@ record SweepMatcher(
       return match;
     }
     return isCursorAncestor(name) ? matcher.apply(new OldView(this)) : new ZoneReader.Unknown();
+  }
+
+  /** Returns {@code match} unless it is a denial or comes from a wildcard. */
+  static Match rejectUnstoredName(NameView stored, NameKey name, Match match) {
+    boolean isKnown =
+        stored.nameExists(name)
+            || match instanceof ZoneReader.Redirection
+            || (match instanceof ZoneReader.Delegation cut && !cut.owner().equals(name));
+    return isKnown ? match : new ZoneReader.Unknown();
   }
 
   private boolean isSwept(NameKey name) {

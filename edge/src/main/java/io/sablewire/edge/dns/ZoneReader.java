@@ -114,7 +114,7 @@ final class ZoneReader implements NameView {
             : new SweepMatcher(snapshot, zoneId, this, sweep.cursor(), sweep.boundary())
                 .matchName(name, view -> matchInView(view, name, queryType));
     // A later edit, such as the deletion of a wildcard, overtakes the names of a split build.
-    return match instanceof Absent && state.isSplit(zoneId) ? new Unknown() : match;
+    return state.isSplit(zoneId) ? SweepMatcher.rejectUnstoredName(this, name, match) : match;
   }
 
   private Match matchInView(NameView view, NameKey name, int queryType) {

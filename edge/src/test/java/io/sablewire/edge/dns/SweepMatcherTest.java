@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
 import com.google.common.collect.Maps;
-import io.sablewire.core.KnownBug;
 import io.sablewire.core.build.BuildLimits;
 import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.Change;
@@ -67,6 +66,7 @@ final class SweepMatcherTest {
           a.eu:TXT:old              | z.eu:TXT:new              | eu     | NOERROR
           z:TXT:old                 | a:CNAME:www www:TXT:new   | a      | NXDOMAIN,SERVFAIL,www new
           a:TXT:old z:CNAME:a       | z:TXT:new                 | z      | a old,SERVFAIL,new
+          a:TXT:old                 | b:NS:ns.b ns.b:A:ns       | b      | NXDOMAIN,SERVFAIL,ns
           """)
   void answersFromTheOldZoneAndThenFromTheNewOne(
       String oldZone, String newZone, String name, String expected) {
@@ -170,13 +170,15 @@ final class SweepMatcherTest {
     assertThat(removeRepeats(answers)).containsExactly("SERVFAIL", "new");
   }
 
-  @Test
-  @KnownBug("core-3")
-  void doesNotMatchADeletedNameWithARemovedWildcardAfterTheCursor() {
+  @ParameterizedTest
+  @CsvSource({"a:TXT:new, SERVFAIL NXDOMAIN", "*.b:TXT:new, SERVFAIL new", "*.b:TXT:old, old"})
+  void doesNotMatchADeletedNameWithAStaleWildcardAfterTheCursor(String added, String expected) {
     createZone("*.b:TXT:old www.b:TXT:host");
-    importZone("www.b:TXT:host");
+    importZone("www.b:TXT:host " + added);
     deleteName("www.b");
-    assertThat(queryName("www.b")).isNotEqualTo("old");
+    List<String> answers = new ArrayList<>();
+    completeSweep(() -> answers.add(queryName("www.b")));
+    assertThat(String.join(" ", removeRepeats(answers))).isEqualTo(expected);
   }
 
   private Change deleteName(String name) {
@@ -236,7 +238,9 @@ final class SweepMatcherTest {
   private static NameRecords parseName(String text) {
     List<String> fields = Splitter.on(':').splitToList(text);
     int type = Type.value(fields.get(1));
-    DnsName target = DnsName.parse(fields.get(2) + (type == Type.CNAME ? ".d0.test" : ".test"));
+    DnsName target =
+        DnsName.parse(
+            fields.get(2) + (type == Type.CNAME || type == Type.NS ? ".d0.test" : ".test"));
     RRset rrset = new RRset(type, 60, List.of(Bytes.wrap(target.toName().toWire())));
     return new NameRecords(DnsName.parse(fields.get(0)).key(), List.of(rrset));
   }

@@ -244,6 +244,7 @@ public final class StoreCodec {
             .addAllOldNames(encodeNames(boundary.oldNames()))
             .addAllNewNames(encodeNames(boundary.newNames()))
             .addAllEditedNames(encodeNames(boundary.editedNames()))
+            .addAllStaleWildcards(encodeNames(boundary.staleWildcards()))
             .setIsAmbiguous(boundary.isAmbiguous());
     boundary
         .oldValues()
@@ -266,6 +267,7 @@ public final class StoreCodec {
         decodeNames(boundary.getOldNamesList()),
         decodeNames(boundary.getNewNamesList()),
         decodeNames(boundary.getEditedNamesList()),
+        decodeNames(boundary.getStaleWildcardsList()),
         boundary.getIsAmbiguous());
   }
 
