@@ -14,5 +14,8 @@ discover a purge.
 `BuildBudgetTest.limitsTheTombstonesOfEveryScanInASharedBuild` failed with the limit disabled. In one run at 50M records (load
 average 33), the deletion took 0.1 s and the neighbors had a p99 of 0.05 s.
 
-**Limit.** Isolated full builds and sweeps still scan without a limit, so an import into a just-emptied giant may wait for
-compaction.
+**Other scans.** Isolated full builds, sweeps and audits scanned without a limit, and nothing started a compaction, so by reading each retry
+could time out again. `PageScan` ends a page at 200,000 tombstones in a row and compacts them. A page that begins with such a run must still
+make progress, so it passes the run and may time out until that compaction ends.
+`TombstoneRunsTest.endsAPageAtALongRunOfTombstonesAndCompactsIt` failed with the old scan. An import of a small file now
+[empties a giant with a range delete](bug-builder-5-small-file-not-atomic.md), which leaves no such run.

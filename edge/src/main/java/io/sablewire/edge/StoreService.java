@@ -11,6 +11,7 @@ import io.sablewire.core.keys.KeyRange;
 import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.DnsName;
 import io.sablewire.edge.replica.EdgeStore;
+import io.sablewire.edge.replica.PageScan;
 import io.sablewire.edge.replica.ReplicaSnapshot;
 import io.sablewire.edge.replication.ReportedHeads;
 import io.sablewire.edge.replication.Subtree;
@@ -256,17 +257,20 @@ final class StoreService extends StoreImplBase {
     for (ReadRequest.Range range : request.getRangesList()) {
       ReadReply.Entries.Builder page = ReadReply.Entries.newBuilder().setNext(range.getFrom());
       if (remainingBytes[0] > 0 && range.getMaxKeys() > 0) {
+        KeyRange keys =
+            new KeyRange(
+                StoreCodec.decodeBytes(range.getFrom()), StoreCodec.decodeBytes(range.getTo()));
+        ReplicaSnapshot.Visitor visitor =
+            (key, value) -> {
+              page.addKeys(UnsafeByteOperations.unsafeWrap(key));
+              page.addValues(UnsafeByteOperations.unsafeWrap(value));
+              remainingBytes[0] -= key.length + value.length;
+              return remainingBytes[0] > 0 && page.getKeysCount() < range.getMaxKeys();
+            };
         Bytes next =
-            snapshot.scanEdgeKeys(
-                new KeyRange(
-                    StoreCodec.decodeBytes(range.getFrom()), StoreCodec.decodeBytes(range.getTo())),
-                request.getLimitsTombstones(),
-                (key, value) -> {
-                  page.addKeys(UnsafeByteOperations.unsafeWrap(key));
-                  page.addValues(UnsafeByteOperations.unsafeWrap(value));
-                  remainingBytes[0] -= key.length + value.length;
-                  return remainingBytes[0] > 0 && page.getKeysCount() < range.getMaxKeys();
-                });
+            request.getLimitsTombstones()
+                ? snapshot.scanEdgeKeys(keys, true, visitor)
+                : PageScan.scanPage(snapshot, keys, visitor);
         page.setNext(StoreCodec.encodeBytes(next));
       }
       reply.addPages(page);

@@ -16,6 +16,7 @@ import io.sablewire.edge.dns.SlowReadException;
 import io.sablewire.store.format.Frames;
 import io.sablewire.store.format.StoreCodec;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.ExecutorService;
@@ -60,6 +61,41 @@ final class TombstoneRunsTest {
       assertThat(queryZoneExistence()).isFalse();
       applyMutations(List.of(new Mutation.Put(createKey(1, keyCount / 2), Bytes.EMPTY)));
       assertThat(queryZoneExistence()).isTrue();
+    }
+  }
+
+  @Test
+  void scansAPageAcrossShortRunsOfTombstones() {
+    int keyCount = 4 * (int) ReplicaSnapshot.SHORT_SEEK_LIMIT;
+    KeyRange range = EdgeKeys.getZoneRange(1);
+    applyMutations(createPuts(1, keyCount, 1));
+    applyMutations(createDeletes(1, keyCount).subList(1, keyCount));
+    applyMutations(List.of(new Mutation.Put(createKey(1, keyCount / 2), Bytes.EMPTY)));
+    List<Bytes> keys = new ArrayList<>();
+    try (ReplicaSnapshot snapshot = store.openSnapshot()) {
+      assertThat(PageScan.scanPage(snapshot, range, (key, _) -> keys.add(Bytes.wrap(key))))
+          .isEqualTo(range.to());
+    }
+    assertThat(keys).containsExactly(createKey(1, 0), createKey(1, keyCount / 2));
+  }
+
+  @Test
+  void endsAPageAtALongRunOfTombstonesAndCompactsIt() throws InterruptedException {
+    int keyCount = 2 * (int) ReplicaSnapshot.LONG_SEEK_LIMIT;
+    KeyRange range = EdgeKeys.getZoneRange(1);
+    applyMutations(createPuts(1, keyCount, 1));
+    try (ReplicaSnapshot _ = store.openSnapshot()) {
+      applyMutations(createDeletes(1, keyCount).subList(1, keyCount));
+      assertThat(scanPage(range)).isEqualTo(createKey(1, 0).getSuccessor());
+    }
+    while (!scanPage(range).equals(range.to())) {
+      Thread.sleep(10);
+    }
+  }
+
+  private Bytes scanPage(KeyRange range) {
+    try (ReplicaSnapshot snapshot = store.openSnapshot()) {
+      return PageScan.scanPage(snapshot, range, (_, _) -> true);
     }
   }
 
