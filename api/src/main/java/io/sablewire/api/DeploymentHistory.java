@@ -15,9 +15,12 @@ import org.slf4j.LoggerFactory;
 record DeploymentHistory(KafkaOptions kafka, StoreClient store) {
   private static final Logger LOG = LoggerFactory.getLogger(DeploymentHistory.class);
 
-  /** Returns whether the change log or the edge store has ever received a change. */
+  /**
+   * Returns whether the change log or the edge store has ever received a change. The store is asked
+   * first, because new topics make it start again, and last, because its roots may wait for Kafka.
+   */
   boolean hasSavedChanges() throws InterruptedException {
-    return hasLoggedChanges() || hasBuiltDomains();
+    return hasBuiltDomains() || hasLoggedChanges() || hasBuiltDomains();
   }
 
   /** Waits for Kafka. End offsets outlast the log's retention. */
@@ -39,9 +42,9 @@ record DeploymentHistory(KafkaOptions kafka, StoreClient store) {
   /** Does not wait for a root, because a new deployment may start its edge nodes last. */
   private boolean hasBuiltDomains() {
     try {
-      return !store.listStates(0, null, 1).isEmpty();
+      return !store.listStates(0, null, 1).isEmpty() || store.hasRestartedLog();
     } catch (StoreUnavailableException e) {
-      LOG.info("No root answers, and the change log is empty: {}", e.getMessage());
+      LOG.info("No root says whether the edge store has data: {}", e.getMessage());
       return false;
     }
   }

@@ -6,15 +6,23 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Lists;
+import com.google.common.net.HostAndPort;
 import io.sablewire.api.auth.RevocationLog;
 import io.sablewire.cli.client.ApiClient;
 import io.sablewire.cli.client.ApiRequest;
 import io.sablewire.cli.client.ClientOptions;
 import io.sablewire.cli.client.DnsProbe;
 import io.sablewire.cli.client.RRsetEdit;
+import io.sablewire.cli.verify.Verifier;
+import io.sablewire.launcher.local.ClusterFile;
+import io.sablewire.runtime.KafkaTopics;
+import io.sablewire.store.StoreClient;
 import io.sablewire.systemtests.harness.CommandResult;
 import io.sablewire.systemtests.harness.TestCluster;
 import io.sablewire.systemtests.harness.TestDatabases;
+import io.sablewire.zonedb.query.RevocationKeys;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.FutureTask;
@@ -63,14 +71,7 @@ class DataLossRecoveryTest {
             () ->
                 new RevocationLog(cluster.readFile().createKafkaOptions()).readKeys().size() == 2);
 
-    String serverUrl =
-        cluster
-            .readFile()
-            .databaseUrls()
-            .getFirst()
-            .replaceFirst("/sablewire(\\?|$)", "/postgres$1");
-    TestDatabases.runSql(serverUrl, "DROP DATABASE sablewire WITH (FORCE)");
-    TestDatabases.runSql(serverUrl, "CREATE DATABASE sablewire");
+    emptyFirstShard();
     cluster.killNode("api-1");
     assertThat(cluster.runSablewire("deploy", "start", "--wait", "api").errors())
         .contains("shard=0 is empty");
@@ -115,6 +116,99 @@ class DataLossRecoveryTest {
     cluster.startAll();
     assertThat(restore.get().requireOutput()).contains("0 domains differed");
     assertThat(resolveAddresses("www.unbuilt.test")).containsExactly("192.0.2.4");
+  }
+
+  @Test
+  void refusesToRestoreShard0WithoutAShardThatWasAddedAfterTheBackup() throws Exception {
+    String zoneId = createZone("a.test");
+    setAddress(zoneId, "www.a.test", "192.0.2.1");
+    cluster.runSablewire("backup", directory + "/backup").requireOutput();
+    String firstUrl = cluster.readFile().databaseUrls().getFirst();
+    TestDatabases.runSql(firstUrl, "CREATE DATABASE added");
+    Path clusterFile = cluster.getDirectory().resolve(ClusterFile.FILE_NAME);
+    String oldConfiguration = Files.readString(clusterFile);
+    String newConfiguration =
+        oldConfiguration.replace(firstUrl, firstUrl + "\", \"" + formatDatabaseUrl("added"));
+    Files.writeString(clusterFile, newConfiguration);
+    cluster.runSablewire("shards", "add").requireOutput();
+    cluster.runSablewire("shards", "move", "0-255", "--to=1").requireOutput();
+    setAddress(zoneId, "www.a.test", "192.0.2.2");
+    RevocationLog log = new RevocationLog(cluster.readFile().createKafkaOptions());
+    await().atMost(TIMEOUT).until(() -> RevocationKeys.findShardCount(log.readKeys()) == 2);
+    cluster.killNode("api-1");
+    cluster.killNode("builder-1");
+    emptyFirstShard();
+
+    Files.writeString(clusterFile, oldConfiguration);
+    assertThat(
+            cluster.runSablewire("restore", directory + "/backup", "--shard=0", "--yes").errors())
+        .contains("has 2 shards, but this command knows only 1");
+
+    Files.writeString(clusterFile, newConfiguration);
+    cluster.runSablewire("restore", directory + "/backup", "--shard=0", "--yes").requireOutput();
+    cluster.startAll();
+    assertThat(resolveAddresses("www.a.test")).containsExactly("192.0.2.2");
+    setAddress(zoneId, "www.a.test", "192.0.2.3");
+  }
+
+  @Test
+  void keepsAnsweringAndRaisesSerialsAfterTheLossOfBothDatabaseAndKafka() throws Exception {
+    String zoneId = createZone("a.test");
+    setAddress(zoneId, "www.a.test", "192.0.2.1");
+    cluster.runSablewire("backup", directory + "/backup").requireOutput();
+    long servedVersion = setAddress(zoneId, "www.a.test", "192.0.2.2");
+    for (String node : List.of("api-1", "builder-1", "log-1")) {
+      cluster.killNode(node);
+    }
+    emptyFirstShard();
+    cluster.emptyDataDirectory("log-1");
+    cluster.runSablewire("deploy", "start", "--bootstrap", "--wait", "log").requireOutput();
+    // Any node that starts creates the topics, and the root then begins an empty store.
+    KafkaTopics.ensureTopics(cluster.readFile().createKafkaOptions());
+    try (StoreClient store =
+        new StoreClient(
+            Lists.transform(cluster.readFile().storeAddresses(), HostAndPort::fromString),
+            Verifier.createTransport(cluster.readFile()))) {
+      await()
+          .atMost(TIMEOUT)
+          .ignoreExceptions()
+          .until(() -> store.listStates(0, null, 1).isEmpty());
+    }
+
+    assertThat(cluster.runSablewire("deploy", "start", "--wait", "api").errors())
+        .contains("shard=0 is empty");
+    assertThat(resolveAddresses("www.a.test")).containsExactly("192.0.2.2");
+
+    FutureTask<CommandResult> restore =
+        new FutureTask<>(
+            () -> cluster.runSablewire("restore", directory + "/backup", "--shard=0", "--yes"));
+    Thread.ofPlatform().start(restore);
+    await()
+        .atMost(TIMEOUT)
+        .ignoreExceptions()
+        .until(
+            () -> {
+              TestDatabases.runSql(
+                  formatDatabaseUrl("sablewire"), "SELECT 1 / count(*) FROM zones");
+              return true;
+            });
+    cluster.startAll();
+    restore.get().requireOutput();
+    assertThat(resolveAddresses("www.a.test")).containsExactly("192.0.2.1");
+    assertThat(api.getZone(zoneId).join().get("version").asLong()).isGreaterThan(servedVersion);
+  }
+
+  private void emptyFirstShard() throws Exception {
+    TestDatabases.runSql(formatDatabaseUrl("postgres"), "DROP DATABASE sablewire WITH (FORCE)");
+    TestDatabases.runSql(formatDatabaseUrl("postgres"), "CREATE DATABASE sablewire");
+  }
+
+  private String formatDatabaseUrl(String name) {
+    return cluster
+        .readFile()
+        .databaseUrls()
+        .getFirst()
+        .replaceFirst("/sablewire(\\?|$)", "/" + name + "$1");
   }
 
   private String createZone(String name) {

@@ -7,6 +7,8 @@ import com.google.common.base.Throwables;
 import io.sablewire.core.model.Labels;
 import io.sablewire.core.model.PartitionMap;
 import io.sablewire.core.model.Setting;
+import io.sablewire.zonedb.backup.StalledBackups;
+import io.sablewire.zonedb.query.RevocationKeys;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -164,6 +166,13 @@ final class Schema {
     for (Shard shard : shards.reversed()) {
       try (Connection connection = shard.getPrimaryConnection()) {
         stored.register(connection);
+        if (shard.getIndex() == 0 && shards.size() > 1) {
+          new Pipeline()
+              .addCommand(
+                  "INSERT INTO revocations VALUES (?) ON CONFLICT DO NOTHING",
+                  RevocationKeys.SHARD_COUNT_PREFIX + shards.size())
+              .execute(connection);
+        }
       }
     }
   }
@@ -216,6 +225,10 @@ final class Schema {
               .load();
       // Migrating takes a lock even if nothing is pending, and a frozen node would keep it.
       if (!flyway.validateWithResult().validationSuccessful) {
+        StalledBackups.terminateSessions(shard);
+        try (Connection connection = shard.getPrimaryConnection()) {
+          new Pipeline().addCommand(Autovacuums.formatCancellation("%")).execute(connection);
+        }
         flyway.migrate();
       }
     } catch (FlywayException e) {

@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.flywaydb.core.Flyway;
 
 /** A real PostgreSQL server on a free loopback port, with its data in a temporary directory. */
 public final class TestPostgres implements AutoCloseable {
@@ -66,6 +67,44 @@ public final class TestPostgres implements AutoCloseable {
     ZoneDatabase database = ZoneDatabase.open(urls);
     database.migrateSchema();
     return database;
+  }
+
+  /** Creates an empty database whose {@code now()} is off by {@code test_clock.state.skew}. */
+  public static String createUrlWithTestClock() throws IOException, SQLException {
+    String name = getShared().createDatabase();
+    try (Connection connection = getShared().connect(name);
+        Statement statement = connection.createStatement()) {
+      statement.execute(
+          """
+          CREATE SCHEMA test_clock;
+          CREATE TABLE test_clock.state AS SELECT interval '0' AS skew;
+          CREATE FUNCTION test_clock.now() RETURNS timestamptz LANGUAGE sql STABLE
+            AS 'SELECT pg_catalog.now() + skew FROM test_clock.state';
+          ALTER DATABASE %s SET search_path = public, test_clock, pg_catalog"""
+              .formatted(name));
+    }
+    return formatUrl(name, getShared());
+  }
+
+  /** Gives an empty database the schema of release f822414, with all partitions on shard 0. */
+  public static void createPreviousSchema(Connection connection, int shardIndex)
+      throws SQLException {
+    Flyway.configure()
+        .dataSource(connection.getMetaData().getURL().replaceFirst("\\?.*", ""), "postgres", "")
+        .placeholderReplacement(false)
+        .target("10")
+        .load()
+        .migrate();
+    new Pipeline()
+        .addCommand("UPDATE flyway_schema_history SET installed_on = now()")
+        .addCommand(
+            """
+            INSERT INTO shard_identity (format_version, deployment_id, shard_index, shard_count)
+            VALUES (2, md5('')::uuid, ?, 1)""",
+            shardIndex)
+        .addCommand(
+            "INSERT INTO partition_map VALUES (true, decode(repeat('00', 256), 'hex'), array_fill(0, '{256}'), '{}')")
+        .execute(connection);
   }
 
   public static TestPostgres startPrimary() throws IOException {

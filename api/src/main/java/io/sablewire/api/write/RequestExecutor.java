@@ -28,6 +28,7 @@ import io.sablewire.core.model.DomainVersion;
 import io.sablewire.core.model.InvalidInputException;
 import io.sablewire.core.model.NameKey;
 import io.sablewire.core.model.NameRecords;
+import io.sablewire.core.model.Partitions;
 import io.sablewire.core.model.RRset;
 import io.sablewire.core.model.Zone;
 import io.sablewire.core.model.ZoneSettings;
@@ -166,6 +167,13 @@ final class RequestExecutor {
       if (owner != null) {
         throw WriteException.createTakeoverError(change.domain(), owner.zone(), owner.account());
       }
+    }
+    if (request instanceof SwitchGeneration switching
+        && !rows.isLoaded(switching.generation(), switching.rrsetCount())) {
+      throw new WriteException(
+          Reason.CONFLICT,
+          "The database has lost records of the import into generation=%d; upload the zone file again"
+              .formatted(switching.generation()));
     }
     if (request instanceof SwitchGeneration switching
         && !rows.attachGeneration(switching.generation(), change.zoneId())) {
@@ -348,7 +356,8 @@ final class RequestExecutor {
             request.domain(),
             createVersion(number),
             current.historyToken(),
-            row == null ? 0 : row.zone().id(),
+            // A move reads a change's partition from its zone id.
+            row == null ? Partitions.getPartition(request.domain()) : row.zone().id(),
             Kind.REBUILD,
             List.of(),
             List.of(),

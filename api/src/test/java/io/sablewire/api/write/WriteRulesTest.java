@@ -17,10 +17,13 @@ import io.sablewire.api.write.WriteRequest.RRsetPatch;
 import io.sablewire.api.write.WriteRequest.Rebuild;
 import io.sablewire.api.write.WriteRequest.SwitchGeneration;
 import io.sablewire.api.write.WriteRequest.UpdateZone;
+import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.Change;
 import io.sablewire.core.model.DnsName;
 import io.sablewire.core.model.DomainVersion;
+import io.sablewire.core.model.NameRecords;
 import io.sablewire.core.model.Partitions;
+import io.sablewire.core.model.RRset;
 import io.sablewire.core.model.Zone;
 import io.sablewire.core.model.ZoneStatus;
 import io.sablewire.core.plan.BuildPlanner;
@@ -29,6 +32,7 @@ import io.sablewire.core.plan.ScopeKind;
 import io.sablewire.zonedb.Pipeline;
 import io.sablewire.zonedb.Rows;
 import io.sablewire.zonedb.TestPostgres;
+import io.sablewire.zonedb.bulk.GenerationLoader;
 import java.sql.Connection;
 import java.util.ArrayList;
 import java.util.List;
@@ -145,6 +149,42 @@ class WriteRulesTest {
     assertThat(fixture.queryTexts(first, statuses)).containsExactly("moved", "moved", "active");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesAnImportWhoseShardHasLostOneOfItsBatches(boolean isPacked) throws Exception {
+    Zone zone = fixture.createZone("lost-batch-%s.test".formatted(isPacked));
+    GenerationLoader loader =
+        GenerationLoader.createGeneration(fixture.database, zone.id(), isPacked);
+    loadName(loader, "a");
+    String savedRow =
+        fixture
+            .queryTexts(
+                zone,
+                "SELECT row::text FROM detached_generations AS row WHERE zone_id = ?",
+                zone.id())
+            .getFirst();
+    loadName(loader, "b");
+    fixture.queryTexts(
+        zone, "DELETE FROM detached_generations WHERE zone_id = ? RETURNING 1", zone.id());
+    fixture.queryTexts(
+        zone,
+        "INSERT INTO detached_generations SELECT * FROM unnest(ARRAY[?::detached_generations]) RETURNING 1",
+        savedRow);
+    loadName(loader, "c");
+
+    fixture.assertRefused(
+        new SwitchGeneration(
+            new ZoneTarget(zone.id(), null), loader.getGeneration(), 3, parseJson("{}")),
+        Reason.CONFLICT,
+        "upload the zone file again");
+  }
+
+  private static void loadName(GenerationLoader loader, String name) throws Exception {
+    RRset rrset = new RRset(1, 60, List.of(Bytes.wrap(new byte[4])));
+    loader.addName(new NameRecords(DnsName.parse(name).key(), List.of(rrset)));
+    loader.finishLoad();
+  }
+
   @Test
   void switchesOnlyToAnImportingGenerationOfTheZone() throws Exception {
     Zone zone = fixture.createZone("import.test");
@@ -211,6 +251,15 @@ class WriteRulesTest {
         .containsExactly("123");
     assertThat(fixture.execute(new AcceptHistory(DnsName.parse("lost.test"), edge)).getVersion())
         .isEqualTo(41);
+  }
+
+  @Test
+  void storesThePartitionInTheAcceptanceOfADomainWithoutZones() throws Exception {
+    DnsName domain = DnsName.parse("zoneless.test");
+    assertThat(Partitions.getPartition(domain)).isNotZero();
+    long zoneId =
+        fixture.execute(new AcceptHistory(domain, new DomainVersion(4, 1))).change().zoneId();
+    assertThat(Partitions.getPartition(zoneId)).isEqualTo(Partitions.getPartition(domain));
   }
 
   private static List<String> listDetachedGenerations(Zone zone) throws Exception {

@@ -129,12 +129,20 @@ public final class RestoreCommand implements Callable<Integer> {
 
   /** Empty shards cannot name the others, and would take the partitions of those that have data. */
   private void checkKnownShards(ZoneDatabase database, Manifest manifest) throws SQLException {
-    if (!shardIndexes.isEmpty()
-        && database.isUninitialized()
-        && database.getShards().size() < manifest.shards().size()) {
+    if (!database.isUninitialized()) {
+      return;
+    }
+    int knownCount = database.getShards().size();
+    int backupCount = shardIndexes.isEmpty() ? 0 : manifest.shards().size();
+    int loggedCount =
+        RevocationKeys.findShardCount(
+            new RevocationLog(deployment.createKafkaOptions()).readKeys());
+    if (knownCount < Math.max(backupCount, loggedCount)) {
       throw new UsageException(
-          "The backup has %d shards, but this command knows only %d, which are empty: give it the current --dir or every --database-url",
-          manifest.shards().size(), database.getShards().size());
+          "The %s has %d shards, but this command knows only %d, which are empty: give it the current --dir or every --database-url",
+          loggedCount > backupCount ? "deployment" : "backup",
+          Math.max(backupCount, loggedCount),
+          knownCount);
     }
   }
 
@@ -168,6 +176,9 @@ public final class RestoreCommand implements Callable<Integer> {
     ParallelTasks.runAll(
         restores, restore -> restore.stageDumps(manifest.shards(), tools, backupDirectory));
     stageEdgeVersions(restores, store);
+    if (store.hasRestartedLog()) {
+      ParallelTasks.runAll(restores, ShardRestore::assumeLostVersions);
+    }
     boolean knowsRevocations = mergeRevocations(new AccountStore(database), manifest);
 
     getOutput().println("Replacing the domains that differ; writes wait meanwhile");
@@ -202,7 +213,7 @@ public final class RestoreCommand implements Callable<Integer> {
       throws SQLException, ExecutionException, InterruptedException {
     RevocationLog log = new RevocationLog(deployment.createKafkaOptions());
     Set<String> loggedKeys = log.readKeys();
-    Set<String> backupKeys = RevocationKeys.omitOrigins(manifest.revocations());
+    Set<String> backupKeys = RevocationKeys.selectCredentials(manifest.revocations());
     log.appendKeys(Sets.difference(backupKeys, loggedKeys));
     accounts.addRevocations(Sets.union(loggedKeys, backupKeys));
     return RevocationKeys.hasCommonOrigin(accounts.readRevocations(), manifest.revocations());

@@ -20,6 +20,18 @@ public interface StoreReader {
   }
 
   /**
+   * Returns whether the store began empty after the loss of an earlier log, whose versions it may
+   * lack. A domain's first sequence is 0 only in a first log.
+   */
+  default boolean hasRestartedLog() {
+    DomainState absent =
+        read(Query.ofDomains(0, List.of(DnsName.parse("never-built.sablewire.invalid"))))
+            .states()
+            .getFirst();
+    return absent.version().number() == 0 && absent.sequence() > 0;
+  }
+
+  /**
    * Domain states, keys and ranges to read together.
    *
    * @param maxValueBytes larger values of {@code keys} throw {@link ReadLimitException}; 0 selects

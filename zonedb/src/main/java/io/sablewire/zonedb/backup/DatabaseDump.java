@@ -38,10 +38,11 @@ public final class DatabaseDump implements AutoCloseable {
               "client_connection_check_interval", "1s",
               "work_mem", "64MB"));
 
+  private static final int HEARTBEAT_TIMEOUT_SECONDS = 30;
   private static final int MAX_ATTEMPT_COUNT = 50;
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(200);
 
-  private record Snapshot(String id, List<Integer> partitions) {}
+  private record Snapshot(String id, List<Integer> partitions, int backendPid) {}
 
   private final Map<Shard, Connection> connections = new HashMap<>();
   private final Map<Shard, Snapshot> snapshots = new HashMap<>();
@@ -75,8 +76,12 @@ public final class DatabaseDump implements AutoCloseable {
     connection.rollback();
     return Pipeline.queryRows(
             connection,
-            "SELECT pg_export_snapshot(), get_owned_partitions()",
-            row -> new Snapshot(row.getString(1), List.of((Integer[]) row.getArray(2).getArray())))
+            "SELECT pg_export_snapshot(), get_owned_partitions(), pg_backend_pid()",
+            row ->
+                new Snapshot(
+                    row.getString(1),
+                    List.of((Integer[]) row.getArray(2).getArray()),
+                    row.getInt(3)))
         .getFirst();
   }
 
@@ -104,7 +109,15 @@ public final class DatabaseDump implements AutoCloseable {
     ShardDump dump =
         new ShardDump(
             shard.getIndex(), SchemaVersion.read(connection), zoneCount, snapshot.partitions());
-    tools.writeDump(shard.getUrl(), snapshot.id(), directory.resolve(dump.formatFileName()));
+    tools.writeDump(
+        shard.getUrl(),
+        snapshot.id(),
+        StalledBackups.DUMP_NAME_PREFIX + snapshot.backendPid(),
+        directory.resolve(dump.formatFileName()),
+        // If the session has ended, pg_dump's exit code still says whether the dump is complete.
+        () -> connection.isValid(HEARTBEAT_TIMEOUT_SECONDS));
+    // The dumps of other shards may take longer.
+    connection.abort(Runnable::run);
     return dump;
   }
 

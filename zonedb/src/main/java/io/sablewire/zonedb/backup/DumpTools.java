@@ -9,6 +9,7 @@ import io.sablewire.zonedb.DatabaseUrl;
 import io.sablewire.zonedb.move.MovedTable;
 import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.io.OutputStream;
 import java.io.Writer;
 import java.nio.file.Files;
@@ -17,6 +18,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
@@ -30,15 +32,24 @@ public record DumpTools(UnaryOperator<String> locator) {
       Pattern.compile("COPY public\\.\\w+ (\\([\\w\", ]+\\)) FROM stdin;");
   private static final String COPY_END = "\\.";
 
+  private static final int MAX_START_ATTEMPTS = 2;
+  private static final int MAX_IDLE_SECONDS = 900;
+
   private interface OutputReader {
-    void readOutput(BufferedReader output) throws IOException, SQLException;
+    void readOutput(Process process, BufferedReader output) throws IOException, SQLException;
+  }
+
+  interface ProgressListener {
+    void onProgress() throws SQLException;
   }
 
   /** Dumps the exported snapshot {@code snapshotId} of the primary, and flushes {@code file}. */
-  void writeDump(DatabaseUrl url, String snapshotId, Path file) throws IOException, SQLException {
+  void writeDump(
+      DatabaseUrl url, String snapshotId, String sessionName, Path file, ProgressListener listener)
+      throws IOException, SQLException {
     List<String> arguments =
         List.of(
-            "--dbname=service=sablewire",
+            "--dbname=service=sablewire application_name=" + sessionName,
             "--no-password",
             "--snapshot=" + snapshotId,
             "--schema=public",
@@ -49,7 +60,46 @@ public record DumpTools(UnaryOperator<String> locator) {
             "--file=" + file);
     Files.createFile(
         file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
-    runProgram("pg_dump", arguments, formatService(url), _ -> {});
+    for (int attempt = 1; ; attempt++) {
+      try {
+        runProgram(
+            "pg_dump",
+            arguments,
+            formatService(url),
+            (process, _) -> watchDump(process, file, listener));
+        return;
+      } catch (IOException e) {
+        // A pause during its login makes pg_dump exceed connect_timeout.
+        if (attempt == MAX_START_ATTEMPTS
+            || e instanceof InterruptedIOException
+            || Files.size(file) > 0) {
+          throw e;
+        }
+        listener.onProgress();
+      }
+    }
+  }
+
+  /** Counts polls instead of time, so that a pause of this process is no stall of the dump. */
+  private static void watchDump(Process process, Path file, ProgressListener listener)
+      throws IOException, SQLException {
+    long previousSize = 0;
+    try {
+      for (int idleSeconds = 0; !process.waitFor(1, TimeUnit.SECONDS); idleSeconds++) {
+        long size = Files.size(file);
+        if (size > previousSize) {
+          previousSize = size;
+          idleSeconds = 0;
+          listener.onProgress();
+        } else if (idleSeconds > MAX_IDLE_SECONDS) {
+          throw new InterruptedIOException(
+              "pg_dump has written nothing to file=%s for %d s".formatted(file, MAX_IDLE_SECONDS));
+        }
+      }
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("The dump to file=%s was interrupted".formatted(file));
+    }
   }
 
   /** A libpq service file, which keeps the passwords out of the process list. */
@@ -92,7 +142,7 @@ public record DumpTools(UnaryOperator<String> locator) {
         "pg_restore",
         List.of("--data-only", "--table=" + table, "--file=-", file.toAbsolutePath().toString()),
         "",
-        script -> isComplete.set(copyRows(script, connection, targetTable, condition)));
+        (_, script) -> isComplete.set(copyRows(script, connection, targetTable, condition)));
     return isComplete.get();
   }
 
@@ -131,7 +181,7 @@ public record DumpTools(UnaryOperator<String> locator) {
       try (OutputStream input = process.getOutputStream()) {
         input.write(serviceFile.getBytes(UTF_8));
       }
-      reader.readOutput(output);
+      reader.readOutput(process, output);
       output.transferTo(Writer.nullWriter());
       int exitCode = process.onExit().join().exitValue();
       if (exitCode != 0) {
@@ -139,7 +189,7 @@ public record DumpTools(UnaryOperator<String> locator) {
             "%s failed with exit_code=%d; its message is above".formatted(name, exitCode));
       }
     } finally {
-      process.destroy();
+      process.destroyForcibly();
     }
   }
 }

@@ -1,10 +1,15 @@
 package io.sablewire.zonedb.backup;
 
+import io.sablewire.zonedb.Autovacuums;
+
 /**
  * The statements of a {@link ShardRestore}. The temporary tables {@code staged_*} hold the backup's
  * rows, and {@code edge_versions} the version of each domain in the edge store.
  */
 final class RestoreSql {
+  private static final String LOCKED_TABLES =
+      "partition_move, domains, detached_generations, zones, rrsets, name_segments, record_ids, retained_record_ids, changes";
+
   /**
    * Finds rows that were changed or deleted without a new version. The live shard may have further
    * record ids, which a listing assigns.
@@ -23,19 +28,20 @@ final class RestoreSql {
       """;
 
   /**
-   * Blocks writers; readers continue. The first statement blocks neither, and waits for a vacuum.
+   * Blocks writers; readers continue. The first lock blocks neither, and waits for a vacuum.
    * Writers and imports lock in different orders, so the second yields before a deadlock is
    * detected.
    */
   static final String LOCK_TABLES =
       """
-      LOCK TABLE %s IN SHARE UPDATE EXCLUSIVE MODE;
+      %2$s;
+      LOCK TABLE %1$s IN SHARE UPDATE EXCLUSIVE MODE;
       SET LOCAL lock_timeout = '800ms';
       LOCK TABLE %1$s IN EXCLUSIVE MODE;
       SET LOCAL lock_timeout TO DEFAULT
       """
           .formatted(
-              "partition_move, domains, detached_generations, zones, rrsets, name_segments, record_ids, retained_record_ids, changes");
+              LOCKED_TABLES, Autovacuums.formatCancellation(LOCKED_TABLES.replace(", ", "|")));
 
   /**
    * A domain keeps the backup's version if neither the shard nor the edge has another. Otherwise it
@@ -66,6 +72,18 @@ final class RestoreSql {
       WHERE partition = ANY ((SELECT get_owned_partitions())::int[]) AND (live_token <> staged_token
         OR edge_token NOT IN (0, staged_token) OR altered.name IS NOT NULL);
       ANALYZE restored_domains
+      """;
+
+  /**
+   * Running nodes may still answer from a lost log, at versions that nothing records. The step
+   * exceeds any number of writes since the backup, and is a valid increment of a serial (RFC 1982).
+   */
+  static final String ASSUME_LOST_VERSIONS =
+      """
+      INSERT INTO edge_versions (name, partition, version, history_token)
+      SELECT name, partition, version + 1000000000, ~history_token | 1 FROM staged_domains AS staged
+      WHERE NOT EXISTS (SELECT FROM edge_versions WHERE name = staged.name)
+        AND NOT EXISTS (SELECT FROM domains WHERE name = staged.name)
       """;
 
   /** Not TRUNCATE, after which a builder's older snapshot would see empty tables. */
@@ -129,18 +147,25 @@ final class RestoreSql {
 
   /**
    * Takes the list of columns. It adds no row that would contradict the history that the edge
-   * serves.
+   * serves. No build reads the rows below the edge's version.
    */
   static final String INSERT_REQUEST_IDS =
       """
+      DELETE FROM changes USING staged_changes AS staged
+        JOIN restored_domains ON name = staged.domain JOIN edge_versions AS edge USING (name)
+        WHERE (changes.domain, changes.version) = (staged.domain, staged.version)
+          AND staged.version < edge.version AND changes.history_token <> staged.history_token;
       UPDATE changes SET request_id = staged.request_id
         FROM staged_changes AS staged JOIN restored_domains ON name = staged.domain
         WHERE (changes.domain, changes.version, changes.history_token)
           = (staged.domain, staged.version, staged.history_token);
       INSERT INTO changes (%s) SELECT %1$s FROM staged_changes AS staged
-        WHERE domain IN (SELECT name FROM restored_domains) AND NOT EXISTS (
-          SELECT FROM domains AS live WHERE name = domain AND (staged.version <= live.version
-            OR staged.version = live.version + 1 AND previous_token <> live.history_token))
+        JOIN (SELECT name, edge.version AS edge_version, live.version AS live_version,
+            live.history_token AS live_token
+          FROM restored_domains LEFT JOIN edge_versions AS edge USING (name)
+          LEFT JOIN domains AS live USING (name)) AS known ON name = domain
+        WHERE live_version IS NULL OR version < edge_version OR version > live_version + 1
+          OR version = live_version + 1 AND previous_token = live_token
         ON CONFLICT DO NOTHING
       """;
 

@@ -1,5 +1,6 @@
 package io.sablewire.zonedb.backup;
 
+import com.google.common.annotations.VisibleForTesting;
 import io.sablewire.core.model.Partitions;
 import io.sablewire.core.store.DomainState;
 import io.sablewire.runtime.Backoff;
@@ -128,6 +129,11 @@ public final class ShardRestore implements AutoCloseable {
             Pipeline.toLongs(rows, state -> state.version().historyToken()),
             Pipeline.toTexts(rows, state -> state.splitBuild() != null))
         .execute(connection);
+  }
+
+  /** Call it if the edge store has lost its log: the domains that it lacks skip far ahead. */
+  public void assumeLostVersions() throws SQLException {
+    executeSql("ANALYZE edge_versions;" + RestoreSql.ASSUME_LOST_VERSIONS);
   }
 
   /**
@@ -303,7 +309,8 @@ public final class ShardRestore implements AutoCloseable {
     return Pipeline.queryRows(connection, sql, row -> row.getObject(1, type)).getFirst();
   }
 
-  private void executeSql(String statements) throws SQLException {
+  @VisibleForTesting
+  void executeSql(String statements) throws SQLException {
     try (Statement statement = connection.createStatement()) {
       statement.execute(statements);
     }

@@ -1,6 +1,7 @@
 package io.sablewire.zonedb.bulk;
 
 import io.sablewire.core.model.Bytes;
+import io.sablewire.zonedb.ExpiryClock;
 import io.sablewire.zonedb.Pipeline;
 import io.sablewire.zonedb.SessionProfile;
 import io.sablewire.zonedb.Shard;
@@ -9,9 +10,11 @@ import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.time.OffsetDateTime;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -46,7 +49,8 @@ public final class GenerationCleaner {
       SELECT count(*) OVER (), key FROM deleted ORDER BY key DESC LIMIT 1
       """;
 
-  private record Retired(long generation, long zoneId, boolean isZoneDeleted) {}
+  /** {@code rowVersion} changes when a restore or a move brings deleted rows back. */
+  private record Retired(long generation, long zoneId, long rowVersion, boolean isZoneDeleted) {}
 
   private final Shard shard;
   private final Duration importExpiry;
@@ -94,24 +98,26 @@ public final class GenerationCleaner {
     try (Connection connection = shard.getUnconfirmedConnection(PROFILE)) {
       // Committed first, because a write that trims rollback points may wait for these rows.
       releaseExpiredPoints(connection);
+      OffsetDateTime importCutoff = ExpiryClock.readCutoff(connection, importExpiry);
       connection.setAutoCommit(false);
-      List<Retired> generations = lockGenerations(connection);
+      List<Retired> generations = lockGenerations(connection, importCutoff);
       int rowBudget = MAX_ROWS_PER_BATCH;
       List<Long> emptied = new ArrayList<>();
       for (Retired retired : generations) {
         long generation = retired.generation();
         if (SegmentStore.isPacked(generation)) {
           int limit = Math.ceilDiv(rowBudget, ROWS_PER_SEGMENT);
-          rowBudget -= ROWS_PER_SEGMENT * segments.deleteRows(connection, generation, limit);
+          rowBudget -=
+              ROWS_PER_SEGMENT * segments.deleteRows(connection, retired, generation, limit);
         }
         if (rowBudget > 0) {
-          rowBudget -= rrsets.deleteRows(connection, generation, rowBudget);
+          rowBudget -= rrsets.deleteRows(connection, retired, generation, rowBudget);
         }
         if (rowBudget > 0) {
-          rowBudget -= retainedIds.deleteRows(connection, generation, rowBudget);
+          rowBudget -= retainedIds.deleteRows(connection, retired, generation, rowBudget);
         }
         if (rowBudget > 0 && retired.isZoneDeleted()) {
-          rowBudget -= recordIds.deleteRows(connection, retired.zoneId(), rowBudget);
+          rowBudget -= recordIds.deleteRows(connection, retired, retired.zoneId(), rowBudget);
         }
         if (rowBudget <= 0) {
           break;
@@ -145,41 +151,43 @@ public final class GenerationCleaner {
             """
             UPDATE detached_generations SET replaced_at = NULL WHERE generation = ANY (ARRAY(
               SELECT generation FROM detached_generations
-              WHERE replaced_at < now() - ? * interval '1 millisecond'
+              WHERE replaced_at < ?
                 AND zone_id & 255 = ANY ((SELECT get_owned_partitions())::int[])
               ORDER BY replaced_at LIMIT ? FOR UPDATE SKIP LOCKED))
             """,
-            rollbackRetention.toMillis(),
+            ExpiryClock.readCutoff(connection, rollbackRetention),
             MAX_GENERATIONS_PER_BATCH)
         .execute(connection);
   }
 
-  private List<Retired> lockGenerations(Connection connection) throws SQLException {
+  private List<Retired> lockGenerations(Connection connection, OffsetDateTime importCutoff)
+      throws SQLException {
     return Pipeline.queryRows(
         connection,
         """
             WITH locked AS (
-              SELECT generation, zone_id, state FROM detached_generations
-              WHERE (state = 'retired' OR updated_at < now() - ? * interval '1 millisecond')
+              SELECT generation, zone_id, state, xmin::text::bigint AS row_version FROM detached_generations
+              WHERE (state = 'retired' OR updated_at < ?)
                 AND zone_id & 255 = ANY ((SELECT get_owned_partitions())::int[])
               AND replaced_at IS NULL ORDER BY generation LIMIT ? FOR UPDATE SKIP LOCKED),
             expired AS (
               UPDATE detached_generations SET state = 'retired'
               WHERE generation = ANY (ARRAY(SELECT generation FROM locked WHERE state <> 'retired')))
-            SELECT generation, zone_id, (SELECT deleted FROM zones WHERE id = zone_id) AND NOT EXISTS (
+            SELECT generation, zone_id, row_version,
+              (SELECT deleted FROM zones WHERE id = zone_id) AND NOT EXISTS (
               SELECT FROM zones JOIN detached_generations AS point USING (domain)
               WHERE zones.id = locked.zone_id AND point.zone_id = zones.id AND replaced_at IS NOT NULL)
             FROM locked ORDER BY generation
             """,
-        row -> new Retired(row.getLong(1), row.getLong(2), row.getBoolean(3)),
-        importExpiry.toMillis(),
+        row -> new Retired(row.getLong(1), row.getLong(2), row.getLong(3), row.getBoolean(4)),
+        importCutoff,
         MAX_GENERATIONS_PER_BATCH);
   }
 
   /** A table and the position of the last full batch in it. No rows remain before that position. */
   private static final class Table {
     private final String deleteSql;
-    private long cursorId;
+    private @Nullable Retired cursorOwner;
     private Bytes cursorKey = Bytes.EMPTY;
 
     Table(String name, String idColumn, String keyColumn) {
@@ -194,15 +202,15 @@ public final class GenerationCleaner {
       cursorKey = Bytes.EMPTY;
     }
 
-    int deleteRows(Connection connection, long id, int limit) throws SQLException {
+    int deleteRows(Connection connection, Retired retired, long id, int limit) throws SQLException {
       try (PreparedStatement statement = connection.prepareStatement(deleteSql)) {
         statement.setLong(1, id);
-        statement.setBytes(2, (id == cursorId ? cursorKey : Bytes.EMPTY).array());
+        statement.setBytes(2, (retired.equals(cursorOwner) ? cursorKey : Bytes.EMPTY).array());
         statement.setInt(3, limit);
         try (ResultSet row = statement.executeQuery()) {
           int rowCount = row.next() ? row.getInt(1) : 0;
           if (rowCount == limit) {
-            cursorId = id;
+            cursorOwner = retired;
             cursorKey = Bytes.wrap(row.getBytes(2));
           }
           return rowCount;

@@ -42,9 +42,13 @@ public final class GenerationLoader {
 
   private static final Duration HEARTBEAT_INTERVAL = Duration.ofSeconds(3);
   private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(30);
+
+  /**
+   * The switch compares {@code rrset_count}, because a shard that goes back in time loses batches.
+   */
   private static final String UPDATE_STATE =
       """
-      UPDATE detached_generations SET state = ?, updated_at = now()
+      UPDATE detached_generations SET state = ?, rrset_count = rrset_count + ?, updated_at = now()
       WHERE generation = ? AND state = 'importing'
       """;
 
@@ -55,6 +59,7 @@ public final class GenerationLoader {
   private Segment.Builder segment = new Segment.Builder();
   private @Nullable FutureTask<?> pendingWrite;
   private long rrsetCount;
+  private long batchRRsetCount;
 
   private GenerationLoader(ZoneDatabase database, int partition, long generation) {
     this.database = database;
@@ -76,8 +81,8 @@ public final class GenerationLoader {
                 .addFence(shard, IntStream.of(partition))
                 .addQuery(
                     """
-                    INSERT INTO detached_generations (generation, zone_id, state)
-                    VALUES (? * generate_zone_id(?), ?, 'importing') RETURNING generation
+                    INSERT INTO detached_generations (generation, zone_id, state, rrset_count)
+                    VALUES (? * generate_zone_id(?), ?, 'importing', 0) RETURNING generation
                     """,
                     row -> generation[0] = row.getLong(1),
                     isPacked ? -1 : 1,
@@ -120,7 +125,7 @@ public final class GenerationLoader {
       // One round trip, so that a paused node does not keep the row's lock.
       new Pipeline()
           .addFence(shard, IntStream.of(partition))
-          .addCommand(UPDATE_STATE, "importing", generation)
+          .addCommand(UPDATE_STATE, "importing", 0L, generation)
           .execute(connection);
     } catch (SQLException e) {
       LOG.warn("Cannot refresh generation={}: {}", generation, e.toString());
@@ -145,6 +150,7 @@ public final class GenerationLoader {
       segment.addName(records);
     } else {
       batch.addRRsets(generation, records);
+      batchRRsetCount += records.rrsets().size();
     }
     if (batch.getByteCount() >= BATCH_BYTES || batch.getRowCount() >= BATCH_ROW_COUNT) {
       startWrite();
@@ -165,7 +171,7 @@ public final class GenerationLoader {
     Shard shard = database.getShardOfPartition(partition);
     try (Connection connection = shard.getPrimaryConnection(PROFILE)) {
       beginTransaction(shard, connection);
-      updateState(connection, "retired");
+      updateState(connection, "retired", 0);
       connection.commit();
     } catch (SQLException e) {
       LOG.warn("Cannot retire generation={}; it will expire: {}", generation, e.toString());
@@ -179,18 +185,22 @@ public final class GenerationLoader {
   }
 
   private void closeSegment() {
-    batch.addSegment(generation, segment.build());
+    Segment closed = segment.build();
+    batch.addSegment(generation, closed);
+    batchRRsetCount += closed.rrsetCount();
     segment = new Segment.Builder();
   }
 
   private void startWrite() throws SQLException, InterruptedException {
     awaitWrite();
     CopyBuffer rows = batch;
+    long count = batchRRsetCount;
     batch = createBatch();
+    batchRRsetCount = 0;
     pendingWrite =
         new FutureTask<>(
             () -> {
-              writeBatchWithRetries(rows);
+              writeBatchWithRetries(rows, count);
               return rows.getByteCount();
             });
     Thread.ofVirtual().name("import-copy").start(pendingWrite);
@@ -209,7 +219,8 @@ public final class GenerationLoader {
     }
   }
 
-  private void writeBatchWithRetries(CopyBuffer rows) throws SQLException, InterruptedException {
+  private void writeBatchWithRetries(CopyBuffer rows, long count)
+      throws SQLException, InterruptedException {
     long deadline = System.nanoTime() + RETRY_TIMEOUT.toNanos();
     Backoff backoff = new Backoff(Duration.ofMillis(50), Duration.ofSeconds(1));
     for (boolean isRetry = false; ; isRetry = true) {
@@ -217,8 +228,10 @@ public final class GenerationLoader {
       try (Connection connection = shard.getUnconfirmedConnection(PROFILE)) {
         StandbyPacer.awaitStandbys(connection);
         beginTransaction(shard, connection);
+        long addedCount = 0;
         try {
           rows.copyRows(connection);
+          addedCount = count;
         } catch (SQLException e) {
           if (!isRetry || !PSQLState.UNIQUE_VIOLATION.getState().equals(e.getSQLState())) {
             throw e;
@@ -230,7 +243,7 @@ public final class GenerationLoader {
         }
         // The row lock fences this batch against the cleaner, and the time is the heartbeat. It is
         // taken last, so that sibling loaders copy their rows meanwhile.
-        if (!updateState(connection, "importing")) {
+        if (!updateState(connection, "importing", addedCount)) {
           connection.rollback();
           break;
         }
@@ -252,10 +265,12 @@ public final class GenerationLoader {
     new Pipeline().addFence(shard, IntStream.of(partition)).execute(connection);
   }
 
-  private boolean updateState(Connection connection, String state) throws SQLException {
+  private boolean updateState(Connection connection, String state, long addedCount)
+      throws SQLException {
     try (PreparedStatement statement = connection.prepareStatement(UPDATE_STATE)) {
       statement.setString(1, state);
-      statement.setLong(2, generation);
+      statement.setLong(2, addedCount);
+      statement.setLong(3, generation);
       return statement.executeUpdate() == 1;
     }
   }

@@ -2,6 +2,7 @@ package io.sablewire.zonedb.move;
 
 import static java.util.stream.Collectors.joining;
 
+import io.sablewire.zonedb.Autovacuums;
 import io.sablewire.zonedb.Pipeline;
 import io.sablewire.zonedb.write.StalledSessions;
 import java.sql.Connection;
@@ -129,6 +130,7 @@ final class ChangeCapture {
       // Otherwise each attempt would block the writers behind a backup's table locks.
       statement.execute(
           "SELECT pg_advisory_xact_lock(%d)".formatted(MovedTable.ALTERATION_LOCK_KEY));
+      statement.execute(Autovacuums.formatCancellation(table.name()));
       statement.execute(
           "LOCK TABLE %s IN SHARE UPDATE EXCLUSIVE MODE; SET LOCAL lock_timeout = %d; %s"
               .formatted(table.name(), lockTimeout.toMillis(), sql));

@@ -8,6 +8,7 @@ import io.sablewire.zonedb.Shard;
 import io.sablewire.zonedb.SqlErrors;
 import io.sablewire.zonedb.StoredMap;
 import io.sablewire.zonedb.ZoneDatabase;
+import io.sablewire.zonedb.backup.StalledBackups;
 import io.sablewire.zonedb.move.Move.State;
 import io.sablewire.zonedb.move.MoveListener.Event;
 import java.sql.Connection;
@@ -55,6 +56,10 @@ final class MoveRunner {
     source = createSession(database.getShards().get(move.sourceShard()));
     target = createSession(database.getShards().get(move.targetShard()));
     tables = source.runWithRetries(MovedTable::readTables);
+  }
+
+  /** An abort skips this, so that the source stops capturing while the target is down. */
+  private void checkTargetTables() throws SQLException, InterruptedException {
     if (!tables.equals(target.runWithRetries(MovedTable::readTables))) {
       throw new UsageException(
           "shard=%d and shard=%d have different columns; restart an API node to migrate both",
@@ -68,6 +73,7 @@ final class MoveRunner {
   }
 
   void startMove() throws SQLException, InterruptedException {
+    checkTargetTables();
     if (source.runWithRetries(move::register).isEmpty()) {
       throw createBusyError(source);
     }
@@ -77,6 +83,9 @@ final class MoveRunner {
 
   /** Takes the move over. A move that has switched is finished even if {@code aborts}. */
   void resumeMove(boolean aborts) throws SQLException, InterruptedException {
+    if (!aborts) {
+      checkTargetTables();
+    }
     if (resumeOnSource(aborts)) {
       return;
     }
@@ -203,7 +212,7 @@ final class MoveRunner {
     if (target.takeOver(move)) {
       target.deleteMove();
     }
-    source.runWithRetries(MoveRunner::awaitFencedTransactions);
+    source.runWithRetries(this::awaitFencedTransactions);
     alterTables(ChangeCapture::dropTriggers);
     deleteRows(source, this::reportDeletion);
     source.deleteMove();
@@ -282,7 +291,7 @@ final class MoveRunner {
    * Waits for the transactions that may have passed the fence before the switch. The triggers must
    * still refuse their writes, and their reads must still find the rows.
    */
-  private static boolean awaitFencedTransactions(Connection connection)
+  private boolean awaitFencedTransactions(Connection connection)
       throws SQLException, InterruptedException {
     Set<String> remaining = listFencedTransactions(connection);
     Stopwatch waiting = Stopwatch.createStarted();
@@ -292,6 +301,7 @@ final class MoveRunner {
             "virtual_transactions=%s of the source are open since before the switch; end them, and run 'shards resume'",
             remaining);
       }
+      StalledBackups.terminateSessions(source.shard());
       Thread.sleep(POLL_INTERVAL);
       remaining.retainAll(listFencedTransactions(connection));
     }

@@ -6,6 +6,7 @@ import io.sablewire.zonedb.Pipeline;
 import io.sablewire.zonedb.SessionProfile;
 import io.sablewire.zonedb.Shard;
 import io.sablewire.zonedb.SqlErrors;
+import io.sablewire.zonedb.backup.StalledBackups;
 import io.sablewire.zonedb.bulk.StandbyPacer;
 import io.sablewire.zonedb.write.StalledSessions;
 import java.sql.Connection;
@@ -67,6 +68,7 @@ record MoveSession(Shard shard, UUID moverId, Consumer<String> warningListener) 
         if (isBlocked) {
           // The shard's writers queue behind each attempt.
           StalledSessions.terminateSessions(shard);
+          StalledBackups.terminateSessions(shard);
         }
         return runOnce(action);
       } catch (SQLException e) {

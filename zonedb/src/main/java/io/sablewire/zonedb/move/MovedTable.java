@@ -48,6 +48,7 @@ public record MovedTable(String name, List<String> keyColumns, List<String> colu
   private static final Set<String> SHARD_TABLES =
       Set.of(
           "accounts",
+          "clock_periods",
           "credentials",
           "flyway_schema_history",
           "legacy_generations",

@@ -18,6 +18,7 @@ import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.time.OffsetDateTime;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -33,6 +34,9 @@ public final class OutboxSession implements AutoCloseable {
 
   /** Bounds the work that one step repeats after a failure. */
   private static final int TRANSACTIONS_PER_STEP = 500;
+
+  /** Above the time from a signed update's arrival to its deadline. */
+  private static final Duration MAX_SIGNED_UPDATE_AGE = Duration.ofHours(2);
 
   private static final SessionProfile PROFILE =
       SessionProfile.createIndexed(
@@ -81,7 +85,7 @@ public final class OutboxSession implements AutoCloseable {
       """
       DELETE FROM changes
       WHERE transaction_id >= ?::text::xid8 AND transaction_id < ?::text::xid8
-        AND created_at < now() - ? * interval '1 millisecond'
+        AND created_at < ?
         AND NOT EXISTS (SELECT FROM outbox_backlog WHERE domain = changes.domain)
         AND NOT EXISTS (
           SELECT FROM partition_move WHERE is_singleton AND zone_id & 255 = ANY (partitions))
@@ -150,7 +154,7 @@ public final class OutboxSession implements AutoCloseable {
    */
   public TransactionSet scanChanges(TransactionSet scanned, TransactionSet ended, PageFilter filter)
       throws SQLException, InterruptedException {
-    long firstId = findFirstTransaction(scanned.nextId()).map(Head::id).orElse(ended.nextId());
+    long firstId = findFirstTransaction(scanned.nextId()).orElse(ended.nextId());
     TransactionSet next = scanned.union(ended.truncate(firstId + TRANSACTIONS_PER_STEP));
     connection.setAutoCommit(false);
     try (PreparedStatement statement = connection.prepareStatement(SCAN_CHANGES)) {
@@ -206,10 +210,17 @@ public final class OutboxSession implements AutoCloseable {
             HistoryQuery.createParameters(states)));
   }
 
-  /** Counts the backlog's domains, up to {@code limit}. */
+  /**
+   * Counts the backlog's domains, up to {@code limit}. Entries from before a backward step of the
+   * clock become due.
+   */
   public int countBacklog(int limit) throws SQLException {
     return queryRows(
-            "SELECT count(*) FROM (SELECT FROM outbox_backlog ORDER BY retry_at LIMIT ?) AS head",
+            """
+            WITH corrected AS (
+              UPDATE outbox_backlog SET retry_at = now() WHERE retry_at > now() + interval '2 minutes')
+            SELECT count(*) FROM (SELECT FROM outbox_backlog ORDER BY retry_at LIMIT ?) AS head
+            """,
             row -> row.getInt(1),
             limit)
         .getFirst();
@@ -283,14 +294,12 @@ public final class OutboxSession implements AutoCloseable {
    */
   public long expireChanges(long fromId, TransactionSet scanned, Duration retention)
       throws SQLException {
-    Head head = findFirstTransaction(fromId).orElse(null);
-    if (head == null
-        || head.age().compareTo(retention) <= 0
-        || head.id() >= scanned.getFirstMissingId()) {
+    Head head = findExpiryHead(fromId, retention).orElse(null);
+    if (head == null || head.isRetained() || head.id() >= scanned.getFirstMissingId()) {
       return 0;
     }
     long endId = Math.min(head.id() + TRANSACTIONS_PER_STEP / 5, scanned.getFirstMissingId());
-    executeCommand(EXPIRE_CHANGES, head.id(), endId, retention.toMillis());
+    executeCommand(EXPIRE_CHANGES, head.id(), endId, head.cutoff());
     return endId;
   }
 
@@ -303,27 +312,46 @@ public final class OutboxSession implements AutoCloseable {
             """
             DELETE FROM signed_updates WHERE ctid = ANY (ARRAY(
               SELECT ctid FROM signed_updates
-              WHERE deadline_epoch_ms < (extract(epoch FROM now()) * 1000)::bigint - 60000
+              WHERE deadline_epoch_ms < (SELECT (extract(epoch FROM read_expiry_clock(?)) * 1000)::bigint - 60000)
                 AND NOT EXISTS (
                   SELECT FROM partition_move WHERE is_singleton AND partition = ANY (partitions))
               ORDER BY deadline_epoch_ms LIMIT ? FOR UPDATE SKIP LOCKED))
             RETURNING 1
             """,
             row -> row.getInt(1),
+            MAX_SIGNED_UPDATE_AGE.toMillis(),
             PAGE_SIZE)
         .size();
   }
 
-  private record Head(long id, Duration age) {}
+  /** A change from before a backward step of the clock must not keep later ones from expiring. */
+  private record Head(long id, OffsetDateTime cutoff, boolean isRetained) {}
 
-  private Optional<Head> findFirstTransaction(long fromId) throws SQLException {
+  private Optional<Head> findExpiryHead(long fromId, Duration retention) throws SQLException {
     return queryRows(
             """
-            SELECT transaction_id::text::bigint AS id,
-              (extract(epoch FROM now() - created_at) * 1000)::bigint AS age_ms
+            WITH expiry AS (SELECT read_expiry_clock(?) - ? * interval '1 millisecond' AS cutoff)
+            SELECT transaction_id::text::bigint, cutoff,
+              created_at BETWEEN cutoff AND now() + interval '1 minute'
+            FROM expiry, (SELECT transaction_id, created_at FROM changes
+              WHERE transaction_id >= ?::text::xid8 ORDER BY transaction_id LIMIT 1) AS head
+            """,
+            row ->
+                new Head(row.getLong(1), row.getObject(2, OffsetDateTime.class), row.getBoolean(3)),
+            retention.toMillis(),
+            retention.toMillis(),
+            fromId)
+        .stream()
+        .findAny();
+  }
+
+  private Optional<Long> findFirstTransaction(long fromId) throws SQLException {
+    return queryRows(
+            """
+            SELECT transaction_id::text::bigint AS id
             FROM changes WHERE transaction_id >= ?::text::xid8 ORDER BY transaction_id LIMIT 1
             """,
-            row -> new Head(row.getLong(1), Duration.ofMillis(row.getLong(2))),
+            row -> row.getLong(1),
             fromId)
         .stream()
         .findAny();

@@ -61,6 +61,7 @@ public final class WorkingSet {
   final Map<NameAddress, StoredName> storedNames = new HashMap<>();
   final ListMultimap<Integer, Long> unusedZoneIdsByPartition = ArrayListMultimap.create();
   final Map<Long, Long> zoneIdsByImportingGeneration = new HashMap<>();
+  final Map<Long, Long> loadedCountsByGeneration = new HashMap<>();
   final Set<DomainVersion> committedVersions = new HashSet<>();
   final Map<UUID, SavedRequest> savedRequests = new HashMap<>();
   final Map<LockRequest.ZoneVersion, RollbackPoint> rollbackPoints = new HashMap<>();
@@ -157,6 +158,11 @@ public final class WorkingSet {
 
   public long allocateZoneId(DnsName domain) {
     return unusedZoneIdsByPartition.get(Partitions.getPartition(domain)).removeLast();
+  }
+
+  /** Returns false if an importing generation does not have exactly {@code rrsetCount} RRsets. */
+  public boolean isLoaded(long generation, long rrsetCount) {
+    return loadedCountsByGeneration.getOrDefault(generation, rrsetCount) == rrsetCount;
   }
 
   /** Makes an importing generation of the zone live. Returns false if there is no such one. */

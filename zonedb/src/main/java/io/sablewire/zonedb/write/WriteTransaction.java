@@ -87,7 +87,7 @@ public final class WriteTransaction implements AutoCloseable {
 
   private static final String LOCK_GENERATIONS =
       """
-      SELECT generation, zone_id FROM detached_generations
+      SELECT generation, zone_id, rrset_count FROM detached_generations
       WHERE generation = ANY (?::bigint[]) AND state = 'importing' FOR UPDATE
       """;
   private static final String FIND_CHANGES =
@@ -182,7 +182,12 @@ public final class WriteTransaction implements AutoCloseable {
     if (!request.generations().isEmpty()) {
       pipeline.addQuery(
           LOCK_GENERATIONS,
-          row -> rows.zoneIdsByImportingGeneration.put(row.getLong(1), row.getLong(2)),
+          row -> {
+            rows.zoneIdsByImportingGeneration.put(row.getLong(1), row.getLong(2));
+            if (row.getObject(3) instanceof Long loadedCount) {
+              rows.loadedCountsByGeneration.put(row.getLong(1), loadedCount);
+            }
+          },
           toLongs(request.generations(), generation -> generation));
     }
     request.rollbackPoints().forEach(point -> RollbackPoints.addLock(pipeline, point, rows));

@@ -19,6 +19,8 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The database's side of a backup and a restore, with one shard and the domain {@code a.}. */
 class ShardRestoreTest {
@@ -71,6 +73,22 @@ class ShardRestoreTest {
     saveKeyedWrite();
     restoreDump(database);
     assertThat(queryNumbers(database, "SELECT type FROM retained_record_ids")).containsExactly(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restoresTheIdempotencyKeysOverAnotherHistory(boolean hasOtherChange) throws Exception {
+    executeSql("UPDATE domains SET version = 4, history_token = 4");
+    executeSql(
+        hasOtherChange
+            ? "UPDATE changes SET history_token = 1, request_id = NULL"
+            : "DELETE FROM changes");
+    try (ShardRestore restore = new ShardRestore(database.getShard(0))) {
+      restore.stageDumps(List.of(dump), tools, directory);
+      restore.executeSql("INSERT INTO edge_versions TABLE domains");
+      restore.replaceDomains(true);
+    }
+    assertThat(queryNumbers(database, REQUEST_IDS)).containsExactly(1);
   }
 
   @Test

@@ -96,6 +96,25 @@ class GenerationStorageTest {
   }
 
   @Test
+  void deletesAllRowsOfAGenerationThatWasRestoredDuringItsCleanup() throws Exception {
+    String insertGeneration =
+        """
+        WITH added AS (
+          INSERT INTO rrsets SELECT 256, 1, 60, int4send(number), '' FROM generate_series(1, 3000) AS number
+          ON CONFLICT DO NOTHING)
+        INSERT INTO detached_generations VALUES (256, 256, 'retired')
+        ON CONFLICT (generation) DO UPDATE SET state = 'retired' RETURNING 1
+        """;
+    GenerationCleaner cleaner = new GenerationCleaner(shard, GenerationCleaner.IMPORT_EXPIRY);
+    queryNumber(insertGeneration);
+    cleaner.cleanBatch();
+    queryNumber(insertGeneration);
+    cleaner.cleanBatch();
+    cleaner.cleanBatch();
+    assertThat(queryNumber("SELECT count(*) FROM rrsets")).isZero();
+  }
+
+  @Test
   void packsNamesAndSplitsRangesEvenly() throws Exception {
     for (int i = 0; i < 20_000; i++) {
       addName(DnsName.parse(Long.toString(random.nextLong() >>> 4, 32)).key(), Type.A, 4);

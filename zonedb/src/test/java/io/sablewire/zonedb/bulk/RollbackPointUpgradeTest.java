@@ -14,14 +14,12 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
-import org.flywaydb.core.Flyway;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.postgresql.ds.PGSimpleDataSource;
 
 /** Rollback points in a database on which API nodes of format 1 have run. */
 class RollbackPointUpgradeTest {
@@ -131,22 +129,7 @@ class RollbackPointUpgradeTest {
     String name = TestPostgres.getShared().createDatabase();
     url = TestPostgres.formatUrl(name, TestPostgres.getShared());
     connection = TestPostgres.getShared().connect(name);
-    PGSimpleDataSource source = new PGSimpleDataSource();
-    source.setUrl(connection.getMetaData().getURL());
-    Flyway.configure()
-        .dataSource(source)
-        .placeholderReplacement(false)
-        .target("10")
-        .load()
-        .migrate();
-    executeSql(
-        """
-        UPDATE flyway_schema_history SET installed_on = now();
-        INSERT INTO shard_identity (format_version, deployment_id, shard_index, shard_count)
-        VALUES (2, md5('')::uuid, %d, 1);
-        INSERT INTO partition_map
-        VALUES (true, decode(repeat('00', 256), 'hex'), array_fill(0, '{256}'), '{}')"""
-            .formatted(shardIndex));
+    TestPostgres.createPreviousSchema(connection, shardIndex);
   }
 
   /** Each point has version 9, and the changes before it have expired. */

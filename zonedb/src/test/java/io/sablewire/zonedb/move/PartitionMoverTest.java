@@ -603,6 +603,48 @@ class PartitionMoverTest {
     assertThat(node.getPartitionMap().getVersion()).isZero();
   }
 
+  @Test
+  void abortsNoMoveBecauseOfAWrongClock() throws Exception {
+    openShards(TestPostgres.createUrlWithTestClock(), createUrl());
+    // This node's clock is two hours ahead of the source's.
+    executeSql(node.getShard(0), "UPDATE test_clock.state SET skew = '-2 hours'");
+    crashAt(Event.COPIED_ROWS, List.of(0), 1);
+    new AbandonedMoveCleaner(node).abortAbandonedMoves();
+    assertThat(PartitionMover.listMoves(node)).hasSize(1);
+
+    executeSql(node.getShard(0), "UPDATE test_clock.state SET skew = '0'");
+    new AbandonedMoveCleaner(node).abortAbandonedMoves();
+    assertThat(PartitionMover.listMoves(node)).hasSize(1);
+  }
+
+  @Test
+  void stopsCapturingAnAbandonedMoveWhoseTargetIsDown() throws Exception {
+    TestPostgres target = closeLater(TestPostgres.startPrimary());
+    openShards(createUrl(), TestPostgres.formatUrl(target.createDatabase(), target));
+    crashAt(Event.COPIED_ROWS, List.of(0), 1);
+    Shard source = node.getShard(0);
+    executeSql(source, "UPDATE partition_move SET updated_at = now() - interval '2 hours'");
+    target.crash();
+
+    Thread.ofPlatform()
+        .daemon()
+        .start(
+            new FutureTask<>(
+                () -> runUnchecked(new AbandonedMoveCleaner(node)::abortAbandonedMoves), true));
+
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(
+            () ->
+                queryTexts(source, "SELECT tgname FROM pg_trigger WHERE tgname ~ '^capture'")
+                    .isEmpty());
+    target.start();
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .ignoreExceptions()
+        .until(() -> PartitionMover.listMoves(node).isEmpty());
+  }
+
   private static void insertZone(Shard shard, long zoneId) throws SQLException {
     executeSql(
         shard,
