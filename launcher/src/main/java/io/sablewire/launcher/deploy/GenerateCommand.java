@@ -77,7 +77,7 @@ final class GenerateCommand implements Callable<Integer> {
     }
     for (NodeSpec node : layout.nodes()) {
       // The directory assigns the node to its host, and some ways of copying drop empty ones.
-      JsonFiles.write(resolveNodeDirectory(layout, node).resolve("node.json"), node);
+      JsonFiles.write(resolveNodeDirectory(layout, node).resolve(HostNodes.NODE_FILE), node);
       FormerHosts.readFile(resolveFormerHostsFile(node))
           .writeFile(resolveNodeDirectory(layout, node).resolve(FormerHosts.FILE_NAME));
       Secret.copyForNode(node, secrets, resolveNodeDirectory(layout, node));
@@ -113,15 +113,22 @@ final class GenerateCommand implements Callable<Integer> {
     if (!Files.isReadable(hostsFile)) {
       throw new UsageException("Cannot read --hosts=%s", hostsFile);
     }
-    ClusterLayout layout =
-        HostList.parseLayout(
-            ClusterLayout.createEmpty(basePort, isSmall, !allowInsecure)
-                .addOverrides(overrides.toSettings()),
-            Files.readAllLines(hostsFile));
+    ClusterLayout emptyLayout =
+        ClusterLayout.createEmpty(basePort, isSmall, !allowInsecure)
+            .addOverrides(overrides.toSettings());
+    List<String> lines = Files.readAllLines(hostsFile);
     if (replacedHost == null && !Files.exists(directory.resolve(ClusterLayout.FILE_NAME))) {
-      return layout;
+      return HostList.parseLayout(emptyLayout, lines);
     }
     ClusterLayout existing = ClusterLayout.read(directory);
+    if (existing.tls() == allowInsecure) {
+      throw new UsageException(
+          "%s was generated %s --allow-insecure, and nodes with and without TLS cannot work together",
+          directory, existing.tls() ? "without" : "with");
+    }
+    ClusterLayout layout =
+        HostList.parseLayout(
+            emptyLayout, lines, existing.basePort() == basePort ? existing : emptyLayout);
     if (replacedHost != null
         && (existing.nodes().stream().noneMatch(this::isReplaced)
             || layout.nodes().stream().anyMatch(this::isReplaced))) {

@@ -22,12 +22,19 @@ final class HostList {
   private HostList() {}
 
   static ClusterLayout parseLayout(ClusterLayout emptyLayout, List<String> lines) {
+    return parseLayout(emptyLayout, lines, emptyLayout);
+  }
+
+  /** Nodes that {@code previous} has too keep their ports. */
+  static ClusterLayout parseLayout(
+      ClusterLayout emptyLayout, List<String> lines, ClusterLayout previous) {
+    PortAssignments ports = new PortAssignments(previous);
     ClusterLayout layout = emptyLayout;
     for (int index = 0; index < lines.size(); index++) {
       String text = lines.get(index).replace("\uFEFF", "").replaceFirst("#.*", "");
       List<String> fields = FIELDS.splitToList(text.toLowerCase(Locale.ROOT));
       try {
-        layout = fields.isEmpty() ? layout : addNodes(layout, fields);
+        layout = fields.isEmpty() ? layout : addNodes(layout, fields, ports);
       } catch (UsageException e) {
         throw new UsageException(
             "Host list, line %d: %s", index + 1, String.valueOf(e.getMessage()));
@@ -37,7 +44,8 @@ final class HostList {
     return layout;
   }
 
-  private static ClusterLayout addNodes(ClusterLayout layout, List<String> fields) {
+  private static ClusterLayout addNodes(
+      ClusterLayout layout, List<String> fields, PortAssignments ports) {
     if (fields.size() < 2) {
       throw new UsageException("expected ROLE HOST [OPTION=NUMBER...]");
     }
@@ -51,7 +59,9 @@ final class HostList {
     int count = Objects.requireNonNullElse(options.remove("count"), 1);
     int shard = Objects.requireNonNullElse(options.remove("shard"), 0);
     for (int index = 0; index < count; index++) {
-      layout = layout.addNode(role, host, shard, isRelay, options);
+      layout =
+          layout.addNode(
+              role, host, shard, isRelay, ports.assignPorts(role, host, shard, isRelay, options));
     }
     return layout;
   }

@@ -1,6 +1,7 @@
 package io.sablewire.launcher.deploy;
 
 import io.sablewire.launcher.node.ClusterLayout;
+import io.sablewire.launcher.node.JsonFiles;
 import io.sablewire.launcher.node.NodeContext;
 import io.sablewire.launcher.node.NodeGroup;
 import io.sablewire.launcher.node.NodeSpec;
@@ -14,6 +15,8 @@ import picocli.CommandLine.Parameters;
 
 /** The arguments that select nodes in a host's directory. */
 final class HostNodes {
+  static final String NODE_FILE = "node.json";
+
   @Option(
       names = "--dir",
       required = true,
@@ -30,7 +33,8 @@ final class HostNodes {
     List<NodeSpec> hostNodes =
         layout.nodes().stream()
             .filter(
-                node -> Files.exists(new NodeContext(layout, node, hostDirectory).getDirectory()))
+                node ->
+                    isAssigned(node, new NodeContext(layout, node, hostDirectory).getDirectory()))
             .toList();
     if (hostNodes.isEmpty()) {
       throw new UsageException("--dir=%s has no nodes; expected a copy of hosts/HOST", directory);
@@ -48,6 +52,14 @@ final class HostNodes {
             .filter(node -> names.isEmpty() || names.stream().anyMatch(name -> isNamed(node, name)))
             .toList(),
         hostDirectory);
+  }
+
+  /** A removed node leaves its directory, and its name may later go to another host. */
+  private static boolean isAssigned(NodeSpec node, Path nodeDirectory) {
+    Path file = nodeDirectory.resolve(NODE_FILE);
+    return Files.exists(file)
+        ? JsonFiles.read(file, NodeSpec.class).host().equals(node.host())
+        : Files.exists(nodeDirectory);
   }
 
   private static boolean isNamed(NodeSpec node, String name) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sablewire.launcher.local.ClusterFile;
 import io.sablewire.launcher.node.ClusterLayout;
 import io.sablewire.launcher.node.NodeProcess;
+import io.sablewire.launcher.node.NodeSpec;
 import io.sablewire.launcher.node.Role;
 import io.sablewire.runtime.UsageException;
 import java.io.ByteArrayInputStream;
@@ -126,6 +127,42 @@ class GenerateCommandTest {
     assertThat(output.resolve("hosts/d/nodes/database-1/former-hosts")).doesNotExist();
     assertThat(output.resolve("hosts/e/nodes/database-1/former-hosts")).hasContent("d");
     assertThat(output.resolve("hosts/f/nodes/database-1/former-hosts")).hasContent("d\ne");
+  }
+
+  @Test
+  void keepsPortsWhenALineIsRemoved() throws IOException {
+    String lastLines = "edge c\napi c client=9443\napi c\ndatabase c shard=1\n";
+    runGenerate(HOSTS + "builder c\n" + lastLines, "--small");
+    List<NodeSpec> keptNodes =
+        Stream.of("edge-2", "api-3", "database-2")
+            .map(ClusterLayout.read(output)::findNode)
+            .toList();
+
+    assertThat(
+            runGenerate(
+                HOSTS + "relay c\n" + lastLines.replace("api c client=9443\n", ""), "--small"))
+        .isZero();
+
+    assertThat(ClusterLayout.read(output).nodes()).containsAll(keptNodes);
+  }
+
+  @Test
+  void refusesToSwitchTlsOnOrOff() throws IOException {
+    runGenerate(HOSTS, "--small");
+    assertThat(runGenerate(HOSTS, "--allow-insecure")).isEqualTo(2);
+    assertThat(ClusterLayout.read(output).tls()).isTrue();
+  }
+
+  @Test
+  void selectsNoNodeWhoseNameHasGoneToAnotherHost() throws IOException {
+    runGenerate(HOSTS + "builder b\n", "--small");
+    runGenerate(HOSTS, "--small");
+    runGenerate(HOSTS + "builder c\n", "--small");
+
+    HostNodes nodes = CommandLine.populateCommand(new HostNodes(), "--dir=" + output + "/hosts/b");
+    assertThat(nodes.openNodes().processes())
+        .map(NodeProcess::getName)
+        .containsExactly("coordinator-1");
   }
 
   @Test
