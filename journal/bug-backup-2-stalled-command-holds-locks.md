@@ -22,4 +22,5 @@ Each shard of a restore now commits by itself. Before, all held their locks unti
 `PartitionMoverTest.takesOverFromAMoverThatStalledWithinACopy` failed before the fix. In one run of each original script, a write was saved 10 s after the cut and 2.0 s after the freeze,
 and `shards resume` took 72 s.
 
-A frozen `backup` still holds its shared locks. It blocks no write, but moves and migrations cannot finish beside it.
+`ShardRestoreTest.losesItsLocksWhenItStalls` and `PartitionMoverTest.releasesATableThatAStalledMoverAlters` were added later, and fail without the declared timeouts.
+A frozen `backup` has [its own fix](bug-operator-14-frozen-backup.md).

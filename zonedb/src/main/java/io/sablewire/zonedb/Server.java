@@ -166,7 +166,7 @@ final class Server implements AutoCloseable {
     source.setPortNumbers(new int[] {address.getPort()});
     source.setDatabaseName(url.databaseName());
     url.properties().forEach((name, value) -> source.setProperty(PGProperty.forName(name), value));
-    source.setApplicationName("sablewire-" + profile.name());
+    source.setApplicationName(profile.formatSessionName());
     source.setOptions(profile.formatOptions());
     source.setSocketFactory(SocketGroup.Factory.class.getName());
     source.setConnectTimeout(2);

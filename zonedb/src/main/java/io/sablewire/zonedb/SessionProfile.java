@@ -15,6 +15,7 @@ import java.util.stream.Collectors;
  */
 public record SessionProfile(
     String name, int maxConnections, Duration readTimeout, Map<String, String> settings) {
+  public static final String SESSION_NAME_PREFIX = "sablewire-";
   public static final SessionProfile DEFAULT =
       new SessionProfile("default", 16, Duration.ofMinutes(5), Map.of());
 
@@ -30,6 +31,11 @@ public record SessionProfile(
       merged.put("enable_" + node, "off");
     }
     return new SessionProfile(name, maxConnections, readTimeout, Map.copyOf(merged));
+  }
+
+  /** Returns the sessions' {@code application_name}. */
+  public String formatSessionName() {
+    return SESSION_NAME_PREFIX + name;
   }
 
   boolean isRepeatableRead() {

@@ -143,11 +143,8 @@ public final class ShardRestore implements AutoCloseable {
    */
   public long replaceDomains(boolean addsCredentials) throws SQLException {
     executeSql("ANALYZE edge_versions, staged_changes");
-    executeSql("SELECT pg_advisory_unlock_all()");
     String changeColumns = String.join(", ", readChangesTable().columns());
-    connection.setAutoCommit(false);
-    new Backoff(Duration.ofMillis(200), Duration.ofSeconds(2))
-        .runWithRetries(LOCK_RETRY_TIMEOUT, SqlErrors::isLockConflict, this::lockTables);
+    blockWriters();
     if (!readStablePartitions().equals(partitions)) {
       throw new UsageException(
           "Partitions of shard=%d moved meanwhile; repeat the restore", shard.getIndex());
@@ -191,6 +188,15 @@ public final class ShardRestore implements AutoCloseable {
   @Override
   public void close() throws SQLException {
     connection.abort(Runnable::run);
+  }
+
+  /** Begins the transaction, which ends if this process stalls. */
+  @VisibleForTesting
+  void blockWriters() throws SQLException {
+    executeSql("SELECT pg_advisory_unlock_all()");
+    connection.setAutoCommit(false);
+    new Backoff(Duration.ofMillis(200), Duration.ofSeconds(2))
+        .runWithRetries(LOCK_RETRY_TIMEOUT, SqlErrors::isLockConflict, this::lockTables);
   }
 
   private boolean lockTables() throws SQLException {

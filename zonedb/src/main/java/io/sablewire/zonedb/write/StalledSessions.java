@@ -29,10 +29,10 @@ public final class StalledSessions {
       """
       SELECT pg_terminate_backend(pid) FROM pg_stat_activity AS holder
       WHERE datname = current_database() AND usename = current_user
-        AND starts_with(application_name, 'sablewire-')
+        AND starts_with(application_name, ?)
         AND CASE state WHEN 'active'
           THEN backend_xid IS NOT NULL OR pid IN (SELECT pid FROM pg_locks WHERE locktype = 'advisory')
-          ELSE backend_xid IS NOT NULL AND application_name NOT IN ('sablewire-write', 'sablewire-default') END
+          ELSE backend_xid IS NOT NULL AND application_name NOT IN (?, ?) END
         AND wait_event IN ('ClientRead', 'ClientWrite')
         AND state_change < clock_timestamp() - interval '1 millisecond' * (
           SELECT coalesce(max(objid::bigint), 1500) FROM pg_locks
@@ -65,7 +65,14 @@ public final class StalledSessions {
 
   private static int terminateSessions(Shard shard, SessionProfile profile) throws SQLException {
     try (Connection connection = shard.getUnconfirmedConnection(profile)) {
-      return Pipeline.queryRows(connection, TERMINATE_SESSIONS, row -> row.getBoolean(1)).size();
+      return Pipeline.queryRows(
+              connection,
+              TERMINATE_SESSIONS,
+              row -> row.getBoolean(1),
+              SessionProfile.SESSION_NAME_PREFIX,
+              WriteTransaction.PROFILE.formatSessionName(),
+              SessionProfile.DEFAULT.formatSessionName())
+          .size();
     }
   }
 

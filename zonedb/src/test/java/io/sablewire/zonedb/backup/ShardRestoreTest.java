@@ -1,6 +1,7 @@
 package io.sablewire.zonedb.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.sablewire.zonedb.Pipeline;
@@ -89,6 +90,19 @@ class ShardRestoreTest {
       restore.replaceDomains(true);
     }
     assertThat(queryNumbers(database, REQUEST_IDS)).containsExactly(1);
+  }
+
+  @Test
+  void losesItsLocksWhenItStalls() throws Exception {
+    try (ShardRestore restore = new ShardRestore(database.getShard(0))) {
+      restore.stageDumps(List.of(dump), tools, directory);
+      restore.blockWriters();
+
+      String write = "SET LOCAL lock_timeout = '%s'; SELECT update_zone_settings(256, '{}')";
+      assertThatThrownBy(() -> executeSql(write.formatted("1ms")))
+          .hasMessageContaining("lock timeout");
+      executeSql(write.formatted("1min"));
+    }
   }
 
   @Test

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import io.sablewire.core.KnownBug;
 import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.DnsName;
 import io.sablewire.core.model.NameRecords;
@@ -18,6 +19,7 @@ import io.sablewire.zonedb.Shard;
 import io.sablewire.zonedb.SqlErrors;
 import io.sablewire.zonedb.TestPostgres;
 import io.sablewire.zonedb.ZoneDatabase;
+import io.sablewire.zonedb.backup.DomainVersionScan;
 import io.sablewire.zonedb.bulk.GenerationCleaner;
 import io.sablewire.zonedb.bulk.GenerationLoader;
 import io.sablewire.zonedb.move.MoveListener.Event;
@@ -30,7 +32,9 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -643,6 +647,60 @@ class PartitionMoverTest {
         .atMost(Duration.ofMinutes(1))
         .ignoreExceptions()
         .until(() -> PartitionMover.listMoves(node).isEmpty());
+  }
+
+  @Test
+  void releasesATableThatAStalledMoverAlters() throws Exception {
+    openShards(createUrl(), createUrl());
+    Shard source = node.getShard(0);
+    try (Connection mover = source.getPrimaryConnection()) {
+      MovedTable changes = MovedTable.readTables(mover).getFirst();
+      new Pipeline().addCommand("BEGIN").execute(mover);
+      ChangeCapture.createTriggers(mover, changes, List.of(0), Duration.ofSeconds(10));
+
+      executeSql(source, "SET LOCAL lock_timeout = '30s'; DELETE FROM " + changes.name());
+
+      assertThat(mover.isValid(0)).isFalse();
+    }
+  }
+
+  @Test
+  void listsEveryRestoredDomainAcrossAMove() throws Exception {
+    openShards(createUrl(), createUrl());
+    executeSql(
+        node.getShard(0),
+        "INSERT INTO domains SELECT n || '.', 0 FROM generate_series(1, 3000) AS n");
+    ZoneDatabase restore = closeLater(ZoneDatabase.open(urls));
+    DomainVersionScan scan = new DomainVersionScan(restore, List.of(0));
+    Set<DnsName> domains = new HashSet<>(scan.readNextPage().keySet());
+    assertThat(domains).hasSizeLessThan(3000);
+
+    createMover().movePartitions(List.of(0), 1);
+
+    domains.addAll(restore.runWithRerouting(scan::readNextPage).keySet());
+    assertThat(domains).hasSize(3000);
+  }
+
+  @Test
+  @KnownBug("K17")
+  void needsNoFurtherStepsForRetainedChanges() throws Exception {
+    openShards(createUrl(), createUrl());
+    executeSql(
+        node.getShard(0),
+        """
+        INSERT INTO changes (domain, version, history_token, previous_token, zone_id, kind, request_id)
+        SELECT 'a.', n, n, n - 1, 256, 'edit_records', gen_random_uuid() FROM generate_series(1, 50000) AS n""");
+    AtomicInteger stepCount = new AtomicInteger();
+    MoveListener listener =
+        (_, event, detail) -> {
+          if (event == Event.COPIED_ROWS && detail.startsWith("changes")) {
+            stepCount.incrementAndGet();
+          }
+        };
+
+    new PartitionMover(operator, listener, BYTES_PER_SECOND).movePartitions(List.of(0), 1);
+
+    assertThat(stepCount).hasValueLessThan(2);
   }
 
   private static void insertZone(Shard shard, long zoneId) throws SQLException {
