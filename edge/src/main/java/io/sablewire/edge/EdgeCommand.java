@@ -9,6 +9,7 @@ import io.sablewire.edge.replica.CachedFrameReplay;
 import io.sablewire.edge.replica.EdgeStore;
 import io.sablewire.edge.replica.FrameCache;
 import io.sablewire.edge.replica.RocksSettings;
+import io.sablewire.edge.replica.StarvationMonitor;
 import io.sablewire.edge.replication.CheckpointInstaller;
 import io.sablewire.edge.replication.CheckpointSource;
 import io.sablewire.edge.replication.CpuMeter;
@@ -125,6 +126,9 @@ public final class EdgeCommand implements Callable<Integer> {
     CheckpointInstaller installer =
         new CheckpointInstaller(directory.resolve("download"), store, transport);
     node.startThread("heartbeat", subtree::runHeartbeats);
+    node.startThread(
+        "starvation-monitor",
+        new StarvationMonitor(store, status::isFarBehind, responder::allowPriority)::runChecks);
     node.startThread("checkpoint-expiry", checkpoints::runExpiry);
     Replicator replicator =
         new Replicator(

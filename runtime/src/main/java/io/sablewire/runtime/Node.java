@@ -162,7 +162,11 @@ public final class Node implements AutoCloseable {
   public HttpServerOptions createHttpServerOptions(String flag, HostAndPort address) {
     options.checkListenAddress(flag, address);
     HttpServerOptions serverOptions =
-        new HttpServerOptions().setHost(address.getHost()).setPort(address.getPort());
+        new HttpServerOptions()
+            .setHost(address.getHost())
+            .setPort(address.getPort())
+            // A machine that loses power closes no connection.
+            .setTcpKeepAlive(true);
     options
         .getTlsFiles()
         .ifPresent(

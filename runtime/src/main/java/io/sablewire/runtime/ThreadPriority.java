@@ -3,12 +3,14 @@ package io.sablewire.runtime;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 
+import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.invoke.MethodHandle;
-import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,6 +23,7 @@ public final class ThreadPriority {
   private static final int FOREGROUND_NICE_VALUE = -5;
   private static final int URGENT_NICE_VALUE = -15;
 
+  private static final int SCHED_OTHER = 0;
   private static final int SCHED_IDLE = 5;
 
   private static final MethodHandle SET_PRIORITY =
@@ -38,24 +41,36 @@ public final class ThreadPriority {
   /**
    * Runs {@code starter} on a thread with the policy {@code SCHED_IDLE}, which the threads that it
    * starts inherit. Unlike at nice 19, Linux counts their cores as idle when it wakes another
-   * thread.
+   * thread. Such threads can starve, so they keep the default policy unless the process is
+   * permitted to restore it with {@link #setIdlePolicy}.
    */
   public static void startIdleThreads(Runnable starter) {
     CompletableFuture.runAsync(
             () -> {
-              makeCurrentThreadIdle();
+              if (tryRaiseCurrentThread()) {
+                resetCurrentThread();
+                setPolicy(CURRENT_THREAD, SCHED_IDLE);
+              }
               starter.run();
             },
             task -> Thread.ofPlatform().start(task))
         .join();
   }
 
-  private static void makeCurrentThreadIdle() {
+  /** Switches the threads named {@code name} between {@code SCHED_IDLE} and the default policy. */
+  public static void setIdlePolicy(String name, boolean isIdle) {
+    if (tryRaiseCurrentThread()) {
+      resetCurrentThread();
+      listThreadIds(name)
+          .forEach(threadId -> setPolicy(threadId, isIdle ? SCHED_IDLE : SCHED_OTHER));
+    }
+  }
+
+  private static void setPolicy(int threadId, int policy) {
     try (Arena arena = Arena.ofConfined()) {
       // struct sched_param, with a priority of 0.
-      if ((int) SET_SCHEDULER.invokeExact(CURRENT_THREAD, SCHED_IDLE, arena.allocate(JAVA_INT))
-          != 0) {
-        LOG.warn("Cannot set policy=SCHED_IDLE; background threads keep the default priority");
+      if ((int) SET_SCHEDULER.invokeExact(threadId, policy, arena.allocate(JAVA_INT)) != 0) {
+        LOG.warn("Cannot set policy={} for threadId={}", policy, threadId);
       }
     } catch (Throwable e) {
       throw new LinkageError("Cannot call sched_setscheduler", e);
@@ -82,16 +97,28 @@ public final class ThreadPriority {
 
   /** Raises HotSpot's VM thread likewise, because urgent threads wait for it in each safepoint. */
   public static void makeSafepointThreadUrgent() {
-    try (DirectoryStream<Path> threads = Files.newDirectoryStream(Path.of("/proc/self/task"))) {
-      for (Path thread : threads) {
-        // The list is in order of creation, so the search ends before any short-lived thread.
-        if (Files.readString(thread.resolve("comm")).equals("VM Thread\n")) {
-          trySetNiceValue(Integer.parseInt(thread.getFileName().toString()), URGENT_NICE_VALUE);
-          return;
+    listThreadIds("VM Thread").forEach(threadId -> trySetNiceValue(threadId, URGENT_NICE_VALUE));
+  }
+
+  private static List<Integer> listThreadIds(String name) {
+    List<Integer> threadIds = new ArrayList<>();
+    try {
+      for (Path thread : MoreFiles.listFiles(Path.of("/proc/self/task"))) {
+        if (hasName(thread, name)) {
+          threadIds.add(Integer.parseInt(thread.getFileName().toString()));
         }
       }
     } catch (IOException e) {
-      LOG.warn("Cannot find the VM thread, which keeps the default priority", e);
+      LOG.warn("Cannot find the threads with name={}, which keep their priority", name, e);
+    }
+    return threadIds;
+  }
+
+  private static boolean hasName(Path thread, String name) {
+    try {
+      return Files.readString(thread.resolve("comm")).equals(name + "\n");
+    } catch (IOException e) {
+      return false; // The thread has ended.
     }
   }
 

@@ -78,6 +78,7 @@ public final class ClusterMonitor implements AutoCloseable {
           Thread.ofPlatform().name("store-monitor").daemon().factory());
   // The fields below are guarded by lock.
   private int selectedIndex;
+  private long rotationCount;
   private int knownCount;
   // A node that changes parents is in both their counts until the previous one drops it.
   private int duplicateCount;
@@ -403,6 +404,12 @@ public final class ClusterMonitor implements AutoCloseable {
               .map(roots::indexOf)
               .orElse((selectedIndex + 1) % roots.size());
       return roots.get(selectedIndex);
+    }
+  }
+
+  void rotateRoot() {
+    synchronized (lock) {
+      selectedIndex = Math.floorMod(++rotationCount, roots.size());
     }
   }
 

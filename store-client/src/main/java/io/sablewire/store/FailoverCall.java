@@ -72,11 +72,12 @@ final class FailoverCall<R> {
     root.callCount.incrementAndGet();
     ScheduledFuture<?> healthCheck =
         TIMER.scheduleWithFixedDelay(
-            () -> {
-              if (monitor.hasBetterRoot(root)) {
-                attempt.cancel(true);
-              }
-            },
+            new PeriodicTask(
+                () -> {
+                  if (monitor.hasBetterRoot(root)) {
+                    attempt.cancel(true);
+                  }
+                }),
             HEALTH_CHECK_PERIOD_MILLIS,
             HEALTH_CHECK_PERIOD_MILLIS,
             TimeUnit.MILLISECONDS);

@@ -203,6 +203,11 @@ public final class StoreClient implements StoreReader, AutoCloseable {
     return read.getLogId() < monitor.getLogId() ? 0 : read.getPosition();
   }
 
+  /** Makes reads prefer each root in turn. They still leave a root that is busier or unhealthy. */
+  public void rotateRoot() {
+    monitor.rotateRoot();
+  }
+
   /** Returns the last reported status of every known node, without I/O. */
   public List<Site> listSites() {
     return monitor.listSites();

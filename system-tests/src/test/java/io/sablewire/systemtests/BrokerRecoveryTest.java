@@ -55,7 +55,7 @@ class BrokerRecoveryTest {
             cluster.readFile().createKafkaOptions(), oldLeaderId, List.of(newLeaderId), "of a test")
         .moveLeaderships();
     await().atMost(TIMEOUT).until(() -> describeEdgeLog().leader().id() == newLeaderId);
-    crashBrokers();
+    crashBrokers(cluster);
     String broker = "log-" + newLeaderId;
     cluster.replaceDataDirectory(broker, copies.resolve(broker));
     assertEditsReplicate();
@@ -112,7 +112,7 @@ class BrokerRecoveryTest {
     await().atMost(TIMEOUT).until(() -> describeEdgeLog().isr().size() == BROKERS.size());
   }
 
-  private static void crashBrokers() throws Exception {
+  static void crashBrokers(TestCluster cluster) throws Exception {
     for (String broker : BROKERS) {
       cluster.pauseNode(broker);
     }
@@ -123,7 +123,7 @@ class BrokerRecoveryTest {
 
   /** Returns that leader: the broker that the controller fenced last, which may be any. */
   private static String restartAllButLastKnownLeader() throws Exception {
-    crashBrokers();
+    crashBrokers(cluster);
     startWithConfirmedDisk("log-1");
     startWithConfirmedDisk("log-2");
     cluster.startNode("log-2");

@@ -93,6 +93,21 @@ class CutOffRootTest {
   }
 
   @Test
+  void losesItsRelayWhenItStallsWithoutKnowingIt() throws Exception {
+    try (TestCluster cluster = TestCluster.start("--small", "--edges=3", "--root-edges=2")) {
+      List<String> roots = List.of("edge-1", "edge-2");
+      roots = cluster.readMetric(CHILD_COUNT, "edge-1") == 1 ? roots : roots.reversed();
+      new TestPartitions(cluster)
+          .cutLinks(roots.getFirst(), List.of("log-1", "api-1", "builder-1", roots.getLast()));
+
+      try (EditLoad load = new EditLoad(cluster.readFile())) {
+        load.waitForMoreSavedEdits();
+        load.assertSavedEditsVisible(List.of(cluster.readFile().findNode("edge-3")));
+      }
+    }
+  }
+
+  @Test
   void readsAnotherRootAndLosesItsRelayUntilKafkaReturns() throws Exception {
     try (TestCluster cluster =
         TestCluster.start("--small", "--tls", "--edges=3", "--root-edges=2")) {

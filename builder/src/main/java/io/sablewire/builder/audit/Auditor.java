@@ -45,7 +45,7 @@ public final class Auditor implements Node.Task, AuditListener {
   private static final int MAX_QUEUED_REPAIRS = 16;
 
   private final DatabaseScan scan;
-  private final StoreReader store;
+  private final StoreClient store;
   private final BuildScheduler scheduler;
   private final Duration interval;
   private final RateLimiter keyRate;
@@ -58,7 +58,7 @@ public final class Auditor implements Node.Task, AuditListener {
 
   private Auditor(
       DatabaseScan scan,
-      StoreReader store,
+      StoreClient store,
       BuildScheduler scheduler,
       BuilderMetrics metrics,
       AuditOptions options) {
@@ -113,6 +113,8 @@ public final class Auditor implements Node.Task, AuditListener {
   public void run() throws InterruptedException {
     while (true) {
       Thread.sleep(interval);
+      // Two roots that differ have no majority. The repair's reads follow to the same root.
+      store.rotateRoot();
       for (Shard shard : scan.getDatabase().getShards()) {
         if (scheduler.ownsPartitionOf(shard.getIndex())) {
           runOrSkip(() -> auditShard(shard));

@@ -46,6 +46,7 @@ public final class DnsResponder implements DnsHandler {
   private final Map<Integer, CounterDataPoint> responseCounters = new ConcurrentHashMap<>();
   private final AtomicLong udpCpuNanos = new AtomicLong();
   private final RateLimiter logLimiter = RateLimiter.create(1);
+  private volatile boolean isPriorityAllowed = true;
 
   public DnsResponder(DnsStore store, PrometheusRegistry metrics) {
     this.store = store;
@@ -61,7 +62,12 @@ public final class DnsResponder implements DnsHandler {
 
   @Override
   public ReadScheduler initializeUdpThread(int threadIndex, int threadCount) {
-    return new QueryThreadScheduler(threadIndex, threadCount, udpCpuNanos);
+    return new QueryThreadScheduler(threadIndex, threadCount, udpCpuNanos, () -> isPriorityAllowed);
+  }
+
+  /** Sets whether the UDP threads may preempt the node's other work. */
+  public void allowPriority(boolean isAllowed) {
+    isPriorityAllowed = isAllowed;
   }
 
   /** Returns the CPU time that all UDP threads have used. */

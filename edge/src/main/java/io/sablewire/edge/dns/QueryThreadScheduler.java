@@ -6,6 +6,7 @@ import io.sablewire.runtime.dns.ReadScheduler;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,9 +23,16 @@ final class QueryThreadScheduler implements ReadScheduler {
   private final QueryThreadPolicy policy;
   private final boolean canRaisePriority = ThreadPriority.tryMakeCurrentThreadUrgent();
   private final AtomicLong totalCpuNanos;
+  private final BooleanSupplier isPriorityAllowed;
+  private boolean hasPriority = true;
 
   /** The thread adds its CPU time to {@code totalCpuNanos}. */
-  QueryThreadScheduler(int threadIndex, int threadCount, AtomicLong totalCpuNanos) {
+  QueryThreadScheduler(
+      int threadIndex,
+      int threadCount,
+      AtomicLong totalCpuNanos,
+      BooleanSupplier isPriorityAllowed) {
+    this.isPriorityAllowed = isPriorityAllowed;
     this.totalCpuNanos = totalCpuNanos;
     policy =
         new QueryThreadPolicy(
@@ -46,12 +54,13 @@ final class QueryThreadScheduler implements ReadScheduler {
 
   @Override
   public Duration recordRead(int datagramCount, long nowNanos) {
-    boolean hadPriority = policy.hasPriority();
+    boolean hadPriority = hasPriority;
     long cpuNanos = policy.recordQueries(datagramCount, nowNanos);
     if (cpuNanos > 0) {
       totalCpuNanos.addAndGet(cpuNanos);
     }
-    if (canRaisePriority && policy.hasPriority() != hadPriority) {
+    hasPriority = policy.hasPriority() && isPriorityAllowed.getAsBoolean();
+    if (canRaisePriority && hasPriority != hadPriority) {
       if (hadPriority) {
         ThreadPriority.resetCurrentThread();
       } else {

@@ -17,7 +17,8 @@ import org.slf4j.LoggerFactory;
 final class DomainFilter {
   private static final Logger LOG = LoggerFactory.getLogger(DomainFilter.class);
   // All bits of a key are in one word: a test takes one cache miss and, unlike with Guava's filter,
-  // allocates nothing. About 3% of absent keys pass a full filter.
+  // allocates nothing. About 3% of absent keys pass a full filter. The highest bit makes the
+  // word's parity even, because a lost bit would hide a zone and no digest reads the filter.
   private static final int KEYS_PER_WORD = 8;
 
   private final long capacity;
@@ -27,9 +28,12 @@ final class DomainFilter {
   private final AtomicInteger maxKeyLength = new AtomicInteger();
   private volatile boolean isLoaded;
 
-  DomainFilter(long capacity) {
+  /** Above {@code maxBytes}, more domains only let more absent keys pass. */
+  DomainFilter(long capacity, long maxBytes) {
     this.capacity = capacity;
-    words = new AtomicLongArray(Math.toIntExact(capacity / KEYS_PER_WORD + 1));
+    words =
+        new AtomicLongArray(
+            Math.toIntExact(Math.min(capacity / KEYS_PER_WORD, maxBytes / Long.BYTES) + 1));
   }
 
   /** Adds the keys of {@code snapshot} in the background, and closes it. */
@@ -59,7 +63,16 @@ final class DomainFilter {
     addedCount.incrementAndGet();
     maxKeyLength.accumulateAndGet(key.length, Math::max);
     long hash = hashKey(key);
-    words.accumulateAndGet(getWordIndex(hash), getBits(hash), (word, bits) -> word | bits);
+    words.accumulateAndGet(getWordIndex(hash), getBits(hash), DomainFilter::addBits);
+  }
+
+  private static long addBits(long word, long bits) {
+    long merged = isDamaged(word) ? Long.MAX_VALUE : (word | bits) & Long.MAX_VALUE;
+    return isDamaged(merged) ? merged | Long.MIN_VALUE : merged;
+  }
+
+  private static boolean isDamaged(long word) {
+    return Long.bitCount(word) % 2 != 0;
   }
 
   void recordDeletion() {
@@ -74,7 +87,8 @@ final class DomainFilter {
       return false;
     }
     long hash = hashKey(key);
-    return (getBits(hash) & ~words.get(getWordIndex(hash))) == 0;
+    long word = words.get(getWordIndex(hash));
+    return (getBits(hash) & ~word & Long.MAX_VALUE) == 0 || isDamaged(word);
   }
 
   private static long hashKey(byte[] key) {

@@ -28,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 public final class EdgeStore implements DnsStore, AutoCloseable {
   private static final int PROBE_BYTES = 8 << 20;
 
+  /** RocksDB compacts at 4 files, slows the writes at 20 and stops them at 36. */
+  private static final int MAX_LEVEL_ZERO_FILE_COUNT = 12;
+
   private final Path directory;
   private final RocksSettings settings;
   private final ThresholdWaiters positionWaiters = new ThresholdWaiters();
@@ -326,8 +329,17 @@ public final class EdgeStore implements DnsStore, AutoCloseable {
 
   /** Returns RocksDB's estimate of pending compaction; 0 while the replica cannot be read. */
   public long estimateCompactionDebtBytes() {
+    return readProperty("rocksdb.estimate-pending-compaction-bytes");
+  }
+
+  /** Returns whether RocksDB is about to slow or stop the writes for compaction. */
+  boolean isCompactionBehind() {
+    return readProperty("rocksdb.num-files-at-level0") >= MAX_LEVEL_ZERO_FILE_COUNT;
+  }
+
+  private long readProperty(String name) {
     try (ReplicaSnapshot snapshot = openSnapshot()) {
-      return snapshot.estimateCompactionDebtBytes();
+      return snapshot.readProperty(name);
     } catch (NotServingException | ReplicaException e) {
       return 0;
     }

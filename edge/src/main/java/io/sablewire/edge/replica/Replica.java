@@ -248,7 +248,8 @@ public final class Replica implements AutoCloseable {
     long domainCount =
         cache == null ? estimateStoredDomainCount() : cache.domains().estimateDomainCount();
     DomainFilter replacement =
-        new DomainFilter(Math.max(settings.minDomainFilterCapacity, 2 * domainCount));
+        new DomainFilter(
+            Math.max(settings.minDomainFilterCapacity, 2 * domainCount), settings.queryCacheBytes);
     QueryCache next =
         cache == null
             ? new QueryCache(

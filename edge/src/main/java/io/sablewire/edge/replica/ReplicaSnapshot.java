@@ -385,11 +385,12 @@ public final class ReplicaSnapshot implements DnsSnapshot {
     }
   }
 
-  long estimateCompactionDebtBytes() {
+  /** Reads a numeric RocksDB property of the replica's current state. */
+  long readProperty(String name) {
     try {
-      return replica.database.getLongProperty("rocksdb.estimate-pending-compaction-bytes");
+      return Long.parseLong(replica.database.getProperty(name));
     } catch (RocksDBException e) {
-      throw replica.recordFailure("read the compaction debt", e);
+      throw replica.recordFailure("read property=" + name, e);
     }
   }
 

@@ -1,6 +1,9 @@
 package io.sablewire.edge.replica;
 
+import static java.util.Objects.requireNonNull;
+
 import io.sablewire.runtime.ThreadPriority;
+import java.util.Properties;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
@@ -64,7 +67,7 @@ public final class RocksSettings {
    */
   public RocksSettings(long memoryBytes, long frameRetentionBytes, boolean keepsBuildHistory) {
     this.keepsBuildHistory = keepsBuildHistory;
-    // Compaction yields to queries and frames. If it falls far behind, RocksDB stalls the writes.
+    // Compaction yields to queries and frames. See also setIdleCompaction.
     ThreadPriority.startIdleThreads(
         () -> Env.getDefault().incBackgroundThreadsIfNeeded(MAX_BACKGROUND_JOBS, Priority.LOW));
     queryCacheBytes = Math.min(memoryBytes / 8, Runtime.getRuntime().maxMemory() / 16);
@@ -91,7 +94,7 @@ public final class RocksSettings {
             .setKeepLogFileNum(3)
             .setStatsDumpPeriodSec(0);
     keys =
-        new ColumnFamilyOptions()
+        createCheckedOptions()
             .setWriteBufferSize(writeBufferBytes)
             .setMaxWriteBufferNumber(MAX_WRITE_BUFFER_COUNT)
             .setMemtableWholeKeyFiltering(true)
@@ -116,6 +119,11 @@ public final class RocksSettings {
                 .setCompressionType(CompressionType.NO_COMPRESSION));
   }
 
+  /** Sets whether the compactions of this process use only cores that are otherwise idle. */
+  static void setIdleCompaction(boolean isIdle) {
+    ThreadPriority.setIdlePolicy("rocksdb:low", isIdle);
+  }
+
   /**
    * Deletes obsolete files in steps. Where the file system discards freed blocks, deleting a
    * compaction's inputs at once blocks every flush on that disk (journal/disk-stalls.md).
@@ -126,6 +134,17 @@ public final class RocksSettings {
     } catch (RocksDBException e) {
       throw new ReplicaException("create the file manager", e);
     }
+  }
+
+  /**
+   * Block checksums cover only the disk. These options add one to each entry of the memtables and
+   * the block cache.
+   */
+  private static ColumnFamilyOptions createCheckedOptions() {
+    Properties properties = new Properties();
+    properties.put("memtable_protection_bytes_per_key", "4");
+    properties.put("block_protection_bytes_per_key", "2");
+    return requireNonNull(ColumnFamilyOptions.getColumnFamilyOptionsFromProps(properties));
   }
 
   /** Index and filter blocks are partitioned and cached, so memory does not grow with the data. */
@@ -145,6 +164,8 @@ public final class RocksSettings {
         .setWriteBufferSize(writeBufferBytes)
         .setMaxWriteBufferNumber(MAX_WRITE_BUFFER_COUNT)
         .setCompactionStyle(CompactionStyle.FIFO)
+        // The default deletes files after 30 days.
+        .setTtl(0)
         .setCompactionOptionsFIFO(
             new CompactionOptionsFIFO()
                 .setMaxTableFilesSize(maxBytes)

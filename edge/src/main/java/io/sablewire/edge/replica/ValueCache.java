@@ -6,19 +6,22 @@ import java.util.Arrays;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Function;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A lock-free cache of small values that is exact for every snapshot of one replica.
  *
- * <p>A key hashes to a bucket: an immutable array of a sequence number, followed by entries of key
- * length (1), value length (1), key and value, newest first. Invariant: no key of the bucket was
- * written after that sequence number. So all snapshots at or above it hold the same values, and
- * only they read or extend the bucket. One array for several entries keeps the cost of garbage
- * collection low.
+ * <p>A key hashes to a bucket: an immutable array of a CRC-32C of the rest and a sequence number,
+ * followed by entries of key length (1), value length (1), key and value, newest first. Invariant:
+ * no key of the bucket was written after that sequence number. So all snapshots at or above it hold
+ * the same values, and only they read or extend the bucket. One array for several entries keeps the
+ * cost of garbage collection low. No digest reads the cache, so a damaged bucket is bypassed until
+ * it is invalidated.
  */
 final class ValueCache {
   private static final int MAX_BUCKET_BYTES = 512;
+  private static final int BUCKET_HEADER_BYTES = Integer.BYTES + Long.BYTES;
   private static final int MAX_ENTRY_BYTES = 255;
   private static final int ENTRY_HEADER_BYTES = 2;
   // A value length that exceeds MAX_ENTRY_BYTES together with the header.
@@ -42,10 +45,13 @@ final class ValueCache {
       byte[] key, long sequenceNumber, Function<byte[], byte @Nullable []> reader) {
     int index = getBucketIndex(key);
     byte[] bucket = buckets.get(index);
-    if (sequenceNumber < ByteBuffer.wrap(bucket).getLong()) {
+    ByteBuffer header = ByteBuffer.wrap(bucket);
+    if (header.getInt() != computeChecksum(bucket) || sequenceNumber < header.getLong()) {
       return reader.apply(key);
     }
-    for (int entry = Long.BYTES; entry < bucket.length; entry = getEntryEnd(bucket, entry)) {
+    for (int entry = BUCKET_HEADER_BYTES;
+        entry < bucket.length;
+        entry = getEntryEnd(bucket, entry)) {
       int keyStart = entry + ENTRY_HEADER_BYTES;
       int keyEnd = keyStart + Byte.toUnsignedInt(bucket[entry]);
       if (Arrays.equals(bucket, keyStart, keyEnd, key, 0, key.length)) {
@@ -66,19 +72,20 @@ final class ValueCache {
             && ThreadLocalRandom.current().nextInt(ADMISSION_INTERVAL) != 0)) {
       return;
     }
-    int keptEnd = Long.BYTES;
+    int keptEnd = BUCKET_HEADER_BYTES;
     while (keptEnd < bucket.length
         && getEntryEnd(bucket, keptEnd) + entryBytes <= MAX_BUCKET_BYTES) {
       keptEnd = getEntryEnd(bucket, keptEnd);
     }
-    ByteBuffer extended = ByteBuffer.allocate(keptEnd + entryBytes).put(bucket, 0, Long.BYTES);
+    ByteBuffer extended =
+        ByteBuffer.allocate(keptEnd + entryBytes).put(bucket, 0, BUCKET_HEADER_BYTES);
     extended.put((byte) key.length).put(value == null ? ABSENT : (byte) value.length).put(key);
     if (value != null) {
       extended.put(value);
     }
-    extended.put(bucket, Long.BYTES, keptEnd - Long.BYTES);
+    extended.put(bucket, BUCKET_HEADER_BYTES, keptEnd - BUCKET_HEADER_BYTES);
     // Fails if the bucket was invalidated during the read.
-    buckets.compareAndSet(index, bucket, extended.array());
+    buckets.compareAndSet(index, bucket, addChecksum(extended));
   }
 
   /**
@@ -103,7 +110,18 @@ final class ValueCache {
   }
 
   private static byte[] createEmptyBucket(long sequenceNumber) {
-    return ByteBuffer.allocate(Long.BYTES).putLong(sequenceNumber).array();
+    return addChecksum(
+        ByteBuffer.allocate(BUCKET_HEADER_BYTES).putLong(Integer.BYTES, sequenceNumber));
+  }
+
+  private static byte[] addChecksum(ByteBuffer bucket) {
+    return bucket.putInt(0, computeChecksum(bucket.array())).array();
+  }
+
+  private static int computeChecksum(byte[] bucket) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(bucket, Integer.BYTES, bucket.length - Integer.BYTES);
+    return (int) checksum.getValue();
   }
 
   private static int getEntryEnd(byte[] bucket, int entry) {

@@ -9,6 +9,7 @@ import io.sablewire.store.proto.LogFormat.Digest;
 import io.sablewire.store.proto.LogFormat.LogRecord;
 import io.sablewire.store.proto.StoreRpc.Site;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
@@ -62,19 +63,31 @@ public final class DigestCoordinator {
       Optional<Site> coordinator =
           sites.values().stream().filter(site -> site.getParent().isEmpty()).findFirst();
       if (sites.size() > 1 && coordinator.map(Site::getName).equals(Optional.of(status.name))) {
-        advanceRound(sites.values().stream().map(Site::getDigest).toList(), interval);
+        advanceRound(sites.values(), interval);
       }
     }
   }
 
-  private void advanceRound(List<Digest> digests, Duration interval) {
+  private void advanceRound(Collection<Site> sites, Duration interval) {
+    List<Digest> digests = sites.stream().map(Site::getDigest).toList();
     long position = digests.stream().mapToLong(Digest::getPosition).max().orElseThrow();
     Multiset<Digest> votes =
         Multisets.copyHighestCountFirst(
             HashMultiset.create(
                 digests.stream().filter(digest -> digest.getPosition() == position).toList()));
     Digest leader = votes.iterator().next();
-    boolean hasMajority = position > 0 && 2 * votes.count(leader) > digests.size();
+    boolean hasVerdict = position > 0 && 2 * votes.count(leader) > digests.size();
+    List<Digest> rootDigests =
+        sites.stream()
+            .filter(site -> site.getParent().isEmpty())
+            .map(Site::getDigest)
+            .distinct()
+            .toList();
+    // The auditor repairs only what a root holds, so roots that agree break a tie.
+    if (!hasVerdict && position > 0 && votes.size() == digests.size() && rootDigests.size() == 1) {
+      leader = rootDigests.getFirst();
+      hasVerdict = true;
+    }
     boolean hasMismatch = votes.elementSet().size() > 1;
     if (hasMismatch && position != mismatchPosition) {
       mismatchPosition = position;
@@ -82,14 +95,14 @@ public final class DigestCoordinator {
       LOG.error("Edge nodes have different digests at position={}", position);
     }
     boolean isRequestDue = System.nanoTime() - lastRequestNanos >= interval.toNanos();
-    if (!isRequestDue && !(hasMismatch && hasMajority && position != verdictPosition)) {
+    if (!isRequestDue && !(hasMismatch && hasVerdict && position != verdictPosition)) {
       return;
     }
     // The next request repeats the verdict, for nodes that lag and have not voted.
     // The nonce gives each record its own checksum, by which nodes compare their logs.
     LogRecord.Builder record =
         LogRecord.newBuilder().setNonce(ThreadLocalRandom.current().nextLong());
-    if (hasMajority) {
+    if (hasVerdict) {
       record.setDigestVerdict(leader);
       verdictPosition = position;
     }

@@ -25,6 +25,8 @@ public final class NodeStatus {
   /** A node asks for priority batches at this lag. */
   private static final Duration LAGGING_THRESHOLD = Duration.ofMillis(100);
 
+  private static final Duration FAR_BEHIND_THRESHOLD = Duration.ofSeconds(2);
+
   private record Loss(long logId, long position) {}
 
   final String name;
@@ -179,6 +181,11 @@ public final class NodeStatus {
   /** Returns whether the replica is noticeably behind the log. */
   public boolean isLagging() {
     return getLag(getPosition()).compareTo(LAGGING_THRESHOLD) > 0;
+  }
+
+  /** Returns whether the replica is so far behind that queries must not go before replication. */
+  public boolean isFarBehind() {
+    return getLag(getPosition()).compareTo(FAR_BEHIND_THRESHOLD) > 0;
   }
 
   /** Returns whether the node {@code childName} may stream from this one without a cycle. */

@@ -151,8 +151,12 @@ final class ParentLink implements ClientResponseObserver<ChildMessage, ParentMes
   }
 
   /** Returns whether no frame has arrived for {@link #FRAME_TIMEOUT}. The log may be quiet. */
-  synchronized boolean isIdle() {
-    return System.nanoTime() - lastFrameNanos > FRAME_TIMEOUT.toNanos();
+  boolean isIdle() {
+    return isIdleFor(FRAME_TIMEOUT);
+  }
+
+  synchronized boolean isIdleFor(Duration duration) {
+    return System.nanoTime() - lastFrameNanos > duration.toNanos();
   }
 
   synchronized boolean hasStreamedFor(Duration duration) {

@@ -42,6 +42,9 @@ public final class ParentUpstream implements Upstream {
   /** Messages are also late if this node's own link is slow, and then no move helps. */
   private static final Duration MIN_LATE_MOVE_INTERVAL = Duration.ofMinutes(1);
 
+  /** A parent that is cut off from the log sends heartbeats, but not even the digests' frames. */
+  private static final Duration STALL_REVIEW_INTERVAL = Duration.ofSeconds(15);
+
   private record Search(FutureTask<Selection> task, boolean isUrgent, long position) {}
 
   private final ParentProber prober;
@@ -61,6 +64,7 @@ public final class ParentUpstream implements Upstream {
   private @Nullable Search search;
   private @Nullable Candidate failedParent;
   private long reviewDueNanos;
+  private long lastReviewNanos = System.nanoTime();
   private long nextLateMoveNanos = System.nanoTime();
   private int reviewedPathDelayMicros;
 
@@ -151,7 +155,8 @@ public final class ParentUpstream implements Upstream {
   }
 
   private void scheduleReview() {
-    reviewDueNanos = System.nanoTime() + reviewBackoff.computeNextDelay().toNanos();
+    lastReviewNanos = System.nanoTime();
+    reviewDueNanos = lastReviewNanos + reviewBackoff.computeNextDelay().toNanos();
   }
 
   private void startSearchIfDue() {
@@ -174,12 +179,17 @@ public final class ParentUpstream implements Upstream {
         reviewBackoff.reset();
         scheduleReview();
       }
-      if (search == null
-          && (status.store.isReady() || current.isIdle())
-          && System.nanoTime() - reviewDueNanos > 0) {
+      if (search == null && (status.store.isReady() || current.isIdle()) && isReviewDue(current)) {
         startSearch(false, Duration.ZERO);
       }
     }
+  }
+
+  private boolean isReviewDue(ParentLink current) {
+    long nowNanos = System.nanoTime();
+    return nowNanos - reviewDueNanos > 0
+        || (current.isIdleFor(STALL_REVIEW_INTERVAL)
+            && nowNanos - lastReviewNanos > STALL_REVIEW_INTERVAL.toNanos());
   }
 
   private void startSearch(boolean isUrgent, Duration delay) {

@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.collect.Iterables;
 import com.google.common.io.MoreFiles;
 import com.google.protobuf.ByteString;
+import io.sablewire.core.KnownBug;
 import io.sablewire.core.keys.EdgeKeys;
 import io.sablewire.core.keys.KeyRange;
 import io.sablewire.core.model.Bytes;
@@ -118,6 +119,27 @@ final class EdgeStoreTest {
 
       assertThat(cache.findFrame(4)).as("a frame that the log may have replaced").isNull();
       assertThat(store.getCursor().position()).isEqualTo(2);
+    }
+  }
+
+  /**
+   * Only a comparison with another copy reveals this, and a node must answer while it is cut off.
+   */
+  @Test
+  @KnownBug("K42")
+  void refusesAWrongValueWhoseChecksumsAreValid() throws RocksDBException {
+    applyBatches(createBatch("a.test", 1, createPuts(1, 1, 8)));
+    store.close();
+    byte[] wrongValue = {1};
+    try (Replica replica = new Replica(directory.resolve("replica"), SETTINGS)) {
+      replica.database.put(createKey(1, 0).array(), wrongValue);
+    }
+    reopenStore();
+
+    try (ReplicaSnapshot snapshot = store.openSnapshot()) {
+      assertThat(snapshot.getValue(createKey(1, 0).array())).isNotEqualTo(wrongValue);
+    } catch (ReplicaException e) {
+      assertThat(e.getKind()).isEqualTo(ReplicaException.Kind.CORRUPTION);
     }
   }
 

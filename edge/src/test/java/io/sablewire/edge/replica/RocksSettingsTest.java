@@ -1,24 +1,30 @@
 package io.sablewire.edge.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import com.google.common.io.MoreFiles;
+import io.sablewire.runtime.ThreadPriority;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class RocksSettingsTest {
-  private static final String SCHED_IDLE = "5";
+  static final String SCHED_IDLE = "5";
 
   /** In /proc/PID/stat, counted from the field after the thread's name. */
   private static final int POLICY_INDEX = 38;
 
   @Test
   void runsOnlyCompactionThreadsAsIdle(@TempDir Path directory) throws IOException {
+    assumeTrue(canRaisePriority(), "needs CAP_SYS_NICE or RLIMIT_NICE");
     try (Replica _ =
         new Replica(directory.resolve("replica"), new RocksSettings(1L << 30, 1 << 20, true))) {
       assertThat(listPolicies("rocksdb:low")).containsOnly(SCHED_IDLE);
@@ -26,7 +32,30 @@ class RocksSettingsTest {
     }
   }
 
-  private static List<String> listPolicies(String threadName) throws IOException {
+  @Test
+  void checksEntriesInMemoryAndKeepsTheBuildHistoryAtAnyAge(@TempDir Path directory)
+      throws IOException {
+    new Replica(directory, EdgeStoreTest.SETTINGS).close();
+    Path file =
+        MoreFiles.listFiles(directory).stream()
+            .filter(path -> path.getFileName().toString().startsWith("OPTIONS-"))
+            .max(Comparator.naturalOrder())
+            .orElseThrow();
+    String options = Files.readString(file);
+    int buildsStart = options.indexOf("[CFOptions \"builds\"]");
+
+    assertThat(options.substring(buildsStart)).contains(" ttl=0\n");
+    assertThat(options.substring(0, buildsStart))
+        .contains("memtable_protection_bytes_per_key=4", "block_protection_bytes_per_key=2");
+  }
+
+  static boolean canRaisePriority() {
+    return CompletableFuture.supplyAsync(
+            ThreadPriority::tryRaiseCurrentThread, task -> new Thread(task).start())
+        .join();
+  }
+
+  static List<String> listPolicies(String threadName) throws IOException {
     String separator = "(" + threadName + ") ";
     List<String> policies = new ArrayList<>();
     try (DirectoryStream<Path> threads = Files.newDirectoryStream(Path.of("/proc/self/task"))) {

@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
+import org.apache.kafka.common.utils.Utils;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -18,22 +19,32 @@ public final class KafkaBroker {
   private KafkaBroker() {}
 
   /**
-   * Takes the properties file and the directory of the topics. If the broker has peers, the
-   * cluster's directory and the node's name follow.
+   * Takes the properties file, the directory of the topics, the cluster's directory and the node's
+   * name.
    */
   public static void main(String[] arguments)
       throws IOException, IllegalAccessException, InterruptedException, ExecutionException {
+    Path topicDirectory = Path.of(arguments[1]);
+    FullDiskRestart restart = new FullDiskRestart(topicDirectory);
+    restart.waitForFreeSpace();
+    restart.installExitProcedures();
     KafkaPatches.deferIndexFlushes();
-    Thread.ofPlatform()
-        .name("segment-truncator")
-        .daemon()
-        .start(new SegmentTruncator(Path.of(arguments[1]), Duration.ofSeconds(5)));
-    if (arguments.length > 2) {
-      ClusterLayout layout = ClusterLayout.read(Path.of(arguments[2]));
-      NodeContext context =
-          new NodeContext(layout, layout.findNode(arguments[3]), Path.of(arguments[2]));
+    CriticalThreads.startThread(
+        "segment-truncator", new SegmentTruncator(topicDirectory, Duration.ofSeconds(5)));
+    ClusterLayout layout = ClusterLayout.read(Path.of(arguments[2]));
+    NodeContext context =
+        new NodeContext(layout, layout.findNode(arguments[3]), Path.of(arguments[2]));
+    KafkaDriver driver = new KafkaDriver(context);
+    KafkaOptions options = KafkaDriver.createClientOptions(context, List.of(context.node()));
+    CriticalThreads.startThread(
+        "change-log-retention",
+        new ChangeLogRetention(
+            topicDirectory,
+            Utils.loadProps(arguments[0]),
+            options.createAdminProperties("change-log-retention")));
+    if (driver.findControllers().size() > 1) {
       KafkaPatches.restrictUncleanElections();
-      KafkaDriver driver = new KafkaDriver(context);
+      KafkaPatches.followWithLastRecordEpoch();
       // Of two controllers, every majority has both.
       if (driver.isController() && driver.findControllers().size() == 3) {
         new ControllerBarrier(driver).waitForPeers();
@@ -41,11 +52,10 @@ public final class KafkaBroker {
                 KafkaBroker::readJoinProgress, OBSERVER_TIMEOUT, KafkaBroker::exitWithoutQuorum)
             .startThread("observer-watch");
       }
-      KafkaOptions kafka = KafkaDriver.createClientOptions(context, List.of(context.node()));
       CriticalThreads.startThread(
           "partition-recovery",
           new PartitionRecovery(
-              context.node().number(), kafka.createAdminProperties("partition-recovery")));
+              context.node().number(), options.createAdminProperties("partition-recovery")));
       if (layout.hasSeveralHosts()) {
         new SlowDiskMonitor(context.getDataDirectory()).startThreads();
         new QuorumMonitor(context.node().findPort("client")).startThread();

@@ -66,14 +66,13 @@ public record KafkaDriver(NodeContext context) implements RoleDriver {
         || !Files.exists(getMetadataDirectory().resolve("meta.properties"))) {
       formatStorage(configFile, isBootstrap);
     }
-    List<String> command =
-        Commands.concatenate(
-            context.createJavaCommand(KafkaBroker.class.getName(), 1024),
-            List.of(configFile.toString(), getTopicDirectory().toString()));
-    return findControllers().size() > 1
-        ? Commands.concatenate(
-            command, List.of(context.clusterDirectory().toString(), context.node().name()))
-        : command;
+    return Commands.concatenate(
+        context.createJavaCommand(KafkaBroker.class.getName(), 1024),
+        List.of(
+            configFile.toString(),
+            getTopicDirectory().toString(),
+            context.clusterDirectory().toString(),
+            context.node().name()));
   }
 
   @Override
@@ -200,8 +199,14 @@ public record KafkaDriver(NodeContext context) implements RoleDriver {
       properties.put("group.coordinator.threads", 1);
     }
     properties.put("log.cleaner.dedupe.buffer.size", 8 << 20);
-    // Per partition, so that all partitions together fill about a quarter of the disk.
-    long diskBytes = Files.getFileStore(context.getDirectory()).getTotalSpace();
+    // Per partition, so that all partitions together fill about a quarter of the disk. See also
+    // ChangeLogRetention.
+    long diskBytes =
+        Files.getFileStore(
+                Files.exists(context.getDataDirectory())
+                    ? context.getDataDirectory()
+                    : context.getDirectory())
+            .getTotalSpace();
     properties.put(
         "log.retention.bytes", Math.max(256 << 20, diskBytes / 72 / context.countHostNodes()));
     properties.put("log.segment.bytes", 128 << 20);

@@ -17,11 +17,13 @@ import java.lang.classfile.CodeTransform;
 import java.lang.classfile.Label;
 import java.lang.classfile.MethodModel;
 import java.lang.classfile.instruction.FieldInstruction;
+import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.ReturnInstruction;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.MethodTypeDesc;
 import java.lang.invoke.MethodHandles;
 import java.util.function.Predicate;
+import kafka.server.FetcherStats;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.controller.Controller;
 import org.apache.kafka.storage.internals.log.IndexEntry;
@@ -57,6 +59,28 @@ final class KafkaPatches {
     bytes = transformMethod(bytes, "build", new ReportChange());
     bytes = transformMethod(bytes, "electAnyLeader", new RestrictCandidates());
     MethodHandles.privateLookupIn(Controller.class, MethodHandles.lookup()).defineClass(bytes);
+  }
+
+  /**
+   * A starting broker can briefly act as the leader that the metadata still names, and so open the
+   * current epoch on an old disk. If it then followed with that epoch, the leader would not have it
+   * truncate the uncommitted tail of an earlier one.
+   */
+  static void followWithLastRecordEpoch() throws IOException, IllegalAccessException {
+    byte[] bytes = readClass(FetcherStats.class.getPackageName() + ".ReplicaFetcherThread");
+    bytes = transformMethod(bytes, "latestEpoch", KafkaPatches::replaceEpochCall);
+    MethodHandles.privateLookupIn(FetcherStats.class, MethodHandles.lookup()).defineClass(bytes);
+  }
+
+  private static void replaceEpochCall(CodeBuilder code, CodeElement element) {
+    if (element instanceof InvokeInstruction call && call.name().equalsString("latestEpoch")) {
+      code.invokestatic(
+          ClassDesc.of(FollowerEpochs.class.getName()),
+          "findLastRecordEpoch",
+          call.typeSymbol().insertParameterTypes(0, call.owner().asSymbol()));
+    } else {
+      code.with(element);
+    }
   }
 
   /**

@@ -4,6 +4,7 @@ import com.google.common.collect.ImmutableList;
 import io.sablewire.runtime.FileTruncation;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryIteratorException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -62,7 +63,7 @@ record SegmentTruncator(Path topicDirectory, Duration readerTimeout) implements 
       for (Path partition : listEntries(topicDirectory, Files::isDirectory)) {
         segments.addAll(listEntries(partition, path -> path.toString().endsWith(EXPIRED_SUFFIX)));
       }
-    } catch (IOException e) {
+    } catch (IOException | DirectoryIteratorException e) {
       LOG.warn("Cannot list topicDirectory={}: {}", topicDirectory, e.toString());
     }
     return segments;

@@ -18,6 +18,7 @@ import io.sablewire.core.model.RRset;
 import io.sablewire.launcher.local.ClusterFile;
 import io.sablewire.systemtests.builder.BuilderFixture.TestZone;
 import io.sablewire.systemtests.harness.CommandResult;
+import io.sablewire.systemtests.harness.TestCluster;
 import io.sablewire.zonedb.Shard;
 import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
@@ -126,6 +127,7 @@ class AuditTest {
             new NameRecords(
                 NameKey.APEX, List.of(new RRset(Type.A, 1, List.of(Bytes.parseHex("00000000"))))));
     writeKeys(
+        fixture.cluster,
         "edge-3",
         value,
         EdgeKeys.getNameKey(Long.parseLong(zone.id()), DnsName.parse(formatHost(0)).key()),
@@ -231,13 +233,13 @@ class AuditTest {
   }
 
   /** Writes directly to the RocksDB replica of a stopped node. */
-  private static void writeKeys(String nodeName, Bytes value, Bytes... keys)
+  static void writeKeys(TestCluster cluster, String nodeName, Bytes value, Bytes... keys)
       throws RocksDBException {
     List<ColumnFamilyHandle> handles = new ArrayList<>();
     RocksDB.loadLibrary();
     try (RocksDB replica =
         RocksDB.open(
-            fixture.cluster.getDataDirectory(nodeName).resolve("replica").toString(),
+            cluster.getDataDirectory(nodeName).resolve("replica").toString(),
             Stream.of("default", "builds")
                 .map(name -> new ColumnFamilyDescriptor(name.getBytes(StandardCharsets.UTF_8)))
                 .toList(),

@@ -8,9 +8,13 @@ import io.sablewire.runtime.KafkaOptions;
 import io.sablewire.runtime.KafkaTopics;
 import io.sablewire.systemtests.harness.EditLoad;
 import io.sablewire.systemtests.harness.TestCluster;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.config.ConfigResource;
 import org.awaitility.core.ConditionFactory;
 import org.junit.jupiter.api.Test;
 import picocli.CommandLine;
@@ -46,8 +50,25 @@ class ChangeLogGrowthTest {
         awaitKafka()
             .until(reader::readOffsets, offsets -> offsets.committed().equals(offsets.end()));
       }
+      try (Admin admin = Admin.create(kafka.createAdminProperties("test"))) {
+        long defaultBytes = readPartitionBytes(admin, KafkaTopics.DEAD_LETTERS);
+        awaitKafka()
+            .ignoreExceptions()
+            .until(
+                () ->
+                    PARTITION_COUNT * readPartitionBytes(admin, KafkaTopics.CHANGES)
+                        <= KafkaTopics.CHANGE_PARTITION_COUNT * defaultBytes);
+      }
       cluster.assertVerified();
     }
+  }
+
+  /** Returns the most bytes that a partition of {@code topic} keeps on disk. */
+  private static long readPartitionBytes(Admin admin, String topic) throws Exception {
+    ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
+    Config config = admin.describeConfigs(List.of(resource)).all().get().get(resource);
+    return Long.parseLong(config.get("retention.bytes").value())
+        + Long.parseLong(config.get("segment.bytes").value());
   }
 
   /** Requests time out while the broker creates the new partitions. */

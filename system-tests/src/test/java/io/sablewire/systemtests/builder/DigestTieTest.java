@@ -1,0 +1,54 @@
+package io.sablewire.systemtests.builder;
+
+import static io.sablewire.systemtests.builder.BuilderFixture.awaitCondition;
+
+import io.sablewire.core.keys.EdgeKeys;
+import io.sablewire.core.model.Bytes;
+import io.sablewire.core.model.DnsName;
+import io.sablewire.systemtests.builder.BuilderFixture.TestZone;
+import io.sablewire.systemtests.harness.TestCluster;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+/** Two answering nodes have no majority, and damage on either is still repaired. */
+class DigestTieTest {
+  @AutoClose
+  private final BuilderFixture fixture =
+      new BuilderFixture(
+          "--small",
+          "--edges=3",
+          "--root-edges=2",
+          "--set=builder:audit-interval-seconds=1",
+          "--set=edge:digest-interval-seconds=1");
+
+  private final TestCluster cluster = fixture.cluster;
+
+  @Test
+  void repairsARelayBesideOneRootAndThenEachOfTwoRoots() throws Exception {
+    TestZone zone = fixture.createZone();
+    fixture.waitUntilInSync(zone, fixture.setAddress(zone, "www", "192.0.2.1").join());
+    cluster.stopNode("edge-2");
+    addWrongKey("edge-3", zone);
+    waitUntilIdentical("edge-3");
+
+    cluster.stopNode("edge-3");
+    addWrongKey("edge-1", zone);
+    addWrongKey("edge-2", zone);
+    waitUntilIdentical("edge-1,edge-2");
+  }
+
+  private void addWrongKey(String nodeName, TestZone zone) throws Exception {
+    cluster.stopNode(nodeName);
+    AuditTest.writeKeys(
+        cluster,
+        nodeName,
+        Bytes.parseHex("00"),
+        EdgeKeys.getNameKey(Long.parseLong(zone.id()), DnsName.parse(nodeName).key()));
+    cluster.startNode(nodeName);
+  }
+
+  private void waitUntilIdentical(String nodeNames) {
+    awaitCondition()
+        .until(() -> cluster.runSablewire("verify", "--nodes=" + nodeNames).exitCode() == 0);
+  }
+}
