@@ -91,6 +91,9 @@ public final class EdgeStore implements DnsStore, AutoCloseable {
     } catch (RuntimeException e) {
       priorityPosition = Math.max(priorityPosition, endPosition);
       open.recentBatches.clear(endPosition);
+      // The guard must see the domains that were written, or it would write their earlier batches
+      // again.
+      open.refreshSnapshot();
       throw e;
     }
   }

@@ -206,14 +206,23 @@ public final class Replica implements AutoCloseable {
         ReplicaKeys.HEADER,
         header.putLong(cursor.position()).putInt(cursor.frameChecksum()).array());
     writeBatch(writes);
-    ReplicaSnapshot previous = current;
-    current = createSnapshot(next, previous.queryCache);
-    previous.close();
+    publishSnapshot(next);
     // A flush that fails stops all writes, although the memtables still have room.
     if (flushSchedule.tryStartFlush(System.nanoTime(), current.getSequenceNumber())
         && directory.toFile().getUsableSpace() > MIN_FLUSH_SPACE_BYTES) {
       flushMemtables(false);
     }
+  }
+
+  /** Publishes what a failed commit has written, which is all or nothing of each domain. */
+  void refreshSnapshot() {
+    publishSnapshot(current.header);
+  }
+
+  private void publishSnapshot(ReplicaSnapshot.Header header) {
+    ReplicaSnapshot previous = current;
+    current = createSnapshot(header, previous.queryCache);
+    previous.close();
   }
 
   private long countMemtableEntries() {

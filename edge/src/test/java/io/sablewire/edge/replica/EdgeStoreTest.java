@@ -27,6 +27,7 @@ import io.sablewire.store.format.Frames;
 import io.sablewire.store.format.StoreCodec;
 import io.sablewire.store.proto.LogFormat.Batch;
 import io.sablewire.store.proto.LogFormat.Build;
+import io.sablewire.store.proto.LogFormat.LogRecord;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -40,6 +41,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -141,6 +143,48 @@ final class EdgeStoreTest {
     } catch (ReplicaException e) {
       assertThat(e.getKind()).isEqualTo(ReplicaException.Kind.CORRUPTION);
     }
+  }
+
+  @Test
+  void keepsDomainsExactWhenFewerFramesFollowAPartlyWrittenCommit() {
+    RocksSettings settings = new RocksSettings(64 << 20, 1 << 20, true);
+    store.close();
+    store = new EdgeStore(directory.resolve("replica"), settings);
+    reopenStore();
+    int domainCount = 200;
+    LogRecord.Builder first = LogRecord.newBuilder();
+    LogRecord.Builder second = LogRecord.newBuilder();
+    for (int zoneId = 1; zoneId <= domainCount; zoneId++) {
+      first.mergeFrom(encodeMessage(createBatch(zoneId + ".test", 1, List.of())));
+      second.mergeFrom(encodeMessage(createBatch(zoneId + ".test", 2, createPuts(zoneId, 1, 8))));
+    }
+    second.mergeFrom(
+        encodeMessage(
+            createBatch("a.test", 1, List.of(new Mutation.DeleteRange(EdgeKeys.getZoneRange(0))))));
+    List<byte[]> frames =
+        Stream.of(first, second)
+            .map(record -> Frames.encodeFrame(record.build().toByteArray()))
+            .toList();
+    // RocksDB refuses these options, so only the group with the range delete fails.
+    settings.rangeDeleteWrite.setSync(true);
+    assertThatThrownBy(() -> store.applyFrames(frames, _ -> {}))
+        .isInstanceOf(ReplicaException.class);
+    settings.rangeDeleteWrite.setSync(false);
+
+    for (byte[] frame : frames) {
+      applyFrame(store, frame);
+      try (ReplicaSnapshot snapshot = store.openSnapshot()) {
+        for (int zoneId = 1; zoneId <= domainCount; zoneId++) {
+          assertThat(snapshot.readState(DnsName.parse(zoneId + ".test")).getVersion())
+              .isEqualTo(snapshot.getValue(createKey(zoneId, 0).array()) == null ? 1 : 2);
+        }
+      }
+    }
+    assertThat(listKeys()).hasSize(domainCount);
+  }
+
+  private static LogRecord encodeMessage(EdgeBatch batch) {
+    return Frames.parseRecord(ByteString.copyFrom(StoreCodec.encodeRecord(batch)));
   }
 
   @Test
