@@ -85,7 +85,7 @@ final class ValueCache {
     }
     extended.put(bucket, BUCKET_HEADER_BYTES, keptEnd - BUCKET_HEADER_BYTES);
     // Fails if the bucket was invalidated during the read.
-    buckets.compareAndSet(index, bucket, addChecksum(extended));
+    buckets.compareAndSet(index, bucket, addChecksum(extended.array()));
   }
 
   /**
@@ -111,11 +111,11 @@ final class ValueCache {
 
   private static byte[] createEmptyBucket(long sequenceNumber) {
     return addChecksum(
-        ByteBuffer.allocate(BUCKET_HEADER_BYTES).putLong(Integer.BYTES, sequenceNumber));
+        ByteBuffer.allocate(BUCKET_HEADER_BYTES).putLong(Integer.BYTES, sequenceNumber).array());
   }
 
-  private static byte[] addChecksum(ByteBuffer bucket) {
-    return bucket.putInt(0, computeChecksum(bucket.array())).array();
+  private static byte[] addChecksum(byte[] bucket) {
+    return ByteBuffer.wrap(bucket).putInt(0, computeChecksum(bucket)).array();
   }
 
   private static int computeChecksum(byte[] bucket) {

@@ -1,5 +1,7 @@
 package io.sablewire.launcher.node;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Iterables;
 import io.sablewire.runtime.KafkaTopics;
 import java.io.IOException;
@@ -68,8 +70,7 @@ record ChangeLogRetention(
 
   private void lowerLimits(int partitionCount) throws ExecutionException, InterruptedException {
     try (Admin admin = Admin.create(adminProperties)) {
-      Config config =
-          Iterables.getOnlyElement(admin.describeConfigs(List.of(TOPIC)).all().get().values());
+      Config config = requireNonNull(admin.describeConfigs(List.of(TOPIC)).all().get().get(TOPIC));
       List<AlterConfigOp> operations = new ArrayList<>();
       for (String name :
           List.of(TopicConfig.RETENTION_BYTES_CONFIG, TopicConfig.SEGMENT_BYTES_CONFIG)) {
