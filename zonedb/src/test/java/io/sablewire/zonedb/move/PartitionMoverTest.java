@@ -653,7 +653,7 @@ class PartitionMoverTest {
   void releasesATableThatAStalledMoverAlters() throws Exception {
     openShards(createUrl(), createUrl());
     Shard source = node.getShard(0);
-    try (Connection mover = source.getPrimaryConnection()) {
+    try (Connection mover = TestPostgres.getShared().connect(source.getUrl().databaseName())) {
       MovedTable changes = MovedTable.readTables(mover).getFirst();
       new Pipeline().addCommand("BEGIN").execute(mover);
       ChangeCapture.createTriggers(mover, changes, List.of(0), Duration.ofSeconds(10));
