@@ -37,7 +37,10 @@ Wrong guesses:
 A client that writes back a stored malformed record, or imports an export with one, gets 422. A few spellings that BIND refuses,
 such as quoted hexadecimal data, are now refused. Import speed was not measured.
 
-## Still open
+## NAPTR with an unknown flag
 
-A NAPTR expression beside an unknown flag is not checked, and BIND refuses a malformed one. RFC 3404 lets a new flag change the
-expression's meaning, and dnspython's example zone, which `PublicZoneFilesTest` imports, has such a record. A `@KnownBug` test shows it.
+The expression beside an unknown flag was not checked, and BIND refuses a malformed one, also in the RFC 3597 form. The JSON API, the Cloudflare record API and
+RFC 2136 now refuse it. The `@KnownBug` test passes, and the mutation tests no longer exempt such records.
+
+A zone file may still hold one, and gets a warning. That is a choice: the public test data expects all 167 records of dnspython's example zone, which has such a record.
+So BIND refuses an export for this reason only if it also refuses the imported file. Test: `MisreadRecordsTest.warnsOnTheLine`.

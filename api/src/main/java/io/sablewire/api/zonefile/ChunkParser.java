@@ -173,7 +173,7 @@ final class ChunkParser {
       data = tokenizer.readEntry();
       dataComment = tokenizer.getComment();
     }
-    Bytes rdata = RdataCodec.parse(type, data, directives.origin());
+    Bytes rdata = RdataCodec.parseImported(type, data, directives.origin());
     linter.checkData(type, data, rdata, directives.origin(), dataComment, line);
     if (ttl != Directives.NO_TTL) {
       ttl = resolveAutomaticTtl(ttl, line);

@@ -49,6 +49,13 @@ final class RecordLinter {
   void checkData(
       int type, List<String> tokens, Bytes rdata, Name origin, String comment, long line) {
     checkComment(comment, line);
+    String error = RdataCodec.findPortabilityError(type, rdata);
+    if (error != null) {
+      report.addWarning(
+          WarningCause.UNPORTABLE_DATA,
+          line,
+          () -> "BIND refuses this record, in this file and in an export: " + error);
+    }
     if (type == Type.A
         || type == Type.AAAA
         || tokens.isEmpty()

@@ -37,6 +37,7 @@ class MisreadRecordsTest {
           a 60 CNAME b.@                       | a 60 CNAME b.\\@.example.com.               | only by itself
           \\052.a 60 A 192.0.2.1               | 4.a 60 A 192.0.2.1                          | Route 53 writes '*'
           a 60 TXT "x\\073y"                   | a 60 TXT "xIy"                              | Route 53 writes ';'
+          a 60 NAPTR 1 1 x s y .               | a 60 NAPTR \\# 11 0001000101780173017900       | BIND refuses
           a 1 A 192.0.2.1                      | a 1 A 192.0.2.1                             | automatic TTL
           a 60 CNAME b ; cf_tags=x,cf-proxied:true | a 60 CNAME b.example.com.               | proxied
           a 60 A 192.0.2.1 ; AWS routing="WEIGHTED" | a 60 A 192.0.2.1                       | routing policy

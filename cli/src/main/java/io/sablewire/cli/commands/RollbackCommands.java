@@ -7,6 +7,7 @@ import io.sablewire.runtime.UsageException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -82,9 +83,14 @@ final class RollbackCommands {
         throw new IllegalArgumentException(
             "Zone name=%s has no such rollback point".formatted(name));
       }
-      if (points.stream().map(point -> point.path("account")).distinct().count() > 1) {
+      Stream<JsonNode> zones =
+          version == null
+              ? session.client().streamPages("/v1/zones", Map.of("name", name), "zones")
+              : Stream.empty();
+      if (Stream.concat(points.stream(), zones).map(row -> row.path("account")).distinct().count()
+          > 1) {
         throw new UsageException(
-            "Several accounts have rollback points for name=%s; give a version from zones rollback-points",
+            "Several accounts have zones or rollback points with name=%s; give a version from zones rollback-points",
             name);
       }
       JsonNode point = points.getFirst();

@@ -26,7 +26,7 @@ import org.xbill.DNS.Type;
 /**
  * Converts between presentation text and canonical wire RDATA (RFC 4034 section 6.2: uncompressed,
  * with names in lower case). {@code parse(type, format(type, rdata))} equals {@code rdata} for
- * every value that this class returns. Bad input throws {@link InvalidInputException}.
+ * every value that {@code parse} returns. Bad input throws {@link InvalidInputException}.
  */
 public final class RdataCodec {
   private static final String GENERIC_MARKER = "\\#";
@@ -74,6 +74,14 @@ public final class RdataCodec {
 
   /** Parses tokens from {@link EntryTokenizer}, resolving relative names against {@code origin}. */
   public static Bytes parse(int type, List<String> tokens, Name origin) {
+    return requirePortable(type, parseImported(type, tokens, origin));
+  }
+
+  /**
+   * Like {@link #parse(int, List, Name)}, but also accepts data with a {@link #findPortabilityError
+   * portability error}, which the zone files of other servers can hold.
+   */
+  public static Bytes parseImported(int type, List<String> tokens, Name origin) {
     RecordTypes.checkDataType(type);
     try {
       if (tokens.isEmpty() && type != Type.APL) {
@@ -101,10 +109,31 @@ public final class RdataCodec {
     RecordTypes.checkDataType(type);
     byte[] wire = record.rdataToWireCanonical();
     try {
-      return canonicalizeWire(type, wire);
+      canonicalizeWire(type, wire);
     } catch (IOException | RuntimeException e) {
       throw createError(type, formatGeneric(wire), describeError(e), e);
     }
+    return requirePortable(type, Bytes.wrap(wire));
+  }
+
+  /** Returns why BIND refuses {@code rdata}, which {@link #parseImported} returned, or null. */
+  public static @Nullable String findPortabilityError(int type, Bytes rdata) {
+    if (type == Type.NAPTR) {
+      try {
+        RdataRules.checkNaptr(new DNSInput(rdata.array()), /* allowsNewFlag= */ false);
+      } catch (IOException | InvalidInputException e) {
+        return describeError(e);
+      }
+    }
+    return null;
+  }
+
+  private static Bytes requirePortable(int type, Bytes rdata) {
+    String error = findPortabilityError(type, rdata);
+    if (error != null) {
+      throw createError(type, formatGeneric(rdata.array()), error, null);
+    }
+    return rdata;
   }
 
   /**

@@ -76,7 +76,7 @@ final class RdataRules {
           checkInput(
               readString(input).matches("[0-9]{4,}"),
               "the address must consist of at least 4 digits");
-      case Type.NAPTR -> checkNaptr(input);
+      case Type.NAPTR -> checkNaptr(input, /* allowsNewFlag= */ true);
       case Type.MD, Type.MF -> throw new InvalidInputException("the type is obsolete; use MX");
       default -> {}
     }
@@ -107,13 +107,14 @@ final class RdataRules {
     }
   }
 
-  private static void checkNaptr(DNSInput input) throws WireParseException {
+  /** If {@code allowsNewFlag}, the expression beside an unknown flag is not checked. */
+  static void checkNaptr(DNSInput input, boolean allowsNewFlag) throws WireParseException {
     input.readU32();
     String flags = readString(input);
     input.readCountedString();
     // RFC 3404 section 4.3: a new flag may change the meaning of the expression.
     boolean hasNewFlag = flags.matches("\\p{Alnum}+") && !flags.matches("(?i)[SAUPD]+");
-    if (!hasNewFlag) {
+    if (!hasNewFlag || !allowsNewFlag) {
       SubstitutionExpression.checkSyntax(readString(input));
     }
   }

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.base.Ascii;
 import com.google.common.base.Splitter;
 import com.google.common.io.Resources;
-import io.sablewire.core.KnownBug;
 import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.InvalidInputException;
 import java.io.IOException;
@@ -21,7 +20,6 @@ import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -33,10 +31,6 @@ class BindComparisonTest {
       Splitter.on('~')
           .splitToList(
               "~~~ ~ ~0~1~2~3~9~00~255~256~65535~65536~4294967296~a~F~z~S~m~h~-~+~_~.~,~:~=~/~!~*~?~|~[~]~{~}~^~$~%~@~é~\"\"~\"x\"~\\\"~\\\\~\\~\\000~\\25~\\256~\\,");
-
-  /** Only BIND checks the expression of such a record. */
-  private static final Pattern NAPTR_WITH_NEW_FLAG =
-      Pattern.compile("(?i)NAPTR\t\\d+ \\d+ \"(?![SAUPD]+\")\\p{Alnum}+\"");
 
   private final Random random = new Random(1);
   @TempDir private Path directory;
@@ -88,7 +82,6 @@ class BindComparisonTest {
   }
 
   @Test
-  @KnownBug("K36")
   void refusesMalformedExpressionBesideUnknownNaptrFlag() {
     assertThat(parseEntry("NAPTR 1 1 x service malformed .")).isNull();
   }
@@ -106,9 +99,6 @@ class BindComparisonTest {
       }
       String export =
           RdataCodec.formatForExport(RecordTypes.parseType(splitEntry(entry).getFirst()), actual);
-      if (expected == null && NAPTR_WITH_NEW_FLAG.matcher(export).lookingAt()) {
-        continue;
-      }
       exports.put(export, actual);
       if (expected == null) {
         differences.add("BIND refuses " + entry);
