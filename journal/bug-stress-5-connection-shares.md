@@ -8,6 +8,6 @@ Found by an independent test (model-run). While one account listed RRsets on 1,0
 After the usual 5 s a GET gets 429. Other methods keep 503, because they may have saved their change. Imports and exports are limited by their slots.
 A limit for each route was rejected: reads that wait for a failed shard would have blocked the account's reads of the healthy ones.
 
-**Test.** `ConnectionSharesTest`. In the original case the other account now gets 200 for all 100 lists, within 0.1 s.
+**Test.** `ConnectionSharesTest`, and `ClientMemoryTest.answersOnlyAReadWith429WhileItsAccountHoldsItsConnections` for the statuses. In the original case the other account now gets 200 for all 100 lists, within 0.1 s.
 
 **Cost.** One account reads on 4 connections of a pool instead of 8. The operator still has all.

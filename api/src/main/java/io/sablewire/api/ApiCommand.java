@@ -118,6 +118,7 @@ public final class ApiCommand implements Callable<Integer> {
     AccountStore accounts = new AccountStore(database);
     RevocationLog revocations = new RevocationLog(kafkaOptions);
     node.startThread("revocations", revocations::followLog);
+    node.addReadinessCheck("revocations_loaded", revocations::isLoaded);
     Authenticator authenticator =
         new Authenticator(operatorTokenHash, accounts, revocations::isRevoked);
 

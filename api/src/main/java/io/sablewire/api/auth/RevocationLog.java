@@ -143,6 +143,11 @@ public final class RevocationLog {
     }
   }
 
+  /** Returns whether this node has read the log once, and so accepts account credentials. */
+  public boolean isLoaded() {
+    return loaded.getCount() == 0;
+  }
+
   /** Blocks until this node has read the log once, or answers 503. */
   public boolean isRevoked(Credential credential) {
     if (!Uninterruptibles.awaitUninterruptibly(loaded, LOAD_TIMEOUT)) {

@@ -12,9 +12,11 @@ import io.sablewire.runtime.Problems;
 import io.vertx.core.Deployable;
 import io.vertx.core.Future;
 import io.vertx.core.Vertx;
+import io.vertx.core.http.Http1ServerConfig;
 import io.vertx.core.http.Http2Settings;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServer;
+import io.vertx.core.http.HttpServerConfig;
 import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.ext.web.Router;
@@ -103,6 +105,7 @@ public final class ApiServer implements AutoCloseable {
         .setAcceptBacklog(ACCEPT_BACKLOG)
         .setMaxChunkSize(MAX_CHUNK_BYTES)
         .setIdleTimeout((int) IDLE_TIMEOUT.toSeconds());
+    Http1ServerConfig http1Config = new HttpServerConfig(options).getHttp1Config();
     int eventLoopCount = Math.min(MAX_EVENT_LOOPS, Runtime.getRuntime().availableProcessors());
     for (int index = 0; index < eventLoopCount; index++) {
       // Each deployment has its own event loop, and they share the listening socket.
@@ -110,7 +113,11 @@ public final class ApiServer implements AutoCloseable {
           _ ->
               vertx
                   .createHttpServer(options)
-                  .connectionHandler(memory::trackConnection)
+                  .connectionHandler(
+                      connection -> {
+                        HeaderCountDecoder.replaceDecoder(connection, http1Config);
+                        memory.trackConnection(connection);
+                      })
                   .requestHandler(this::routeRequest)
                   .listen()
                   .onSuccess(servers::add);

@@ -32,6 +32,7 @@ final class ClientMemory {
   // Each inner map is confined to its connection's event loop.
   private final Map<HttpConnection, Map<HttpServerResponse, MemoryLease>> leasesByConnection =
       new ConcurrentHashMap<>();
+  private final IdleConnections idleConnections;
   private final long maxAnonymousBytes;
   private final Map<HttpConnection, Long> anonymousBytesByConnection = new HashMap<>();
   private long anonymousBytes;
@@ -44,6 +45,7 @@ final class ClientMemory {
     unreadReplies = new UnreadReplies(largeReplyBytes);
     uploadBufferBytes = new SharedQuota(heapBytes / 8);
     maxAnonymousBytes = heapBytes / 8;
+    idleConnections = new IdleConnections(heapBytes / 3);
   }
 
   void trackConnection(HttpConnection connection) {
@@ -58,7 +60,9 @@ final class ClientMemory {
           removeAnonymousBytes(connection);
           leases.values().forEach(MemoryLease::closeStream);
           leases.clear();
+          idleConnections.removeConnection(connection);
         });
+    idleConnections.addConnection(connection);
   }
 
   void closeConnections() {
@@ -76,11 +80,17 @@ final class ClientMemory {
     }
     HttpServerResponse response = request.response();
     MemoryLease lease = new MemoryLease(this, request);
+    if (leases.isEmpty()) {
+      idleConnections.removeConnection(request.connection());
+    }
     leases.put(response, lease);
     Runnable releaseOnce =
         () -> {
           if (leases.remove(response) != null) {
             lease.closeStream();
+            if (leases.isEmpty()) {
+              idleConnections.addConnection(request.connection());
+            }
           }
         };
     // An HTTP/2 stream closes when both sides have sent everything, or after a reset.

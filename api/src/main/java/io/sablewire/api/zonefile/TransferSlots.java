@@ -4,9 +4,11 @@ import com.google.common.util.concurrent.Striped;
 import io.sablewire.api.auth.Principal;
 import io.sablewire.api.http.ApiException;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** Bounds the running transfers of one kind. One account gets at most half of the slots. */
 public final class TransferSlots {
@@ -25,20 +27,45 @@ public final class TransferSlots {
 
   /** Waits for a slot and runs {@code transfer}, or answers 429. */
   public <T> T runTransfer(Principal principal, Callable<T> transfer) throws Exception {
-    String account = principal.account();
-    return account == null
-        ? callWithPermit(slots, transfer)
-        : callWithPermit(accountSlots.get(account), () -> callWithPermit(slots, transfer));
+    try (Slot slot = createSlot(principal.account())) {
+      slot.acquire();
+      return transfer.call();
+    }
   }
 
-  private <T> T callWithPermit(Semaphore semaphore, Callable<T> task) throws Exception {
-    if (!semaphore.tryAcquire(QUEUE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)) {
-      throw new ApiException(429, "Too many %ss are in progress; retry later".formatted(kind));
+  /** Returns a slot that is not yet acquired. {@code account} is null for the operator. */
+  Slot createSlot(@Nullable String account) {
+    return new Slot(account == null ? List.of(slots) : List.of(accountSlots.get(account), slots));
+  }
+
+  /** A slot that its transfer can give up while it only waits. Not thread-safe. */
+  final class Slot implements AutoCloseable {
+    private final List<Semaphore> semaphores;
+    private int acquiredCount;
+
+    private Slot(List<Semaphore> semaphores) {
+      this.semaphores = semaphores;
     }
-    try {
-      return task.call();
-    } finally {
-      semaphore.release();
+
+    /** Waits for the slot unless it is held, or answers 429. */
+    void acquire() throws InterruptedException {
+      for (; acquiredCount < semaphores.size(); acquiredCount++) {
+        Semaphore semaphore = semaphores.get(acquiredCount);
+        if (!semaphore.tryAcquire(QUEUE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)) {
+          throw new ApiException(429, "Too many %ss are in progress; retry later".formatted(kind));
+        }
+      }
+    }
+
+    void release() {
+      while (acquiredCount > 0) {
+        semaphores.get(--acquiredCount).release();
+      }
+    }
+
+    @Override
+    public void close() {
+      release();
     }
   }
 }

@@ -14,11 +14,17 @@ final class ZoneComparison {
 
   private final RangeLoader rangeLoader;
   private final SpillFile file;
+  private final TransferSlots.Slot slot;
   private LiveZoneReader zone;
   private RangeLoader.Counts counts;
 
   ZoneComparison(
-      RangeLoader rangeLoader, SpillFile file, LiveZoneReader zone, RangeLoader.Counts counts) {
+      RangeLoader rangeLoader,
+      SpillFile file,
+      TransferSlots.Slot slot,
+      LiveZoneReader zone,
+      RangeLoader.Counts counts) {
+    this.slot = slot;
     this.rangeLoader = rangeLoader;
     this.file = file;
     this.zone = zone;
@@ -36,6 +42,11 @@ final class ZoneComparison {
   /** Returns the condition under which the import is certainly no mass deletion. */
   WriteRequest.EditLimit getEditLimit() {
     return new WriteRequest.EditLimit(zone.minVersion(), counts.rrsets().getEditTolerance());
+  }
+
+  /** Lets another import run. A further comparison waits for its turn. */
+  void releaseSlot() {
+    slot.release();
   }
 
   void compareAgain() throws SQLException, InterruptedException {
@@ -85,6 +96,7 @@ final class ZoneComparison {
 
   private RangeLoader.Counts countRRsets(LiveZoneReader reader)
       throws SQLException, InterruptedException {
+    slot.acquire();
     // A new report, because the import's own already has these warnings.
     return rangeLoader.loadRecords(
         zone.domain(), file, new ImportReport(zone.domain(), false), reader, null);

@@ -133,14 +133,15 @@ public final class ZoneFileRoutes implements RouteGroup {
                   && !zones.isRequestSaved(target.zoneId(), target.guard().requestId())) {
                 throw ZoneAccess.createNotFoundError(request);
               }
-              return importSlots.runTransfer(
-                  request.getPrincipal(),
-                  () ->
-                      importer.importZoneFile(
-                          target,
-                          row.zone().domain(),
-                          isForm ? requireLineBreaks(body) : body,
-                          mode));
+              try (TransferSlots.Slot slot = importSlots.createSlot(target.account())) {
+                slot.acquire();
+                return importer.importZoneFile(
+                    target,
+                    row.zone().domain(),
+                    isForm ? requireLineBreaks(body) : body,
+                    mode,
+                    slot);
+              }
             })
         .andThen(_ -> body.releaseBuffer())
         .onSuccess(result -> request.sendResponse(ApiResponse.ok(result)));

@@ -3,6 +3,7 @@ package io.sablewire.api.zonefile;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.annotations.VisibleForTesting;
 import com.google.common.base.Stopwatch;
 import io.sablewire.api.http.ApiException;
 import io.sablewire.api.write.ArrivalClock;
@@ -27,9 +28,12 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedInputStream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -39,6 +43,12 @@ final class ZoneImporter implements AutoCloseable {
 
   /** Ends the retries of a switch before its deadline of 15 s does. */
   private static final Duration SWITCH_TIMEOUT = Duration.ofSeconds(13);
+
+  /** The least number of further comparisons, which for a giant zone outlast that timeout. */
+  private static final int MIN_REPEATED_COMPARISON_COUNT = 2;
+
+  /** A switch that takes longer waits for a lock or a shard, and needs no slot for that. */
+  private static final Duration MAX_SWITCH_WAIT_IN_SLOT = Duration.ofMillis(500);
 
   private static final int MAX_PARSED_RDATA_BYTES = 8 << 20;
 
@@ -75,8 +85,17 @@ final class ZoneImporter implements AutoCloseable {
     packedRecordCount = options.packedRecordCount;
   }
 
-  /** Replaces all records of the zone or, if it throws anything but an unknown outcome, none. */
+  /** Imports a file without competing for a slot. */
+  @VisibleForTesting
   Result importZoneFile(ZoneTarget target, DnsName domain, InputStream input, Mode mode)
+      throws IOException, SQLException, InterruptedException {
+    return importZoneFile(
+        target, domain, input, mode, new TransferSlots("import", 1).createSlot(null));
+  }
+
+  /** Replaces all records of the zone or, if it throws anything but an unknown outcome, none. */
+  Result importZoneFile(
+      ZoneTarget target, DnsName domain, InputStream input, Mode mode, TransferSlots.Slot slot)
       throws IOException, SQLException, InterruptedException {
     long startNanos = System.nanoTime();
     ImportReport report = new ImportReport(domain, mode.importsApex());
@@ -102,10 +121,11 @@ final class ZoneImporter implements AutoCloseable {
       try (var _ = loader.startHeartbeat()) {
         RangeLoader.Counts counts =
             rangeLoader.loadRecords(domain, spillFile, report, liveZone, loader);
-        ZoneComparison comparison = new ZoneComparison(rangeLoader, spillFile, liveZone, counts);
+        ZoneComparison comparison =
+            new ZoneComparison(rangeLoader, spillFile, slot, liveZone, counts);
         long version =
             switchGeneration(
-                completeTarget(target, (int) checksum.getValue()),
+                addFileChecksum(target, (int) checksum.getValue()),
                 loader.getGeneration(),
                 report.getSettings(),
                 mode,
@@ -126,13 +146,18 @@ final class ZoneImporter implements AutoCloseable {
     }
   }
 
-  /** Adds the file to the request's fingerprint, and starts the write's timeout. */
-  private static ZoneTarget completeTarget(ZoneTarget target, int fileChecksum) {
+  /** Adds the file to the request's fingerprint. */
+  private static ZoneTarget addFileChecksum(ZoneTarget target, int fileChecksum) {
+    RequestId requestId = target.guard().requestId();
+    return restartTimeout(
+        target, requestId == null ? null : requestId.withFileChecksum(fileChecksum));
+  }
+
+  private static ZoneTarget restartTimeout(ZoneTarget target, @Nullable RequestId requestId) {
     RetryGuard guard = target.guard();
-    RequestId requestId = guard.requestId();
     return target.withGuard(
         new RetryGuard(
-            requestId == null ? null : requestId.withFileChecksum(fileChecksum),
+            requestId,
             guard.deadlineEpochMillis(),
             ArrivalClock.getShared().getArrivalNanos(),
             guard.credential()));
@@ -148,16 +173,18 @@ final class ZoneImporter implements AutoCloseable {
       throws SQLException, InterruptedException {
     Stopwatch stopwatch = Stopwatch.createStarted();
     Backoff backoff = new Backoff(Duration.ofMillis(50), Duration.ofSeconds(1));
-    while (true) {
+    for (int repeatCount = 0; ; ) {
       RRsetCounts counts = comparison.getCounts().rrsets();
       WriteRequest.EditLimit limit = mode.allowsMassDeletion() ? null : comparison.getEditLimit();
       try {
-        WriteResult result =
-            writer
-                .submit(
-                    new WriteRequest.SwitchGeneration(
-                        target, generation, counts.countImported(), settings, limit))
-                .join();
+        CompletableFuture<WriteResult> reply =
+            writer.submit(
+                new WriteRequest.SwitchGeneration(
+                    target, generation, counts.countImported(), settings, limit));
+        if (!awaitCompletion(reply, MAX_SWITCH_WAIT_IN_SLOT)) {
+          comparison.releaseSlot();
+        }
+        WriteResult result = reply.join();
         comparison.compareWithReplaced(result.getVersion());
         return result.getVersion();
       } catch (CompletionException e) {
@@ -170,15 +197,27 @@ final class ZoneImporter implements AutoCloseable {
         if (!isUnconfirmed && reason != WriteException.Reason.OVERLOADED) {
           throw e;
         }
+        if (stopwatch.elapsed().compareTo(SWITCH_TIMEOUT) > 0
+            && (!isUnconfirmed || repeatCount >= MIN_REPEATED_COMPARISON_COUNT)) {
+          throw e;
+        }
         backoff.sleep();
         if (isUnconfirmed) {
           comparison.compareAgain();
-        }
-        if (stopwatch.elapsed().compareTo(SWITCH_TIMEOUT) > 0) {
-          throw e;
+          target = restartTimeout(target, target.guard().requestId());
+          if (++repeatCount < MIN_REPEATED_COMPARISON_COUNT) {
+            stopwatch.reset().start();
+          }
         }
       }
     }
+  }
+
+  private static boolean awaitCompletion(CompletableFuture<?> future, Duration timeout) {
+    return future
+        .handle((_, _) -> true)
+        .completeOnTimeout(false, timeout.toMillis(), TimeUnit.MILLISECONDS)
+        .join();
   }
 
   private static Result createResult(

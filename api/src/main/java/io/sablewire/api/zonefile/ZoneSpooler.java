@@ -19,6 +19,7 @@ import io.sablewire.core.model.NameRecords;
 import io.sablewire.core.model.Zone;
 import io.sablewire.zonedb.Shard;
 import io.sablewire.zonedb.ZoneDatabase;
+import io.sablewire.zonedb.snapshot.SnapshotException;
 import io.sablewire.zonedb.snapshot.SnapshotSource;
 import java.io.IOException;
 import java.time.Duration;
@@ -116,6 +117,9 @@ public final class ZoneSpooler {
     private DomainVersion version = DomainVersion.INITIAL;
     private Bytes cursor = Bytes.EMPTY;
 
+    /** Whether {@code spool} has some names of a version after {@code version}. */
+    private boolean isPartlyPatched;
+
     Attempt(DnsName domain, long zoneId, BooleanSupplier endsSnapshot) {
       this.domain = domain;
       this.zoneId = zoneId;
@@ -125,10 +129,15 @@ public final class ZoneSpooler {
     /** Reads the primary first, and later a standby unless that is behind the previous snapshot. */
     Outcome readNextSnapshot() throws IOException {
       Shard shard = database.getShard(domain);
-      try (ZoneSnapshot snapshot =
-          spool == null
-              ? SNAPSHOTS.openOnPrimary(shard)
-              : SNAPSHOTS.openAtSavedVersion(shard, domain, version.number())) {
+      if (spool != null) {
+        try (ZoneSnapshot snapshot =
+            SNAPSHOTS.openAtSavedVersion(shard, domain, version.number())) {
+          return readSnapshot(snapshot, snapshot.readDomain(domain));
+        } catch (SnapshotException _) {
+          // The standby has failed, or has cancelled the query.
+        }
+      }
+      try (ZoneSnapshot snapshot = SNAPSHOTS.openOnPrimary(shard)) {
         return readSnapshot(snapshot, snapshot.readDomain(domain));
       }
     }
@@ -140,11 +149,13 @@ public final class ZoneSpooler {
       }
       if (spool == null) {
         spool = new ZoneSpool(space, zone, row.version().number());
-      } else if (zone.generation() != spool.getZone().generation()
+      } else if (isPartlyPatched
+          || zone.generation() != spool.getZone().generation()
           || !applyChanges(snapshot, row.version(), spool)) {
         return Outcome.RESTART;
       }
       version = row.version();
+      isPartlyPatched = false;
       spool.setVersion(zone, version.number());
       do {
         KeyRange range = new KeyRange(cursor, NameKey.UPPER_BOUND);
@@ -185,6 +196,7 @@ public final class ZoneSpooler {
           if (output.startPatch() > MAX_PATCH_COUNT || System.nanoTime() - deadline > 0) {
             throw createOverloadError(domain);
           }
+          isPartlyPatched = true;
           copyNames(snapshot, names, output);
           names.clear();
         }

@@ -12,6 +12,8 @@ import io.sablewire.api.auth.Secrets;
 import io.sablewire.api.overload.OverloadPolicy;
 import io.sablewire.runtime.Token;
 import io.sablewire.runtime.TokenHash;
+import io.sablewire.zonedb.ConnectionShares;
+import io.sablewire.zonedb.SessionProfile;
 import io.sablewire.zonedb.TestPostgres;
 import io.sablewire.zonedb.ZoneDatabase;
 import io.sablewire.zonedb.query.AccountStore;
@@ -30,13 +32,18 @@ import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.http.HttpVersion;
 import io.vertx.core.http.StreamResetException;
+import io.vertx.core.net.NetClient;
+import io.vertx.core.net.NetClientOptions;
 import io.vertx.core.net.PemKeyCertOptions;
 import io.vertx.core.net.PemTrustOptions;
 import java.nio.file.Path;
+import java.sql.SQLException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import org.junit.jupiter.api.AfterEach;
@@ -49,10 +56,14 @@ import org.junit.jupiter.params.provider.EnumSource;
 class ClientMemoryTest {
   private static final Duration TIMEOUT = Duration.ofMinutes(1);
   private static final int HEAP_BYTES = 64 << 20;
+  private static final int MAX_IDLE_COUNT = HEAP_BYTES / 3 / (48 << 10);
   private static final int MAX_UPLOAD_COUNT = HEAP_BYTES / 8 / ApiServer.STREAM_WINDOW_BYTES;
 
   /** Exceeds the socket buffers, and an account's share of reply memory. */
   private static final ApiResponse LARGE_REPLY = ApiResponse.ok("x".repeat(48 << 20));
+
+  private static final SessionProfile SINGLE_CONNECTION_SHARE =
+      new SessionProfile("test", 2, TIMEOUT, Map.of());
 
   private volatile Token token = Token.generate();
   private final Vertx vertx = Vertx.vertx();
@@ -115,22 +126,11 @@ class ClientMemoryTest {
   @ParameterizedTest
   @EnumSource(names = {"HTTP_1_1", "HTTP_2"})
   void dropsAStalledReplyForAnAccountWithoutOne(HttpVersion version) throws Exception {
-    String accountToken = Secrets.generateToken();
-    new AccountStore(database)
-        .addCredential(
-            new Credential(
-                "id",
-                "alice",
-                Credential.Kind.TOKEN,
-                Secrets.hashToken(accountToken),
-                "",
-                Instant.now(),
-                TokenScope.UNLIMITED));
     HttpClientResponse unread = requestUnreadReply(createClient(version));
     Future<Void> unreadEnd = unread.end();
     memory.largeReplyBytes.forceAcquire("other", memory.largeReplyBytes.getAccountShare());
 
-    token = new Token(accountToken);
+    token = createAccountToken();
     awaitStatus(createClient(version), HttpMethod.GET, "/large", 200);
 
     awaitEmptyQuota(memory.requestBytes);
@@ -194,6 +194,58 @@ class ClientMemoryTest {
   }
 
   @Test
+  void closesTheLongestIdleConnectionButNoBusyOne() {
+    AtomicInteger closeCount = new AtomicInteger();
+    Promise<HttpClientRequest> busy = Promise.promise();
+    Future<HttpClientResponse> busyReply =
+        sendRequest(
+            createClient(HttpVersion.HTTP_1_1),
+            HttpMethod.POST,
+            "/small",
+            request ->
+                request
+                    .continueHandler(_ -> busy.complete(request))
+                    .putHeader("Expect", "100-continue")
+                    .setChunked(true)
+                    .writeHead()
+                    .compose(_ -> request.response()));
+    busy.future().await();
+    NetClient client =
+        vertx.createNetClient(
+            new NetClientOptions()
+                .setSsl(true)
+                .setHostnameVerificationAlgorithm("")
+                .setTrustOptions(new PemTrustOptions().addCertPath(certificate.certificatePath())));
+
+    for (int index = 0; index < MAX_IDLE_COUNT + 10; index++) {
+      client.connect(port, HOST).await().closeHandler(_ -> closeCount.incrementAndGet());
+    }
+
+    await().atMost(TIMEOUT).until(() -> closeCount.get() == 10);
+    clientContext.runOnContext(_ -> busy.future().result().end());
+    assertThat(busyReply.await().statusCode()).isEqualTo(200);
+    client.close().await();
+  }
+
+  @Test
+  void limitsTheHeaderCountOfEachRequest() {
+    HttpClient client = createClient(HttpVersion.HTTP_1_1);
+    for (int headerCount : List.of(100, 100, HeaderCountDecoder.MAX_HEADER_COUNT + 1)) {
+      Future<Integer> status =
+          sendRequest(
+              client,
+              HttpMethod.POST,
+              "/small",
+              request ->
+                  request
+                      .putHeader("Extra", Collections.<String>nCopies(headerCount, "x"))
+                      .send()
+                      .compose(response -> response.end().map(response.statusCode())));
+      assertThat(status.await()).isEqualTo(headerCount == 100 ? 200 : 431);
+    }
+  }
+
+  @Test
   void limitsPausedUploadsAndKeepsTheirConnectionUsable() {
     HttpClient client = createClient(HttpVersion.HTTP_2);
     for (int index = 0; index < MAX_UPLOAD_COUNT; index++) {
@@ -227,7 +279,45 @@ class ClientMemoryTest {
             StreamResetException.class, reset -> assertThat(reset.getCode()).isEqualTo(2));
   }
 
+  @Test
+  void answersOnlyAReadWith429WhileItsAccountHoldsItsConnections() throws Exception {
+    try (var _ =
+        ConnectionShares.callAsAccount(
+            "alice", () -> database.getShard(0).getPrimaryConnection(SINGLE_CONNECTION_SHARE))) {
+      HttpClient client = createClient(HttpVersion.HTTP_2);
+      assertThat(readStatus(client, HttpMethod.GET, "/query")).isEqualTo(200);
+
+      token = createAccountToken();
+      assertThat(readStatus(client, HttpMethod.GET, "/query")).isEqualTo(429);
+      assertThat(readStatus(client, HttpMethod.POST, "/query")).isEqualTo(503);
+    }
+  }
+
+  private Token createAccountToken() throws SQLException {
+    String value = Secrets.generateToken();
+    new AccountStore(database)
+        .addCredential(
+            new Credential(
+                "id",
+                "alice",
+                Credential.Kind.TOKEN,
+                Secrets.hashToken(value),
+                "",
+                Instant.now(),
+                TokenScope.UNLIMITED));
+    return new Token(value);
+  }
+
   private void registerRoutes(Routes routes) {
+    for (HttpMethod method : List.of(HttpMethod.GET, HttpMethod.POST)) {
+      routes.addBlocking(
+          method,
+          "/query",
+          _ -> {
+            database.getShard(0).getPrimaryConnection(SINGLE_CONNECTION_SHARE).close();
+            return ApiResponse.ok("small");
+          });
+    }
     routes.addBlocking(HttpMethod.GET, "/large", _ -> LARGE_REPLY);
     routes.addBlocking(HttpMethod.POST, "/large", _ -> LARGE_REPLY);
     routes.addBlocking(HttpMethod.POST, "/small", _ -> ApiResponse.ok("small"));

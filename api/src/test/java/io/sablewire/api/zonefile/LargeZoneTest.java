@@ -19,6 +19,7 @@ import io.sablewire.core.model.Zone;
 import io.sablewire.zonedb.TestPostgres;
 import java.io.ByteArrayInputStream;
 import java.nio.file.Path;
+import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -33,6 +34,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -99,6 +101,39 @@ class LargeZoneTest {
   void parallelImportReportsTheConflictAtTheLowestName() {
     String text = generateNames(0) + "n9999 60 CNAME a.\nn2 60 CNAME a.\nn40000 60 CNAME a.\n";
     assertThatThrownBy(() -> importText(text)).hasMessageContaining("line 3: Invalid CNAME");
+  }
+
+  @Test
+  void copyContinuesAfterTheFailureOfALaterSnapshot() throws Exception {
+    importText(generateNames(0));
+    AtomicInteger pageCount = new AtomicInteger();
+    BooleanSupplier endsSnapshot =
+        () -> {
+          if (pageCount.incrementAndGet() == 2) {
+            terminateExportSessions();
+          }
+          return pageCount.get() == 1;
+        };
+
+    try (ZoneSpool spool =
+        spooler.spoolZone(zone.domain(), zone.id(), endsSnapshot).orElseThrow()) {
+      assertThat(readNames(spool)).hasSize(NAME_COUNT);
+    }
+    assertThat(pageCount).hasValueGreaterThan(2);
+  }
+
+  private void terminateExportSessions() {
+    String sql =
+        """
+        SELECT pg_terminate_backend(pid, 60000) FROM pg_stat_activity
+        WHERE datname = current_database() AND application_name LIKE 'sablewire-export%'
+          AND state = 'idle in transaction'
+        """;
+    try {
+      assertThat(fixture.queryTexts(zone, sql)).containsExactly("t");
+    } catch (SQLException e) {
+      throw new IllegalStateException(e);
+    }
   }
 
   @Test

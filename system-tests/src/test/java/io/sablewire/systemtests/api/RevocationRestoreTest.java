@@ -1,7 +1,6 @@
 package io.sablewire.systemtests.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sablewire.systemtests.harness.TestCluster;
@@ -32,7 +31,8 @@ class RevocationRestoreTest {
     cluster.startAll();
 
     RawClient keptClient = operator.withToken(kept.get("token").asText());
-    await().atMost(TestCluster.TIMEOUT).until(() -> keptClient.get("/v1/zones").status() == 200);
+    // The first request to a node that has just become ready.
+    keptClient.get("/v1/zones").expectStatus(200);
     operator.withToken(revoked.get("token").asText()).get("/v1/zones").expectStatus(401);
     assertThat(operator.readPages(TOKENS + "?limit=1", "tokens"))
         .extracting(token -> token.get("id"))

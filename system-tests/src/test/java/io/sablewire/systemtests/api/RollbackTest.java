@@ -90,6 +90,18 @@ class RollbackTest {
   }
 
   @Test
+  void refusesTheCommandForANameOfSeveralAccounts() throws Exception {
+    long version = importFile("www 60 A 192.0.2.1\n");
+    OPERATOR.createZone(zone.name(), "other-owner", "pending");
+
+    assertThat(CLUSTER.runSablewire("zones", "rollback", zone.name()).exitCode()).isEqualTo(2);
+    assertThat(OPERATOR.listRRsets(zone)).containsExactly("www.~ 60 A 192.0.2.1");
+
+    CLUSTER.runSablewire("zones", "rollback", zone.name(), Long.toString(version)).requireOutput();
+    assertThat(OPERATOR.listRRsets(zone)).isEmpty();
+  }
+
+  @Test
   void restoresDeletedZoneAsPendingForItsAccountOrBesideANewOwner() {
     importFile("www 60 A 192.0.2.1\n");
     long deletion = customer.send("DELETE", zone.getPath(), "").body().get("version").asLong();
