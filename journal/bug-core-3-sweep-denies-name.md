@@ -29,4 +29,8 @@ upgraded before builders, as before. A sweep that an older builder has touched h
 wildcards above its names, and the boundary lists those that differ. A split build has no boundary, so its wildcard matches get SERVFAIL too. So does
 a referral whose required glue is unwritten, which another independent test found (tc-1).
 
-**Not shown, by reading.** After a second import during a sweep, an ancestor of the cursor at that moment may seem to exist because of the first import's names.
+**Third step.** A random test of overlapping imports (`answersFromOneOfTheZonesOfOverlappingImports`) then failed: the first import's names made an
+ancestor of the cursor seem to exist. Such ancestors are now `mixedNames` until both imports have a name under them. 8,000 random cases passed.
+
+**Not covered, by reading.** If a second import changes a cut at an ancestor of the cursor, a record that this cut occludes can be answered with its own
+stored value. The test has no cuts for that reason.

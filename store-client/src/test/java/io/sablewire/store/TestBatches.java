@@ -64,6 +64,7 @@ public final class TestBatches {
                 Set.of(DnsName.parse("new").key()),
                 Set.of(DnsName.parse("edited").key()),
                 Set.of(DnsName.parse("*.stale").key()),
+                Set.of(DnsName.parse("mixed").key()),
                 true));
     DomainState state =
         new DomainState(

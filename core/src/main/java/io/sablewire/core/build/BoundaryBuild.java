@@ -119,7 +119,13 @@ final class BoundaryBuild {
                 Sets.intersection(SweepBoundary.listNames(name.bytes()), staleWildcards)));
     SweepBoundary updated =
         new SweepBoundary(
-            oldValues, oldNames, boundary.newNames(), Set.of(), neededWildcards, false);
+            oldValues,
+            oldNames,
+            boundary.newNames(),
+            Set.of(),
+            neededWildcards,
+            boundary.mixedNames(),
+            false);
     int maxBytes = isOwner ? MAX_OWNER_BYTES : MAX_OTHER_BYTES;
     if (updated.estimateSizeBytes() > maxBytes) {
       return SweepBoundary.AMBIGUOUS;

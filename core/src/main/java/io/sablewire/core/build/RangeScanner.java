@@ -1,5 +1,6 @@
 package io.sablewire.core.build;
 
+import com.google.common.collect.Sets;
 import io.sablewire.core.keys.EdgeKeys;
 import io.sablewire.core.keys.KeyRange;
 import io.sablewire.core.keys.KeyValue;
@@ -96,18 +97,19 @@ public final class RangeScanner {
               new KeyRange(names.from(), page.next()),
               KeyDiff.computeMutations(newEntries, oldEntries),
               KeyDiff.countRows(page.names()),
-              listBoundaryNames(page.next(), oldEntries),
-              listBoundaryNames(page.next(), newEntries)));
+              selectNames(SweepBoundary.listNames(page.next()), oldEntries),
+              selectNames(
+                  Sets.union(
+                      SweepBoundary.listNames(names.from()), SweepBoundary.listNames(page.next())),
+                  newEntries)));
     }
   }
 
-  /**
-   * Lists the boundary names of {@code cursor} that have one of {@code entries} at or under them.
-   */
-  private static Set<NameKey> listBoundaryNames(Bytes cursor, List<KeyValue> entries) {
-    Set<NameKey> names = SweepBoundary.listNames(cursor);
-    names.removeIf(
-        name -> entries.stream().noneMatch(entry -> EdgeKeys.hasNameWithin(entry.key(), name)));
-    return names;
+  /** Returns the {@code names} that have one of {@code entries} at or under them. */
+  private static Set<NameKey> selectNames(Set<NameKey> names, List<KeyValue> entries) {
+    return Set.copyOf(
+        Sets.filter(
+            names,
+            name -> entries.stream().anyMatch(entry -> EdgeKeys.hasNameWithin(entry.key(), name))));
   }
 }

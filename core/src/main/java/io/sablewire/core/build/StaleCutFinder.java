@@ -144,7 +144,7 @@ public record StaleCutFinder(
           || (usesOldValues && boundary.overridesName(name, true))) {
         return true;
       }
-      if (boundary.isAmbiguous()
+      if (boundary.requiresRecords(name)
           || state.isSplit(change.zoneId())
           || (usesOldValues && boundary.overridesName(name, false))
           || !Collections.disjoint(staleWildcards, listWildcards(listAncestors(List.of(name))))) {

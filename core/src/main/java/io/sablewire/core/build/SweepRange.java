@@ -16,7 +16,7 @@ import java.util.Set;
  *     from newer rows than the scan read, even for an older change, if they were changed by hand.
  * @param overlapsSplitBuild whether a split build had yet to write names of earlier versions
  * @param oldNames the boundary names of the range's end that have stored keys in the range
- * @param newNames those that have rows in it
+ * @param newNames the boundary names of its start or end that have rows in it
  */
 public record SweepRange(
     long zoneId,

@@ -79,7 +79,7 @@ public record Sweep(
         repeat,
         build.rowsRead() + zoneRows,
         build,
-        boundary);
+        boundary == null ? null : boundary.addTrigger(cursor));
   }
 
   /**
@@ -119,7 +119,7 @@ public record Sweep(
         null,
         expectedRows,
         build,
-        boundary == null || boundary.isAmbiguous() ? boundary : SweepBoundary.EMPTY);
+        boundary == null ? null : boundary.startPass());
   }
 
   /** Records that the names of some edits up to the start version are unknown. */

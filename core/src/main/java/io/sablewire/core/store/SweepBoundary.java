@@ -25,6 +25,8 @@ import java.util.Set;
  * @param editedNames edited names from the cursor on, to which {@code oldValues} do not apply
  * @param staleWildcards wildcards from the cursor on that the sweep has yet to change, and that may
  *     match some of {@code editedNames}
+ * @param mixedNames ancestors of the cursor at a later trigger, which are not known to exist in
+ *     both imports that wrote names under them
  * @param isAmbiguous the other members are incomplete, so only a stored name has a known answer
  */
 public record SweepBoundary(
@@ -33,11 +35,12 @@ public record SweepBoundary(
     Set<NameKey> newNames,
     Set<NameKey> editedNames,
     Set<NameKey> staleWildcards,
+    Set<NameKey> mixedNames,
     boolean isAmbiguous) {
   public static final SweepBoundary EMPTY =
-      new SweepBoundary(Map.of(), Set.of(), Set.of(), Set.of(), Set.of(), false);
+      new SweepBoundary(Map.of(), Set.of(), Set.of(), Set.of(), Set.of(), Set.of(), false);
   public static final SweepBoundary AMBIGUOUS =
-      new SweepBoundary(Map.of(), Set.of(), Set.of(), Set.of(), Set.of(), true);
+      new SweepBoundary(Map.of(), Set.of(), Set.of(), Set.of(), Set.of(), Set.of(), true);
 
   private static final int ENTRY_OVERHEAD_BYTES = 16;
 
@@ -48,6 +51,7 @@ public record SweepBoundary(
     newNames = ImmutableSortedSet.copyOf(newNames);
     editedNames = ImmutableSortedSet.copyOf(editedNames);
     staleWildcards = ImmutableSortedSet.copyOf(staleWildcards);
+    mixedNames = ImmutableSortedSet.copyOf(mixedNames);
   }
 
   /** Lists the proper ancestors of {@code key}, which need not be a name, and their wildcards. */
@@ -70,17 +74,58 @@ public record SweepBoundary(
       return this;
     }
     Set<NameKey> names = listNames(cursor);
+    Set<NameKey> remainingMixedNames =
+        Sets.difference(mixedNames, Sets.intersection(newNames, newNamesInRange));
     return new SweepBoundary(
         Maps.filterKeys(oldValues, names::contains),
         Sets.intersection(Sets.union(oldNames, oldNamesInRange), names),
-        Sets.intersection(Sets.union(newNames, newNamesInRange), names),
+        Sets.intersection(
+            Sets.union(newNames, Sets.difference(newNamesInRange, mixedNames)), names),
         Sets.filter(editedNames, name -> name.bytes().compareTo(cursor) >= 0),
         Sets.filter(staleWildcards, name -> name.bytes().compareTo(cursor) >= 0),
+        remainingMixedNames,
         false);
   }
 
+  /** Records a further trigger at {@code cursor}. */
+  SweepBoundary addTrigger(Bytes cursor) {
+    if (cursor.equals(Sweep.FIRST_KEY)) {
+      return this;
+    }
+    Set<NameKey> mixed = new HashSet<>(mixedNames);
+    // A mixed name ends when it is in newNames and a later range has it too.
+    Set<NameKey> proven = new HashSet<>(Sets.difference(newNames, mixedNames));
+    for (NameKey name : listNames(cursor)) {
+      if (name.bytes().length() < cursor.length() && cursor.startsWith(name.bytes())) {
+        if (name.resolve(NameKey.WILDCARD).bytes().compareTo(cursor) >= 0) {
+          // The names before the wildcard are of another import than it.
+          proven.remove(name);
+          mixed.add(name);
+        } else if (!name.isApex()) {
+          mixed.add(name);
+        }
+      }
+    }
+    return new SweepBoundary(
+        oldValues, oldNames, proven, editedNames, staleWildcards, mixed, isAmbiguous);
+  }
+
+  /** Returns the boundary at the start of the next pass. */
+  SweepBoundary startPass() {
+    return new SweepBoundary(
+        Map.of(), Set.of(), Set.of(), Set.of(), Set.of(), mixedNames, isAmbiguous);
+  }
+
+  /** Returns whether {@code name} has a known answer only if it has stored records. */
+  public boolean requiresRecords(NameKey name) {
+    return isAmbiguous
+        || mixedNames.stream().anyMatch(name::isWithin)
+        || (editedNames.contains(name) && hasStaleWildcard(name));
+  }
+
   public SweepBoundary withEditedNames(Set<NameKey> names) {
-    return new SweepBoundary(oldValues, oldNames, newNames, names, staleWildcards, isAmbiguous);
+    return new SweepBoundary(
+        oldValues, oldNames, newNames, names, staleWildcards, mixedNames, isAmbiguous);
   }
 
   public boolean hasStaleWildcard(NameKey name) {
@@ -104,7 +149,8 @@ public record SweepBoundary(
   public long estimateSizeBytes() {
     long sizeBytes = ENTRY_OVERHEAD_BYTES;
     for (NameKey name :
-        Iterables.concat(oldValues.keySet(), oldNames, newNames, editedNames, staleWildcards)) {
+        Iterables.concat(
+            oldValues.keySet(), oldNames, newNames, editedNames, staleWildcards, mixedNames)) {
       sizeBytes += ENTRY_OVERHEAD_BYTES + name.bytes().length();
     }
     return sizeBytes + oldValues.values().stream().mapToLong(Bytes::length).sum();

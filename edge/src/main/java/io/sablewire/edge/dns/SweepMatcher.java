@@ -20,12 +20,16 @@ record SweepMatcher(
     DnsSnapshot snapshot, long zoneId, NameView stored, Bytes cursor, SweepBoundary boundary) {
   /** {@code matcher} matches {@code name} in a view. */
   Match matchName(NameKey name, Function<NameView, Match> matcher) {
-    boolean isEdited = boundary.editedNames().contains(name);
-    if (boundary.isAmbiguous() || (isEdited && boundary.hasStaleWildcard(name))) {
-      return rejectUnstoredName(stored, name, matcher.apply(stored));
+    Match match = matchInVersion(name, matcher);
+    return boundary.requiresRecords(name) ? rejectUnstoredName(stored, name, match) : match;
+  }
+
+  private Match matchInVersion(NameKey name, Function<NameView, Match> matcher) {
+    if (boundary.isAmbiguous()) {
+      return matcher.apply(stored);
     }
     if (!isSwept(name)) {
-      return matcher.apply(isEdited ? stored : new OldView(this));
+      return matcher.apply(boundary.editedNames().contains(name) ? stored : new OldView(this));
     }
     NewView view = new NewView(this, true);
     Match match = matcher.apply(view);
@@ -36,10 +40,10 @@ record SweepMatcher(
     return isCursorAncestor(name) ? matcher.apply(new OldView(this)) : new ZoneReader.Unknown();
   }
 
-  /** Returns {@code match} unless it is a denial or comes from a wildcard. */
+  /** Returns {@code match} unless it depends on which other names exist. */
   static Match rejectUnstoredName(NameView stored, NameKey name, Match match) {
     boolean isKnown =
-        stored.nameExists(name)
+        !stored.readRRsets(name).isEmpty()
             || match instanceof ZoneReader.Redirection
             || (match instanceof ZoneReader.Delegation cut && !cut.owner().equals(name));
     return isKnown ? match : new ZoneReader.Unknown();

@@ -3,7 +3,9 @@ package io.sablewire.edge.dns;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
+import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Maps;
+import com.google.common.collect.SetMultimap;
 import io.sablewire.core.build.BuildLimits;
 import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.Change;
@@ -47,6 +49,12 @@ final class SweepMatcherTest {
           "b.b.c.d.g.e",
           "z");
 
+  private static final List<String> QUERY_NAMES =
+      NAMES.stream()
+          .flatMap(name -> Stream.of(name, "q." + name, name.replaceFirst("^[^.]*\\.", "")))
+          .distinct()
+          .toList();
+
   private ScriptedDomain domain;
   private long zoneId;
 
@@ -79,11 +87,6 @@ final class SweepMatcherTest {
 
   @Test
   void answersEveryNameOfRandomZonesFromOneVersion() {
-    List<String> names =
-        NAMES.stream()
-            .flatMap(name -> Stream.of(name, "q." + name, name.replaceFirst("^[^.]*\\.", "")))
-            .distinct()
-            .toList();
     Random random = new Random(0);
     int answerCount = 0;
     int failureCount = 0;
@@ -94,7 +97,7 @@ final class SweepMatcherTest {
       Map<String, List<String>> answers = new HashMap<>();
       Runnable recordAnswers =
           () ->
-              names.forEach(
+              QUERY_NAMES.forEach(
                   name ->
                       answers.computeIfAbsent(name, _ -> new ArrayList<>()).add(queryName(name)));
       recordAnswers.run();
@@ -111,6 +114,36 @@ final class SweepMatcherTest {
       }
     }
     assertThat(failureCount).isLessThan(answerCount / 100);
+  }
+
+  @Test
+  void answersFromOneOfTheZonesOfOverlappingImports() {
+    Random random = new Random(0);
+    for (int i = 0; i < 200; i++) {
+      // A shared wildcard makes the answers depend on which ancestors exist.
+      List<String> zones =
+          Stream.of("first", "second", "third")
+              .map(
+                  version ->
+                      generateZone(random, version).replaceFirst(" \\*:\\S+", "") + " *:TXT:shared")
+              .map(zone -> zone.replaceAll(":(NS|DNAME):", ":TXT:"))
+              .toList();
+      SetMultimap<String, String> expected = HashMultimap.create();
+      for (String zone : zones.reversed()) {
+        createZone(zone);
+        QUERY_NAMES.forEach(name -> expected.putAll(name, List.of(queryName(name), "SERVFAIL")));
+      }
+      importZone(zones.get(1));
+      advanceSweep(random.nextInt(10));
+      importZone(zones.get(2));
+      completeSweep(
+          () ->
+              QUERY_NAMES.forEach(
+                  name ->
+                      assertThat(queryName(name))
+                          .as("name=%s zones=%s", name, zones)
+                          .isIn(expected.get(name))));
+    }
   }
 
   @Test

@@ -245,6 +245,7 @@ public final class StoreCodec {
             .addAllNewNames(encodeNames(boundary.newNames()))
             .addAllEditedNames(encodeNames(boundary.editedNames()))
             .addAllStaleWildcards(encodeNames(boundary.staleWildcards()))
+            .addAllMixedNames(encodeNames(boundary.mixedNames()))
             .setIsAmbiguous(boundary.isAmbiguous());
     boundary
         .oldValues()
@@ -268,6 +269,7 @@ public final class StoreCodec {
         decodeNames(boundary.getNewNamesList()),
         decodeNames(boundary.getEditedNamesList()),
         decodeNames(boundary.getStaleWildcardsList()),
+        decodeNames(boundary.getMixedNamesList()),
         boundary.getIsAmbiguous());
   }
 

@@ -90,7 +90,7 @@ final class FormatTest {
     Pass pass = new Pass(-1, key, -1);
     Set<NameKey> names = Set.of(new NameKey(key));
     SweepBoundary boundary =
-        new SweepBoundary(Map.of(new NameKey(key), key), names, names, names, names, true);
+        new SweepBoundary(Map.of(new NameKey(key), key), names, names, names, names, names, true);
     DomainState state =
         new DomainState(
             DnsName.parse(("a".repeat(62) + ".").repeat(4)),
