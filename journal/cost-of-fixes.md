@@ -1,0 +1,24 @@
+# What the correctness fixes cost
+
+Each bug's file has its own cost. This one has the sum, against `f822414`. The two commits alternated on one idle 32-core AMD EPYC guest:
+
+```sh
+bin/sablewire bench headline --zones 20k --records 6M
+bin/sablewire bench throughput --rate 20k --duration 20
+```
+
+## At 023d02b
+
+| Measure | `f822414` | `023d02b` |
+| --- | --- | --- |
+| Headline p99, ms | 805, 73, 259 | 149, 86, 90 |
+| Steal during it, cores | 7.8, 1.3, 4.5 | 1.4, 1.9, 1.6 |
+| Upload of 6M records, s | 12.4, 5.1, 5.1 | 9.8, 8.1, 8.5 |
+| p50 during the upload, ms | 54, 18, 21 | 31, 25, 25 |
+| Rewrite, s | 45, 24, 44 | 28, 35, 35 |
+| p50 at 20,000 changes/s, ms | 141, 83, 5,500 | 72, 94, 112 |
+| Steal during that, cores | 3.4, 2.2, 6.8 | 0.1, 1.8, 3.0 |
+
+The host was busy, and two of the three runs of `f822414` met much more steal, so the lower medians are no gain. Only its second run is comparable:
+against that, the headline p99 is 13 to 76 ms higher, and the upload takes 3 to 5 s longer. 20,000 changes/s held in every run of the fixed code, so the builders'
+smaller Kafka polls do not limit that rate.
