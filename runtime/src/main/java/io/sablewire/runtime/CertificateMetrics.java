@@ -13,6 +13,7 @@ import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.util.DoubleSummaryStatistics;
 import java.util.Optional;
+import java.util.function.DoubleConsumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -24,11 +25,13 @@ final class CertificateMetrics {
 
   private CertificateMetrics() {}
 
-  static void registerMetrics(Optional<TlsFiles> tls, PrometheusRegistry registry) {
+  /** Returns a setter for the expiry of the brokers' certificates. */
+  static DoubleConsumer registerMetrics(Optional<TlsFiles> tls, PrometheusRegistry registry) {
     Gauge expiry =
         Gauge.builder()
             .name("sablewire_tls_expiry_timestamp_seconds")
-            .help("When the node's certificate chain or its authority expires; +Inf without TLS")
+            .help(
+                "When the node's certificate chain, its authority or a broker's expires; +Inf without TLS")
             .labelNames("certificate")
             .register(registry);
     expiry
@@ -42,6 +45,7 @@ final class CertificateMetrics {
         .set(
             tls.map(files -> readExpiryTimes(files.certificateAuthority()).getMax())
                 .orElse(Double.POSITIVE_INFINITY));
+    return time -> expiry.labelValues("broker").set(time);
   }
 
   /** Returns the ends of the validity of the certificates in {@code file}, in epoch seconds. */

@@ -155,6 +155,7 @@ public final class KafkaOptions {
     if (movesLeaders) {
       node.startThread("broker-links", monitor::watchLinks);
     }
+    node.watchBrokerCertificates(new BrokerCertificates(createAdminProperties("certificates")));
     return monitor::isAnyReachable;
   }
 

@@ -24,6 +24,7 @@ import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.function.BooleanSupplier;
+import java.util.function.DoubleConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.slf4j.bridge.SLF4JBridgeHandler;
@@ -52,6 +53,7 @@ public final class Node implements AutoCloseable {
   private final Router adminRouter = Router.router(vertx);
   private final PrometheusRegistry metrics = new PrometheusRegistry();
   private final Map<String, BooleanSupplier> readinessChecks = new ConcurrentSkipListMap<>();
+  private DoubleConsumer brokerExpiry = _ -> {};
   private final Deque<AutoCloseable> resources = new ConcurrentLinkedDeque<>();
   private volatile boolean isStarted;
   private volatile boolean isStopping;
@@ -145,6 +147,10 @@ public final class Node implements AutoCloseable {
         });
   }
 
+  void watchBrokerCertificates(BrokerCertificates certificates) {
+    startThread("broker-certificates", () -> certificates.runChecks(brokerExpiry));
+  }
+
   /** Returns a route handler that passes only requests with the operator token. */
   public Handler<RoutingContext> createOperatorTokenCheck() {
     TokenHash tokenHash = options.getOperatorTokenHash();
@@ -198,7 +204,7 @@ public final class Node implements AutoCloseable {
 
   private void startRole(Role role) throws Exception {
     RuntimeMetrics.registerMetrics(metrics);
-    CertificateMetrics.registerMetrics(options.getTlsFiles(), metrics);
+    brokerExpiry = CertificateMetrics.registerMetrics(options.getTlsFiles(), metrics);
     addReadinessCheck("started", () -> isStarted && !isStopping);
     Problems.installErrorHandlers(adminRouter);
     adminRouter.get("/health").handler(context -> context.end("ok\n"));

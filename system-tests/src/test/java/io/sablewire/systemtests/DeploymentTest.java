@@ -2,6 +2,7 @@ package io.sablewire.systemtests;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import io.sablewire.cli.SablewireCommand;
 import io.sablewire.launcher.local.ClusterFile;
@@ -16,9 +17,11 @@ import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Properties;
 import org.apache.kafka.clients.admin.Admin;
@@ -118,6 +121,25 @@ class DeploymentTest {
     try (Admin admin = Admin.create(properties)) {
       assertThatThrownBy(() -> admin.listTopics().names().get())
           .hasCauseInstanceOf(SaslAuthenticationException.class);
+    }
+  }
+
+  @Test
+  void exportsTheExpiryOfTheCertificateThatTheBrokerPresents() throws Exception {
+    URI url = URI.create(file.findNode("api-1").adminUrl() + "/metrics");
+    try (HttpClient client = file.createHttpClientBuilder().build()) {
+      await()
+          .atMost(Duration.ofMinutes(2))
+          .untilAsserted(
+              () ->
+                  assertThat(
+                          client
+                              .send(
+                                  HttpRequest.newBuilder(url).build(),
+                                  HttpResponse.BodyHandlers.ofString())
+                              .body())
+                      .containsPattern(
+                          "sablewire_tls_expiry_timestamp_seconds.certificate=.broker.. \\d"));
     }
   }
 
