@@ -163,6 +163,8 @@ class DataLossRecoveryTest {
     emptyFirstShard();
     cluster.emptyDataDirectory("log-1");
     cluster.runSablewire("deploy", "start", "--bootstrap", "--wait", "log").requireOutput();
+    assertThat(new RevocationLog(cluster.readFile().createKafkaOptions()).readKeysIfPresent())
+        .isEmpty();
     // Any node that starts creates the topics, and the root then begins an empty store.
     KafkaTopics.ensureTopics(cluster.readFile().createKafkaOptions());
     try (StoreClient store =

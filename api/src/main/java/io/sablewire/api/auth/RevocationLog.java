@@ -78,6 +78,18 @@ public final class RevocationLog {
     }
   }
 
+  /**
+   * Like {@link #readKeys}, but does not wait for a node to create the topic in an emptied Kafka.
+   */
+  public Set<String> readKeysIfPresent() {
+    try (KafkaConsumer<byte[], byte[]> consumer = createConsumer()) {
+      if (consumer.partitionsFor(PARTITION.topic()).isEmpty()) {
+        return Set.of();
+      }
+    }
+    return readKeys();
+  }
+
   private KafkaConsumer<byte[], byte[]> createConsumer() {
     Properties properties = kafka.createConsumerProperties("revocations");
     properties.put(ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG, FETCH_WAIT_MILLIS);

@@ -136,7 +136,7 @@ public final class RestoreCommand implements Callable<Integer> {
     int backupCount = shardIndexes.isEmpty() ? 0 : manifest.shards().size();
     int loggedCount =
         RevocationKeys.findShardCount(
-            new RevocationLog(deployment.createKafkaOptions()).readKeys());
+            new RevocationLog(deployment.createKafkaOptions()).readKeysIfPresent());
     if (knownCount < Math.max(backupCount, loggedCount)) {
       throw new UsageException(
           "The %s has %d shards, but this command knows only %d, which are empty: give it the current --dir or every --database-url",
