@@ -278,8 +278,13 @@ final class DomainPlan {
     }
     for (long zoneId : liveZones.keySet()) {
       if (!builtZoneIds.contains(zoneId)) {
-        getZonePlan(zoneId)
-            .widenScope(BuildScope.of(ScopeKind.FULL), "the zone is not in the store");
+        ZonePlan zone = getZonePlan(zoneId);
+        // A domain's first build may be a refill, after an earlier store served the whole zone.
+        if (state.version().number() == 0
+            || !zone.isCreated()
+            || zone.getKind() != ScopeKind.FULL) {
+          zone.widenScope(BuildScope.of(ScopeKind.FULL), "the zone is not in the store");
+        }
       } else if (isSplit(zoneId) != hasUnwrittenNames(state.splitBuild(), zoneId)) {
         getZonePlan(zoneId).widenScope(BuildScope.of(ScopeKind.NAMES_AND_METADATA), "backlog");
       }

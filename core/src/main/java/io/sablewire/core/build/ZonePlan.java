@@ -34,6 +34,7 @@ final class ZonePlan {
   private long firstEditVersion;
   private long lastEditVersion;
   private long lastContentVersion;
+  private boolean isCreated;
   private boolean isDeferred;
   private @Nullable String reason;
   private int eventCount;
@@ -50,6 +51,7 @@ final class ZonePlan {
 
   void addChange(Change change, BuildScope scope) {
     eventCount++;
+    isCreated |= change.kind() == Change.Kind.CREATE_ZONE;
     long version = change.version().number();
     if (change.kind() != Change.Kind.UPDATE_STATUS || !change.settingNames().isEmpty()) {
       lastContentVersion = version;
@@ -68,8 +70,8 @@ final class ZonePlan {
 
   private static boolean changesRecords(Change change) {
     return switch (change.kind()) {
-      case REBUILD, UPDATE_SETTINGS, UPDATE_STATUS -> false;
-      case CREATE_ZONE, EDIT_RECORDS, IMPORT, DELETE_ZONE, UNKNOWN -> true;
+      case CREATE_ZONE, REBUILD, UPDATE_SETTINGS, UPDATE_STATUS -> false;
+      case EDIT_RECORDS, IMPORT, DELETE_ZONE, UNKNOWN -> true;
     };
   }
 
@@ -125,6 +127,11 @@ final class ZonePlan {
   /** Counts the names that {@link #deferNames} would remove. */
   int countEditedNames() {
     return names.size() - (zone != null && kind.includes(ScopeKind.APEX_AND_METADATA) ? 1 : 0);
+  }
+
+  /** Returns whether the merged changes include the zone's creation, which leaves it empty. */
+  boolean isCreated() {
+    return isCreated;
   }
 
   boolean isOwner() {

@@ -68,6 +68,14 @@ class ActivationTest {
   }
 
   @Test
+  void servesATakeoverByCreationThatIsMergedWithALaterImport() {
+    long created = domain.createZone(ZoneStatus.ACTIVE);
+    domain.importNames(created, 20, 4);
+    domain.applyBatch();
+    assertThat(domain.findServedOwner()).contains(new DomainValue(created, false));
+  }
+
+  @Test
   void servesADeletedZoneUntilItsSuccessorIsComplete() {
     Change imported = activateAfterImport();
     Change deletion = domain.deleteZone(oldZone);
