@@ -3,6 +3,7 @@ package io.sablewire.api.cloudflare;
 import static io.sablewire.api.cloudflare.CloudflareZones.ZONE_PATH;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Lists;
 import io.sablewire.api.cloudflare.RecordOperation.Action;
 import io.sablewire.api.http.ApiException;
 import io.sablewire.api.http.ApiRequest;
@@ -81,8 +82,9 @@ final class CloudflareRecords {
         () -> {
           ListQuery.Page<DnsRecord> page =
               lister.listRecords(request.getPrincipal(), zone, name, query);
+          // A view, so that no record's text exists before the reply's memory is reserved.
           return Envelope.createResponse(
-              page.items().stream().map(DnsRecord::toJson).toList(), page.info());
+              Lists.transform(page.items(), DnsRecord::toJson), page.info());
         };
     return name == null
         ? zoneListSlots.runTransfer(request.getPrincipal(), listing)

@@ -77,6 +77,24 @@ record DnsRecord(
     }
   }
 
+  /** Drops the large attributes, on which no order depends. */
+  DnsRecord withoutCommentAndTags() {
+    return new DnsRecord(
+        zone,
+        name,
+        type,
+        ttl,
+        rdata,
+        id,
+        new Attributes(
+            null,
+            List.of(),
+            attributes.hasAutomaticTtl(),
+            attributes.hasBareText(),
+            attributes.createdOn(),
+            attributes.modifiedOn()));
+  }
+
   DnsRecord withTtl(int newTtl) {
     return new DnsRecord(zone, name, type, newTtl, rdata, id, attributes);
   }

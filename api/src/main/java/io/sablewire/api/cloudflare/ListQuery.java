@@ -51,6 +51,10 @@ final class ListQuery<T> {
   }
 
   Page<T> selectPage(List<T> items, int defaultPageSize) {
+    return sortAndSlice(items.stream().filter(parseCondition()).toList(), defaultPageSize);
+  }
+
+  Predicate<T> parseCondition() {
     List<Predicate<T>> filters = new ArrayList<>();
     filterParsers.forEach(
         (name, parser) -> {
@@ -62,12 +66,14 @@ final class ListQuery<T> {
             filters.add(filter);
           }
         });
-    Predicate<T> condition =
-        filters.stream()
-            .reduce(requiresAllFilters() ? Predicate::and : Predicate::or)
-            .orElse(_ -> true);
-    List<T> matches =
-        items.stream().filter(condition).sorted(readChoice("order", orders, (_, _) -> 0)).toList();
+    return filters.stream()
+        .reduce(requiresAllFilters() ? Predicate::and : Predicate::or)
+        .orElse(_ -> true);
+  }
+
+  /** Returns the requested page of {@code items}, all of which match the filters. */
+  Page<T> sortAndSlice(List<T> items, int defaultPageSize) {
+    List<T> matches = items.stream().sorted(readChoice("order", orders, (_, _) -> 0)).toList();
     if (readChoice("direction", Map.of("asc", false, "desc", true), false)) {
       matches = matches.reversed();
     }

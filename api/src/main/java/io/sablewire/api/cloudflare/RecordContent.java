@@ -204,6 +204,9 @@ final class RecordContent {
         }
         throw data.createError("member \"%s\" must be a number or a string".formatted(name));
       }
+      if (value.isDouble() && Double.isInfinite(value.doubleValue())) {
+        throw data.createError("member \"%s\" is out of range".formatted(name));
+      }
       String token = value.isNumber() ? value.decimalValue().toString() : value.asText();
       if (field.endsWith("\"")) {
         int index = fields.indexOf(field);

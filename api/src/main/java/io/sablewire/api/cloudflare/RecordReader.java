@@ -25,14 +25,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Reads records and their ids from one snapshot. */
 final class RecordReader {
   private static final int MAX_RDATA_BYTES = 8 << 20;
   private static final int PAGE_RRSET_COUNT = 5_000;
-  private static final int MAX_SCANNED_ID_COUNT = 2 * ListQuery.MAX_LIST_SIZE;
   private static final int MAX_CLEANUP_KEY_COUNT = 5_000;
 
   /** The id of a record that has no row in {@code record_ids} yet. */
@@ -81,28 +79,20 @@ final class RecordReader {
   /** Reads the records at {@code name}, or in the whole zone if it is null. */
   Listing readListing(Zone zone, @Nullable NameKey name, ListQuery<DnsRecord> query) {
     ZoneView view;
-    List<DnsRecord> records;
-    Map<RecordKey, RecordIdentity> identities;
+    ListQuery.Page<DnsRecord> page;
     Set<RecordKey> obsoleteKeys;
     try (PostgresSnapshot snapshot = zones.openSnapshot(zone.domain())) {
       view = openView(snapshot, zone);
-      records =
+      List<DnsRecord> records =
           name == null ? readAllNames(view) : listRecords(zone, readNames(view, List.of(name)));
-      identities =
-          snapshot.readRecordIds(
-              name == null
-                  ? RecordIdQuery.selectZone(zone.id(), MAX_SCANNED_ID_COUNT)
-                  : RecordIdQuery.selectNames(zone.id(), List.of(name)));
-      Set<RecordKey> liveKeys = records.stream().map(DnsRecord::getKey).collect(Collectors.toSet());
-      if (identities.size() == MAX_SCANNED_ID_COUNT) {
-        // The rows of absent records may have displaced those of existing ones.
-        identities.putAll(
-            snapshot.readRecordIds(RecordIdQuery.selectNames(zone.id(), listNames(liveKeys))));
-      }
-      obsoleteKeys =
-          findObsoleteKeys(snapshot, zone, Sets.difference(identities.keySet(), liveKeys));
+      RecordScan scan = new RecordScan(snapshot, zone.id(), records, query.parseCondition());
+      scan.readIdentities(name);
+      page = query.sortAndSlice(scan.listMatches(), 100);
+      page =
+          new ListQuery.Page<>(
+              joinIdentities(page.items(), scan.readOmittedIdentities(page.items())), page.info());
+      obsoleteKeys = findObsoleteKeys(snapshot, zone, scan.getAbsentKeys());
     }
-    ListQuery.Page<DnsRecord> page = query.selectPage(joinIdentities(records, identities), 100);
     Map<RecordKey, RecordIdentity> created = new HashMap<>();
     for (DnsRecord record : page.items()) {
       if (record.id().equals(NO_ID)) {

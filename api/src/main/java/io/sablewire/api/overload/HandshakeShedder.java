@@ -19,17 +19,36 @@ final class HandshakeShedder {
   private static final int SLOW_PROBES_UNTIL_OVERLOAD = 2;
 
   private final Map<EventLoop, LoadShedder> shedders = new ConcurrentHashMap<>();
+  private final Map<Channel, AcceptLimiter> limitersByListener = new ConcurrentHashMap<>();
   private final Ticker ticker;
+  private final Runnable refusalListener;
 
-  HandshakeShedder(Ticker ticker) {
+  /** {@code refusalListener} runs for each connection that is closed before it is offered here. */
+  HandshakeShedder(Ticker ticker, Runnable refusalListener) {
     this.ticker = ticker;
+    this.refusalListener = refusalListener;
   }
 
+  @SuppressWarnings("FutureReturnValueIgnored") // The task cannot fail.
   boolean shouldRefuse(Channel channel) {
-    return channel.remoteAddress() instanceof InetSocketAddress address
-        && shedders
-            .computeIfAbsent(channel.eventLoop(), this::createShedder)
-            .shouldRefuse(address.getHostString());
+    AcceptLimiter limiter = limitersByListener.computeIfAbsent(channel.parent(), this::addLimiter);
+    channel.eventLoop().schedule(() -> limiter.finishWait(channel), 1, MILLISECONDS);
+    boolean isRefused =
+        channel.remoteAddress() instanceof InetSocketAddress address
+            && shedders
+                .computeIfAbsent(channel.eventLoop(), this::createShedder)
+                .shouldRefuse(address.getHostString());
+    if (isRefused) {
+      limiter.recordOverload();
+    }
+    return isRefused;
+  }
+
+  /** Vert.x exposes a listening channel only as the parent of its connections. */
+  private AcceptLimiter addLimiter(Channel listener) {
+    AcceptLimiter limiter = new AcceptLimiter(ticker, refusalListener);
+    listener.pipeline().addFirst(limiter);
+    return limiter;
   }
 
   /** A probe is a timer, because a plain task would run before the loop reads the handshakes. */

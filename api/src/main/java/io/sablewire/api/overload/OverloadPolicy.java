@@ -63,7 +63,7 @@ public final class OverloadPolicy {
 
   public OverloadPolicy(Ticker ticker, PrometheusRegistry metrics) {
     this.ticker = ticker;
-    handshakes = new HandshakeShedder(ticker);
+    handshakes = new HandshakeShedder(ticker, () -> countRefusal(Bottleneck.HANDSHAKES, true));
     backlog = new BacklogLimiter(ticker);
     datagramFilters = ThreadLocal.withInitial(() -> new SenderFilter<>(ticker.read()));
     refusals =

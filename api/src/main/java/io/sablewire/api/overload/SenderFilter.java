@@ -30,20 +30,28 @@ final class SenderFilter<S> {
 
   /** Counts a request, and returns true if an overload persists and {@code sender} is a cause. */
   boolean shouldRefuse(S sender, long lagNanos, long nowNanos) {
-    currentSample.add(sender);
-    if (currentSample.size() == REQUEST_SAMPLE_SIZE) {
-      previousSample = currentSample;
-      currentSample = HashMultiset.create();
-    }
-    if (nowNanos - overloadEndNanos >= 0 || lagNanos <= TARGET_LAG_NANOS || !isHeavy(sender)) {
+    recordRequest(sender);
+    if (!isOverloaded(nowNanos) || lagNanos <= TARGET_LAG_NANOS || !isHeavy(sender)) {
       return false;
     }
     recordOverload(nowNanos);
     return true;
   }
 
+  boolean isOverloaded(long nowNanos) {
+    return nowNanos - overloadEndNanos < 0;
+  }
+
+  void recordRequest(S sender) {
+    currentSample.add(sender);
+    if (currentSample.size() == REQUEST_SAMPLE_SIZE) {
+      previousSample = currentSample;
+      currentSample = HashMultiset.create();
+    }
+  }
+
   /** Returns whether {@code sender} sent at least the mean share of the recent requests. */
-  private boolean isHeavy(S sender) {
+  boolean isHeavy(S sender) {
     Multiset<S> sample =
         currentSample.size() >= Math.min(previousSample.size(), REQUEST_SAMPLE_SIZE / 10)
             ? currentSample

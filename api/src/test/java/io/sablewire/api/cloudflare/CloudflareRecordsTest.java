@@ -325,6 +325,43 @@ class CloudflareRecordsTest {
     assertThat(fixture.queryTexts(zone, query, zone.generation())).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 60_000})
+  void filtersByTheCommentsOfManyRowsAndKeepsThoseOfOnePage(int absentRowCount) throws Exception {
+    importZone("$GENERATE 1000-3499 h$ 60 A 192.0.2.1");
+    List<String> ids = listMembers("id");
+    patchRecords(ids.getFirst(), "'comment':'a'", ids.getLast(), "'comment':'ab','tags':['t:v']");
+    fixture.queryTexts(
+        zone,
+        """
+        INSERT INTO record_ids SELECT ?, 1, '', int4send(index), md5(index::text), '{}'
+        FROM generate_series(1, ?) AS index RETURNING 1
+        """,
+        zone.id(),
+        absentRowCount);
+
+    JsonNode page = fetchJson("GET", recordsPath + "?comment.startswith=a&per_page=1&page=2", "");
+
+    assertThat(page.findValuesAsText("id")).containsExactly(ids.getLast());
+    assertThat(page.at("/result/0/comment").asText() + page.at("/result/0/tags"))
+        .isEqualTo("ab[\"t:v\"]");
+    assertThat(page.at("/result_info/total_count").asInt()).isEqualTo(2);
+    assertThat(listMembers("id")).isEqualTo(ids);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 255})
+  void listsALargeTypeBitmapInTheGenericForm(int windowCount) throws Exception {
+    String windows =
+        IntStream.rangeClosed(1, windowCount)
+            .mapToObj(window -> "%02x20".formatted(window) + "ff".repeat(32))
+            .collect(joining());
+    String data = "\\# %d 00%s".formatted(1 + windows.length() / 2, windows);
+    importZone("www 60 NSEC " + data);
+
+    assertThat(listMembers("content").getFirst()).hasSameSizeAs(data).isEqualTo(data);
+  }
+
   @Test
   void encodesAnRRsetOnceForTheLargestBatch() throws Exception {
     importZone(
@@ -383,6 +420,7 @@ class CloudflareRecordsTest {
       MX 10 a.test.       | PATCH | 'priority':20                         | 200 | 20 a.test.
       MX 10 a.test.       | PATCH | 'content':'20 b.test'                 | 200 | 20 b.test.
       MX 10 a.test.       | PATCH | 'content':'20 b.test','priority':30   | 400 | conflicts
+      SRV 1 2 3 a.test.   | PATCH | 'data':{'port':1e400}                 | 400 | out of range
       TXT a               | PATCH | 'content':'\\ud800'                   | 400 | surrogate
       """)
   void storesOrRefusesEachMember(

@@ -12,6 +12,7 @@ import io.sablewire.core.model.InvalidInputException;
 import java.io.IOException;
 import java.net.Inet6Address;
 import java.net.UnknownHostException;
+import java.util.BitSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.StringJoiner;
@@ -31,6 +32,10 @@ import org.xbill.DNS.Type;
 public final class RdataCodec {
   private static final String GENERIC_MARKER = "\\#";
   private static final int MAX_RDATA_BYTES = 0xffff;
+
+  /** Spares the formatting of a text that would be too long. A name has fewer bits. */
+  private static final int MAX_LISTED_BIT_COUNT = 4096;
+
   private static final int MAX_QUOTED_CHARACTERS = 100;
 
   /** Types without embedded names, in which any byte is text. */
@@ -41,6 +46,10 @@ public final class RdataCodec {
   private static final ImmutableSet<Integer> LOSSLESS_TYPES =
       ImmutableSet.of(
           Type.A, Type.NS, Type.CNAME, Type.PTR, Type.DNAME, Type.MX, Type.SRV, Type.TXT);
+
+  /** Types whose text has a word for each bit, and so can be 80 times as long as their data. */
+  private static final ImmutableSet<Integer> BITMAP_TYPES =
+      ImmutableSet.of(Type.NSEC, Type.NSEC3, Type.NXT, Type.WKS, RecordTypes.parseType("CSYNC"));
 
   private RdataCodec() {}
 
@@ -153,7 +162,9 @@ public final class RdataCodec {
     }
   }
 
-  /** Returns ASCII text with absolute names; the RFC 3597 form if no other one is exact. */
+  /**
+   * Returns ASCII text with absolute names; the RFC 3597 form if no other one is exact and short.
+   */
   public static String format(int type, Bytes rdata) {
     return formatRdata(type, rdata, ServiceKey.DOCPATH);
   }
@@ -177,6 +188,10 @@ public final class RdataCodec {
       if (isStringList(type)) {
         return formatStrings(wire);
       }
+      if (BITMAP_TYPES.contains(type)
+          && BitSet.valueOf(wire).cardinality() > MAX_LISTED_BIT_COUNT) {
+        return formatGeneric(wire);
+      }
       String text =
           switch (type) {
             case Type.SVCB, Type.HTTPS -> ServiceParameters.formatRecord(wire, lastNamedKey);
@@ -186,6 +201,9 @@ public final class RdataCodec {
                     ? ExtraTypes.format(type, rdata)
                     : decodeRecord(type, wire).rdataToString().strip();
           };
+      if (BITMAP_TYPES.contains(type) && text.length() > 256 + 8 * wire.length) {
+        return formatGeneric(wire);
+      }
       if (LOSSLESS_TYPES.contains(type) || (isPrintable(text) && parse(type, text).equals(rdata))) {
         return text;
       }

@@ -1,5 +1,6 @@
 package io.sablewire.zonedb.recordid;
 
+import com.google.common.collect.ObjectArrays;
 import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.NameKey;
 import io.sablewire.zonedb.Pipeline;
@@ -32,9 +33,32 @@ public final class RecordIdQuery {
         Pipeline.toByteArrays(names, name -> name.bytes().array()));
   }
 
-  /** Selects the first {@code limit} rows of a zone, in name order. */
-  public static RecordIdQuery selectZone(long zoneId, long limit) {
-    return new RecordIdQuery("zone_id = ? ORDER BY name_key LIMIT ?", zoneId, limit);
+  public static RecordIdQuery selectZone(long zoneId) {
+    return new RecordIdQuery("zone_id = ?", zoneId);
+  }
+
+  public static RecordIdQuery selectKeys(Collection<RecordKey> keys) {
+    return new RecordIdQuery(
+        """
+        ctid = ANY (ARRAY(SELECT found.ctid FROM %s) AS query(zone_id, name_key, type, rdata_hash), LATERAL (
+          SELECT ctid FROM record_ids WHERE (zone_id, name_key, type, rdata_hash)
+            = (query.zone_id, query.name_key, query.type, query.rdata_hash) OFFSET 0) AS found))
+        """
+            .formatted(RecordIdUpdates.KEYS),
+        RecordIdUpdates.createKeyParameters(keys).toArray());
+  }
+
+  /** Narrows a query of one zone to its first {@code limit} rows after {@code cursor}, in order. */
+  public RecordIdQuery limitPage(RecordKey cursor, int limit) {
+    return new RecordIdQuery(
+        clause
+            + " AND (name_key, type, rdata_hash) > (?, ?, ?) ORDER BY name_key, type, rdata_hash LIMIT ?",
+        ObjectArrays.concat(
+            parameters,
+            new Object[] {
+              cursor.name().bytes().array(), cursor.type(), cursor.rdataHash().array(), limit
+            },
+            Object.class));
   }
 
   /** Adds the query to {@code pipeline}, whose execution fills {@code identities}. */

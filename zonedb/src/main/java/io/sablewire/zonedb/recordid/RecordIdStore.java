@@ -53,7 +53,7 @@ public final class RecordIdStore {
   }
 
   /**
-   * Inserts the {@code identities} whose keys have no row, and returns the rows of their names.
+   * Inserts the {@code identities} whose keys have no row, and returns the rows of all these keys.
    * Returns null without inserting if the zone changed after the domain version {@code version}.
    */
   public @Nullable Map<RecordKey, RecordIdentity> tryAssignIds(
@@ -67,8 +67,7 @@ public final class RecordIdStore {
           if (zoneVersion == DELETED_ZONE_VERSION || zoneVersion > version) {
             return new Pipeline();
           }
-          return RecordIdQuery.selectNames(
-                  zone.id(), identities.keySet().stream().map(RecordKey::name).toList())
+          return RecordIdQuery.selectKeys(identities.keySet())
               .addStatement(createInsertion(identities), stored);
         });
     return stored.isEmpty() ? null : stored;

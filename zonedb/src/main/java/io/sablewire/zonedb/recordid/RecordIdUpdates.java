@@ -17,7 +17,7 @@ import java.util.Set;
 
 /** Changes to {@code record_ids}, of which the last for each key wins. Not thread-safe. */
 public final class RecordIdUpdates {
-  private static final String KEYS = "unnest(?::bigint[], ?::bytea[], ?::int[], ?::bytea[]";
+  static final String KEYS = "unnest(?::bigint[], ?::bytea[], ?::int[], ?::bytea[]";
   private static final String DELETE =
       "DELETE FROM record_ids USING "
           + KEYS
@@ -87,7 +87,7 @@ public final class RecordIdUpdates {
     }
   }
 
-  private static List<Object> createKeyParameters(Collection<RecordKey> keys) {
+  static List<Object> createKeyParameters(Collection<RecordKey> keys) {
     return new ArrayList<>(
         List.of(
             toLongs(keys, RecordKey::zoneId),

@@ -31,9 +31,11 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
@@ -266,10 +268,11 @@ public final class PostgresSnapshot implements ZoneSnapshot {
     return queryRows(SnapshotSql.LIST_ZONE_IDS, row -> row.getLong(1), afterId, (long) maxCount);
   }
 
-  public Map<RecordKey, RecordIdentity> readRecordIds(RecordIdQuery query) {
+  /** Returns the rows in the order of the query. */
+  public SequencedMap<RecordKey, RecordIdentity> readRecordIds(RecordIdQuery query) {
     return runStep(
         () -> {
-          Map<RecordKey, RecordIdentity> identities = new HashMap<>();
+          SequencedMap<RecordKey, RecordIdentity> identities = new LinkedHashMap<>();
           query.addStatement(new Pipeline(), identities).execute(connection);
           return identities;
         });
