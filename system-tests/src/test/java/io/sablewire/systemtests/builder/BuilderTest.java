@@ -246,6 +246,25 @@ class BuilderTest {
   }
 
   @Test
+  void servesNoEditOfThePreviousOwnerAndBuildsItAfterTheSwitch() throws Exception {
+    TestZone previous = fixture.createZone();
+    fixture.waitUntilInSync(previous, fixture.importHosts(previous, 1, OLD_ADDRESS));
+    TestZone next = fixture.createZone(previous.domain(), "second", "pending");
+    fixture.importHosts(next, 3000, NEW_ADDRESS);
+    setStatus(next, "active");
+
+    long edit = fixture.setAddress(previous, formatHost(0), "192.0.2.3").join();
+
+    assertThat(
+            awaitCondition()
+                .until(
+                    () -> fixture.queryAddresses(next, formatHost(0)),
+                    answer -> !answer.equals(List.of(OLD_ADDRESS))))
+        .containsExactly(NEW_ADDRESS);
+    fixture.waitUntilInSync(previous, edit);
+  }
+
+  @Test
   void resumesASweepAfterItsBuilderIsKilledAndAppliesEditsOnBothSidesOfTheCursor()
       throws Exception {
     int hostCount = 8000;
