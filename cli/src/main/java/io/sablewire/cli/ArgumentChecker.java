@@ -1,7 +1,9 @@
 package io.sablewire.cli;
 
+import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableSet;
 import io.sablewire.runtime.UsageException;
+import java.util.List;
 import picocli.CommandLine.Model.ArgSpec;
 import picocli.CommandLine.Model.OptionSpec;
 import picocli.CommandLine.ParseResult;
@@ -19,6 +21,14 @@ final class ArgumentChecker {
   static void checkArguments(ParseResult result) {
     if (NODE_COMMANDS.contains(result.commandSpec().name())) {
       return;
+    }
+    // picocli reads --flag= as false, and records it like a flag that has no value.
+    for (String word : result.expandedArgs()) {
+      List<String> parts = Splitter.on('=').limit(2).splitToList(word);
+      OptionSpec flag = result.commandSpec().optionsMap().get(parts.getFirst());
+      if (flag != null && flag.typeInfo().isBoolean() && parts.getLast().isBlank()) {
+        throw new UsageException("%s is empty", parts.getFirst());
+      }
     }
     for (ArgSpec argument : result.matchedArgs()) {
       String name =

@@ -127,6 +127,10 @@ final class ClientCommandsTest {
     assertFailure(runCommand("records", "delete", domain, "", "A"), 2, "NAME is empty");
     assertFailure(runCommand("records", "list", domain, "--type", ""), 2, "--type is empty");
     assertFailure(runCommand("tokens", "create", account, "--zone-id=,"), 2, "--zone-id is empty");
+    assertFailure(
+        runCommand("tokens", "create", account, "--read-only="), 2, "--read-only is empty");
+    assertFailure(
+        runCommand("zones", "import", domain, "-", "--dry-run="), 2, "--dry-run is empty");
     runCommand("zones", "show", domain, "--no-progress").requireOutput();
   }
 
