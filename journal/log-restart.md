@@ -46,5 +46,5 @@ Only the chosen ones were built.
   In `LostEdgeLogTest`, with three zones, the relay followed the new log 0.7 s after the root's detection. With 20,000 zones, four nodes and four writers, edits were
   `in_sync` again 3.4 s after the broker returned (one run). Over three losses, two with a node paused, none of 89,211 answers went backward, and 102 queries got SERVFAIL.
 - The build history is lost. A domain whose history has forked gets the database's state.
-- If no node still holds a lost record, nothing detects the loss, and the auditor repairs it. A node that restarts without
-  the lost records before any other reports them can serve older data until the refill ends.
+- At first only edge nodes' own positions revealed a loss, so a node that restarted without the lost records served older data. Now a starting root checks the positions that
+  its clients and peers have seen. [The case without a reachable witness](bug-edge-9-unheld-tail-loss.md) is open.

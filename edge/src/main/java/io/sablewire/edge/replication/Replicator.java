@@ -1,5 +1,6 @@
 package io.sablewire.edge.replication;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.collect.Multimaps;
 import io.sablewire.edge.replica.AppliedCommit;
 import io.sablewire.edge.replica.EdgeStore;
@@ -9,6 +10,7 @@ import io.sablewire.edge.replica.PriorityBatches;
 import io.sablewire.edge.replica.ReplicaException;
 import io.sablewire.runtime.Backoff;
 import io.sablewire.runtime.ThreadPriority;
+import io.sablewire.runtime.Timeouts;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -20,6 +22,10 @@ import org.slf4j.LoggerFactory;
 public final class Replicator {
   private static final Logger LOG = LoggerFactory.getLogger(Replicator.class);
 
+  /** Lets the running clients of a restarted root reconnect and report their heads. */
+  private static final Duration HEAD_REPORT_TIME = Timeouts.scaleMillis(1000);
+
+  private final Stopwatch uptime = Stopwatch.createStarted();
   private final Upstream upstream;
   private final NodeStatus status;
   private final EdgeStore store;
@@ -119,7 +125,9 @@ public final class Replicator {
 
   /** A barrier follows all that the node has served only if the log has lost nothing. */
   private boolean hasAllKnownRecords() {
-    return reportedHeads.compareHeads() == null && status.getLostPosition(store.getLogId()) == 0;
+    return (!status.isRoot() || uptime.elapsed().compareTo(HEAD_REPORT_TIME) > 0)
+        && reportedHeads.compareHeads() == null
+        && status.getLostPosition(store.getLogId()) == 0;
   }
 
   /** Drops everything that refers to positions of the replica's log. */

@@ -39,7 +39,7 @@ final class BuilderFixture implements AutoCloseable {
   final TestCluster cluster;
   final ApiClient api;
   final ZoneDatabase database;
-  private final StoreClient store;
+  final StoreClient store;
 
   /** A zone of the fixture's cluster. */
   record TestZone(String id, String domain) {

@@ -3,6 +3,7 @@ package io.sablewire.systemtests.builder;
 import static io.sablewire.systemtests.builder.BuilderFixture.awaitCondition;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sablewire.core.KnownBug;
 import io.sablewire.launcher.node.NodeProcess;
 import io.sablewire.runtime.KafkaTopics;
 import io.sablewire.store.EdgeLogWriter;
@@ -44,11 +45,26 @@ class LostRootsTest {
 
   @Test
   void servesNothingOlderAfterALossOfRecordsThatNoEdgeNodeHolds() throws Exception {
+    assertRecoveryFromLostTail(List.of());
+  }
+
+  @Test
+  @KnownBug("edge-9")
+  void servesNothingOlderAfterALossOfRecordsThatNoRunningNodeHasSeen() throws Exception {
+    assertRecoveryFromLostTail(List.of("api-1", "builder-1"));
+  }
+
+  private void assertRecoveryFromLostTail(List<String> restartedNodes) throws Exception {
+    // This client would report the lost position too.
+    fixture.store.close();
     fixture.waitUntilInSync(zone, fixture.setAddress(zone, "www", OLD_ADDRESS).join());
     cluster.stopNode("log-1");
     Path oldDisk = cluster.copyDataDirectory("log-1");
     cluster.startNode("log-1");
     long version = writeAddresses(50);
+    for (String name : restartedNodes) {
+      cluster.killNode(name);
+    }
 
     emptyNodes("edge-1", "log-1");
     cluster.replaceDataDirectory("log-1", oldDisk);
@@ -60,6 +76,7 @@ class LostRootsTest {
             .ignoreExceptions()
             .until(() -> fixture.queryAddresses(zone, "www"), list -> !list.isEmpty());
     assertThat(firstAddresses).containsExactly("192.0.2.1");
+    cluster.startAll();
     fixture.waitUntilInSync(zone, version);
   }
 
