@@ -8,6 +8,7 @@ import static org.awaitility.Awaitility.await;
 
 import io.sablewire.failover.rules.ShardState;
 import io.sablewire.failover.rules.StoredRecord;
+import io.sablewire.launcher.node.Commands;
 import io.sablewire.launcher.node.NodeProcess;
 import io.sablewire.launcher.node.PrivateFiles;
 import java.nio.file.Files;
@@ -171,6 +172,39 @@ class DatabaseControlTest extends AbstractFailoverTest {
     cluster.startNode(node);
     assertThat(memberFile).doesNotExist();
     assertThat(mountFile).exists();
+  }
+
+  @Test
+  void replacesEtcdMemberWithUpdatesThatTheOthersHaveLost() throws Exception {
+    String diverged = "coordinator-1";
+    String lagging = "coordinator-2";
+    String old = "coordinator-3";
+    String standby = shard.listOtherDatabases(shard.waitForPrimary()).getFirst();
+    Path oldDisk = cluster.getDirectory().resolve("old-etcd-disk");
+    List<String> copyCommand =
+        List.of("cp", "-a", "" + cluster.getDataDirectory(old), "" + oldDisk);
+    cluster.pauseNode(old);
+    Commands.run(copyCommand, "");
+    cluster.resumeNode(old);
+    cluster.killNode(lagging);
+    cluster.stopNode(standby);
+    cluster.startNode(standby);
+    cluster.killNode(diverged);
+    cluster.killNode(old);
+    cluster.replaceDataDirectory(old, oldDisk);
+    cluster.startNodeWithoutWaiting(lagging);
+    cluster.startNode(old);
+    // The log of these two grows beyond that of the third.
+    for (int count = 0; count < 2; count++) {
+      cluster.stopNode(standby);
+      cluster.startNode(standby);
+    }
+    Path memberFile =
+        Files.createFile(cluster.getDataDirectory(diverged).resolve("member/diverged"));
+
+    cluster.startNode(diverged);
+
+    assertThat(memberFile).doesNotExist();
   }
 
   @Test

@@ -55,6 +55,7 @@ public final class FailoverAgent {
 
   private final AgentConfig config;
   private final ShardStore store;
+  private final MemberComparison members;
   private final DataDirectory data;
   private final ForceFile forceFile;
   private final RememberedRecord remembered;
@@ -79,6 +80,7 @@ public final class FailoverAgent {
   public FailoverAgent(AgentConfig config, HttpClient storeClient) throws IOException {
     this.config = config;
     store = new ShardStore(storeClient, config.storeUrls(), config.storeKey());
+    members = new MemberComparison(storeClient, config.storeUrls());
     data = new DataDirectory(config, id -> store.getRecord().mayLackCommitsOf(id));
     forceFile = new ForceFile(config.directory().resolve(FORCE_PROMOTION_FILE), clock);
     remembered = new RememberedRecord(config.directory());
@@ -103,6 +105,7 @@ public final class FailoverAgent {
           "connection-gate",
           new ConnectionGate(config.directory(), this::prepareStream)::serveConnections);
       startThread("etcd-leadership", this::keepStoreLeaderOffDegradedDisk);
+      startThread("etcd-comparison", members::removeDivergedMembers);
       runSteps();
       if (backup != null) {
         backup.abortCopy();

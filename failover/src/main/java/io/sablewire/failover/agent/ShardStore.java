@@ -125,19 +125,21 @@ public final class ShardStore {
 
   /** If the member at {@code url} leads etcd, makes another member the leader. */
   void transferLeadership(String url) throws IOException, InterruptedException {
-    JsonNode status = sendRequest(url, "maintenance/status", Map.of());
+    JsonNode status = sendRequest(client, url, "maintenance/status", Map.of());
     String ownId = status.at("/header/member_id").asText();
     if (ownId.equals(status.path("leader").asText())) {
-      for (JsonNode member : sendRequest(url, "cluster/member/list", Map.of()).path("members")) {
+      for (JsonNode member :
+          sendRequest(client, url, "cluster/member/list", Map.of()).path("members")) {
         if (!ownId.equals(member.path("ID").asText())) {
-          sendRequest(url, "maintenance/transfer-leadership", Map.of("targetID", member.get("ID")));
+          sendRequest(
+              client, url, "maintenance/transfer-leadership", Map.of("targetID", member.get("ID")));
           return;
         }
       }
     }
   }
 
-  private JsonNode sendRequest(String url, String method, Object body)
+  static JsonNode sendRequest(HttpClient client, String url, String method, Object body)
       throws IOException, InterruptedException {
     return JSON.readTree(
         client.send(createRequest(url, method, body), HttpResponse.BodyHandlers.ofString()).body());

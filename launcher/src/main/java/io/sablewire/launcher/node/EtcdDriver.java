@@ -3,6 +3,7 @@ package io.sablewire.launcher.node;
 import static java.util.stream.Collectors.joining;
 
 import com.google.common.net.HostAndPort;
+import io.sablewire.failover.agent.MemberComparison;
 import io.sablewire.runtime.UsageException;
 import io.vertx.core.json.JsonArray;
 import io.vertx.core.json.JsonObject;
@@ -82,9 +83,9 @@ record EtcdDriver(NodeContext context) implements RoleDriver {
 
   /** Replaces this member with a new one if its disk is empty, damaged or an old copy. */
   private void rejoinIfPeersHaveQuorum() throws IOException, InterruptedException {
-    List<NodeSpec> peers = new ArrayList<>(context.layout().findNodes(Role.COORDINATOR));
-    peers.remove(context.node());
-    Instant deadline = Instant.now().plus(REJOIN_TIMEOUT);
+    List<NodeSpec> peers = listPeers();
+    Instant deadline =
+        Instant.now().plus(REJOIN_TIMEOUT).plus(hasData() ? computeCheckTimeout() : Duration.ZERO);
     try (HttpClient client = createClient()) {
       while (true) {
         String failure = "the other members have no quorum";
@@ -105,6 +106,16 @@ record EtcdDriver(NodeContext context) implements RoleDriver {
         Thread.sleep(250);
       }
     }
+  }
+
+  private List<NodeSpec> listPeers() {
+    List<NodeSpec> peers = new ArrayList<>(context.layout().findNodes(Role.COORDINATOR));
+    peers.remove(context.node());
+    return peers;
+  }
+
+  private Duration computeCheckTimeout() {
+    return DATA_CHECK_TIMEOUT.multipliedBy(context.computeTimeoutFactor());
   }
 
   private void replaceMemberUnlessIntact(HttpClient client, NodeSpec peer)
@@ -162,7 +173,8 @@ record EtcdDriver(NodeContext context) implements RoleDriver {
 
   /**
    * Runs etcd until it has caught up. It exits instead if its files are damaged, or if they lack
-   * entries that it has acknowledged to the leader.
+   * entries that it has acknowledged to the leader. With committed entries that its peers have
+   * lost, it never catches up, or has other records than they do.
    */
   private boolean isDataRejected(HttpClient client) throws IOException, InterruptedException {
     List<String> command = createCommand(false);
@@ -178,10 +190,13 @@ record EtcdDriver(NodeContext context) implements RoleDriver {
             .redirectOutput(context.resolveFile("data-check.log").toFile())
             .start();
     try {
-      Instant deadline = Instant.now().plus(DATA_CHECK_TIMEOUT);
+      Instant deadline = Instant.now().plus(computeCheckTimeout());
       while (!process.waitFor(Duration.ofMillis(50))) {
-        if (isHealthy(client, context.node()) || Instant.now().isAfter(deadline)) {
-          return false;
+        if (isHealthy(client, context.node())) {
+          return hasDiverged(client);
+        }
+        if (Instant.now().isAfter(deadline)) {
+          return areAllHealthy(client, listPeers());
         }
       }
       // Higher codes are those of signals.
@@ -189,6 +204,17 @@ record EtcdDriver(NodeContext context) implements RoleDriver {
     } finally {
       process.destroyForcibly().waitFor();
     }
+  }
+
+  private boolean hasDiverged(HttpClient client) throws InterruptedException {
+    ClusterLayout layout = context.layout();
+    List<String> urls =
+        layout.findNodes(Role.COORDINATOR).stream()
+            .map(member -> layout.formatUrl(member, "client"))
+            .toList();
+    return new MemberComparison(client, urls)
+        .findDivergedId(layout.formatUrl(context.node(), "client"))
+        .isPresent();
   }
 
   private JsonObject callMemberApi(HttpClient client, NodeSpec peer, String method, JsonObject body)
