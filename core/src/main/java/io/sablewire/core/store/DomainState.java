@@ -142,6 +142,10 @@ public record DomainState(
     if (sweep != null && number <= sweep.unlistedVersion()) {
       return true;
     }
+    if (sweep != null && change.kind() == Change.Kind.CREATE_ZONE) {
+      // A new zone is empty, so the sweep of a later import does not concern its creation.
+      return sweep.hasImportThrough(number) && number >= sweep.pass().firstVersion();
+    }
     return sweep != null
         && number >= sweep.pass().firstVersion()
         && BuildPlanner.TARGETED.classifyChange(change).kind() == ScopeKind.FULL;

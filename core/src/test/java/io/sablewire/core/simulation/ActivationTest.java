@@ -70,8 +70,9 @@ class ActivationTest {
   @Test
   void servesATakeoverByCreationThatIsMergedWithALaterImport() {
     long created = domain.createZone(ZoneStatus.ACTIVE);
+    Change creation = domain.getLastChange();
     domain.importNames(created, 20, 4);
-    domain.applyBatch();
+    assertThat(domain.applyBatch().getProgress(creation)).isEqualTo(BuildState.IN_SYNC);
     assertThat(domain.findServedOwner()).contains(new DomainValue(created, false));
   }
 

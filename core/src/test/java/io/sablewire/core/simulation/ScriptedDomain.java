@@ -157,6 +157,10 @@ public final class ScriptedDomain {
         List.of(HistoryGenerator.UNKNOWN_SETTING));
   }
 
+  Change getLastChange() {
+    return getHead().change;
+  }
+
   void loseCommits(int lostCount) {
     database.restoreDomain(domain, lostCount);
   }
