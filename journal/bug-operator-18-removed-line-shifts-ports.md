@@ -7,3 +7,6 @@ Ports were counted up again at each `deploy generate`. A node now keeps those of
 Two leads had the same cause, that a second run ignored the first. It now refuses to switch TLS on or off, and a host ignores the directory of a removed node whose name has gone to another host.
 
 `GenerateCommandTest.keepsPortsWhenALineIsRemoved`, `refusesToSwitchTlsOnOrOff` and `selectsNoNodeWhoseNameHasGoneToAnotherHost` failed before the fix.
+
+A review (model-run) broke the first version, which took one line at a time and any port from 8000 to 8999 for a default. It refused valid lists and ignored a deleted option. All lines are now matched first,
+and the file `port-options` records which ports came from options. `followsChangedPortOptions` failed with the first version.

@@ -68,10 +68,12 @@ final class GenerateCommand implements Callable<Integer> {
   public Integer call() throws IOException, GeneralSecurityException {
     Path directory = output.toAbsolutePath().normalize();
     Path secrets = directory.resolve(ClusterFiles.SECRETS_DIRECTORY);
-    ClusterLayout layout = createLayout(directory);
+    PortAssignments ports = readPorts(directory);
+    ClusterLayout layout = createLayout(directory, ports);
     Secret.generateMissing(secrets);
     recordReplacement(directory);
     JsonFiles.write(directory.resolve(ClusterLayout.FILE_NAME), layout);
+    ports.writeOptions(directory);
     for (String host : layout.nodes().stream().map(NodeSpec::host).distinct().toList()) {
       JsonFiles.write(resolveHostDirectory(host).resolve(ClusterLayout.FILE_NAME), layout);
     }
@@ -109,16 +111,32 @@ final class GenerateCommand implements Callable<Integer> {
     return 0;
   }
 
-  private ClusterLayout createLayout(Path directory) throws IOException {
+  private PortAssignments readPorts(Path directory) throws IOException {
+    ClusterLayout existing =
+        Files.exists(directory.resolve(ClusterLayout.FILE_NAME))
+            ? ClusterLayout.read(directory)
+            : null;
+    PortAssignments ports =
+        new PortAssignments(
+            existing != null && existing.basePort() == basePort
+                ? existing
+                : ClusterLayout.createEmpty(basePort, isSmall, !allowInsecure));
+    ports.readOptions(directory);
+    return ports;
+  }
+
+  private ClusterLayout createLayout(Path directory, PortAssignments ports) throws IOException {
     if (!Files.isReadable(hostsFile)) {
       throw new UsageException("Cannot read --hosts=%s", hostsFile);
     }
-    ClusterLayout emptyLayout =
-        ClusterLayout.createEmpty(basePort, isSmall, !allowInsecure)
-            .addOverrides(overrides.toSettings());
-    List<String> lines = Files.readAllLines(hostsFile);
+    ClusterLayout layout =
+        HostList.parseLayout(
+            ClusterLayout.createEmpty(basePort, isSmall, !allowInsecure)
+                .addOverrides(overrides.toSettings()),
+            Files.readAllLines(hostsFile),
+            ports);
     if (replacedHost == null && !Files.exists(directory.resolve(ClusterLayout.FILE_NAME))) {
-      return HostList.parseLayout(emptyLayout, lines);
+      return layout;
     }
     ClusterLayout existing = ClusterLayout.read(directory);
     if (existing.tls() == allowInsecure) {
@@ -126,9 +144,6 @@ final class GenerateCommand implements Callable<Integer> {
           "%s was generated %s --allow-insecure, and nodes with and without TLS cannot work together",
           directory, existing.tls() ? "without" : "with");
     }
-    ClusterLayout layout =
-        HostList.parseLayout(
-            emptyLayout, lines, existing.basePort() == basePort ? existing : emptyLayout);
     if (replacedHost != null
         && (existing.nodes().stream().noneMatch(this::isReplaced)
             || layout.nodes().stream().anyMatch(this::isReplaced))) {

@@ -9,6 +9,8 @@ import io.sablewire.launcher.node.ClusterLayout;
 import io.sablewire.launcher.node.NodeSpec;
 import io.sablewire.launcher.node.Role;
 import io.sablewire.runtime.UsageException;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -19,33 +21,55 @@ import java.util.Objects;
 final class HostList {
   private static final Splitter FIELDS = Splitter.on(CharMatcher.whitespace()).omitEmptyStrings();
 
+  /** One node of a line, with the ports that its options set. */
+  record NodeLine(
+      int lineNumber,
+      Role role,
+      String host,
+      int shard,
+      boolean isRelay,
+      Map<String, Integer> ports) {}
+
   private HostList() {}
 
   static ClusterLayout parseLayout(ClusterLayout emptyLayout, List<String> lines) {
-    return parseLayout(emptyLayout, lines, emptyLayout);
+    return parseLayout(emptyLayout, lines, new PortAssignments(emptyLayout));
   }
 
-  /** Nodes that {@code previous} has too keep their ports. */
   static ClusterLayout parseLayout(
-      ClusterLayout emptyLayout, List<String> lines, ClusterLayout previous) {
-    PortAssignments ports = new PortAssignments(previous);
-    ClusterLayout layout = emptyLayout;
+      ClusterLayout emptyLayout, List<String> lines, PortAssignments assignments) {
+    List<NodeLine> nodes = new ArrayList<>();
     for (int index = 0; index < lines.size(); index++) {
       String text = lines.get(index).replace("\uFEFF", "").replaceFirst("#.*", "");
       List<String> fields = FIELDS.splitToList(text.toLowerCase(Locale.ROOT));
       try {
-        layout = fields.isEmpty() ? layout : addNodes(layout, fields, ports);
+        nodes.addAll(fields.isEmpty() ? List.of() : parseNodes(index + 1, fields));
       } catch (UsageException e) {
-        throw new UsageException(
-            "Host list, line %d: %s", index + 1, String.valueOf(e.getMessage()));
+        throw addLineNumber(index + 1, e);
+      }
+    }
+    List<Map<String, Integer>> ports = assignments.assignPorts(nodes);
+    ClusterLayout layout = emptyLayout;
+    for (int index = 0; index < nodes.size(); index++) {
+      NodeLine node = nodes.get(index);
+      try {
+        layout =
+            layout.addNode(
+                node.role(), node.host(), node.shard(), node.isRelay(), ports.get(index));
+      } catch (UsageException e) {
+        throw addLineNumber(node.lineNumber(), e);
       }
     }
     checkNodeCounts(layout);
     return layout;
   }
 
-  private static ClusterLayout addNodes(
-      ClusterLayout layout, List<String> fields, PortAssignments ports) {
+  private static UsageException addLineNumber(int lineNumber, UsageException error) {
+    return new UsageException(
+        "Host list, line %d: %s", lineNumber, String.valueOf(error.getMessage()));
+  }
+
+  private static List<NodeLine> parseNodes(int lineNumber, List<String> fields) {
     if (fields.size() < 2) {
       throw new UsageException("expected ROLE HOST [OPTION=NUMBER...]");
     }
@@ -58,12 +82,8 @@ final class HostList {
     Map<String, Integer> options = parseOptions(role, fields.subList(2, fields.size()));
     int count = Objects.requireNonNullElse(options.remove("count"), 1);
     int shard = Objects.requireNonNullElse(options.remove("shard"), 0);
-    for (int index = 0; index < count; index++) {
-      layout =
-          layout.addNode(
-              role, host, shard, isRelay, ports.assignPorts(role, host, shard, isRelay, options));
-    }
-    return layout;
+    return Collections.nCopies(
+        count, new NodeLine(lineNumber, role, host, shard, isRelay, options));
   }
 
   private static Role parseRole(String name) {

@@ -19,6 +19,8 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import picocli.CommandLine;
 
 class GenerateCommandTest {
@@ -144,6 +146,29 @@ class GenerateCommandTest {
         .isZero();
 
     assertThat(ClusterLayout.read(output).nodes()).containsAll(keptNodes);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "edge c dns=53;api c, edge c;api c, edge-2, dns, 8005",
+    "api c client=8443, api c, api-2, client, 8002",
+    "api c client=8443, api c;api c client=8443, api-2, client, 8443",
+    "api c client=8443;api c, api c, api-3, client, 8002",
+    "builder c, builder c;api c client=8004;builder c;builder c, builder-4, admin, 8005"
+  })
+  void followsChangedPortOptions(
+      String before, String after, String name, String portName, int expectedPort)
+      throws IOException {
+    for (boolean isFromEarlierRelease : List.of(false, true)) {
+      Files.deleteIfExists(output.resolve(ClusterLayout.FILE_NAME));
+      runGenerate(HOSTS + before.replace(';', '\n'), "--allow-insecure");
+      if (isFromEarlierRelease) {
+        Files.deleteIfExists(output.resolve("port-options"));
+      }
+      assertThat(runGenerate(HOSTS + after.replace(';', '\n'), "--allow-insecure")).isZero();
+      assertThat(ClusterLayout.read(output).findNode(name).findPort(portName))
+          .isEqualTo(expectedPort);
+    }
   }
 
   @Test

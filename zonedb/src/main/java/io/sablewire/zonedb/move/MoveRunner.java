@@ -207,6 +207,7 @@ final class MoveRunner {
       throw new UsageException(
           "The target's map contradicts the move of %s, so the source keeps its rows", move);
     }
+    reclaimReturnedPartitions(activated.merge(database.getPartitionMap(), _ -> true));
     listener.onEvent(move, Event.ACTIVATED, "");
     publishMap(switched);
     if (target.takeOver(move)) {
@@ -220,6 +221,33 @@ final class MoveRunner {
   }
 
   /**
+   * A source that went back into this move has the last copy of the partitions that later returned
+   * to it, unless that later move has not ended. It keeps them if they are whole.
+   */
+  private void reclaimReturnedPartitions(PartitionMap latest)
+      throws SQLException, InterruptedException {
+    Set<Integer> returned = new HashSet<>(latest.listPartitions(move.sourceShard()));
+    returned.retainAll(move.partitions());
+    if (returned.isEmpty() || !hasAllSourceRows()) {
+      return;
+    }
+    for (Move other : PartitionMover.listMoves(database)) {
+      if (!other.id().equals(move.id()) && other.targetShard() == move.sourceShard()) {
+        other.partitions().forEach(returned::remove);
+      }
+    }
+    source.commitWithRetries(
+        transaction ->
+            StoredMap.updateMap(transaction, own -> own.merge(latest, returned::contains)));
+  }
+
+  /** The source deletes no row before it has dropped the last triggers. */
+  private boolean hasAllSourceRows() throws SQLException, InterruptedException {
+    return source.runWithRetries(
+        connection -> ChangeCapture.hasTriggers(connection, tables.getLast()));
+  }
+
+  /**
    * Returns the partitions to the source, because the target has gone back to before the switch.
    */
   private void undoSwitch(boolean aborts) throws SQLException, InterruptedException {
@@ -227,9 +255,7 @@ final class MoveRunner {
       throw new UsageException("The target has lost the move of %s; abort it", move);
     }
     cleanTarget();
-    // The source deletes no row before it has dropped the last triggers.
-    if (!source.runWithRetries(
-        connection -> ChangeCapture.hasTriggers(connection, tables.getLast()))) {
+    if (!hasAllSourceRows()) {
       throw new UsageException(
           "Neither shard has all rows of the move of %s; run 'shards accept-map', and abort it again",
           move);

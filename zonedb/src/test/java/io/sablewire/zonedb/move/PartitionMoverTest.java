@@ -703,6 +703,30 @@ class PartitionMoverTest {
     assertThat(stepCount).hasValueLessThan(2);
   }
 
+  @Test
+  void keepsTheLastRowsOfASourceThatWentBackIntoAnOlderSwitchedMove() throws Exception {
+    TestPostgres server = TestPostgres.getShared();
+    String sourceName = server.createDatabase();
+    openShards(TestPostgres.formatUrl(sourceName, server), createUrl());
+    insertZone(node.getShard(0), getZoneId(0));
+    executeSql(node.getShard(0), "INSERT INTO domains VALUES ('stays-moved.', 2)");
+    crashAt(Event.SWITCHED, List.of(0, 2), 1);
+    node.close();
+    operator.close();
+    server.execute("CREATE DATABASE %s_backup TEMPLATE %1$s".formatted(sourceName));
+    openShards(urls.toArray(String[]::new));
+    createMover().resumeMoves(false);
+    createMover().movePartitions(List.of(0), 0);
+
+    openShards(TestPostgres.formatUrl(sourceName + "_backup", server), urls.getLast());
+    createMover().resumeMoves(true);
+    PartitionMover.acceptMergedMap(operator);
+
+    assertThat(new ZoneQueries(node).findZone(getZoneId(0))).isPresent();
+    assertThat(queryTexts(node.getShards().getFirst(), "SELECT name FROM domains"))
+        .containsExactly("a.");
+  }
+
   private static void insertZone(Shard shard, long zoneId) throws SQLException {
     executeSql(
         shard,
