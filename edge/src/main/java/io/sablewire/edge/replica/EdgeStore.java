@@ -226,6 +226,12 @@ public final class EdgeStore implements DnsStore, AutoCloseable {
     return current == null ? LogCursor.START : current.getCursor();
   }
 
+  /** Returns whether the store is not filled yet, and its log has had no restart frame. */
+  public boolean isFillingFirstLog() {
+    Replica current = replica;
+    return current != null && !current.isFilled() && current.getInitialSequence() == 0;
+  }
+
   /** Returns the cursor together with its log; all 0 while the replica is closed or empty. */
   public AppliedPosition getAppliedPosition() {
     Replica current = replica;

@@ -139,6 +139,10 @@ public final class Replica implements AutoCloseable {
         .build();
   }
 
+  long getInitialSequence() {
+    return current.header.log().initialSequence();
+  }
+
   long getLogId() {
     return current.getLogId();
   }

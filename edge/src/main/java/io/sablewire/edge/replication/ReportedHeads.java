@@ -43,6 +43,10 @@ public final class ReportedHeads {
     AppliedPosition applied = status.store.getAppliedPosition();
     while (!heads.isEmpty() && LogIdentity.POSITION_ORDER.compare(heads.first(), applied) <= 0) {
       AppliedPosition head = heads.removeFirst();
+      if (head.getLogId() < applied.getLogId() && status.store.isFillingFirstLog()) {
+        // The log is not the first after all. Only a restart frame makes its sequences rise.
+        status.recordLoss(applied.getLogId(), applied.getPosition());
+      }
       byte[] frame =
           head.getLogId() == applied.getLogId() ? frames.findFrame(head.getPosition()) : null;
       if (frame != null && Frames.getChecksum(frame) != head.getFrameChecksum()) {

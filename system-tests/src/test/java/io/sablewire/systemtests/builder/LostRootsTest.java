@@ -31,6 +31,7 @@ class LostRootsTest {
   @Test
   void refillsTheStoreWithoutARestartOfTheBuilder() throws Exception {
     long version = writeAddresses(500);
+    long sequence = fixture.readState(zone).sequence();
     emptyNodes("edge-1", "log-1");
     cluster.startNode("log-1");
     KafkaTopics.ensureTopics(cluster.readFile().createKafkaOptions());
@@ -38,6 +39,7 @@ class LostRootsTest {
 
     NodeProcess root = new NodeProcess(cluster.getContext("edge-1"));
     assertThat(root.waitUntilReady(Duration.ofSeconds(60))).as("the store is filled").isTrue();
+    assertThat(fixture.readState(zone).sequence()).isGreaterThan(sequence);
     fixture.waitUntilInSync(zone, version);
     fixture.waitUntilInSync(zone, fixture.setAddress(zone, "www", "192.0.2.9").join());
     assertThat(fixture.queryAddresses(zone, "www")).containsExactly("192.0.2.9");
