@@ -13,5 +13,7 @@ their number with the claim's generation. The list is not in `layout.json`, beca
 **Test.** `MachineReplacementTest.replacesDatabaseBrokerAndCoordinatorAtANewAddress` boots the old machine with its data and without, and then returns it as a repaired one.
 It now includes the broker. It failed without the fix.
 
-**Limits.** etcd and Kafka store no generation. If A is replaced by B, B by A again, and B then boots with empty disks, B takes those two names. A broker that is no controller is not fenced;
-Kafka refuses it only while its successor runs.
+**Limits.** etcd and Kafka store no generation. If A is replaced by B, B by A again, and B then boots with empty disks, B takes those two names. In a cluster of two brokers, neither is fenced.
+
+**A fourth broker.** A review (model-run) showed that the old machine of a broker that is no controller waited, and took the broker id when its successor restarted. Such a broker now
+asks for the id's registered host before it starts, and so waits for one of the first three. `BrokerRegistrationTest` covers the decision, and only the reproducer the whole start.

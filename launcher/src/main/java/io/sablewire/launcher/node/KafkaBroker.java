@@ -51,6 +51,8 @@ public final class KafkaBroker {
         new ProgressWatch(
                 KafkaBroker::readJoinProgress, OBSERVER_TIMEOUT, KafkaBroker::exitWithoutQuorum)
             .startThread("observer-watch");
+      } else if (!driver.isController()) {
+        BrokerRegistration.refuseReplacedMachine(driver);
       }
       CriticalThreads.startThread(
           "partition-recovery",
