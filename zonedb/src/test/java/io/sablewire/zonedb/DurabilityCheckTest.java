@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import io.sablewire.core.KnownBug;
 import io.sablewire.zonedb.write.LockRequest;
 import io.sablewire.zonedb.write.WriteTransaction;
 import java.sql.Connection;
@@ -34,14 +35,27 @@ class DurabilityCheckTest {
 
   @Test
   void confirmsNoWriteAfterFsyncIsSwitchedOff() throws Exception {
-    openShard();
+    openShard(primary);
+    assertNoCommitAfterFsyncIsOff(primary);
+  }
+
+  @KnownBug("K40")
+  @Test
+  void confirmsNoWriteAfterTheStandbysFsyncIsSwitchedOff() throws Exception {
+    standby = primary.startStandby();
+    primary.requireStandby();
+    openShard(primary, standby);
+    assertNoCommitAfterFsyncIsOff(standby);
+  }
+
+  private void assertNoCommitAfterFsyncIsOff(TestPostgres server) throws Exception {
     try (WriteTransaction transaction = new WriteTransaction(shard)) {
       transaction.extendIdleTimeout();
       transaction.lockDomains(new LockRequest(), Duration.ZERO);
       // A probe cannot retire the pools while this thread holds the shard's monitor.
       Shard monitor = shard;
       synchronized (monitor) {
-        changeSetting("fsync", "off");
+        changeSetting(server, "fsync", "off");
         assertThatThrownBy(() -> transaction.commit(Long.MAX_VALUE))
             .hasMessageContaining("fsync=off");
       }
@@ -52,7 +66,7 @@ class DurabilityCheckTest {
   void confirmsNoCommitWhoseWaitAReloadEnds() throws Exception {
     standby = primary.startStandby();
     primary.requireStandby();
-    openShard();
+    openShard(primary);
     try (Connection connection = shard.getPrimaryConnection()) {
       connection.setAutoCommit(false);
       new Pipeline().addCommand("CREATE TABLE items ()").execute(connection);
@@ -68,10 +82,11 @@ class DurabilityCheckTest {
           .atMost(TIMEOUT)
           .until(
               () ->
-                  !queryValues("SELECT pid FROM pg_stat_activity WHERE wait_event = 'SyncRep'")
+                  !queryValues(
+                          primary, "SELECT pid FROM pg_stat_activity WHERE wait_event = 'SyncRep'")
                       .isEmpty());
 
-      changeSetting("synchronous_standby_names", "");
+      changeSetting(primary, "synchronous_standby_names", "");
 
       assertThatThrownBy(() -> commit.get(60, SECONDS)).hasCauseInstanceOf(SQLException.class);
       waitUntilRefused();
@@ -87,8 +102,8 @@ class DurabilityCheckTest {
     waitUntilRefused();
   }
 
-  private void openShard() throws Exception {
-    database = ZoneDatabase.open(List.of(TestPostgres.formatUrl("postgres", primary)));
+  private void openShard(TestPostgres... servers) throws Exception {
+    database = ZoneDatabase.open(List.of(TestPostgres.formatUrl("postgres", servers)));
     database.migrateSchema();
     shard = database.getShards().getFirst();
   }
@@ -99,14 +114,15 @@ class DurabilityCheckTest {
   }
 
   /** Returns once the postmaster has signalled the existing sessions. */
-  private void changeSetting(String name, String value) throws SQLException {
-    primary.execute("ALTER SYSTEM SET %s = '%s'".formatted(name, value));
-    primary.execute("SELECT pg_reload_conf()");
-    await().atMost(TIMEOUT).until(() -> queryValues("SHOW " + name).equals(List.of(value)));
+  private static void changeSetting(TestPostgres server, String name, String value)
+      throws SQLException {
+    server.execute("ALTER SYSTEM SET %s = '%s'".formatted(name, value));
+    server.execute("SELECT pg_reload_conf()");
+    await().atMost(TIMEOUT).until(() -> queryValues(server, "SHOW " + name).equals(List.of(value)));
   }
 
-  private List<String> queryValues(String sql) throws SQLException {
-    try (Connection connection = primary.connect("postgres")) {
+  private static List<String> queryValues(TestPostgres server, String sql) throws SQLException {
+    try (Connection connection = server.connect("postgres")) {
       return Pipeline.queryRows(connection, sql, row -> row.getString(1));
     }
   }
