@@ -34,3 +34,16 @@ ancestor of the cursor seem to exist. Such ancestors are now `mixedNames` until 
 
 **Not covered, by reading.** If a second import changes a cut at an ancestor of the cursor, a record that this cut occludes can be answered with its own
 stored value. The test has no cuts for that reason.
+
+**A review of the fix** (model-run) found too many SERVFAILs, and two wrong answers that were left. Each change has a test in `SweepMatcherTest` that failed first.
+
+| Find | Change |
+| --- | --- |
+| ra-1: an unchanged wildcard got SERVFAIL for a whole split build | That part of the second step is undone. **Open:** a wildcard that a later edit adds or removes can match a name of the split build (an expected failure) |
+| ra-2: so did every wildcard match after 2,000 deletions | A wildcard that both zones have keeps answering. The deleted names get its old value, and their edit is `delayed` |
+| ra-2: the same after a second import that changes a wildcard which the cursor has passed | **Kept as a cost.** Serving the first import's wildcard was tried, and the random test showed an answer of no version |
+| A requested rebuild made a dangling alias SERVFAIL | A sweep without an import is answered from the stored keys |
+| ra-3: an old alias matched the wildcard after its target was deleted | SERVFAIL if the target has no records and is on the other side of the cursor. That also hits an unchanged alias to a wildcard's name |
+| ra-4: deleting a served former owner dropped its boundary | A retained zone keeps its sweep |
+
+Its random script also saw occluded records after overlapping imports, and 5 of 45,418 answers in which a deleted name matched a new wildcard above an unwritten parent. These are not fixed.

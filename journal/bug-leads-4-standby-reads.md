@@ -17,3 +17,6 @@ zones. The backfill has listed the primary since an earlier commit, which had no
 
 **Costs.** Each page that an export or a comparison reads on a standby costs one or two reads of the primary. An event whose token
 is not the database's is built from the primary.
+
+**A case that this audit missed** (redge-1, a model-run review). In a refill, a replayed event matched a lagging standby, so a first build wrote an older
+version than the lost store had served. A first build now reads the primary. `DivergedStandbyTest.makesNoFirstBuildFromAStandby` failed without that.

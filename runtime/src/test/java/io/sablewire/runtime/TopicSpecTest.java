@@ -2,6 +2,7 @@ package io.sablewire.runtime;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sablewire.core.KnownBug;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -38,6 +39,14 @@ class TopicSpecTest {
 
     actual.put(name, "2147483639");
     assertThat(TOPIC.findCorrections(actual, 1)).isEqualTo(Map.of(name, "8388608"));
+  }
+
+  @Test
+  @KnownBug("builder-6")
+  void boundsDecompressedRecordsOnBrokersWithoutTheSetting() {
+    Map<String, String> actual = new HashMap<>(TOPIC.defineTopic(List.of(1)).configs());
+    actual.putAll(TOPIC.findCorrections(actual, 1));
+    assertThat(actual.keySet()).containsAnyOf("max.decompressed.message.bytes", "compression.type");
   }
 
   @Test

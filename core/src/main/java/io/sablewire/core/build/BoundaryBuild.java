@@ -136,6 +136,16 @@ final class BoundaryBuild {
     candidates.addAll(Sets.filter(editedNames, name -> updated.overridesName(name, true)));
     candidates.removeIf(name -> name.bytes().compareTo(cursor) < 0);
     SweepBoundary complete = updated.withEditedNames(candidates);
-    return complete.estimateSizeBytes() <= maxBytes ? complete : SweepBoundary.AMBIGUOUS;
+    if (complete.estimateSizeBytes() <= maxBytes) {
+      return complete;
+    }
+    // An unlisted name gets the earlier value of a wildcard that remains, and its edit is delayed.
+    boolean keepsWildcards =
+        neededWildcards.isEmpty()
+            && oldValues.keySet().stream()
+                .allMatch(name -> name.isWildcard() && boundary.newNames().contains(name));
+    return keepsWildcards
+        ? updated.withEditedNames(boundary.editedNames())
+        : SweepBoundary.AMBIGUOUS;
   }
 }

@@ -134,7 +134,7 @@ final class DomainBuild {
     SortedMap<Long, Sweep> sweeps = new TreeMap<>();
     state.sweeps().forEach(sweep -> sweeps.put(sweep.zoneId(), sweep));
     for (ZoneBuild zone : plan.getZoneBuilds()) {
-      if (!isRetained(zone) || row.findZone(zone.getZoneId()).isEmpty()) {
+      if (!isRetained(zone)) {
         sweeps.compute(zone.getZoneId(), (_, _) -> zone.getSweep());
       }
     }

@@ -200,10 +200,12 @@ final class GroupBuild {
               row,
               new ChangeHistory(snapshot, row, queries.get(i).afterVersion()));
       // A standby at another version may show a commit that a failover has lost or would lose.
+      // Before a first build, an earlier store may have served more than the event shows.
       // A failure flag stands for events of unknown versions, so only a current snapshot clears it.
       if ((!isCurrent && state.failure() != null)
           || (!snapshot.isPrimary()
-              && !row.version().equals(request.getCommittedVersion(state.version())))) {
+              && (state.version().number() == 0
+                  || !row.version().equals(request.getCommittedVersion(state.version()))))) {
         setOutcome(i, new BuildOutcome.Lagging());
       } else if (nameCount > limits.maxNames()) {
         setOutcome(i, new BuildOutcome.NeedsIsolation());

@@ -1,5 +1,6 @@
 package io.sablewire.core.store;
 
+import io.sablewire.core.keys.KeyRange;
 import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.NameKey;
 import java.util.function.UnaryOperator;
@@ -55,6 +56,20 @@ public record Sweep(
         || (nextPass != null && nextPass.importVersion() <= version);
   }
 
+  /**
+   * Returns false if only requested rebuilds and settings are unfinished, which change no record.
+   */
+  public boolean hasImport() {
+    return hasImportThrough(Pass.NO_IMPORT - 1);
+  }
+
+  /** Returns whether the keys of both names are known to be of one import. */
+  public boolean isSameImport(NameKey first, NameKey second) {
+    KeyRange remaining = new KeyRange(cursor, pass.end());
+    return (nextPass == null || nextPass.importVersion() == Pass.NO_IMPORT)
+        && remaining.contains(first.bytes()) == remaining.contains(second.bytes());
+  }
+
   /** Returns the fraction done, below 1. */
   public double getProgress() {
     return expectedRows <= 0 ? 0 : Math.min(0.99, (double) build.rowsRead() / expectedRows);
@@ -79,7 +94,9 @@ public record Sweep(
         repeat,
         build.rowsRead() + zoneRows,
         build,
-        boundary == null ? null : boundary.addTrigger(cursor));
+        boundary == null || importVersion == Pass.NO_IMPORT
+            ? boundary
+            : boundary.addTrigger(cursor));
   }
 
   /**

@@ -35,6 +35,16 @@ class DivergedStandbyTest {
   }
 
   @Test
+  void makesNoFirstBuildFromAStandby() {
+    ScriptedDomain refilled = new ScriptedDomain(BuildLimits.DEFAULT);
+    long id = refilled.createZone(ZoneStatus.ACTIVE);
+    Change replayed = refilled.editNames(id, 1, 4);
+    ZoneSnapshot lagging = refilled.openStandby();
+    refilled.editNames(id, 2, 4);
+    assertThat(refilled.buildEvent(replayed, lagging)).isInstanceOf(BuildOutcome.Lagging.class);
+  }
+
+  @Test
   void readsAStandbyOnlyAtAVersionOfThePrimarysHistory() {
     ZoneSnapshot lagging = domain.openStandby();
     long version = edit.version().number();

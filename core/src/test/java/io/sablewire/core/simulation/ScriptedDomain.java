@@ -103,7 +103,7 @@ public final class ScriptedDomain {
     return id;
   }
 
-  Change setStatus(long zoneId, ZoneStatus status) {
+  public Change setStatus(long zoneId, ZoneStatus status) {
     return commitZone(Change.Kind.UPDATE_STATUS, getHead().zones.get(zoneId).withStatus(status));
   }
 
@@ -166,7 +166,7 @@ public final class ScriptedDomain {
   }
 
   /** Changes the rows of {@code names} by hand, and requests a rebuild. */
-  void requestRebuild(long zoneId, NameRecords... names) {
+  public void requestRebuild(long zoneId, NameRecords... names) {
     DomainImage.ZoneImage zone = getHead().zones.get(zoneId);
     NavigableMap<NameKey, NameRecords> rows = new TreeMap<>(zone.names());
     rows.putAll(Maps.uniqueIndex(List.of(names), NameRecords::name));
@@ -189,7 +189,7 @@ public final class ScriptedDomain {
     generator.acceptHistory(getState());
   }
 
-  Change deleteZone(long zoneId) {
+  public Change deleteZone(long zoneId) {
     return generator.deleteZone(getHead(), getHead().zones.get(zoneId)).change;
   }
 

@@ -7,6 +7,7 @@ import io.sablewire.core.keys.DomainValue;
 import io.sablewire.core.keys.EdgeKeys;
 import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.DnsName;
+import io.sablewire.core.model.NameKey;
 import io.sablewire.core.model.RRset;
 import io.sablewire.edge.dns.Response.Entry;
 import java.util.ArrayList;
@@ -89,6 +90,14 @@ final class QueryResolver {
       if (aliases.size() > MAX_ALIAS_COUNT
           || aliases.contains(name.name())
           || !isAnsweredByZone(name.name())) {
+        return response;
+      }
+      NameKey targetKey = zone.getDomain().relativize(name.name());
+      if (aliases.stream()
+              .anyMatch(
+                  alias -> zone.isUnprovenTarget(zone.getDomain().relativize(alias), targetKey))
+          && zone.matchName(targetKey, queryType) instanceof ZoneReader.Records) {
+        setServerFailure();
         return response;
       }
     }

@@ -21,7 +21,7 @@ record SweepMatcher(
   /** {@code matcher} matches {@code name} in a view. */
   Match matchName(NameKey name, Function<NameView, Match> matcher) {
     Match match = matchInVersion(name, matcher);
-    return boundary.requiresRecords(name) ? rejectUnstoredName(stored, name, match) : match;
+    return boundary.requiresRecords(name) ? rejectUnstoredName(name, match) : match;
   }
 
   private Match matchInVersion(NameKey name, Function<NameView, Match> matcher) {
@@ -33,15 +33,17 @@ record SweepMatcher(
     }
     NewView view = new NewView(this, true);
     Match match = matcher.apply(view);
-    if (!view.hasReadUnsweptWildcard
-        && (!view.hasAssumedExistence || match.equals(matcher.apply(new NewView(this, false))))) {
+    NewView alternative = new NewView(this, false);
+    if ((!view.hasAssumedExistence || match.equals(matcher.apply(alternative)))
+        && !view.hasReadUnsweptWildcard
+        && !alternative.hasReadUnsweptWildcard) {
       return match;
     }
     return isCursorAncestor(name) ? matcher.apply(new OldView(this)) : new ZoneReader.Unknown();
   }
 
   /** Returns {@code match} unless it depends on which other names exist. */
-  static Match rejectUnstoredName(NameView stored, NameKey name, Match match) {
+  private Match rejectUnstoredName(NameKey name, Match match) {
     boolean isKnown =
         !stored.readRRsets(name).isEmpty()
             || match instanceof ZoneReader.Redirection

@@ -50,8 +50,9 @@ final class ZoneReader implements NameView {
   private final DnsName domain;
   private final long zoneId;
   private final ZoneMetadata metadata;
-  // Null unless the zone is delayed.
-  private final @Nullable DomainState state;
+  // Null unless an import is being swept.
+  private final @Nullable Sweep sweep;
+  private final boolean isSplit;
 
   ZoneReader(DnsSnapshot snapshot, DnsName domain, long zoneId) {
     this.snapshot = snapshot;
@@ -65,7 +66,8 @@ final class ZoneReader implements NameView {
     metadata = ZoneMetadata.decode(Bytes.wrap(value));
     DomainState stored =
         metadata.traits().equals(ZoneTraits.ALL) ? snapshot.readDomainState(domain) : null;
-    state = stored != null && stored.isDelayed(zoneId) ? stored : null;
+    sweep = stored == null ? null : stored.findSweep(zoneId).filter(Sweep::hasImport).orElse(null);
+    isSplit = stored != null && stored.isSplit(zoneId);
   }
 
   static @Nullable RRset findRRset(List<RRset> rrsets, int type) {
@@ -100,21 +102,22 @@ final class ZoneReader implements NameView {
 
   /** Returns whether two names of the zone may be matched in different versions. */
   boolean isDelayed() {
-    return state != null;
+    return sweep != null || isSplit;
+  }
+
+  /** Returns whether a wildcard may match {@code target} only because it is of another import. */
+  boolean isUnprovenTarget(NameKey alias, NameKey target) {
+    return sweep != null && !sweep.isSameImport(alias, target) && readRRsets(target).isEmpty();
   }
 
   Match matchName(NameKey name, int queryType) {
-    if (state == null) {
-      return matchInView(this, name, queryType);
-    }
-    Sweep sweep = state.findSweep(zoneId).orElse(null);
     Match match =
         sweep == null || sweep.boundary() == null
             ? matchInView(this, name, queryType)
             : new SweepMatcher(snapshot, zoneId, this, sweep.cursor(), sweep.boundary())
                 .matchName(name, view -> matchInView(view, name, queryType));
     // A later edit, such as the deletion of a wildcard, overtakes the names of a split build.
-    return state.isSplit(zoneId) ? SweepMatcher.rejectUnstoredName(this, name, match) : match;
+    return isSplit && match instanceof Absent ? new Unknown() : match;
   }
 
   private Match matchInView(NameView view, NameKey name, int queryType) {

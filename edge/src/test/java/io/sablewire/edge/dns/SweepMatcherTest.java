@@ -6,6 +6,7 @@ import com.google.common.base.Splitter;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Maps;
 import com.google.common.collect.SetMultimap;
+import io.sablewire.core.KnownBug;
 import io.sablewire.core.build.BuildLimits;
 import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.Change;
@@ -19,6 +20,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -74,6 +77,7 @@ final class SweepMatcherTest {
           a.eu:TXT:old              | z.eu:TXT:new              | eu     | NOERROR
           z:TXT:old                 | a:CNAME:www www:TXT:new   | a      | NXDOMAIN,SERVFAIL,www new
           a:TXT:old z:CNAME:a       | z:TXT:new                 | z      | a old,SERVFAIL,new
+          *:TXT:any a:TXT:old z:CNAME:a | *:TXT:any b:TXT:new z:CNAME:b | z | a old,SERVFAIL,b new
           a:TXT:old                 | b:NS:ns.b ns.b:A:ns       | b      | NXDOMAIN,SERVFAIL,ns
           """)
   void answersFromTheOldZoneAndThenFromTheNewOne(
@@ -212,6 +216,66 @@ final class SweepMatcherTest {
     List<String> answers = new ArrayList<>();
     completeSweep(() -> answers.add(queryName("www.b")));
     assertThat(String.join(" ", removeRepeats(answers))).isEqualTo(expected);
+  }
+
+  @Test
+  void keepsAChangedWildcardAfterMoreDeletionsThanTheBoundaryHolds() {
+    domain = new ScriptedDomain(new BuildLimits(10, 10_000, 2, 1 << 20, 1 << 20, 8));
+    zoneId = domain.createZone(ZoneStatus.ACTIVE);
+    importZone("*:TXT:old");
+    completeSweep(() -> {});
+    importZone("*:TXT:new");
+    advanceSweep(3);
+    Change deletion =
+        domain.editRecords(
+            zoneId,
+            IntStream.range(0, 2000)
+                .mapToObj(index -> new NameRecords(DnsName.parse("x" + index).key(), List.of()))
+                .collect(Collectors.toMap(NameRecords::name, records -> records)));
+    domain.applyBatch();
+    assertThat(queryName("www")).isEqualTo("old");
+    assertThat(domain.isVisible(deletion)).isFalse();
+  }
+
+  @Test
+  void changesNoAnswerDuringARequestedRebuild() {
+    createZone("a:CNAME:absent b:NS:ns.b");
+    domain.requestRebuild(zoneId);
+    domain.applyBatch();
+    completeSweep(
+        () ->
+            assertThat(List.of(queryName("a"), queryName("b"))).containsExactly("NXDOMAIN", "ns"));
+  }
+
+  @Test
+  void keepsAnUnchangedWildcardDuringASplitBuild() {
+    createZone("*:TXT:old");
+    domain.editNames(zoneId, 30, 4);
+    assertThat(domain.applyBatch().splitBuild()).isNotNull();
+    assertThat(queryName("www")).isEqualTo("old");
+  }
+
+  @Test
+  @KnownBug("core-3")
+  void doesNotMatchANameOfASplitBuildWithALaterWildcard() {
+    createZone("a:TXT:old");
+    domain.editNames(zoneId, 30, 4);
+    editName(parseName("www:TXT:host"));
+    editName(parseName("*:TXT:any"));
+    assertThat(queryName("www")).isNotEqualTo("any");
+  }
+
+  @Test
+  void keepsTheOldAnswersOfADeletedZoneThatIsStillServed() {
+    createZone("*:TXT:old");
+    importZone("www:TXT:new");
+    advanceSweep(3);
+    long successor = domain.createZone(ZoneStatus.PENDING);
+    domain.importRecords(successor);
+    domain.setStatus(successor, ZoneStatus.ACTIVE);
+    domain.deleteZone(zoneId);
+    domain.applyBatch();
+    assertThat(queryName("www")).isEqualTo("old");
   }
 
   private Change deleteName(String name) {
