@@ -266,6 +266,16 @@ final class SweepMatcherTest {
   }
 
   @Test
+  @KnownBug("core-3")
+  void servesNoOccludedRecordDuringOverlappingImports() {
+    createZone("*:TXT:any b:NS:cut z.b:TXT:occluded");
+    importZone("*:TXT:any a.b:TXT:new z.b:TXT:new");
+    advanceSweep(3);
+    importZone("a.b:TXT:new z.b:TXT:new");
+    assertThat(queryName("z.b")).isNotEqualTo("occluded");
+  }
+
+  @Test
   void keepsTheOldAnswersOfADeletedZoneThatIsStillServed() {
     createZone("*:TXT:old");
     importZone("www:TXT:new");
