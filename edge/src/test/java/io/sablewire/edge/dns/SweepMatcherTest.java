@@ -270,7 +270,7 @@ final class SweepMatcherTest {
   void servesNoOccludedRecordDuringOverlappingImports() {
     createZone("*:TXT:any b:NS:cut z.b:TXT:occluded");
     importZone("*:TXT:any a.b:TXT:new z.b:TXT:new");
-    advanceSweep(3);
+    advanceSweep(2);
     importZone("a.b:TXT:new z.b:TXT:new");
     assertThat(queryName("z.b")).isNotEqualTo("occluded");
   }
