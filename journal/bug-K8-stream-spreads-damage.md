@@ -24,6 +24,8 @@ parent's file until a checkpoint of that timeline exists, and no longer only unt
 standby has diverged, so the source's bytes are the right ones, and its peers stream them from it. The agent now keeps the source's bytes if
 `pg_waldump` shows valid records across all differences.
 
+A review (model-run) deleted the pipe, after which the standby never reconnected. The agent now creates another (`reconnectsAfterTheNamedPipeIsDeleted`).
+
 **Tests.** `keepsCommitsWhenAllNodesCrashAfterStreamsRestartFromADamagedSource` lost the table without the fix. The former known bug,
 `keepsReplayedWalWhenAStreamRestartsFromADamagedSource`, now waits until the copy is deleted before it compares the byte. `ReplayedPrefixTest` covers repeated
 connections and later timelines.

@@ -8,7 +8,7 @@ only in `data.kept-TIME`.
 **Cause.** They could not cancel the election, and later obeyed the record.
 
 **Fix.** A forced primary saves nothing before a standby has joined, so until then the promotion can be undone without a loss. The former primary, or a standby that still streams from
-it, restores the record that it remembers, if no other promotion lies between. The forced node stays a member, because that record may be older than its last acknowledgement.
+it, restores the record that it remembers, if only such promotions lie between. A review (model-run) lost edits with the first version, which allowed just one, by restarting and forcing the node again. The forced node stays a member, because that record may be older than its last acknowledgement.
 `StoredRecordTest` covers these conditions.
 
 **Limit.** If both restart before they reach etcd, or another machine joins first, the promotion stands: that is what the operator asked for, and they keep their old data.

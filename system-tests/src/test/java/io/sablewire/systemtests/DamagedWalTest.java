@@ -106,6 +106,16 @@ class DamagedWalTest extends AbstractFailoverTest {
         .isEqualTo("after_damage");
   }
 
+  @Test
+  void reconnectsAfterTheNamedPipeIsDeleted() throws Exception {
+    String standby = shard.listOtherDatabases(shard.waitForPrimary()).getFirst();
+    Files.delete(cluster.getContext(standby).resolveFile("pg_service.fifo"));
+
+    restartStream(standby);
+
+    shard.waitUntilTrue(standby, "SELECT status = 'streaming' FROM pg_stat_wal_receiver");
+  }
+
   private void restartStream(String standby) throws Exception {
     long receiverPid = shard.findPid(standby, "walreceiver");
     Commands.sendSignal("TERM", List.of(receiverPid));

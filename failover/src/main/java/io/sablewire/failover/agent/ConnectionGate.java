@@ -38,6 +38,7 @@ final class ConnectionGate {
 
   private final Path pipe;
   private final Hook hook;
+  private volatile boolean isWaiting;
 
   ConnectionGate(Path nodeDirectory, Hook hook) {
     pipe = resolveServiceFile(nodeDirectory);
@@ -47,6 +48,11 @@ final class ConnectionGate {
   /** Returns the value of PGSERVICEFILE. */
   static Path resolveServiceFile(Path nodeDirectory) {
     return nodeDirectory.resolve("pg_service.fifo");
+  }
+
+  /** Returns whether the pipe was deleted, so that no receiver can end this gate's wait. */
+  boolean isAbandoned() {
+    return isWaiting && Files.notExists(pipe);
   }
 
   void serveConnections() {
@@ -69,11 +75,20 @@ final class ConnectionGate {
   }
 
   private void serveConnection() throws IOException, SQLException {
-    try (OutputStream output = Files.newOutputStream(pipe, StandardOpenOption.WRITE)) {
+    try (OutputStream output = waitForReader()) {
       // Only a reader that was blocked before the hook started can then get this definition.
       replacePipe();
       hook.prepareConnection();
       output.write(("[" + SERVICE_NAME + "]\n").getBytes(UTF_8));
+    }
+  }
+
+  private OutputStream waitForReader() throws IOException {
+    isWaiting = true;
+    try {
+      return Files.newOutputStream(pipe, StandardOpenOption.WRITE);
+    } finally {
+      isWaiting = false;
     }
   }
 

@@ -101,9 +101,6 @@ public final class FailoverAgent {
       startThread("clock", clock::runSteps);
       startThread("disk-probe", disk::runProbes);
       startThread("writeback", () -> new TableWriteback(data.getPath()).runWriteback());
-      startThread(
-          "connection-gate",
-          new ConnectionGate(config.directory(), this::prepareStream)::serveConnections);
       startThread("etcd-leadership", this::keepStoreLeaderOffDegradedDisk);
       startThread("etcd-comparison", members::removeDivergedMembers);
       runSteps();
@@ -126,7 +123,12 @@ public final class FailoverAgent {
 
   private void runSteps() throws InterruptedException {
     boolean isRecordCurrent = false;
+    ConnectionGate gate = null;
     while (!isStopping) {
+      if (gate == null || gate.isAbandoned()) {
+        gate = new ConnectionGate(config.directory(), this::prepareStream);
+        startThread("connection-gate", gate::serveConnections);
+      }
       Duration delay = UNSTABLE_POLL_INTERVAL;
       try {
         boolean isStoreReachable = isRecordCurrent || refreshRecord();

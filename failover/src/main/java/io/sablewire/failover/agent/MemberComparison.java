@@ -12,24 +12,18 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Finds the etcd member that has committed entries which the other two have lost, after one of
  * those voted with an old disk. Raft never truncates them, so the member serves an abandoned record
- * or applies nothing more. Not thread-safe.
+ * or applies nothing more.
  */
 public final class MemberComparison {
-  /**
-   * The checks in a row that must find a member at one index, behind the leader that it follows.
-   */
-  static final int MIN_STUCK_COUNT = 6;
-
   private static final Logger LOG = LoggerFactory.getLogger(MemberComparison.class);
   private static final Duration CHECK_INTERVAL = Timeouts.scaleMillis(3000);
-  private static final Object ALL_RECORDS =
+  private static final Map<String, Object> ALL_RECORDS =
       Map.of("key", "sablewire/".getBytes(UTF_8), "range_end", "sablewire0".getBytes(UTF_8));
 
   /** Returns a missing node if the member does not answer. */
@@ -37,11 +31,8 @@ public final class MemberComparison {
     JsonNode callMember(String url, String method, Object body) throws InterruptedException;
   }
 
-  private record Stall(String memberId, long raftIndex, int checkCount) {}
-
   private final Transport transport;
   private final List<String> urls;
-  private final Map<String, Stall> stallsByUrl = new HashMap<>();
 
   public MemberComparison(HttpClient client, List<String> urls) {
     this(
@@ -62,7 +53,6 @@ public final class MemberComparison {
 
   /** Returns the id of the member at {@code url} if it has diverged from two others that agree. */
   public Optional<String> findDivergedId(String url) throws InterruptedException {
-    Stall previous = stallsByUrl.remove(url);
     List<String> peers = listPeers(url);
     if (peers.size() < 2) {
       return Optional.empty();
@@ -75,15 +65,9 @@ public final class MemberComparison {
         || !isEqual(before, readRecords(peers.getLast()))) {
       return Optional.empty();
     }
-    if (own.has("header")) {
-      return Optional.of(own.at("/header/member_id").asText());
-    }
-    Stall stall = observeStall(url, peers.getFirst(), previous);
-    if (stall == null) {
-      return Optional.empty();
-    }
-    stallsByUrl.put(url, stall);
-    return stall.checkCount() >= MIN_STUCK_COUNT ? Optional.of(stall.memberId()) : Optional.empty();
+    return own.has("header")
+        ? Optional.of(readMemberId(own))
+        : compareLocalState(url, peers.getFirst());
   }
 
   /** A removed member exits, and rejoins without its data at its next start. */
@@ -105,33 +89,50 @@ public final class MemberComparison {
     }
   }
 
-  /** A member that is stopped, paused or cut off follows no leader, and does not count. */
-  private @Nullable Stall observeStall(String url, String peerUrl, @Nullable Stall previous)
+  /**
+   * A member that is merely behind, as with a stalled disk, has one of its peer's earlier states.
+   */
+  private Optional<String> compareLocalState(String url, String peerUrl)
       throws InterruptedException {
-    JsonNode peer = transport.callMember(peerUrl, "maintenance/status", Map.of());
-    JsonNode own = transport.callMember(url, "maintenance/status", Map.of());
-    long index = own.path("raftIndex").asLong();
-    if (!own.has("leader")
-        || !own.get("leader").equals(peer.get("leader"))
-        || index >= peer.path("raftIndex").asLong()) {
-      return null;
+    JsonNode own = readRecords(url, "serializable", true);
+    long revision = readRevision(own);
+    if (revision <= 0) {
+      return Optional.empty();
     }
-    String id = own.at("/header/member_id").asText();
-    boolean isUnchanged =
-        previous != null && previous.memberId().equals(id) && previous.raftIndex() == index;
-    return new Stall(id, index, previous != null && isUnchanged ? previous.checkCount() + 1 : 1);
-  }
-
-  private List<String> listPeers(String url) {
-    return urls.stream().filter(other -> !other.equals(url)).toList();
+    JsonNode current = readRecords(peerUrl);
+    // This read fails if the revision is compacted, which proves nothing.
+    JsonNode earlier = readRecords(peerUrl, "revision", revision);
+    boolean hasDiverged =
+        (current.has("header") && readRevision(current) < revision)
+            || (earlier.has("header") && !earlier.path("kvs").equals(own.path("kvs")));
+    return hasDiverged ? Optional.of(readMemberId(own)) : Optional.empty();
   }
 
   private JsonNode readRecords(String url) throws InterruptedException {
     return transport.callMember(url, "kv/range", ALL_RECORDS);
   }
 
+  private JsonNode readRecords(String url, String option, Object value)
+      throws InterruptedException {
+    Map<String, Object> request = new HashMap<>(ALL_RECORDS);
+    request.put(option, value);
+    return transport.callMember(url, "kv/range", request);
+  }
+
+  private static long readRevision(JsonNode reply) {
+    return reply.at("/header/revision").asLong();
+  }
+
+  private static String readMemberId(JsonNode reply) {
+    return reply.at("/header/member_id").asText();
+  }
+
+  private List<String> listPeers(String url) {
+    return urls.stream().filter(other -> !other.equals(url)).toList();
+  }
+
   private static boolean isEqual(JsonNode first, JsonNode second) {
-    return first.at("/header/revision").equals(second.at("/header/revision"))
+    return readRevision(first) == readRevision(second)
         && first.path("kvs").equals(second.path("kvs"));
   }
 }

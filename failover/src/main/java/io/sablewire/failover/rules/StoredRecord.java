@@ -14,16 +14,21 @@ import org.jspecify.annotations.Nullable;
 /** A shard's state with its ancestry, from which a node can tell that etcd has lost updates. */
 public record StoredRecord(ShardState state, Ancestry ancestry) {
   public static final StoredRecord ABSENT =
-      new StoredRecord(ShardState.ABSENT, new Ancestry(Map.of(), 0, Map.of()));
+      new StoredRecord(ShardState.ABSENT, new Ancestry(Map.of(), 0, 0, Map.of()));
 
   /**
    * Values that only grow. etcd's revision cannot replace them: it is reused after a rollback.
    *
    * @param updateCounts a version vector: the number of updates by each node
    * @param forcedTimelineId the timeline of the last promotion without an election, or 0
+   * @param precedingTimelineId the last timeline id before that promotion, and before any forced
+   *     ones directly before it that no standby joined
    */
   public record Ancestry(
-      Map<String, Long> updateCounts, int forcedTimelineId, Map<String, Claim> claims) {
+      Map<String, Long> updateCounts,
+      int forcedTimelineId,
+      int precedingTimelineId,
+      Map<String, Claim> claims) {
     public Ancestry {
       updateCounts = ImmutableSortedMap.copyOf(updateCounts);
       claims = ImmutableSortedMap.copyOf(claims);
@@ -42,7 +47,12 @@ public record StoredRecord(ShardState state, Ancestry ancestry) {
     Map<String, Claim> claims = new HashMap<>(ancestry.claims);
     claims.compute(node, (_, old) -> new Claim(address, old == null ? 1 : old.generation + 1));
     return new StoredRecord(
-            state, new Ancestry(ancestry.updateCounts, ancestry.forcedTimelineId, claims))
+            state,
+            new Ancestry(
+                ancestry.updateCounts,
+                ancestry.forcedTimelineId,
+                ancestry.precedingTimelineId,
+                claims))
         .applyUpdate(node, state);
   }
 
@@ -51,10 +61,17 @@ public record StoredRecord(ShardState state, Ancestry ancestry) {
     Map<String, Long> counts = new HashMap<>(ancestry.updateCounts);
     counts.merge(node, 1L, Long::sum);
     boolean isForced = next.lastTimelineId() > state.lastTimelineId() && next.standbys().isEmpty();
-    return new StoredRecord(
-        next,
-        new Ancestry(
-            counts, isForced ? next.lastTimelineId() : ancestry.forcedTimelineId, ancestry.claims));
+    int forcedId = isForced ? next.lastTimelineId() : ancestry.forcedTimelineId;
+    int precedingId =
+        isForced && !isForcedAndAlone() ? state.lastTimelineId() : ancestry.precedingTimelineId;
+    return new StoredRecord(next, new Ancestry(counts, forcedId, precedingId, ancestry.claims));
+  }
+
+  /** Returns whether the primary was forced and has had no standby, and so has saved nothing. */
+  private boolean isForcedAndAlone() {
+    return state.primary() != null
+        && state.standbys().isEmpty()
+        && state.lastTimelineId() == ancestry.forcedTimelineId;
   }
 
   /** Returns whether this record includes every update that {@code other} does. */
@@ -76,8 +93,8 @@ public record StoredRecord(ShardState state, Ancestry ancestry) {
   }
 
   /**
-   * Returns the record that gives the shard back to the primary of {@code remembered}, if a forced
-   * promotion is the only one since then. Until a standby has joined it, it has saved nothing.
+   * Returns the record that gives the shard back to the primary of {@code remembered}, if all
+   * promotions since then were forced, and no standby has joined any of them.
    */
   public Optional<StoredRecord> revertForcedPromotion(String node, StoredRecord remembered) {
     ShardState known = remembered.state;
@@ -85,9 +102,8 @@ public record StoredRecord(ShardState state, Ancestry ancestry) {
     if (forced == null
         || known.primary() == null
         || known.isPrimaryNode(forced.node())
-        || !state.standbys().isEmpty()
-        || state.lastTimelineId() != ancestry.forcedTimelineId
-        || state.lastTimelineId() != known.lastTimelineId() + 1) {
+        || !isForcedAndAlone()
+        || known.lastTimelineId() != ancestry.precedingTimelineId) {
       return Optional.empty();
     }
     // The forced node may have become a member, and acknowledged commits, after that record.
@@ -103,7 +119,11 @@ public record StoredRecord(ShardState state, Ancestry ancestry) {
             Map.of(),
             Map.of());
     Ancestry reverted =
-        new Ancestry(ancestry.updateCounts, remembered.ancestry.forcedTimelineId, ancestry.claims);
+        new Ancestry(
+            ancestry.updateCounts,
+            remembered.ancestry.forcedTimelineId,
+            remembered.ancestry.precedingTimelineId,
+            ancestry.claims);
     return Optional.of(new StoredRecord(state, reverted).applyUpdate(node, next));
   }
 
@@ -111,11 +131,13 @@ public record StoredRecord(ShardState state, Ancestry ancestry) {
   public StoredRecord repairRollback(String node, StoredRecord remembered) {
     Map<String, Long> counts = new HashMap<>(ancestry.updateCounts);
     remembered.ancestry.updateCounts.forEach((name, count) -> counts.merge(name, count, Math::max));
-    int forcedId = Math.max(ancestry.forcedTimelineId, remembered.ancestry.forcedTimelineId);
+    Ancestry later =
+        maxBy(comparingInt(Ancestry::forcedTimelineId)).apply(ancestry, remembered.ancestry);
     Map<String, Claim> claims = new HashMap<>(ancestry.claims);
     remembered.ancestry.claims.forEach(
         (name, claim) -> claims.merge(name, claim, maxBy(comparingInt(Claim::generation))));
-    return new StoredRecord(state, new Ancestry(counts, forcedId, claims))
+    return new StoredRecord(
+            state, new Ancestry(counts, later.forcedTimelineId, later.precedingTimelineId, claims))
         .applyUpdate(node, selectState(remembered));
   }
 

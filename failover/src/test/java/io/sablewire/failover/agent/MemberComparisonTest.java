@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class MemberComparisonTest {
@@ -38,37 +39,36 @@ class MemberComparisonTest {
   }
 
   @Test
-  void findsAMemberThatFollowsTheLeaderButCommitsNothing() throws Exception {
+  void findsAStuckMemberOnlyIfItsStateIsNoneOfItsPeers() throws Exception {
     putRecords("a", 7, "current");
     putRecords("b", 7, "current");
-    putStatus("a", "a", 90);
+    putRecords("c", "serializable", 5, "earlier");
+    assertThat(comparison.findDivergedId("c")).as("compacted revision").isEmpty();
 
-    for (int index = 0; index < 2 * MemberComparison.MIN_STUCK_COUNT; index++) {
-      // It is cut off at first, and then catches up slowly.
-      boolean isCutOff = index < MemberComparison.MIN_STUCK_COUNT;
-      putStatus("c", isCutOff ? "0" : "a", isCutOff ? 1 : index);
-      assertThat(comparison.findDivergedId("c")).isEmpty();
-    }
-    putStatus("c", "a", 50);
-    for (int count = 1; count < MemberComparison.MIN_STUCK_COUNT; count++) {
-      assertThat(comparison.findDivergedId("c")).isEmpty();
-    }
+    putRecords("a", "revision", 7, "earlier");
+    assertThat(comparison.findDivergedId("c")).as("stalled disk").isEmpty();
+
+    putRecords("c", "serializable", 5, "abandoned");
+    assertThat(comparison.findDivergedId("c")).contains("c");
+
+    replies.remove("arevision");
+    putRecords("c", "serializable", 8, "abandoned");
     assertThat(comparison.findDivergedId("c")).contains("c");
   }
 
   private void putRecords(String url, int revision, String value) {
+    putRecords(url, "", revision, value);
+  }
+
+  private void putRecords(String url, String option, int revision, String value) {
     replies.put(
-        url + "/kv/range",
+        url + option,
         Map.of("header", Map.of("member_id", url, "revision", revision), "kvs", List.of(value)));
   }
 
-  private void putStatus(String url, String leader, int raftIndex) {
-    replies.put(
-        url + "/maintenance/status",
-        Map.of("header", Map.of("member_id", url), "leader", leader, "raftIndex", raftIndex));
-  }
-
   private JsonNode findReply(String url, String method, Object body) {
-    return JSON.valueToTree(replies.getOrDefault(url + "/" + method, Map.of()));
+    JsonNode request = JSON.valueToTree(body);
+    String option = Stream.of("serializable", "revision").filter(request::has).findAny().orElse("");
+    return JSON.valueToTree(replies.getOrDefault(url + option, Map.of()));
   }
 }

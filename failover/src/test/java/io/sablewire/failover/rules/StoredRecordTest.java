@@ -42,11 +42,27 @@ class StoredRecordTest {
 
   @Test
   void restoresNoPrimaryThatAnotherPromotionHasReplaced() {
-    assertThat(forcePromotion(4).revertForcedPromotion("a", KNOWN)).isEmpty();
+    StoredRecord forced = forcePromotion(3);
+    StoredRecord joined =
+        forced.applyUpdate("b", forced.state().withStandby("b", new Standby(VOTER, true, false)));
+
+    assertThat(forcePromotion(joined, 4).revertForcedPromotion("a", KNOWN)).isEmpty();
+  }
+
+  @Test
+  void revertsRepeatedPromotionsThatNoStandbyJoined() {
+    StoredRecord forced = forcePromotion(forcePromotion(3), 4);
+
+    assertThat(forced.revertForcedPromotion("a", KNOWN).orElseThrow().state().primary())
+        .isEqualTo(PRIMARY);
   }
 
   private static StoredRecord forcePromotion(int timelineId) {
-    return KNOWN.applyUpdate(
+    return forcePromotion(KNOWN, timelineId);
+  }
+
+  private static StoredRecord forcePromotion(StoredRecord record, int timelineId) {
+    return record.applyUpdate(
         "c", createState(HISTORY.fork(timelineId, new Position(2, 200)), FORCED));
   }
 
