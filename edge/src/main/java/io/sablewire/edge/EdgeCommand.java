@@ -117,7 +117,8 @@ public final class EdgeCommand implements Callable<Integer> {
 
     services.add(new StoreService(store, subtree, reportedHeads));
     services.add(
-        new ReplicationService(status, subtree, frames, priorityLog, upstream, checkpoints));
+        new ReplicationService(
+            status, subtree, reportedHeads, frames, priorityLog, upstream, checkpoints));
     Server server =
         transport.startServer(
             options.storeAddress,

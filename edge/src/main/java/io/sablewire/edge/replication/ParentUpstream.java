@@ -197,11 +197,13 @@ public final class ParentUpstream implements Upstream {
     ParentLink current = link;
     Candidate parent = current != null ? current.parent : failedParent;
     failedParent = null;
-    long position = inbox.getEnd().position();
+    LogCursor end = inbox.getEnd();
+    long position = end.position();
     ProbeRequest request =
         ProbeRequest.newBuilder()
             .setName(status.name)
             .setPosition(position)
+            .setFrameChecksum(end.frameChecksum())
             .setLogId(status.store.getLogId())
             .setAddress(status.address.toString())
             .build();

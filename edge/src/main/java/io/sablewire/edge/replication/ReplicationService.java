@@ -22,6 +22,7 @@ import io.sablewire.store.proto.ReplicationRpc.ParentMessage;
 import io.sablewire.store.proto.ReplicationRpc.ProbeReply;
 import io.sablewire.store.proto.ReplicationRpc.ProbeReply.Vacancy;
 import io.sablewire.store.proto.ReplicationRpc.ProbeRequest;
+import io.sablewire.store.proto.StoreRpc.AppliedPosition;
 import io.sablewire.store.proto.StoreRpc.Site;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -35,6 +36,7 @@ public final class ReplicationService extends ReplicationImplBase {
 
   private final NodeStatus status;
   private final Subtree subtree;
+  private final ReportedHeads reportedHeads;
   private final FrameCache frames;
   private final PriorityLog priorityLog;
   private final Upstream upstream;
@@ -43,12 +45,14 @@ public final class ReplicationService extends ReplicationImplBase {
   public ReplicationService(
       NodeStatus status,
       Subtree subtree,
+      ReportedHeads reportedHeads,
       FrameCache frames,
       PriorityLog priorityLog,
       Upstream upstream,
       CheckpointSource checkpoints) {
     this.status = status;
     this.subtree = subtree;
+    this.reportedHeads = reportedHeads;
     this.frames = frames;
     this.priorityLog = priorityLog;
     this.upstream = upstream;
@@ -63,6 +67,15 @@ public final class ReplicationService extends ReplicationImplBase {
   private ProbeReply createProbeReply(ProbeRequest request) {
     if (request.getName().isEmpty()) {
       return ProbeReply.getDefaultInstance();
+    }
+    // A relay can subscribe, and have its frames compared, only once this node serves.
+    if (request.hasFrameChecksum() && !status.store.isReady()) {
+      reportedHeads.addHead(
+          AppliedPosition.newBuilder()
+              .setLogId(request.getLogId())
+              .setPosition(request.getPosition())
+              .setFrameChecksum(request.getFrameChecksum())
+              .build());
     }
     long position = status.getPosition();
     boolean prefersCheckpoint =

@@ -22,8 +22,8 @@ import org.slf4j.LoggerFactory;
 public final class Replicator {
   private static final Logger LOG = LoggerFactory.getLogger(Replicator.class);
 
-  /** Lets the running clients of a restarted root reconnect and report their heads. */
-  private static final Duration HEAD_REPORT_TIME = Timeouts.scaleMillis(1000);
+  /** Lets the running clients and relays of a restarted root reconnect and report their heads. */
+  private static final Duration HEAD_REPORT_TIME = Timeouts.scaleMillis(1500);
 
   private final Stopwatch uptime = Stopwatch.createStarted();
   private final Upstream upstream;
