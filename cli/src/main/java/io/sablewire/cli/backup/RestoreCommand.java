@@ -21,6 +21,8 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -177,7 +179,8 @@ public final class RestoreCommand implements Callable<Integer> {
         restores, restore -> restore.stageDumps(manifest.shards(), tools, backupDirectory));
     stageEdgeVersions(restores, store);
     if (store.hasRestartedLog()) {
-      ParallelTasks.runAll(restores, ShardRestore::assumeLostVersions);
+      Duration backupAge = Duration.between(Instant.parse(manifest.createdAt()), Instant.now());
+      ParallelTasks.runAll(restores, restore -> restore.assumeLostVersions(backupAge));
     }
     boolean knowsRevocations = mergeRevocations(new AccountStore(database), manifest);
 

@@ -76,12 +76,13 @@ final class RestoreSql {
 
   /**
    * Running nodes may still answer from a lost log, at versions that nothing records. The step
-   * exceeds any number of writes since the backup, and is a valid increment of a serial (RFC 1982).
+   * exceeds the writes since the backup, and is a valid increment of a serial (RFC 1982). It grows
+   * with the parameter, the backup's age in seconds, to exceed that of an earlier restore too.
    */
   static final String ASSUME_LOST_VERSIONS =
       """
       INSERT INTO edge_versions (name, partition, version, history_token)
-      SELECT name, partition, version + 1000000000, ~history_token | 1 FROM staged_domains AS staged
+      SELECT name, partition, version + least(1000000000 + 100 * ?::bigint, 2000000000), ~history_token | 1 FROM staged_domains AS staged
       WHERE NOT EXISTS (SELECT FROM edge_versions WHERE name = staged.name)
         AND NOT EXISTS (SELECT FROM domains WHERE name = staged.name)
       """;

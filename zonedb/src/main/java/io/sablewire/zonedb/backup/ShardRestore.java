@@ -132,8 +132,11 @@ public final class ShardRestore implements AutoCloseable {
   }
 
   /** Call it if the edge store has lost its log: the domains that it lacks skip far ahead. */
-  public void assumeLostVersions() throws SQLException {
-    executeSql("ANALYZE edge_versions;" + RestoreSql.ASSUME_LOST_VERSIONS);
+  public void assumeLostVersions(Duration backupAge) throws SQLException {
+    new Pipeline()
+        .addCommand("ANALYZE edge_versions")
+        .addCommand(RestoreSql.ASSUME_LOST_VERSIONS, Math.max(0, backupAge.toSeconds()))
+        .execute(connection);
   }
 
   /**

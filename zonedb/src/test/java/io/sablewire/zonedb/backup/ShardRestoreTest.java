@@ -93,6 +93,23 @@ class ShardRestoreTest {
   }
 
   @Test
+  void raisesVersionsAboveThoseOfAnEarlierRestoreAfterALostEdgeLog() throws Exception {
+    int writeCount = 20;
+    assertThat(restoreWithoutEdgeLog(Duration.ofMinutes(2)))
+        .isGreaterThan(restoreWithoutEdgeLog(Duration.ofMinutes(1)) + writeCount);
+  }
+
+  private int restoreWithoutEdgeLog(Duration backupAge) throws Exception {
+    try (ZoneDatabase empty = TestPostgres.openDatabase(1);
+        ShardRestore restore = new ShardRestore(empty.getShard(0))) {
+      restore.stageDumps(List.of(dump), tools, directory);
+      restore.assumeLostVersions(backupAge);
+      restore.replaceDomains(true);
+      return queryNumbers(empty, "SELECT version FROM domains").getFirst();
+    }
+  }
+
+  @Test
   void losesItsLocksWhenItStalls() throws Exception {
     try (ShardRestore restore = new ShardRestore(database.getShard(0))) {
       restore.stageDumps(List.of(dump), tools, directory);
