@@ -1,8 +1,10 @@
 package io.sablewire.launcher.node;
 
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.LoadingCache;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
-import com.google.common.util.concurrent.Striped;
 import io.sablewire.failover.agent.DurableFiles;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -12,11 +14,14 @@ import java.nio.file.StandardOpenOption;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 
 /** File operations for a cluster directory, which holds secrets and has concurrent users. */
 public final class PrivateFiles {
   // A file lock belongs to the process, so threads need a lock of their own.
-  private static final Striped<Lock> THREAD_LOCKS = Striped.lazyWeakLock(1 << 20);
+  // Not striped: a cluster's lock is held while other threads take those of its nodes.
+  private static final LoadingCache<Path, Lock> THREAD_LOCKS =
+      CacheBuilder.newBuilder().weakValues().build(CacheLoader.from(() -> new ReentrantLock()));
 
   private PrivateFiles() {}
 
@@ -46,7 +51,7 @@ public final class PrivateFiles {
 
   /** Runs {@code action} while no other thread or process holds {@code lockFile}. */
   public static <T> T callWithLock(Path lockFile, Callable<T> action) throws Exception {
-    Lock threadLock = THREAD_LOCKS.get(lockFile);
+    Lock threadLock = THREAD_LOCKS.getUnchecked(lockFile);
     threadLock.lockInterruptibly();
     try (FileChannel channel =
         FileChannel.open(lockFile, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
