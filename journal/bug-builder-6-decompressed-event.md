@@ -11,3 +11,6 @@ applied only if the brokers report it, and so after the topic's creation.
 **Test.** `ChangeLogTest.refusesAnEventThatDecompressesBeyondTheRecordLimit` failed without the setting.
 
 **Limit.** The bundled Kafka 4.4 has the setting. An older Kafka of your own may not, and then stays exposed.
+
+**A regression** (late-2, a model-run review). A node without `AlterConfigs` exited, even for topics that it had just created. A refusal of this
+setting alone is now a warning. `TopicSpecTest` checks which corrections are optional; no test of the project has a broker with ACLs.

@@ -105,7 +105,7 @@ final class TopicSetup {
       return isComplete;
     } catch (ExecutionException e) {
       Throwable cause = requireNonNull(e.getCause());
-      if (cause instanceof AuthorizationException || PERMANENT_ERRORS.contains(cause.getClass())) {
+      if (isRefusal(cause)) {
         throw new UsageException("Kafka refuses to %s: %s", action, cause);
       }
       LOG.warn("Cannot {}; retrying: {}", action, cause.toString());
@@ -237,8 +237,19 @@ final class TopicSetup {
         (name, value) ->
             operations.add(
                 new AlterConfigOp(new ConfigEntry(name, value), AlterConfigOp.OpType.SET)));
-    admin.incrementalAlterConfigs(Map.of(toResource(topic), operations)).all().get();
+    try {
+      admin.incrementalAlterConfigs(Map.of(toResource(topic), operations)).all().get();
+    } catch (ExecutionException e) {
+      if (!isRefusal(requireNonNull(e.getCause())) || !TopicSpec.isOptional(corrections)) {
+        throw e;
+      }
+      LOG.warn("Kafka refuses to {}; continuing without it: {}", action, e.getCause().toString());
+    }
     return true;
+  }
+
+  private static boolean isRefusal(Throwable cause) {
+    return cause instanceof AuthorizationException || PERMANENT_ERRORS.contains(cause.getClass());
   }
 
   private void announceAction(String correction) {

@@ -64,6 +64,11 @@ record TopicSpec(
     return corrections;
   }
 
+  /** Returns whether a node may run although Kafka refuses {@code corrections}. */
+  static boolean isOptional(Map<String, String> corrections) {
+    return OPTIONAL_LIMITS.keySet().containsAll(corrections.keySet());
+  }
+
   private Map<String, String> findRequiredCorrections(
       Map<String, String> actual, int replicaCount) {
     return Maps.filterEntries(

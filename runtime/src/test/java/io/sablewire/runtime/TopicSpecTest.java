@@ -39,6 +39,10 @@ class TopicSpecTest {
 
     actual.put(name, "2147483639");
     assertThat(TOPIC.findCorrections(actual, 1)).isEqualTo(Map.of(name, "8388608"));
+    assertThat(TopicSpec.isOptional(TOPIC.findCorrections(actual, 1))).isTrue();
+
+    actual.put("cleanup.policy", "compact");
+    assertThat(TopicSpec.isOptional(TOPIC.findCorrections(actual, 1))).isFalse();
   }
 
   @Test
