@@ -93,7 +93,7 @@ final class ServerPools implements AutoCloseable {
         (_, method, arguments) -> {
           try {
             return ConfirmingProxy.invokeMethod(connection, method, arguments);
-          } catch (NullPointerException e) {
+          } catch (NullPointerException | SQLException e) {
             if (isClosed && method.getName().equals("close")) {
               return null;
             }

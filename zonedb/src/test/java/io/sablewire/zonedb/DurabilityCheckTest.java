@@ -49,12 +49,12 @@ class DurabilityCheckTest {
   }
 
   private void assertNoCommitAfterFsyncIsOff(TestPostgres server) throws Exception {
-    try (WriteTransaction transaction = new WriteTransaction(shard)) {
-      transaction.extendIdleTimeout();
-      transaction.lockDomains(new LockRequest(), Duration.ZERO);
-      // A probe cannot retire the pools while this thread holds the shard's monitor.
-      Shard monitor = shard;
-      synchronized (monitor) {
+    // A probe cannot retire the pools while this thread holds the shard's monitor.
+    Shard monitor = shard;
+    synchronized (monitor) {
+      try (WriteTransaction transaction = new WriteTransaction(shard)) {
+        transaction.extendIdleTimeout();
+        transaction.lockDomains(new LockRequest(), Duration.ZERO);
         changeSetting(server, "fsync", "off");
         assertThatThrownBy(() -> transaction.commit(Long.MAX_VALUE))
             .hasMessageContaining("fsync=off");

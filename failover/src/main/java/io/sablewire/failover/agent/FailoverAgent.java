@@ -140,6 +140,11 @@ public final class FailoverAgent {
         if (action instanceof Action.Copy && (disk.isFull() || clock.read() < nextCopyNanos)) {
           action = Command.WAIT;
         }
+        // The operator may have seen the primary fail before this node's probe has.
+        if (action instanceof Action.DiscardForce
+            && forceFile.mayPostdateAnswer(local.primaryHealth())) {
+          action = Command.WAIT;
+        }
         if (action != Command.WAIT) {
           logOnce(action.toString());
           reserves.forEach(DiskReserve::releaseIfFull);

@@ -1,5 +1,6 @@
 package io.sablewire.failover.agent;
 
+import io.sablewire.failover.rules.Observation.PrimaryHealth;
 import io.sablewire.failover.rules.Observation.Request;
 import io.sablewire.runtime.Timeouts;
 import java.io.IOException;
@@ -20,6 +21,8 @@ final class ForceFile {
   private final long startNanos;
   private boolean isAccepted;
   private long acceptNanos;
+  private boolean wasSeen;
+  private long firstSeenNanos;
 
   ForceFile(Path path, AwakeClock clock) {
     this.path = path;
@@ -29,6 +32,10 @@ final class ForceFile {
 
   Request observeRequest(boolean isStoreReachable) {
     boolean exists = Files.exists(path);
+    if (exists && !wasSeen) {
+      firstSeenNanos = clock.read();
+    }
+    wasSeen = exists;
     // Without etcd, no peer can answer.
     isAccepted &= exists && isStoreReachable;
     if (!isAccepted) {
@@ -40,6 +47,12 @@ final class ForceFile {
         : Request.FORCE_WAITING;
   }
 
+  /** Returns whether {@code health} may rest on an answer from before the file was created. */
+  boolean mayPostdateAnswer(PrimaryHealth health) {
+    return (health == PrimaryHealth.HEALTHY || health == PrimaryHealth.DEGRADED)
+        && !clock.hasElapsed(firstSeenNanos, PrimaryProbe.LATE_TIMEOUT.multipliedBy(2));
+  }
+
   void acceptRequest() {
     isAccepted = true;
     acceptNanos = clock.read();
@@ -47,6 +60,7 @@ final class ForceFile {
 
   void discardRequest() throws IOException {
     DurableFiles.deleteFile(path);
+    wasSeen = false;
     isAccepted = false;
   }
 }

@@ -25,7 +25,7 @@ final class PrimaryProbe {
 
   private static final Duration PROBE_INTERVAL = Timeouts.scaleMillis(250);
   private static final Duration RETRY_INTERVAL = Timeouts.scaleMillis(25);
-  private static final Duration LATE_TIMEOUT = Timeouts.scaleMillis(600);
+  static final Duration LATE_TIMEOUT = Timeouts.scaleMillis(600);
   private static final Duration SILENCE_TIMEOUT = Timeouts.scaleMillis(1300);
 
   /** For a promotion, and for a shutdown during which the last WAL is still being sent. */
