@@ -138,13 +138,13 @@ class DamagedWalTest extends AbstractFailoverTest {
     String replayedLsn;
 
     try {
-      Commands.sendSignal("STOP", List.of(startupPids.getFirst()));
+      TestShard.pauseServerProcesses(List.of(startupPids.getFirst()));
       String recordEnd =
           shard.runSql(primary, "SELECT pg_logical_emit_message(true, '', repeat('x', 100))");
       load.waitForMoreSavedEdits();
       shard.waitUntilReplayed(witness);
       // Without its startup process the witness cannot reconnect, and so falls behind.
-      Commands.sendSignal("STOP", List.of(startupPids.getLast()));
+      TestShard.pauseServerProcesses(List.of(startupPids.getLast()));
       Commands.sendSignal("TERM", List.of(shard.findPid(witness, "walreceiver")));
       replayedLsn = shard.runSql(witness, "SELECT pg_last_wal_replay_lsn() - '0/0'");
       load.assertNoEditIsSaved();
@@ -191,7 +191,7 @@ class DamagedWalTest extends AbstractFailoverTest {
     shard.runSql(primary, "CHECKPOINT");
     int logLength = cluster.readLog(primary).length();
     List<Long> senderPids = shard.listSenderPids(primary);
-    Commands.sendSignal("STOP", senderPids);
+    TestShard.pauseServerProcesses(senderPids);
     String recordEnd =
         shard.runSql(primary, "SELECT pg_logical_emit_message(false, '', repeat('x', 100))");
     // The ring buffer of a bulk write is smaller than these rows, so it writes their pages.
@@ -279,7 +279,7 @@ class DamagedWalTest extends AbstractFailoverTest {
             shard.findPid(standbys.getFirst(), "startup"),
             shard.findPid(standbys.getLast(), "startup"));
     try {
-      Commands.sendSignal("STOP", startupPids);
+      TestShard.pauseServerProcesses(startupPids);
       String recordEnd =
           shard.runSql(primary, "SELECT pg_logical_emit_message(false, '', repeat('x', 100))");
       shard.runSql(primary, "SELECT pg_switch_wal()");
@@ -311,7 +311,7 @@ class DamagedWalTest extends AbstractFailoverTest {
     int logLength = cluster.readLog(primary).length();
     cluster.pauseNode(primary);
     try {
-      Commands.sendSignal("STOP", witnessPids);
+      TestShard.pauseServerProcesses(witnessPids);
       Commands.sendSignal("TERM", List.of(shard.findPid(witness, "walreceiver")));
       shard.waitUntilTrue(primary, "SELECT (" + QUORUM_SIZE_QUERY + ") = 1");
       String recordEnd =

@@ -8,6 +8,7 @@ import static org.awaitility.Awaitility.await;
 
 import io.sablewire.failover.rules.ShardState;
 import io.sablewire.launcher.node.Commands;
+import io.sablewire.systemtests.harness.TestShard;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -230,7 +231,7 @@ class ServerFailoverTest extends AbstractFailoverTest {
         "BEGIN; SELECT pg_switch_wal(), pg_logical_emit_message(false, '', ''),"
             + " pg_logical_emit_message(false, '', repeat('x', 2093000)); ROLLBACK");
     Thread.sleep(Duration.ofMillis(500));
-    Commands.sendSignal("STOP", senderPids);
+    TestShard.pauseServerProcesses(senderPids);
     String query =
         """
         SELECT (pg_last_wal_receive_lsn() - '0/0') % 2097152 = 0

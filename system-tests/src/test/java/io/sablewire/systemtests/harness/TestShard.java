@@ -108,6 +108,38 @@ public record TestShard(TestCluster cluster) {
     return Stream.of(runSql(node, query).split(" ", -1)).map(Long::valueOf).toList();
   }
 
+  /**
+   * Stops some processes of a server, each within a system call. Elsewhere it may hold a spinlock,
+   * which blocks the server's other processes until they panic.
+   */
+  public static void pauseServerProcesses(List<Long> pids) {
+    for (long pid : pids) {
+      await()
+          .atMost(TIMEOUT)
+          .pollDelay(Duration.ZERO)
+          .pollInterval(Duration.ofMillis(10))
+          .until(
+              () -> {
+                Commands.sendSignal("STOP", List.of(pid));
+                if (isRunningUserCode(pid)) {
+                  Commands.sendSignal("CONT", List.of(pid));
+                  return false;
+                }
+                return true;
+              });
+    }
+  }
+
+  private static boolean isRunningUserCode(long pid) {
+    try {
+      String call = Files.readString(Path.of("/proc/" + pid + "/syscall"));
+      return call.startsWith("-1") || call.startsWith("running");
+    } catch (IOException e) {
+      // The process has ended, or the host restricts ptrace.
+      return false;
+    }
+  }
+
   public long findPid(String node, String backendType) throws Exception {
     return Long.parseLong(
         runSql(
