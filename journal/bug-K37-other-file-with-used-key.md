@@ -20,6 +20,10 @@ Found by reading each path from a client that gives up to a commit.
 
 Cost: a client that closes its sending side after the request, and so gets no reply, can no longer count on its write. An import whose client or proxy times out is dropped.
 
+An independent review (model-run) showed that this was incomplete. After a pause of 2.5 s, a node committed 50 of 50 HTTP/2 requests whose clients had closed their connections:
+Netty reads the end of a stream one loop iteration after the request, and the commit was faster. A write without a key now waits for four iterations (`SocketPolls`).
+Refusing such writes after every pause was rejected, because a starved node would refuse live clients too. Test: `submitsNoRequestWhoseDisconnectIsAlreadyInTheSocketBuffer`. The cost was not measured.
+
 ## What no server can fix
 
 Take two runs. In one, a client sends A, gives up, sends B and gets its reply; a proxy then delivers A on an open connection. In the other, a client sends B and then A.

@@ -95,6 +95,12 @@ public final class ApiRequest {
         createRetryGuard(null));
   }
 
+  /** Returns whether a retry makes a late copy harmless. Other dialects ignore the key. */
+  boolean hasOwnRetryGuard() {
+    return context.request().headers().contains(IDEMPOTENCY_KEY)
+        && context.get(Dialect.CONTEXT_KEY) == null;
+  }
+
   /** Returns a check of whether the client has disconnected. */
   public BooleanSupplier getAbandonmentCheck() {
     return MemoryLease.getLease(context)::isStreamClosed;

@@ -84,12 +84,12 @@ final class RouteTable implements Routes {
                 ApiRequest request =
                     new ApiRequest(context, principal, body, getArrivalNanos(context));
                 if (System.nanoTime() - startNanos < REAUTHENTICATION_AGE.toNanos()) {
-                  callHandler(handler, request, body.length());
+                  dispatchRequest(handler, request, body.length());
                 } else {
                   continueOnEventLoop(
                       context,
                       findPrincipal(context).thenApply(RouteTable::requirePrincipal),
-                      _ -> callHandler(handler, request, body.length()));
+                      _ -> dispatchRequest(handler, request, body.length()));
                 }
               });
         });
@@ -233,6 +233,19 @@ final class RouteTable implements Routes {
         throw new ApiException(
             400, "Unknown query parameter \"%s\"; expected one of %s".formatted(name, queryNames));
       }
+    }
+  }
+
+  /** A write that no header protects first lets its client's disconnect arrive. */
+  private void dispatchRequest(AsyncHandler handler, ApiRequest request, int bodyBytes) {
+    RoutingContext context = request.getContext();
+    if (context.request().method().equals(HttpMethod.GET) || request.hasOwnRetryGuard()) {
+      callHandler(handler, request, bodyBytes);
+    } else {
+      continueOnEventLoop(
+          context,
+          SocketPolls.awaitPolls(context.request().connection()),
+          _ -> callHandler(handler, request, bodyBytes));
     }
   }
 

@@ -42,6 +42,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -149,6 +150,37 @@ class DelayedRequestTest {
             .until(request::hasClientLeft);
 
         fixture.assertRefused(request, Reason.UNAVAILABLE, "disconnected");
+      }
+    }
+  }
+
+  @Test
+  void submitsNoRequestWhoseDisconnectIsAlreadyInTheSocketBuffer() throws Exception {
+    try (WriteFixture fixture = new WriteFixture(TestPostgres.openDatabase(1))) {
+      Zone zone = fixture.createZone("delayed.test");
+      AtomicInteger submitCount = new AtomicInteger();
+      CompletableFuture<Boolean> resumption = new CompletableFuture<>();
+      // Blocks the event loop, as a pause of the process does.
+      ZoneWriter writer =
+          _ -> {
+            submitCount.incrementAndGet();
+            resumption.completeOnTimeout(true, 60, SECONDS).join();
+            return new CompletableFuture<>();
+          };
+      try (ApiServer server =
+              startServer(fixture, createAuthenticator(fixture, _ -> false), writer);
+          Socket _ = sendEdit(server, zone, "192.0.2.1")) {
+        await()
+            .pollInterval(Duration.ofMillis(1))
+            .atMost(60, SECONDS)
+            .until(() -> submitCount.get() == 1);
+        try (Socket departed = sendEdit(server, zone, "192.0.2.2")) {
+          departed.shutdownOutput();
+          resumption.complete(true);
+
+          assertThat(departed.getInputStream().read()).isNegative();
+          assertThat(submitCount).hasValue(1);
+        }
       }
     }
   }
