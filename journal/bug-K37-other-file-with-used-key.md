@@ -24,6 +24,10 @@ An independent review (model-run) showed that this was incomplete. After a pause
 Netty reads the end of a stream one loop iteration after the request, and the commit was faster. A write without a key now waits for four iterations (`SocketPolls`).
 Refusing such writes after every pause was rejected, because a starved node would refuse live clients too. Test: `submitsNoRequestWhoseDisconnectIsAlreadyInTheSocketBuffer`. The cost was not measured.
 
+The same review found that a paused owner committed up to 71 of 737 forwarded writes before it had read their cancellations. For 2 s after a pause of 1 s or more, a node now closes
+its forwarding connections instead, and the senders repeat the writes of the clients that still wait. `RetryGuardTest` covers the detection; only the review's script covers its use.
+After a shorter pause, an owner can still commit a write before it reads the cancellation (reasoned).
+
 ## What no server can fix
 
 Take two runs. In one, a client sends A, gives up, sends B and gets its reply; a proxy then delivers A on an open connection. In the other, a client sends B and then A.

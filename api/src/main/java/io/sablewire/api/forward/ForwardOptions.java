@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.net.HostAndPort;
 import io.sablewire.api.auth.Authenticator;
+import io.sablewire.api.write.ArrivalClock;
 import io.sablewire.api.write.GroupCommitWriter;
 import io.sablewire.api.write.ZoneWriter;
 import io.sablewire.core.model.PartitionMap;
@@ -19,6 +20,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -80,7 +82,9 @@ public final class ForwardOptions {
           }
         });
     Supplier<Token> token = () -> requireNonNull(latestToken.get());
-    new ForwardServer(localWriter, token, node::isReady, authenticator::createTokenCheck)
+    // After a pause, a write's cancellation may still be unread behind it.
+    BooleanSupplier isReady = () -> node.isReady() && !ArrivalClock.getShared().isDraining();
+    new ForwardServer(localWriter, token, isReady, authenticator::createTokenCheck)
         .registerRoute(node.getAdminRouter());
     if (addresses.size() < 2) {
       return localWriter;

@@ -58,7 +58,8 @@ record ForwardServer(
     socket.exceptionHandler(error -> LOG.debug("A forwarding connection failed", error));
     socket.binaryMessageHandler(
         message -> {
-          if (!isNodeReady.getAsBoolean()) {
+          if (isClosed.get() || !isNodeReady.getAsBoolean()) {
+            isClosed.set(true);
             socket.close();
             return;
           }

@@ -79,6 +79,13 @@ public final class ArrivalClock {
     state = new State(nowNanos, current.pauses());
   }
 
+  /** Returns whether data that is read now may have waited in a socket buffer during a pause. */
+  public boolean isDraining() {
+    long nowNanos = ticker.read();
+    return state.advance(nowNanos).pauses().stream()
+        .anyMatch(pause -> nowNanos - pause.drainEndNanos() < 0);
+  }
+
   /** Returns the earliest time at which a request that is read now may have arrived. */
   public long getArrivalNanos() {
     long nowNanos = ticker.read();

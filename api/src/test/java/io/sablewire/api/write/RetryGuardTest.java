@@ -164,10 +164,12 @@ class RetryGuardTest {
     tickCount.set(100);
     for (int i = 0; i < 8; i++) {
       assertThat(clock.getArrivalNanos()).isEqualTo(250_000_000);
+      assertThat(clock.isDraining()).isTrue();
       clock.recordTick();
       tickCount.incrementAndGet();
     }
     assertThat(clock.getArrivalNanos()).isEqualTo(27_000_000_000L);
+    assertThat(clock.isDraining()).isFalse();
   }
 
   @Test
