@@ -80,9 +80,13 @@ public record Sweep(
    * ({@code fromVersion}, {@code toVersion}].
    */
   public Sweep extend(long fromVersion, long toVersion, long zoneRows, long importVersion) {
+    // Widening a partial pass loses the key at which its two imports meet, so the repeat counts as
+    // part of that import.
+    long partialImportVersion =
+        pass.end().equals(NameKey.UPPER_BOUND) ? Pass.NO_IMPORT : pass.importVersion();
     Pass repeat =
         nextPass == null
-            ? new Pass(fromVersion + 1, cursor, importVersion)
+            ? new Pass(fromVersion + 1, cursor, Math.min(importVersion, partialImportVersion))
             : new Pass(
                 nextPass.firstVersion(), cursor, Math.min(importVersion, nextPass.importVersion()));
     return new Sweep(

@@ -276,6 +276,37 @@ final class SweepMatcherTest {
   }
 
   @Test
+  @KnownBug("core-3")
+  void resolvesAnUnchangedAliasOfAWildcardDuringAnImport() {
+    createZone("*:TXT:any a:CNAME:x");
+    importZone("*:TXT:any a:CNAME:x");
+    completeSweep(() -> assertThat(queryName("a")).isEqualTo("x any"));
+  }
+
+  @Test
+  void doesNotMatchARenamedAliasTargetWithAWildcardAfterARebuildInTheSecondPass() {
+    String oldZone = "*:TXT:any a:TXT:old b:TXT:old c:CNAME:y y:TXT:old";
+    createZone(oldZone);
+    importZone(oldZone);
+    while (domain
+            .getState()
+            .findSweep(zoneId)
+            .orElseThrow()
+            .cursor()
+            .compareTo(DnsName.parse("d").key().bytes())
+        < 0) {
+      advanceSweep(1);
+    }
+    importZone("*:TXT:any a:TXT:old b:TXT:old c:CNAME:x x:TXT:new");
+    while (domain.getState().findSweep(zoneId).orElseThrow().nextPass() != null) {
+      advanceSweep(1);
+    }
+    domain.requestRebuild(zoneId);
+    domain.applyBatch();
+    completeSweep(() -> assertThat(queryName("c")).isIn("y old", "SERVFAIL", "x new"));
+  }
+
+  @Test
   void keepsTheOldAnswersOfADeletedZoneThatIsStillServed() {
     createZone("*:TXT:old");
     importZone("www:TXT:new");
