@@ -2,6 +2,7 @@ package io.sablewire.systemtests;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.sablewire.core.KnownBug;
 import io.sablewire.launcher.node.ClusterLayout;
 import io.sablewire.launcher.node.NodeGroup;
 import io.sablewire.launcher.node.PrivateFiles;
@@ -118,6 +119,25 @@ class MachineReplacementTest {
       load.assertSavedEditsVisible();
     }
     workspace.assertVerified();
+  }
+
+  @KnownBug("K41")
+  @Test
+  void fencesAnEmptiedMachineThatItsPredecessorHasReplaced() throws Exception {
+    NodeGroup first = openNodes("127.0.0.2");
+    first.killAll();
+    generateDeployment(List.of("127.0.0.5", "127.0.0.3", "127.0.0.4"), "--replace=127.0.0.2");
+    restartHost(CLIENT_HOST);
+    restartHost("127.0.0.5");
+    NodeGroup second = openNodes("127.0.0.5");
+    second.killAll();
+    generateDeployment(List.of("127.0.0.2", "127.0.0.3", "127.0.0.4"), "--replace=127.0.0.5");
+    emptyDataDirectories(first);
+    restartHost(CLIENT_HOST);
+    restartHost("127.0.0.2");
+    emptyDataDirectories(second);
+
+    assertFenced(second);
   }
 
   private static void assertFenced(NodeGroup replaced) throws Exception {
