@@ -184,6 +184,9 @@ final class DomainBuild {
                   !excludedZoneIds.contains(zoneId) && isComplete(sweeps, zoneId, version));
       plan.iterateChanges().forEachRemaining(selector::replayChange);
       selector.finishReplay(row.version().number());
+      if (selector.servesEarlierActivation() && excludedZoneIds.add(owner.zoneId())) {
+        continue;
+      }
       long formerZoneId = selector.getFormerZoneId();
       boolean isChanged =
           formerZoneId != 0

@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The second planning pass: the scope of each zone of a domain, from fresh state alone. */
@@ -39,6 +40,7 @@ final class DomainPlan {
   private @Nullable SplitBuild splitBuild;
   private boolean isOverflowing;
   private boolean hasCompleteChain;
+  private boolean hasRestore;
   private boolean hasOnlyEdits = true;
   // The edited names of all zones but the owner.
   private int otherNameCount;
@@ -59,7 +61,7 @@ final class DomainPlan {
   }
 
   /** Plans the build, or returns false if the edge's version is not in the database's history. */
-  boolean planZones(BuildRequest request) {
+  boolean planZones(BuildRequest request, BooleanSupplier isStoreFilled) {
     boolean isForkAccepted = history.isForkAccepted(state);
     ChangeHistory.Chain chain = history.visitUnbuiltChanges(state, this::addChange);
     hasCompleteChain = chain == ChangeHistory.Chain.COMPLETE && !isForkAccepted;
@@ -80,7 +82,7 @@ final class DomainPlan {
       advanceSplitBuild(splitBuild);
     }
     request.repairScopes().forEach(this::addRepair);
-    reconcileZoneIds();
+    reconcileZoneIds(isStoreFilled);
     planRetainedZone();
     for (SweepRange range : request.ranges()) {
       addRange(range);
@@ -95,6 +97,7 @@ final class DomainPlan {
     if (change.kind() == Change.Kind.DELETE_ZONE) {
       deletedZoneIds.add(change.zoneId());
     }
+    hasRestore |= change.isRestore();
     hasOnlyEdits &= change.kind() == Change.Kind.EDIT_RECORDS;
     BuildScope scope = planner.classifyChange(change);
     ZonePlan zone = getZonePlan(change.zoneId());
@@ -271,7 +274,7 @@ final class DomainPlan {
   }
 
   /** Purges built zones that no longer exist, and builds zones that the store lacks. */
-  private void reconcileZoneIds() {
+  private void reconcileZoneIds(BooleanSupplier isStoreFilled) {
     Set<Long> builtZoneIds = Set.copyOf(state.builtZoneIds());
     for (long zoneId : Sets.difference(builtZoneIds, liveZones.keySet())) {
       getZonePlan(zoneId);
@@ -279,16 +282,25 @@ final class DomainPlan {
     for (long zoneId : liveZones.keySet()) {
       if (!builtZoneIds.contains(zoneId)) {
         ZonePlan zone = getZonePlan(zoneId);
-        // A domain's first build may be a refill, after an earlier store served the whole zone.
-        if (state.version().number() == 0
-            || !zone.isCreated()
-            || zone.getKind() != ScopeKind.FULL) {
+        if (!zone.isCreated() || zone.getKind() != ScopeKind.FULL || mayBeRefill(isStoreFilled)) {
           zone.widenScope(BuildScope.of(ScopeKind.FULL), "the zone is not in the store");
         }
       } else if (isSplit(zoneId) != hasUnwrittenNames(state.splitBuild(), zoneId)) {
         getZonePlan(zoneId).widenScope(BuildScope.of(ScopeKind.NAMES_AND_METADATA), "backlog");
       }
     }
+  }
+
+  /**
+   * Returns whether this is a first build of a domain that an earlier store may have served whole.
+   * If the store was filled after {@code state} was read, the guard rejects this build.
+   */
+  private boolean mayBeRefill(BooleanSupplier isStoreFilled) {
+    return state.version().number() == 0
+        && (!hasCompleteChain
+            || hasRestore
+            || state.failure() != null
+            || !isStoreFilled.getAsBoolean());
   }
 
   /**

@@ -209,7 +209,7 @@ final class GroupBuild {
         setOutcome(i, new BuildOutcome.Lagging());
       } else if (nameCount > limits.maxNames()) {
         setOutcome(i, new BuildOutcome.NeedsIsolation());
-      } else if (plan.planZones(request)) {
+      } else if (plan.planZones(request, this::isStoreKnownFilled)) {
         builds.put(i, new DomainBuild(request, state, row, plan));
         if (mode == BuildMode.SHARED && plan.isOverflowing()) {
           setOutcome(i, new BuildOutcome.NeedsIsolation());
@@ -225,6 +225,11 @@ final class GroupBuild {
                 : new BuildOutcome.Lagging());
       }
     }
+  }
+
+  /** Only a sweep depends on this. A shared build opens none, so it saves the read. */
+  private boolean isStoreKnownFilled() {
+    return mode != BuildMode.SHARED && stored.isStoreFilled();
   }
 
   private static Failure describeFork(DomainState state) {

@@ -77,8 +77,7 @@ final class OwnerSelector {
     long version = change.version().number();
     skipVersionsThrough(version - 1);
     replayedVersion = version;
-    if (isFirstBuild && change.kind() == Change.Kind.REBUILD && change.previousToken() == 0) {
-      // A restore commits such a change for each domain. A requested rebuild has a predecessor.
+    if (isFirstBuild && change.isRestore()) {
       isPreviousOwnerKnown = false;
     }
     if (change.kind() != Change.Kind.CREATE_ZONE
@@ -149,6 +148,11 @@ final class OwnerSelector {
             || served.zoneId() == owner.zoneId()
         ? 0
         : served.zoneId();
+  }
+
+  /** Returns whether a first build would serve an earlier activation of the zone that waits. */
+  boolean servesEarlierActivation() {
+    return isFirstBuild && isWaiting && currentOwner.equals(served);
   }
 
   long getFirstUnservedVersion() {

@@ -2,6 +2,7 @@ package io.sablewire.core.build;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import io.sablewire.core.keys.EdgeKeys;
 import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.DnsName;
 import io.sablewire.core.store.EdgeBatch;
@@ -103,6 +104,12 @@ final class StoredValues {
     return () -> {
       var _ = pending.get();
     };
+  }
+
+  /** Reads whether the store has every domain that an earlier store may have served. */
+  boolean isStoreFilled() {
+    startReadingMissing(List.of(EdgeKeys.UNFILLED_PARTITIONS_KEY)).run();
+    return getValue(EdgeKeys.UNFILLED_PARTITIONS_KEY) == null;
   }
 
   void releaseValues(List<Bytes> keys) {

@@ -30,6 +30,9 @@ public final class EdgeKeys {
   public static final KeyRange ALL_ZONE_KEYS =
       new KeyRange(Bytes.parseHex("02"), Bytes.parseHex("03"));
 
+  /** Present while a new store may lack saved domains. No batch writes it. */
+  public static final Bytes UNFILLED_PARTITIONS_KEY = Bytes.parseHex("85");
+
   private EdgeKeys() {}
 
   public static Bytes getDomainKey(DnsName domain) {

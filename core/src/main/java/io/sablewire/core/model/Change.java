@@ -41,6 +41,11 @@ public record Change(
     this(domain, version, previousToken, zoneId, kind, names, types, settingNames, null);
   }
 
+  /** A restore commits such a change for each domain. A requested rebuild has a predecessor. */
+  public boolean isRestore() {
+    return kind == Kind.REBUILD && previousToken == 0;
+  }
+
   /** The kind of write. */
   public enum Kind {
     CREATE_ZONE,

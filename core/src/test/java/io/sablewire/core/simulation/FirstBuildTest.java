@@ -2,7 +2,6 @@ package io.sablewire.core.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sablewire.core.KnownBug;
 import io.sablewire.core.build.BuildLimits;
 import io.sablewire.core.keys.DomainValue;
 import io.sablewire.core.model.ZoneStatus;
@@ -52,12 +51,25 @@ class FirstBuildTest {
   }
 
   @Test
-  @KnownBug("tc-3")
   void servesAnActiveCreationThatIsMergedWithALaterImport() {
     long activeZoneId = domain.createZone(ZoneStatus.ACTIVE);
     domain.importNames(activeZoneId, 20, 4);
     domain.applyBatch();
     assertThat(domain.findServedOwner()).contains(new DomainValue(activeZoneId, false));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"refill", "restore", "failure"})
+  void withholdsAnActiveCreationThatAnEarlierStoreMayHaveServed(String cause) {
+    long activeZoneId = domain.createZone(ZoneStatus.ACTIVE);
+    domain.importNames(activeZoneId, 20, 4);
+    switch (cause) {
+      case "refill" -> domain.markUnfilled();
+      case "restore" -> domain.commitRestore(activeZoneId);
+      default -> domain.flagFailure();
+    }
+    assertThat(domain.applyBatch().withheldZoneId()).isEqualTo(activeZoneId);
+    assertThat(domain.findServedOwner()).isEmpty();
   }
 
   @Test

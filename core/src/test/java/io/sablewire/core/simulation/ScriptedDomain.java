@@ -56,6 +56,7 @@ public final class ScriptedDomain {
   private final ModelStore store = new ModelStore();
   private final Invariants invariants = new Invariants(database);
   private final BatchBuilder builder;
+  private boolean isUnfilled;
 
   public ScriptedDomain(BuildLimits limits) {
     builder =
@@ -74,6 +75,9 @@ public final class ScriptedDomain {
             new StoreReader.Query(query.minPosition(), query.domains(), query.keys(), ranges),
             0,
             random);
+    if (isUnfilled && query.keys().contains(EdgeKeys.UNFILLED_PARTITIONS_KEY)) {
+      result.values().put(EdgeKeys.UNFILLED_PARTITIONS_KEY, Bytes.parseHex("ff"));
+    }
     if (query.maxValueBytes() > 0
         && result.values().values().stream().mapToLong(Bytes::length).sum()
             > query.maxValueBytes()) {
@@ -235,6 +239,11 @@ public final class ScriptedDomain {
     assertThat(store.applyBatch(batch, BatchGuard::accepts)).isTrue();
     invariants.checkBatch(before, batch, store.getHead());
     return batch.state();
+  }
+
+  /** Marks the store as one that is being refilled. */
+  void markUnfilled() {
+    isUnfilled = true;
   }
 
   void flagFailure() {

@@ -1,5 +1,6 @@
 package io.sablewire.store.format;
 
+import io.sablewire.core.keys.EdgeKeys;
 import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.Partitions;
 import io.sablewire.store.proto.LogFormat.LogRecord;
@@ -12,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class UnfilledPartitions {
   /** Holds a bit for each such partition. It is absent once the store is filled. */
-  public static final Bytes KEY = Bytes.parseHex("85");
+  public static final Bytes KEY = EdgeKeys.UNFILLED_PARTITIONS_KEY;
 
   private UnfilledPartitions() {}
 
