@@ -44,3 +44,6 @@ RFC 2136 now refuse it. The `@KnownBug` test passes, and the mutation tests no l
 
 A zone file may still hold one, and gets a warning. That is a choice: the public test data expects all 167 records of dnspython's example zone, which has such a record.
 So BIND refuses an export for this reason only if it also refuses the imported file. Test: `MisreadRecordsTest.warnsOnTheLine`.
+
+On a real cluster, that record of dnspython's zone was stored, listed, exported and served with exactly its bytes, and dnspython read the answer.
+`dig` refuses the answer as a bad packet, as the warning implies.

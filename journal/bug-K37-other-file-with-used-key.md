@@ -26,7 +26,7 @@ Refusing such writes after every pause was rejected, because a starved node woul
 
 The same review found that a paused owner committed up to 71 of 737 forwarded writes before it had read their cancellations. For 2 s after a pause of 1 s or more, a node now closes
 its forwarding connections instead, and the senders repeat the writes of the clients that still wait. `RetryGuardTest` covers the detection; only the review's script covers its use.
-After a shorter pause, an owner can still commit a write before it reads the cancellation (reasoned).
+Shorter pauses are in [bug-writes-7](bug-writes-7-forwarded-write-undoes-later-write.md).
 
 ## What no server can fix
 

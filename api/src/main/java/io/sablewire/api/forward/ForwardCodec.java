@@ -53,8 +53,15 @@ final class ForwardCodec {
 
   private ForwardCodec() {}
 
-  /** Returns whether {@code request} is small and of a frequent kind. */
+  /**
+   * Returns whether {@code request} is small, of a frequent kind and has an idempotency key. Only
+   * its client's disconnect keeps a write without one from undoing later writes, and the owner
+   * would see that disconnect too late.
+   */
   static boolean isForwardable(WriteRequest request) {
+    if (request.guard().requestId() == null) {
+      return false;
+    }
     if (!(request instanceof PatchRRsets edit)) {
       return request instanceof UpdateZone update && update.status() == null;
     }
@@ -76,7 +83,7 @@ final class ForwardCodec {
         : new UpdateZone(target, null, ((UpdateZone) request).settings());
   }
 
-  /** {@code request} must be forwardable and have a request id. */
+  /** {@code request} must be forwardable. */
   static void writeRequest(ByteBuf output, ZoneWrite request) {
     ZoneTarget target = request.target();
     RequestId requestId = requireNonNull(target.guard().requestId());

@@ -1,7 +1,6 @@
 package io.sablewire.api.forward;
 
 import static io.sablewire.runtime.Counters.registerCounter;
-import static java.util.Objects.requireNonNullElseGet;
 
 import com.google.common.net.HostAndPort;
 import io.prometheus.metrics.core.metrics.Counter;
@@ -115,7 +114,7 @@ final class ForwardingWriter implements ZoneWriter {
   private @Nullable CompletableFuture<WriteResult> tryForward(ZoneWrite original, Route route) {
     RetryGuard guard =
         new RetryGuard(
-            requireNonNullElseGet(original.guard().requestId(), RetryGuard::generateRequestId),
+            original.guard().requestId(),
             Math.min(
                 original.guard().deadlineEpochMillis(),
                 System.currentTimeMillis()

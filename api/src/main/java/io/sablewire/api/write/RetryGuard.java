@@ -59,7 +59,7 @@ public record RetryGuard(
     return new RequestId(new UUID(highBits, hash.getLong()), fingerprint);
   }
 
-  /** Returns a new id that starts with the time, for a write that has no idempotency key. */
+  /** Returns a new id that starts with the time, for a write that has no client. */
   public static RequestId generateRequestId() {
     ThreadLocalRandom random = ThreadLocalRandom.current();
     long highBits = System.currentTimeMillis() << 16 | random.nextInt(1 << 16);

@@ -18,6 +18,7 @@ import io.sablewire.api.write.WriteFixture;
 import io.sablewire.api.write.WriteRequest;
 import io.sablewire.api.write.WriteRequest.PatchRRsets;
 import io.sablewire.api.write.WriteRequest.UpdateZone;
+import io.sablewire.api.write.WriteRequest.ZoneWrite;
 import io.sablewire.api.write.WriteResult;
 import io.sablewire.api.write.ZoneTarget;
 import io.sablewire.core.model.PartitionMap;
@@ -34,6 +35,7 @@ import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -84,7 +86,7 @@ class ForwardingTest {
   @Test
   void returnsTheResultsAndRefusalsOfTheOwner() throws Exception {
     List<CompletableFuture<WriteResult>> edits =
-        IntStream.range(0, 700).mapToObj(i -> writer.submit(createEdit(zone, "n" + i, i))).toList();
+        IntStream.range(0, 700).mapToObj(i -> submitWithKey(createEdit(zone, "n" + i, i))).toList();
     assertThat(edits.stream().map(edit -> edit.join().change()).toList())
         .containsExactlyInAnyOrderElementsOf(owner.events);
 
@@ -117,6 +119,29 @@ class ForwardingTest {
   }
 
   @Test
+  void keepsALaterWriteIfTheOwnerHasNotReadTheDisconnectOfAWriteWithoutAKey() throws Exception {
+    isOwnerStalled = true;
+    AtomicBoolean hasLeft = new AtomicBoolean();
+    ZoneTarget target = new ZoneTarget(zone.id(), null, null, hasLeft::get);
+    CompletableFuture<WriteResult> reply =
+        writer.submit(new PatchRRsets(target, createEdit(zone, "www", 1).patches()));
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .pollInterval(Duration.ofMillis(1))
+        .until(() -> reply.isDone() || !heldRequests.isEmpty());
+    hasLeft.set(true);
+    entry.execute(createEdit(zone, "www", 2));
+
+    if (heldRequests.poll() instanceof PatchRRsets late) {
+      owner.execute(
+          new PatchRRsets(new ZoneTarget(zone.id(), null).withGuard(late.guard()), late.patches()));
+    }
+
+    String findAddress = "SELECT right(rdata::text, 2) FROM rrsets WHERE generation = ?";
+    assertThat(entry.queryTexts(zone, findAddress, zone.generation())).containsExactly("02");
+  }
+
+  @Test
   void reportsAnUnknownOutcomeIfOnlyTheLocalCopyIsRefused() {
     isOwnerStalled = true;
     assertFailure(
@@ -129,7 +154,7 @@ class ForwardingTest {
     ZoneTarget target = new ZoneTarget(zone.id(), null, null, () -> true);
     isOwnerStalled = true;
     CompletableFuture<WriteResult> reply =
-        writer.submit(new PatchRRsets(target, createEdit(zone, "www", 1).patches()));
+        submitWithKey(new PatchRRsets(target, createEdit(zone, "www", 1).patches()));
     await().atMost(Duration.ofMinutes(1)).until(() -> !heldRequests.isEmpty());
     WriteRequest forwarded = heldRequests.remove();
     isOwnerStalled = false;
@@ -157,7 +182,7 @@ class ForwardingTest {
   @Test
   void savesAWriteWhoseOwnerStops() throws Exception {
     isOwnerStalled = true;
-    CompletableFuture<WriteResult> reply = writer.submit(createEdit(zone, "www", 1));
+    CompletableFuture<WriteResult> reply = submitWithKey(createEdit(zone, "www", 1));
     assertThat(heldRequests.poll(60, SECONDS)).isNotNull();
     server.close().await();
     assertThat(reply.get(60, SECONDS).getVersion()).isEqualTo(2);
@@ -206,11 +231,21 @@ class ForwardingTest {
         () -> token);
   }
 
-  private WriteResult execute(WriteRequest request) throws Exception {
-    return writer.submit(request).get(60, SECONDS);
+  private CompletableFuture<WriteResult> submitWithKey(ZoneWrite request) {
+    RetryGuard guard =
+        new RetryGuard(
+            RetryGuard.generateRequestId(),
+            RetryGuard.NO_DEADLINE,
+            null,
+            request.guard().credential());
+    return writer.submit(ForwardCodec.replaceGuard(request, guard));
   }
 
-  private void assertFailure(WriteRequest request, Reason reason) {
+  private WriteResult execute(ZoneWrite request) throws Exception {
+    return submitWithKey(request).get(60, SECONDS);
+  }
+
+  private void assertFailure(ZoneWrite request, Reason reason) {
     assertThatThrownBy(() -> execute(request))
         .cause()
         .isInstanceOfSatisfying(
