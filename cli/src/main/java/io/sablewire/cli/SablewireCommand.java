@@ -90,6 +90,8 @@ public final class SablewireCommand extends RootCommand {
     return parser
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setExpandAtFiles(false)
+        // Otherwise a value such as -hXYZ would print the help and exit with 0.
+        .setPosixClusteredShortOptionsAllowed(false)
         .setExecutionStrategy(
             result -> {
               try {

@@ -135,6 +135,15 @@ final class ClientCommandsTest {
   }
 
   @Test
+  void refusesAValueThatStartsLikeTheHelpOrVersionOption() {
+    for (String value : List.of("-hXYZ", "-VXYZ")) {
+      assertFailure(runCommand("records", "add", domain, "dash", "TXT", value), 2, "RDATA");
+    }
+    runCommand("records", "add", domain, "dash", "TXT", "--", "-hXYZ").requireOutput();
+    assertThat(runCommand("records", "list", domain).requireOutput()).contains("-hXYZ");
+  }
+
+  @Test
   void refusesTextThatTheLocaleCouldNotDecode() {
     String text = "caf" + Character.toString(0xFFFD);
     assertFailure(runCommand("records", "set", domain, "@", "TXT", text), 2, "UTF-8 locale");

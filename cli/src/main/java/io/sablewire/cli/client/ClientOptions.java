@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  *     Reads, writes to zones, which carry an {@code Idempotency-Key}, and writes that were never
  *     sent are always repeated on another node.
  * @param retriesOverload whether a 429 reply is retried after its {@code Retry-After}
+ * @param balancesRequests whether requests alternate among the nodes. Otherwise each starts at the
+ *     node that answered last, so that a silent node costs its timeout only once.
  * @param connectionsPerNode the limit on concurrent HTTP/1.1 requests to one node; more requests
  *     queue. With HTTP/2 the node limits them, to 4,096 for each event loop.
  * @param caFile PEM certificates to trust for https URLs, or null for the JDK's trust store
@@ -23,13 +25,15 @@ public record ClientOptions(
     Duration retryTimeout,
     boolean retriesUnknownWrites,
     boolean retriesOverload,
+    boolean balancesRequests,
     int eventLoopCount,
     int connectionsPerNode,
     @Nullable Path caFile) {
 
   /** Never lets a write take effect twice. */
   public static final ClientOptions DEFAULT =
-      new ClientOptions(Duration.ofSeconds(60), Duration.ofSeconds(30), false, true, 1, 256, null);
+      new ClientOptions(
+          Duration.ofSeconds(60), Duration.ofSeconds(30), false, true, true, 1, 256, null);
 
   public ClientOptions withTimeouts(Duration attempt, Duration retry) {
     return new ClientOptions(
@@ -37,6 +41,7 @@ public record ClientOptions(
         retry,
         retriesUnknownWrites,
         retriesOverload,
+        balancesRequests,
         eventLoopCount,
         connectionsPerNode,
         caFile);
@@ -48,6 +53,7 @@ public record ClientOptions(
         retryTimeout,
         unknownWrites,
         overload,
+        balancesRequests,
         eventLoopCount,
         connectionsPerNode,
         caFile);
@@ -59,8 +65,21 @@ public record ClientOptions(
         retryTimeout,
         retriesUnknownWrites,
         retriesOverload,
+        balancesRequests,
         eventLoops,
         connections,
+        caFile);
+  }
+
+  public ClientOptions withoutBalancing() {
+    return new ClientOptions(
+        attemptTimeout,
+        retryTimeout,
+        retriesUnknownWrites,
+        retriesOverload,
+        false,
+        eventLoopCount,
+        connectionsPerNode,
         caFile);
   }
 
@@ -70,6 +89,7 @@ public record ClientOptions(
         retryTimeout,
         retriesUnknownWrites,
         retriesOverload,
+        balancesRequests,
         eventLoopCount,
         connectionsPerNode,
         file);

@@ -78,6 +78,9 @@ final class HttpTransport implements AutoCloseable {
   // A node is skipped until this System.nanoTime() value, unless all nodes are.
   private final AtomicLongArray backoffEndNanos;
 
+  /** The node of the last reply or transfer. */
+  private volatile int lastNodeIndex;
+
   HttpTransport(List<URI> nodeUrls, String token, ClientOptions options) {
     checkArgument(!nodeUrls.isEmpty(), "At least one API URL is required");
     for (URI url : nodeUrls) {
@@ -235,14 +238,14 @@ final class HttpTransport implements AutoCloseable {
 
   private HttpClientRequest connectToAnyNode(ApiRequest request, int attempt) throws IOException {
     Throwable failure = null;
+    int firstIndex = options.balancesRequests() ? attempt : lastNodeIndex + Math.min(attempt, 1);
     for (int i = 0; i < nodeUrls.size(); i++) {
+      int nodeIndex = selectNode(firstIndex + i);
       Future<HttpClientRequest> connection =
-          eventLoops
-              .getFirst()
-              .client()
-              .request(createRequestOptions(request, null, selectNode(attempt + i)));
+          eventLoops.getFirst().client().request(createRequestOptions(request, null, nodeIndex));
       connection.otherwiseEmpty().await();
       if (connection.succeeded()) {
+        lastNodeIndex = nodeIndex;
         return connection.result();
       }
       failure = connection.cause();
@@ -337,7 +340,7 @@ final class HttpTransport implements AutoCloseable {
       this.request = request;
       idempotencyKey = request.acceptsIdempotencyKey() ? createIdempotencyKey() : null;
       int requestIndex = requestCount.getAndIncrement() & Integer.MAX_VALUE;
-      nodeIndex = requestIndex % nodeUrls.size();
+      nodeIndex = options.balancesRequests() ? requestIndex % nodeUrls.size() : lastNodeIndex;
       eventLoop = eventLoops.get(requestIndex / nodeUrls.size() % eventLoops.size());
       try {
         body = request.body() == null ? new byte[0] : JSON.writeValueAsBytes(request.body());
@@ -388,6 +391,7 @@ final class HttpTransport implements AutoCloseable {
 
     private void handleResponse(ApiResponse response) {
       eventLoop.replyNanos().lazySet(nodeIndex, System.nanoTime());
+      lastNodeIndex = nodeIndex;
       if (response.status() >= 500) {
         handleNodeFailure(true, response, null);
       } else if (response.status() != 429

@@ -21,6 +21,7 @@ final class NodeWatchdog implements AutoCloseable {
   private final Vertx vertx;
   private final HttpClient client;
   private final HttpClientRequest transfer;
+  private final long probeIntervalMillis;
   private final long probeTimeoutMillis;
   private final Promise<Void> failure = Promise.promise();
   private volatile boolean isClosed;
@@ -29,7 +30,9 @@ final class NodeWatchdog implements AutoCloseable {
     this.vertx = vertx;
     this.client = client;
     this.transfer = transfer;
-    probeTimeoutMillis = timeout.toMillis() / MAX_FAILURE_COUNT;
+    long periodMillis = timeout.toMillis() / MAX_FAILURE_COUNT;
+    probeIntervalMillis = 1 + periodMillis / 4;
+    probeTimeoutMillis = periodMillis - probeIntervalMillis;
     scheduleProbe(0);
   }
 
@@ -59,7 +62,7 @@ final class NodeWatchdog implements AutoCloseable {
             .setConnectTimeout(probeTimeoutMillis)
             .setIdleTimeout(probeTimeoutMillis);
     vertx.setTimer(
-        1 + probeTimeoutMillis / 4,
+        probeIntervalMillis,
         _ ->
             client
                 .request(probe)

@@ -102,7 +102,9 @@ final class SessionOptions {
 
   private ApiClient createClient() {
     ClientOptions options =
-        ClientOptions.DEFAULT.withTimeouts(Duration.ofSeconds(60), Duration.ofSeconds(5));
+        ClientOptions.DEFAULT
+            .withTimeouts(Duration.ofSeconds(60), Duration.ofSeconds(5))
+            .withoutBalancing();
     String token = tokenFile != null ? readToken(tokenFile) : System.getenv(TOKEN_VARIABLE);
     if (urls == null) {
       ClusterFile cluster = ClusterFile.read(directory.getDirectory());

@@ -114,6 +114,26 @@ final class ApiClientTest {
   }
 
   @Test
+  void staysWithTheNodeThatCompletedAnImport() throws IOException {
+    AtomicInteger failedRequestCount = new AtomicInteger();
+    HttpHandler failsRequest =
+        exchange -> {
+          exchange.getRequestBody().readAllBytes();
+          failedRequestCount.incrementAndGet();
+          exchange.close();
+        };
+    List<String> urls = List.of(startServer(failsRequest), startHealthyServer());
+    try (ApiClient client =
+        new ApiClient(urls, "token", ClientOptions.DEFAULT.withoutBalancing())) {
+      client.importZoneFile("1", ByteSource.empty(), Map.of());
+      client.getZone("1").join();
+      client.getZone("1").join();
+      client.exportZoneFile("1", OutputStream.nullOutputStream());
+    }
+    assertThat(failedRequestCount).hasValue(1);
+  }
+
+  @Test
   void repeatsReadAfterTimeout() throws IOException {
     List<String> urls = List.of(startServer(_ -> {}), startHealthyServer());
     try (ApiClient client =
