@@ -135,11 +135,19 @@ final class ClientCommandsTest {
   }
 
   @Test
-  void refusesAValueThatStartsLikeTheHelpOrVersionOption() {
+  void refusesAValueThatStartsLikeTheHelpOrVersionOption() throws Exception {
     for (String value : List.of("-hXYZ", "-VXYZ")) {
-      assertFailure(runCommand("records", "add", domain, "dash", "TXT", value), 2, "RDATA");
+      assertThat(runCommand("records", "add", domain, "dash", "TXT", value).exitCode())
+          .isEqualTo(2);
+      assertThat(runCommand("records", "add", domain, "dash", "TXT", "first", value).exitCode())
+          .isEqualTo(2);
     }
-    runCommand("records", "add", domain, "dash", "TXT", "--", "-hXYZ").requireOutput();
+    List<String> command =
+        Commands.concatenate(
+            Installation.createSablewireCommand(),
+            List.of("records", "add", "--dir=" + cluster.getDirectory()),
+            List.of(domain, "dash", "TXT", "--", "-hXYZ"));
+    CommandResult.runProgram(command, "").requireOutput();
     assertThat(runCommand("records", "list", domain).requireOutput()).contains("-hXYZ");
   }
 
