@@ -119,6 +119,7 @@ public final class OperationsRoutes implements RouteGroup {
 
   private ApiResponse retireSite(ApiRequest request) {
     request.requireOperator("retire a site");
+    request.parseOptionalBody();
     String name = request.getPathParameter("name");
     Site site =
         store.listSites().stream()

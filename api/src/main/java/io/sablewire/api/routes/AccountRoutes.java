@@ -195,6 +195,7 @@ public final class AccountRoutes implements RouteGroup {
       throws SQLException, InterruptedException {
     String account = getAccount(request);
     String id = request.parsePathParameter("id", AccountRoutes::parseIdentifier);
+    request.parseOptionalBody();
     Optional<Credential> credential = store.revokeCredential(account, kind, id);
     credential.ifPresent(authenticator::evictCredential);
     // Also without a row, because an earlier attempt may have deleted it and then failed here.

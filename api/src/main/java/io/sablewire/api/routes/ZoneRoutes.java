@@ -105,6 +105,7 @@ public final class ZoneRoutes implements RouteGroup {
   }
 
   private CompletionStage<ApiResponse> deleteZone(ApiRequest request) {
+    request.parseOptionalBody();
     return writer
         .submit(new WriteRequest.DeleteZone(request.getZoneTarget()))
         .thenApply(result -> ApiResponse.ofVersion(200, result.getVersion()));

@@ -204,8 +204,8 @@ public final class ZoneFileRoutes implements RouteGroup {
                         spooler
                             .spoolZone(zone.domain(), zone.id())
                             .orElseThrow(() -> ZoneAccess.createNotFoundError(zone.id()))) {
-                      ZoneExporter.writeZone(
-                          spool, new DownloadStream(context.response(), contentType)::writeBytes);
+                      new DownloadStream(context.request(), contentType)
+                          .writeBody(output -> ZoneExporter.writeZone(spool, output));
                     }
                     return zone;
                   });

@@ -301,8 +301,9 @@ class CloudflareRecordsTest {
     fetchJson("DELETE", recordsPath + "/" + deletedId, "");
     long deletionVersion = deleteZone(zone.id());
 
+    long successorId = zone.id();
     for (long version : List.of(deletionVersion, importVersion)) {
-      long successorId = rollBack(nativePath, version).get("id").asLong();
+      successorId = rollBack("/v1/zones/" + successorId, version).get("id").asLong();
       recordsPath = "/client/v4/zones/%032x/dns_records".formatted(successorId);
       assertThat(listMembers("id"))
           .isEqualTo(version == importVersion ? List.of(deletedId, keptId) : List.of(keptId));

@@ -93,6 +93,9 @@ class InvalidRequestTest {
           POST   | /v1/zones                  | {'name':'bücher.test'}           | 422 | xn--
           POST   | /v1/zones                  | {'name':'a.test','account':' '}  | 422 | account
           POST   | /v1/zones/ID/rebuild       | {'force':true}                   | 422 | unknown member
+          DELETE | /v1/zones/ID               | {'dry_run':true}                 | 422 | unknown member
+          DELETE | /v1/sites/absent           | {'dry_run':true}                 | 422 | unknown member
+          DELETE | /v1/accounts/a/tokens/b    | {'dry_run':true}                 | 422 | unknown member
           POST   | /v1/zones/ID/explain       | {'delete':true,'rebuild':true}   | 422 | exactly one
           POST   | /v1/domains/a.test/accept-history | ``                        | 409 | has not forked
           PUT    | /v1/zones/ID               | {}                               | 405 | Method Not Allowed

@@ -90,6 +90,24 @@ class RollbackTest {
   }
 
   @Test
+  void undoesAnImportOfAZoneThatWasDeletedAndRestored() throws Exception {
+    importFile("@ 60 NS ns.old.test.\nold 60 A 192.0.2.1\n");
+    JsonNode settings = customer.get(zone.getPath()).body().get("settings");
+    long mistake = importFile("@ 60 NS ns.new.test.\nnew 60 A 192.0.2.2\n");
+    long deletion = customer.send("DELETE", zone.getPath(), "").body().get("version").asLong();
+    String successorId = rollBack(deletion).expectStatus(200).get("id").asText();
+
+    CLUSTER
+        .runSablewire("zones", "rollback", zone.name(), Long.toString(mistake), "--wait")
+        .requireOutput();
+
+    TestZone successor = new TestZone(successorId, zone.name(), zone.account());
+    assertThat(customer.listRRsets(successor)).containsExactly("old.~ 60 A 192.0.2.1");
+    assertThat(customer.get(successor.getPath()).body().get("settings")).isEqualTo(settings);
+    CLUSTER.assertVerified("--zone=" + successorId);
+  }
+
+  @Test
   void refusesTheCommandForANameOfSeveralAccounts() throws Exception {
     long version = importFile("www 60 A 192.0.2.1\n");
     OPERATOR.createZone(zone.name(), "other-owner", "pending");

@@ -66,6 +66,26 @@ class ZoneFileTransferTest {
     }
   }
 
+  @Test
+  void declaresTheLengthOfAnExportOverHttp10() throws Exception {
+    String zoneId = files.createZone(zoneName);
+    files.importText(zoneId, GENERATED.formatted(10_000, "text"));
+    String expected = files.exportText(zoneId);
+    URI url = URI.create(cluster.readFile().apiUrls().getFirst());
+    try (Socket socket = new Socket(url.getHost(), url.getPort())) {
+      socket.setSoTimeout((int) TestCluster.TIMEOUT.toMillis());
+      String request =
+          "GET /v1/zones/%s/zonefile HTTP/1.0\r\nAuthorization: Bearer %s\r\n\r\n"
+              .formatted(zoneId, cluster.readFile().operatorToken());
+      socket.getOutputStream().write(request.getBytes(UTF_8));
+      String[] reply =
+          new String(socket.getInputStream().readAllBytes(), UTF_8).split("(?<=\r\n)\r\n", 2);
+
+      assertThat(reply[0]).containsIgnoringCase("Content-Length: " + expected.length() + "\r\n");
+      assertThat(reply[1]).isEqualTo(expected);
+    }
+  }
+
   @ParameterizedTest
   @CsvSource({
     "dnscontrol/example.org.zone, example.org, 349",

@@ -49,18 +49,17 @@ final class RollbackPoints {
       FOR UPDATE
       """;
 
-  private static final String COPY_RECORD_IDS =
+  private static final String MOVE_POINTS =
       """
-      INSERT INTO record_ids (zone_id, type, name_key, rdata_hash, id, attributes)
-      SELECT ?, type, name_key, rdata_hash, id, attributes FROM record_ids WHERE zone_id = ?
+      UPDATE detached_generations SET zone_id = ?
+      WHERE domain = (SELECT domain FROM zones WHERE id = ?) AND zone_id = ? AND replaced_at IS NOT NULL
       """;
 
-  /** Otherwise the cleaner deletes the rows with the zone's last rollback point. */
-  private static final String DELETE_UNNEEDED_RECORD_IDS =
+  private static final String MOVE_RECORD_IDS =
       """
-      DELETE FROM record_ids WHERE zone_id = ? AND NOT EXISTS (
-        SELECT FROM zones JOIN detached_generations AS point USING (domain)
-        WHERE zones.id = ? AND point.zone_id = zones.id AND replaced_at IS NOT NULL)
+      WITH moved AS (DELETE FROM record_ids WHERE zone_id = ? RETURNING *)
+      INSERT INTO record_ids (zone_id, written_version, type, name_key, rdata_hash, id, attributes)
+      SELECT ?, written_version, type, name_key, rdata_hash, id, attributes FROM moved
       """;
 
   private RollbackPoints() {}
@@ -80,11 +79,11 @@ final class RollbackPoints {
         point.version());
   }
 
-  /** Record ids, comments and tags follow the records of a deleted zone into its successor. */
-  static void addRecordIdMove(Pipeline pipeline, long deletedZoneId, long successorId) {
+  /** A deleted zone's other points, record ids, comments and tags follow it into its successor. */
+  static void addZoneMove(Pipeline pipeline, long deletedZoneId, long successorId) {
     pipeline
-        .addCommand(COPY_RECORD_IDS, successorId, deletedZoneId)
-        .addCommand(DELETE_UNNEEDED_RECORD_IDS, deletedZoneId, deletedZoneId);
+        .addCommand(MOVE_POINTS, successorId, deletedZoneId, deletedZoneId)
+        .addCommand(MOVE_RECORD_IDS, deletedZoneId, successorId);
   }
 
   static void addRetention(Pipeline pipeline, List<RetainedGeneration> points) {

@@ -329,7 +329,7 @@ final class WriteStatements {
           toLongs(rows.zoneIdsByRetiredGeneration.values(), zoneId -> zoneId));
     }
     rows.successorIdsByZoneId.forEach(
-        (zoneId, successorId) -> RollbackPoints.addRecordIdMove(pipeline, zoneId, successorId));
+        (zoneId, successorId) -> RollbackPoints.addZoneMove(pipeline, zoneId, successorId));
     if (!rows.retainedGenerations.isEmpty()) {
       RollbackPoints.addRetention(pipeline, rows.retainedGenerations);
     }
