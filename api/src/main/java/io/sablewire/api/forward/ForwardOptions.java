@@ -18,6 +18,7 @@ import io.sablewire.zonedb.ZoneDatabase;
 import io.sablewire.zonedb.query.AccountStore;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
@@ -92,7 +93,8 @@ public final class ForwardOptions {
     Peers peers =
         Peers.create(
             addresses, options.getAdminAddress(), node.getVertx(), options.getTlsFiles(), token);
-    return new ForwardingWriter(localWriter, database, peers, minRate, node.getMetrics());
+    return new ForwardingWriter(
+        localWriter, database, peers, minRate, InstantSource.system(), node.getMetrics());
   }
 
   private static Token awaitToken(AccountStore accounts) throws InterruptedException {

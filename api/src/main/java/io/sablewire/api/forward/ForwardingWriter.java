@@ -18,6 +18,7 @@ import io.sablewire.core.model.Partitions;
 import io.sablewire.runtime.RateMeter;
 import io.sablewire.zonedb.ZoneDatabase;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -43,6 +44,7 @@ final class ForwardingWriter implements ZoneWriter {
   private final GroupCommitWriter localWriter;
   private final Peers peers;
   private final int minRate;
+  private final InstantSource clock;
   private final Map<Route, PeerChannel> channels = new ConcurrentHashMap<>();
   private final RateMeter rate = new RateMeter(System.nanoTime());
   private final Counter forwardedWrites;
@@ -57,10 +59,12 @@ final class ForwardingWriter implements ZoneWriter {
       ZoneDatabase database,
       Peers peers,
       int minRate,
+      InstantSource clock,
       PrometheusRegistry metrics) {
     this.localWriter = localWriter;
     this.peers = peers;
     this.minRate = minRate;
+    this.clock = clock;
     routing = createRouting(database.getPartitionMap(), peers);
     database.addMapListener(map -> routing = createRouting(map, peers));
     forwardedWrites =
@@ -117,8 +121,7 @@ final class ForwardingWriter implements ZoneWriter {
             original.guard().requestId(),
             Math.min(
                 original.guard().deadlineEpochMillis(),
-                System.currentTimeMillis()
-                    + localWriter.getRemainingTime(original.guard()).toMillis()),
+                clock.millis() + localWriter.getRemainingTime(original.guard()).toMillis()),
             original.guard().arrivalNanos(),
             original.guard().credential());
     ZoneWrite write = ForwardCodec.replaceGuard(original, guard);
@@ -128,7 +131,8 @@ final class ForwardingWriter implements ZoneWriter {
       return null;
     }
     forwardedWrites.inc();
-    return sent.exceptionallyCompose(error -> repeatLocally(write, error));
+    // Without the added deadline, which is wrong if this node's clock is.
+    return sent.exceptionallyCompose(error -> repeatLocally(original, error));
   }
 
   private PeerChannel createChannel(Route route) {

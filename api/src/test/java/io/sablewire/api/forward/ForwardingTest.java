@@ -30,6 +30,7 @@ import io.vertx.core.Vertx;
 import io.vertx.core.http.HttpServer;
 import io.vertx.ext.web.Router;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
@@ -47,6 +48,7 @@ class ForwardingTest {
   private final BlockingQueue<WriteRequest> heldRequests = new LinkedBlockingQueue<>();
   private volatile boolean isOwnerStalled;
   private volatile boolean isOwnerReady = true;
+  private volatile Duration clockOffset = Duration.ZERO;
   private WriteFixture entry;
   private WriteFixture owner;
   private HttpServer server;
@@ -67,7 +69,14 @@ class ForwardingTest {
         .registerRoute(router);
     server = vertx.createHttpServer().requestHandler(router).listen(0, "127.0.0.1").await();
     Peers peers = createPeers(token);
-    writer = new ForwardingWriter(entry.writer, entry.database, peers, 0, new PrometheusRegistry());
+    writer =
+        new ForwardingWriter(
+            entry.writer,
+            entry.database,
+            peers,
+            0,
+            () -> Instant.now().plus(clockOffset),
+            new PrometheusRegistry());
     Zone probe = entry.createZone("probe.test");
     await()
         .atMost(Duration.ofMinutes(1))
@@ -193,6 +202,12 @@ class ForwardingTest {
     isOwnerReady = false;
     assertThat(execute(createEdit(zone, "www", 1)).getVersion()).isEqualTo(2);
     assertThat(owner.events).isEmpty();
+  }
+
+  @Test
+  void savesAWriteItselfAfterItsClockHasSteppedBack() throws Exception {
+    clockOffset = Duration.ofMinutes(-1);
+    assertThat(execute(createEdit(zone, "www", 1)).getVersion()).isEqualTo(2);
   }
 
   @Test
