@@ -71,6 +71,17 @@ final class StoreService extends StoreImplBase {
 
   @Override
   public void read(ReadRequest request, StreamObserver<ReadReply> responses) {
+    if (request.hasRequiredHead() && !reportedHeads.confirmHead(request.getRequiredHead())) {
+      responses.onError(
+          Status.UNAVAILABLE
+              .withDescription(
+                  "The replica lacks position=%d of logId=%d, or its log has lost records"
+                      .formatted(
+                          request.getRequiredHead().getPosition(),
+                          request.getRequiredHead().getLogId()))
+              .asException());
+      return;
+    }
     boolean isSmall =
         request.getRangesCount() == 0
             && request.getDomainsCount() + request.getKeysCount() <= MAX_INLINE_LOOKUPS;
@@ -235,6 +246,9 @@ final class StoreService extends StoreImplBase {
 
   private static ReadReply readAll(ReplicaSnapshot snapshot, ReadRequest request) {
     ReadReply.Builder reply = createReply(snapshot);
+    if (request.hasRequiredHead()) {
+      reply.setFrameChecksum(snapshot.getCursor().frameChecksum());
+    }
     for (ByteString domain : request.getDomainsList()) {
       reply.addStates(snapshot.readState(StoreCodec.decodeDomain(domain)));
     }

@@ -17,6 +17,7 @@ import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.DnsName;
 import io.sablewire.core.store.BuildRecord;
 import io.sablewire.core.store.DomainState;
+import io.sablewire.core.store.LogHead;
 import io.sablewire.runtime.Token;
 import io.sablewire.store.format.LogIdentity;
 import io.sablewire.store.format.StoreCodec;
@@ -100,6 +101,31 @@ public final class StoreClient implements StoreReader, AutoCloseable {
     return new AcceptedRange(
         reply.hasLastRejectionPosition() ? reply.getLastRejectionPosition() : reply.getPosition(),
         reply.getPosition());
+  }
+
+  /**
+   * Has a root compare {@code recorded} with its log, and returns a head that covers all earlier
+   * reads of this client. If the log has lost {@code recorded}, the root restarts it, and the call
+   * fails until then.
+   */
+  public LogHead confirmHead(LogHead recorded) {
+    ReadRequest.Builder request =
+        ReadRequest.newBuilder()
+            .setRequiredHead(
+                AppliedPosition.newBuilder()
+                    .setLogId(recorded.logId())
+                    .setPosition(recorded.position())
+                    .setFrameChecksum(recorded.frameChecksum()));
+    ReadReply reply =
+        getResult(
+            startCall(
+                false,
+                READ_TIMEOUT,
+                stub -> stub.read(request.setMinPosition(getReadPosition()).build())));
+    // A root of an earlier release has compared nothing.
+    return reply.hasFrameChecksum()
+        ? new LogHead(reply.getLogId(), reply.getPosition(), reply.getFrameChecksum())
+        : recorded;
   }
 
   /**

@@ -10,6 +10,7 @@ import io.sablewire.core.model.Zone;
 import io.sablewire.core.model.ZoneSettings;
 import io.sablewire.core.model.ZoneStatus;
 import io.sablewire.core.model.ZoneTraits;
+import io.sablewire.core.store.LogHead;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.Arrays;
@@ -17,7 +18,14 @@ import java.util.List;
 
 /** Converts the current row of a result to a model type, by the tables' column names. */
 public final class Rows {
+  public static final String READ_LOG_HEAD =
+      "SELECT edge_log_id, edge_position, edge_frame_checksum FROM outbox_cursor";
+
   private Rows() {}
+
+  public static LogHead readLogHead(ResultSet row) throws SQLException {
+    return new LogHead(row.getLong(1), row.getLong(2), row.getInt(3));
+  }
 
   /** Reads {@code id, domain, status, settings, generation}. */
   public static Zone readZone(ResultSet row) throws SQLException {

@@ -10,6 +10,7 @@ import io.sablewire.core.model.Change;
 import io.sablewire.core.model.DnsName;
 import io.sablewire.core.model.Partitions;
 import io.sablewire.core.store.DomainState;
+import io.sablewire.core.store.LogHead;
 import io.sablewire.zonedb.Shard;
 import io.sablewire.zonedb.outbox.OutboxSession;
 import io.sablewire.zonedb.outbox.OutboxSession.Entry;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.BooleanSupplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -60,21 +62,25 @@ public final class OutboxReconciler {
 
   private final Shard shard;
   private final StoreReader store;
+  private final UnaryOperator<LogHead> confirmHead;
   private final ChangePublisher publisher;
   private final LogOffsets.Reader offsetReader;
   private final OutboxMetrics metrics;
   private final Delays delays;
   private final String leaseOwner = UUID.randomUUID().toString();
 
+  /** {@code confirmHead} is {@link io.sablewire.store.StoreClient#confirmHead} of {@code store}. */
   public OutboxReconciler(
       Shard shard,
       StoreReader store,
+      UnaryOperator<LogHead> confirmHead,
       ChangePublisher publisher,
       LogOffsets.Reader offsetReader,
       OutboxMetrics metrics,
       Delays delays) {
     this.shard = shard;
     this.store = store;
+    this.confirmHead = confirmHead;
     this.publisher = publisher;
     this.offsetReader = offsetReader;
     this.metrics = metrics;
@@ -117,6 +123,7 @@ public final class OutboxReconciler {
     private final String shardLabel = String.valueOf(shard.getIndex());
     private TransactionSet previouslyEnded = TransactionSet.EMPTY;
     private long expiryPosition;
+    private boolean isHeadConfirmed;
 
     // Read at most once in each pass, and only if some change is not applied.
     private @Nullable LogOffsets offsets;
@@ -135,6 +142,11 @@ public final class OutboxReconciler {
         metrics.backlogDomains.labelValues(shardLabel).set(0);
         return;
       }
+      if (!isHeadConfirmed && !outbox.readLogHead().equals(LogHead.NONE)) {
+        // From now on this process reports lost records to the roots by itself.
+        advanceLogHead();
+      }
+      isHeadConfirmed = true;
       if (scanned.nextId() > previouslyEnded.nextId()) {
         LOG.warn("The outbox cursor of shard={} is from another server; rescanning", shardLabel);
         scanned = TransactionSet.EMPTY;
@@ -196,6 +208,7 @@ public final class OutboxReconciler {
           store
               .read(StoreReader.Query.ofDomains(0, entries.stream().map(Entry::domain).toList()))
               .states();
+      advanceLogHead();
       Set<DnsName> unproven = outbox.findUnprovenDomains(states);
       metrics.checkedDomains.inc(entries.size());
       List<Entry> unapplied = new ArrayList<>();
@@ -206,6 +219,11 @@ public final class OutboxReconciler {
         }
       }
       return unapplied;
+    }
+
+    /** Must precede the commit that treats a change as applied, so that its loss is detected. */
+    private void advanceLogHead() throws SQLException {
+      outbox.advanceLogHead(confirmHead.apply(outbox.readLogHead()));
     }
 
     /** Gives each entry the end offset of its partition plus {@code increment}. */

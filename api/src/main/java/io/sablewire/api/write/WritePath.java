@@ -5,9 +5,9 @@ import io.sablewire.api.outbox.OutboxReconciler;
 import io.sablewire.api.overload.OverloadPolicy;
 import io.sablewire.changelog.ChangeLogProducer;
 import io.sablewire.changelog.KafkaOffsetReader;
-import io.sablewire.core.build.StoreReader;
 import io.sablewire.runtime.KafkaOptions;
 import io.sablewire.runtime.Node;
+import io.sablewire.store.StoreClient;
 import io.sablewire.zonedb.Shard;
 import io.sablewire.zonedb.ZoneDatabase;
 import io.sablewire.zonedb.write.ActivationIntents;
@@ -22,7 +22,7 @@ public final class WritePath {
       Node node,
       ZoneDatabase database,
       KafkaOptions kafka,
-      StoreReader store,
+      StoreClient store,
       WriteOptions options,
       OverloadPolicy overload,
       Predicate<Shard> ownsShard)
@@ -36,7 +36,8 @@ public final class WritePath {
             node.startThread(
                 "outbox-" + shard.getIndex(),
                 () ->
-                    new OutboxReconciler(shard, store, log, offsets, metrics, delays)
+                    new OutboxReconciler(
+                            shard, store, store::confirmHead, log, offsets, metrics, delays)
                         .run(() -> ownsShard.test(shard))));
     database.addShardListener(
         shard ->

@@ -28,6 +28,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -220,6 +221,7 @@ class OutboxReconcilerTest {
     return new OutboxReconciler(
         fixture.database.getShard(0),
         this::readStore,
+        UnaryOperator.identity(),
         changes -> {
           republished.addAll(changes);
           return List.of();

@@ -12,6 +12,7 @@ import io.sablewire.core.store.DomainState;
 import io.sablewire.runtime.Node;
 import io.sablewire.store.StoreClient;
 import io.sablewire.zonedb.Shard;
+import io.sablewire.zonedb.snapshot.PostgresSnapshot;
 import io.sablewire.zonedb.snapshot.PostgresSnapshot.ListedDomain;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -53,7 +54,7 @@ final class Backfill implements Node.Task {
   private static final int MAX_QUEUED_BUILDS = 8192;
 
   private final DatabaseScan scan;
-
+  private final StoreClient store;
   private final StoreFill fill;
   private final BuildScheduler scheduler;
   private final SweepPacer pacer;
@@ -71,7 +72,7 @@ final class Backfill implements Node.Task {
       BuilderMetrics metrics) {
     this.fill = fill;
     this.scan = scan;
-
+    this.store = store;
     this.scheduler = scheduler;
     pacer = new SweepPacer(store::getLoad, Integer.MAX_VALUE);
     builtDomains =
@@ -120,6 +121,10 @@ final class Backfill implements Node.Task {
       Thread.sleep(FILL_INTERVAL);
       return;
     }
+    for (Shard shard : listOwnedShards()) {
+      // If the database knows an earlier log, the roots restart this one, so that sequences rise.
+      var _ = store.confirmHead(scan.readPrimary(shard, PostgresSnapshot::readLogHead));
+    }
     runPass();
     List<Integer> filled = completePartitions.stream().filter(unfilled::get).toList();
     if (filled.isEmpty()) {
@@ -129,9 +134,14 @@ final class Backfill implements Node.Task {
     }
   }
 
-  private List<ListedDomain> sampleDomains() {
+  private List<Shard> listOwnedShards() {
     return scan.getDatabase().getShards().stream()
         .filter(shard -> scheduler.ownsPartitionOf(shard.getIndex()))
+        .toList();
+  }
+
+  private List<ListedDomain> sampleDomains() {
+    return listOwnedShards().stream()
         .flatMap(
             shard ->
                 scan

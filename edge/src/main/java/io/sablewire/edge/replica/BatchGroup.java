@@ -113,6 +113,12 @@ final class BatchGroup {
 
   private boolean tryAccept(Entry entry) {
     EdgeBatch batch = StoreCodec.decodeBatch(entry.message());
+    long initialSequence = snapshot.header.log().initialSequence();
+    if (initialSequence > 0 && batch.state().sequence() <= initialSequence) {
+      // It was built on a previous log. Without a parent, the guard would accept it.
+      rejectedCount++;
+      return false;
+    }
     RecentBatches recent = replica.recentBatches;
     boolean hadOpenWork = false;
     if (isPriority || !recent.provesAcceptance(entry.domainHash(), batch, entry.position())) {

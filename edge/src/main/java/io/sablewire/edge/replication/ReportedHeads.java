@@ -35,6 +35,15 @@ public final class ReportedHeads {
     }
   }
 
+  /** Returns whether the replica has applied {@code head}, and its log has no known loss. */
+  public synchronized boolean confirmHead(AppliedPosition head) {
+    AppliedPosition applied = status.store.getAppliedPosition();
+    addHead(head);
+    var _ = compareHeads();
+    return LogIdentity.POSITION_ORDER.compare(head, applied) <= 0
+        && status.getLostPosition(applied.getLogId()) == 0;
+  }
+
   /**
    * Compares the heads that the replica has reached with its frames, and records a loss if one
    * differs. Returns the highest other head, or null if there is none.

@@ -7,6 +7,7 @@ import com.google.common.net.HostAndPort;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.sablewire.core.model.DnsName;
 import io.sablewire.core.model.Partitions;
+import io.sablewire.core.store.DomainState;
 import io.sablewire.core.store.EdgeBatch;
 import io.sablewire.edge.replica.EdgeStore;
 import io.sablewire.edge.replica.LogCursor;
@@ -96,6 +97,20 @@ final class LogChangeTest {
     markFilled(200);
 
     assertThat(readAnsweredVersion()).isZero();
+  }
+
+  @Test
+  void rejectsAFirstBatchThatWasBuiltOnThePreviousLog() {
+    store.restartLog(200, new LogCursor(200, 0));
+    store.startServing();
+
+    applyPayload(StoreCodec.encodeRecord(TestBatches.createBatch("a.test", 1, List.of())));
+    markFilled(200);
+    assertThat(readAnsweredVersion()).isZero();
+
+    DomainState current = TestBatches.createState("a.test", 201, null);
+    applyPayload(StoreCodec.encodeRecord(new EdgeBatch(0, current, List.of(), List.of())));
+    assertThat(readAnsweredVersion()).isEqualTo(201);
   }
 
   private void markFilled(long logId) {

@@ -53,10 +53,14 @@ final class BuilderFixture implements AutoCloseable {
     ClusterFile file = cluster.readFile();
     api = cluster.createApiClient();
     database = ZoneDatabase.open(file.databaseUrls());
-    store =
-        new StoreClient(
-            file.storeAddresses().stream().map(HostAndPort::fromString).toList(),
-            new StoreTransport(new Token(file.clusterToken()), null));
+    store = openStoreClient();
+  }
+
+  StoreClient openStoreClient() {
+    ClusterFile file = cluster.readFile();
+    return new StoreClient(
+        file.storeAddresses().stream().map(HostAndPort::fromString).toList(),
+        new StoreTransport(new Token(file.clusterToken()), null));
   }
 
   static ConditionFactory awaitCondition() {
@@ -116,7 +120,11 @@ final class BuilderFixture implements AutoCloseable {
   }
 
   DomainState readState(TestZone zone) {
-    return store
+    return readState(store, zone);
+  }
+
+  static DomainState readState(StoreClient client, TestZone zone) {
+    return client
         .read(StoreReader.Query.ofDomains(0, List.of(DnsName.parse(zone.domain()))))
         .states()
         .getFirst();

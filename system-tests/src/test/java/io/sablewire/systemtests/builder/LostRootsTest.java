@@ -8,9 +8,13 @@ import io.sablewire.launcher.node.NodeProcess;
 import io.sablewire.runtime.KafkaTopics;
 import io.sablewire.store.EdgeLogWriter;
 import io.sablewire.store.KafkaLogWriter;
+import io.sablewire.store.StoreClient;
 import io.sablewire.systemtests.builder.BuilderFixture.TestZone;
 import io.sablewire.systemtests.harness.TestCluster;
+import io.sablewire.zonedb.Pipeline;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
@@ -20,6 +24,7 @@ import org.junit.jupiter.api.Test;
 class LostRootsTest {
   private static final String OLD_ADDRESS = "198.51.100.1";
   private static final int MAX_PRODUCER_COUNT = 16;
+  private static final int LOST_WRITE_COUNT = 50;
 
   @AutoClose
   private final BuilderFixture fixture =
@@ -56,22 +61,34 @@ class LostRootsTest {
     assertRecoveryFromLostTail(List.of("api-1", "builder-1"));
   }
 
-  private void assertRecoveryFromLostTail(List<String> restartedNodes) throws Exception {
-    // This client would report the lost position too.
-    fixture.store.close();
-    fixture.waitUntilInSync(zone, fixture.setAddress(zone, "www", OLD_ADDRESS).join());
-    cluster.stopNode("log-1");
-    Path oldDisk = cluster.copyDataDirectory("log-1");
-    cluster.startNode("log-1");
-    long version = writeAddresses(50);
-    for (String name : restartedNodes) {
-      cluster.killNode(name);
-    }
+  @Test
+  void recomputesLostRecordsThatOnlyTheDatabaseKnowsOf() throws Exception {
+    loseTail(List.of("api-1", "builder-1"));
+    cluster.startAll();
 
+    awaitLastAddress();
+    assertThat(readSequence()).isGreaterThan(LOST_WRITE_COUNT);
+  }
+
+  @Test
+  void continuesTheSequencesInANewLogThatOnlyTheDatabaseKnowsToBeNew() throws Exception {
+    fixture.store.close();
+    writeAddresses(LOST_WRITE_COUNT);
+    long sequence = readSequence();
+    awaitOutboxScan();
+    cluster.killNode("api-1");
+    cluster.killNode("builder-1");
     emptyNodes("edge-1", "log-1");
-    cluster.replaceDataDirectory("log-1", oldDisk);
     cluster.startNode("log-1");
     cluster.startNodeWithoutWaiting("edge-1");
+    cluster.startNodeWithoutWaiting("builder-1");
+
+    awaitLastAddress();
+    assertThat(readSequence()).isGreaterThan(sequence);
+  }
+
+  private void assertRecoveryFromLostTail(List<String> restartedNodes) throws Exception {
+    long version = loseTail(restartedNodes);
 
     List<String> firstAddresses =
         awaitCondition()
@@ -80,6 +97,29 @@ class LostRootsTest {
     assertThat(firstAddresses).containsExactly("192.0.2.1");
     cluster.startAll();
     fixture.waitUntilInSync(zone, version);
+  }
+
+  /** Returns the last lost version. {@code restartedNodes} are left stopped. */
+  private long loseTail(List<String> restartedNodes) throws Exception {
+    // This client would report the lost position too.
+    fixture.store.close();
+    fixture.waitUntilInSync(zone, fixture.setAddress(zone, "www", OLD_ADDRESS).join());
+    cluster.stopNode("log-1");
+    Path oldDisk = cluster.copyDataDirectory("log-1");
+    cluster.startNode("log-1");
+    long version = writeAddresses(LOST_WRITE_COUNT);
+    if (!restartedNodes.isEmpty()) {
+      awaitOutboxScan();
+    }
+    for (String name : restartedNodes) {
+      cluster.killNode(name);
+    }
+
+    emptyNodes("edge-1", "log-1");
+    cluster.replaceDataDirectory("log-1", oldDisk);
+    cluster.startNode("log-1");
+    cluster.startNodeWithoutWaiting("edge-1");
+    return version;
   }
 
   @Test
@@ -101,6 +141,33 @@ class LostRootsTest {
       }
 
       assertThat(survivor.appendBarrier().join()).isGreaterThan(position);
+    }
+  }
+
+  private void awaitLastAddress() {
+    awaitCondition()
+        .ignoreExceptions()
+        .untilAsserted(
+            () -> assertThat(fixture.queryAddresses(zone, "www")).containsExactly("192.0.2.1"));
+  }
+
+  /** Its client ends with the call, and so reports no lost position later. */
+  private long readSequence() {
+    try (StoreClient client = fixture.openStoreClient()) {
+      return BuilderFixture.readState(client, zone).sequence();
+    }
+  }
+
+  /** Waits until the outbox has seen every change applied, and so will publish none again. */
+  private void awaitOutboxScan() throws SQLException {
+    String sql =
+        """
+        SELECT FROM outbox_cursor
+        WHERE cardinality(open_transaction_ids) = 0 AND NOT EXISTS (SELECT FROM outbox_backlog)
+          AND NOT EXISTS (SELECT FROM changes WHERE transaction_id >= next_transaction_id::text::xid8)
+        """;
+    try (Connection connection = fixture.database.getShard(0).getPrimaryConnection()) {
+      awaitCondition().until(() -> !Pipeline.queryRows(connection, sql, _ -> true).isEmpty());
     }
   }
 

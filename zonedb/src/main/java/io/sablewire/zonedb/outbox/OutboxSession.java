@@ -8,6 +8,7 @@ import com.google.common.collect.Sets;
 import io.sablewire.core.model.Change;
 import io.sablewire.core.model.DnsName;
 import io.sablewire.core.store.DomainState;
+import io.sablewire.core.store.LogHead;
 import io.sablewire.zonedb.HistoryQuery;
 import io.sablewire.zonedb.Pipeline;
 import io.sablewire.zonedb.Rows;
@@ -199,6 +200,25 @@ public final class OutboxSession implements AutoCloseable {
           toInts(entries, LoggedEntry::logPartition),
           toLongs(entries, LoggedEntry::logOffset));
     }
+  }
+
+  /** Returns the edge log's head that covers the scanned changes outside the backlog. */
+  public LogHead readLogHead() throws SQLException {
+    return queryRows(Rows.READ_LOG_HEAD, Rows::readLogHead).getFirst();
+  }
+
+  /** Stores {@code head}, unless the stored one is later. */
+  public void advanceLogHead(LogHead head) throws SQLException {
+    executeCommand(
+        """
+        UPDATE outbox_cursor SET edge_log_id = ?, edge_position = ?, edge_frame_checksum = ?
+        WHERE (edge_log_id, edge_position) < (?, ?)
+        """,
+        head.logId(),
+        head.position(),
+        head.frameChecksum(),
+        head.logId(),
+        head.position());
   }
 
   /** Returns the domains of those {@code states} whose version may belong to a forked history. */

@@ -16,6 +16,7 @@ import io.sablewire.core.model.RRset;
 import io.sablewire.core.model.Zone;
 import io.sablewire.core.model.ZoneTraits;
 import io.sablewire.core.plan.BuildScope;
+import io.sablewire.core.store.LogHead;
 import io.sablewire.zonedb.Pipeline;
 import io.sablewire.zonedb.Rows;
 import io.sablewire.zonedb.Shard;
@@ -257,6 +258,11 @@ public final class PostgresSnapshot implements ZoneSnapshot {
   public List<ListedDomain> sampleDomains(int maxCount) {
     return queryRows(
         SnapshotSql.SAMPLE_DOMAINS, PostgresSnapshot::decodeListedDomain, (long) maxCount);
+  }
+
+  /** Returns the edge log's head that the shard's outbox has recorded. */
+  public LogHead readLogHead() {
+    return queryRows(Rows.READ_LOG_HEAD, Rows::readLogHead).getFirst();
   }
 
   private static ListedDomain decodeListedDomain(ResultSet row) throws SQLException {
