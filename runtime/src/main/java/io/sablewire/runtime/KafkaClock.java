@@ -1,15 +1,10 @@
 package io.sablewire.runtime;
 
-import com.google.common.io.Resources;
 import java.io.IOException;
-import java.lang.classfile.ClassFile;
-import java.lang.classfile.ClassModel;
-import java.lang.classfile.ClassTransform;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.CodeElement;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.constant.ClassDesc;
-import java.lang.invoke.MethodHandles;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAccumulator;
 import org.apache.kafka.common.utils.Time;
@@ -41,14 +36,7 @@ public final class KafkaClock {
    * Makes {@link Time#SYSTEM} use {@link #readMillis}. It fails if Kafka has read the time before.
    */
   static void installClock() throws IOException, IllegalAccessException {
-    String resource = Time.class.getPackageName().replace('.', '/') + "/SystemTime.class";
-    ClassModel original =
-        ClassFile.of().parse(Resources.toByteArray(Resources.getResource(resource)));
-    byte[] patched =
-        ClassFile.of()
-            .transformClass(
-                original, ClassTransform.transformingMethodBodies(KafkaClock::replaceClockCall));
-    MethodHandles.privateLookupIn(Time.class, MethodHandles.lookup()).defineClass(patched);
+    KafkaClasses.patchClass(Time.class, "SystemTime", KafkaClock::replaceClockCall);
   }
 
   private static void replaceClockCall(CodeBuilder code, CodeElement element) {

@@ -71,6 +71,7 @@ public final class Node implements AutoCloseable {
     SLF4JBridgeHandler.removeHandlersForRootLogger();
     SLF4JBridgeHandler.install();
     KafkaClock.installClock();
+    BoundedRecords.installLimit();
     Thread.setDefaultUncaughtExceptionHandler(Node::haltAfterUncaught);
     Node node = new Node(options);
     Runtime.getRuntime().addShutdownHook(new Thread(node::closeWithTimeout, "shutdown"));

@@ -31,8 +31,8 @@ record TopicSpec(
       Set.of(TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG, TopicConfig.MAX_MESSAGE_BYTES_CONFIG);
 
   /**
-   * Upper bounds that older brokers do not know. A consumer decompresses a record whole before its
-   * size can be checked.
+   * Upper bounds that older brokers do not know. With them a producer learns of a record that
+   * {@link BoundedRecords} would skip.
    */
   private static final Map<String, Integer> OPTIONAL_LIMITS =
       Map.of(TopicConfig.MAX_DECOMPRESSED_MESSAGE_BYTES_CONFIG, KafkaTopics.MAX_RECORD_BYTES);

@@ -2,7 +2,6 @@ package io.sablewire.runtime;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sablewire.core.KnownBug;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -43,14 +42,6 @@ class TopicSpecTest {
 
     actual.put("cleanup.policy", "compact");
     assertThat(TopicSpec.isOptional(TOPIC.findCorrections(actual, 1))).isFalse();
-  }
-
-  @Test
-  @KnownBug("builder-6")
-  void boundsDecompressedRecordsOnBrokersWithoutTheSetting() {
-    Map<String, String> actual = new HashMap<>(TOPIC.defineTopic(List.of(1)).configs());
-    actual.putAll(TOPIC.findCorrections(actual, 1));
-    assertThat(actual.keySet()).containsAnyOf("max.decompressed.message.bytes", "compression.type");
   }
 
   @Test
