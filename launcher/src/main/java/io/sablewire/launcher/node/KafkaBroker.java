@@ -45,6 +45,7 @@ public final class KafkaBroker {
     if (driver.findControllers().size() > 1) {
       KafkaPatches.restrictUncleanElections();
       KafkaPatches.followWithLastRecordEpoch();
+      KafkaPatches.ignoreStaleCoordinatorLoads();
       // Of two controllers, every majority has both.
       if (driver.isController() && driver.findControllers().size() == 3) {
         new ControllerBarrier(driver).waitForPeers();

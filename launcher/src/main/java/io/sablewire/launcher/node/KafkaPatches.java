@@ -19,6 +19,7 @@ import java.lang.classfile.MethodModel;
 import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.ReturnInstruction;
+import java.lang.classfile.instruction.TypeCheckInstruction;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.MethodTypeDesc;
 import java.lang.invoke.MethodHandles;
@@ -26,6 +27,7 @@ import java.util.function.Predicate;
 import kafka.server.FetcherStats;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.controller.Controller;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorLoader;
 import org.apache.kafka.storage.internals.log.IndexEntry;
 
 /**
@@ -93,6 +95,28 @@ final class KafkaPatches {
     bytes = transformMethod(bytes, "flush", new ReturnUnlessTrimmed());
     bytes = transformMethod(bytes, "trimToValidSize", KafkaPatches::flushBeforeReturn);
     MethodHandles.privateLookupIn(IndexEntry.class, MethodHandles.lookup()).defineClass(bytes);
+  }
+
+  /**
+   * A broker that regains a group partition during its load starts a second load. Kafka lets the
+   * first one activate the second's incomplete state, whose dead members then never expire.
+   */
+  static void ignoreStaleCoordinatorLoads() throws IOException, IllegalAccessException {
+    byte[] bytes =
+        readClass(
+            CoordinatorLoader.class.getPackageName() + ".CoordinatorRuntime$CoordinatorContext");
+    bytes = transformMethod(bytes, "lambda$load$1", KafkaPatches::replaceOtherContextByNull);
+    MethodHandles.privateLookupIn(CoordinatorLoader.class, MethodHandles.lookup())
+        .defineClass(bytes);
+  }
+
+  /** The method's only cast is of the partition's current context. It ignores a missing one. */
+  private static void replaceOtherContextByNull(CodeBuilder code, CodeElement element) {
+    code.with(element);
+    if (element instanceof TypeCheckInstruction) {
+      Label end = code.newLabel();
+      code.dup().aload(0).if_acmpeq(end).pop().aconst_null().labelBinding(end);
+    }
   }
 
   private static byte[] readClass(String name) throws IOException {
