@@ -21,7 +21,11 @@
 - **Cause.** A tie had no verdict, and the auditor kept to one root.
 - **Fix.** Roots that agree break a tie, and the auditor prefers another root in each pass.
 - **Test.** `DigestTieTest`, seen failing at the relay. Its second half was not seen failing, because a busy client changes roots by chance.
-- **Cost.** If the only root is the damaged one, its relay copies the damage until the auditor repairs both.
+- **A second bug**, found by a review: if the only root was the damaged one, its intact relay was quarantined, and could copy the damage. Auditors now report each complete pass to a root, and a lone root
+  wins only with a digest from after passes over all partitions that began after the first tie (`TieBreaker`). `DigestTieTest.keepsTheRelayOfALoneRootThatIsDamaged` was seen failing.
+- **Cost.** A damaged relay beside a lone root is repaired one audit later, and not at all while every audit skips a step. `sablewire_edge_digest_mismatches_total` rises meanwhile.
+- **Other ties.** Roots that differ get no verdict: each is audited in turn, which the first test shows. Damage that the auditor does not compare, such as a domain's state, stays a reported mismatch between two roots,
+  and a lone root still wins with it. Two copies do not show which is wrong, and the database has no third. For the same reason nodes that copied a damaged checkpoint before a digest reached it vote with their source.
 - **Rejected.** Restarting the log at a tie. The refill would drop forked domains' only copy because of one flipped bit.
 
 ## What no check can reach

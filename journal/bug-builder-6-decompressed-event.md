@@ -10,7 +10,10 @@ applied only if the brokers report it, and so after the topic's creation.
 
 **Test.** `ChangeLogTest.refusesAnEventThatDecompressesBeyondTheRecordLimit` failed without the setting.
 
-**Limit.** The bundled Kafka 4.4 has the setting. An older Kafka of your own may not, and then stays exposed.
+**Brokers without the setting.** The bundled Kafka 4.4 has it, and an older one stayed exposed. Refusing such brokers would end the support of 3.9. The client library has a bounded
+iterator, but its consumer does not use it. `BoundedRecords` patches that one call in every node. The oversized record and the rest of its batch become one dead letter that names their offsets;
+a newer broker refuses the whole batch too, and the outbox delivers committed changes. `OversizedEventTest` removes the setting and produces 300 MiB of zeros. Without the patch the
+builder did not pass the event in 3 minutes. It replaces an expected failure in `TopicSpecTest`, which only looked at settings. The cost is a second patch of the client's internals.
 
 **A regression** (late-2, a model-run review). A node without `AlterConfigs` exited, even for topics that it had just created. A refusal of this
 setting alone is now a warning. `TopicSpecTest` checks which corrections are optional; no test of the project has a broker with ACLs.

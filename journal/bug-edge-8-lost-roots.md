@@ -7,4 +7,4 @@
 - **Test.** `LostRootsTest.refillsTheStoreWithoutARestartOfTheBuilder`, seen failing.
 - **Rejected.** Padding the new log beyond the clients' positions. It is limited to 10M records, which a busy cluster appends in about 8 hours.
 - **A second bug**, found by an independent test (model-run) of this fix: the new log's sequences began at 1, so `min_sequence` could read backward on a relay that was cut off.
-  A root now restarts an unfilled first log when a client or a relay reports an earlier one. The same test checks the sequence, and was seen failing. If none reaches it, sequences still begin again, as in the manual procedure.
+  A root now restarts an unfilled first log when a client or a relay reports an earlier one. The same test checks the sequence, and was seen failing. [The database](bug-edge-9-unheld-tail-loss.md#when-every-node-has-restarted) is such a witness too.

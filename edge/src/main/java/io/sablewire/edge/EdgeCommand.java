@@ -26,6 +26,7 @@ import io.sablewire.edge.replication.ReportedHeads;
 import io.sablewire.edge.replication.RootAnnouncer;
 import io.sablewire.edge.replication.SiteFile;
 import io.sablewire.edge.replication.Subtree;
+import io.sablewire.edge.replication.TieBreaker;
 import io.sablewire.edge.replication.Upstream;
 import io.sablewire.runtime.KafkaOptions;
 import io.sablewire.runtime.KafkaTopics;
@@ -64,6 +65,8 @@ public final class EdgeCommand implements Callable<Integer> {
   @Mixin KafkaOptions kafka;
   @Mixin AppendOptions appendOptions;
   @Mixin EdgeOptions options;
+
+  private final TieBreaker tieBreaker = new TieBreaker();
 
   @Override
   public Integer call() throws Exception {
@@ -115,7 +118,7 @@ public final class EdgeCommand implements Callable<Integer> {
             options.checkpointMegabytesPerSecond << 20,
             status::isLagging);
 
-    services.add(new StoreService(store, subtree, reportedHeads));
+    services.add(new StoreService(store, subtree, reportedHeads, tieBreaker));
     services.add(
         new ReplicationService(
             status, subtree, reportedHeads, frames, priorityLog, upstream, checkpoints));
@@ -205,7 +208,8 @@ public final class EdgeCommand implements Callable<Integer> {
                 Duration.ofMillis(options.appendIntervalMillis)));
     services.add(
         StoreTransport.requireAppendToken(new EdgeLogService(writer), appendOptions.readToken()));
-    DigestCoordinator coordinator = new DigestCoordinator(status, subtree, peers, writer, metrics);
+    DigestCoordinator coordinator =
+        new DigestCoordinator(status, subtree, peers, writer, tieBreaker, metrics);
     node.startThread(
         "digest-coordinator",
         () -> coordinator.runRounds(Duration.ofSeconds(options.digestIntervalSeconds)));

@@ -15,12 +15,15 @@ import io.sablewire.edge.replica.PageScan;
 import io.sablewire.edge.replica.ReplicaSnapshot;
 import io.sablewire.edge.replication.ReportedHeads;
 import io.sablewire.edge.replication.Subtree;
+import io.sablewire.edge.replication.TieBreaker;
 import io.sablewire.edge.rpc.Calls;
 import io.sablewire.edge.rpc.ServerStream;
 import io.sablewire.store.StoreClient;
 import io.sablewire.store.format.StoreCodec;
 import io.sablewire.store.proto.LogFormat.State;
 import io.sablewire.store.proto.StoreGrpc.StoreImplBase;
+import io.sablewire.store.proto.StoreRpc.AuditReply;
+import io.sablewire.store.proto.StoreRpc.AuditReport;
 import io.sablewire.store.proto.StoreRpc.AwaitVersionRequest;
 import io.sablewire.store.proto.StoreRpc.ForgetSiteReply;
 import io.sablewire.store.proto.StoreRpc.ForgetSiteRequest;
@@ -53,6 +56,7 @@ final class StoreService extends StoreImplBase {
   private final EdgeStore store;
   private final Subtree subtree;
   private final ReportedHeads reportedHeads;
+  private final TieBreaker tieBreaker;
   private final HashScanner hashScanner;
   // The server's limit on calls per connection bounds its queue.
   private final Executor scanExecutor =
@@ -62,7 +66,9 @@ final class StoreService extends StoreImplBase {
           null,
           true);
 
-  StoreService(EdgeStore store, Subtree subtree, ReportedHeads reportedHeads) {
+  StoreService(
+      EdgeStore store, Subtree subtree, ReportedHeads reportedHeads, TieBreaker tieBreaker) {
+    this.tieBreaker = tieBreaker;
     this.reportedHeads = reportedHeads;
     this.store = store;
     this.subtree = subtree;
@@ -164,6 +170,13 @@ final class StoreService extends StoreImplBase {
     subtree.forgetSite(request.getName());
     Calls.sendReply(
         responses, () -> CompletableFuture.completedFuture(ForgetSiteReply.getDefaultInstance()));
+  }
+
+  @Override
+  public void reportAudit(AuditReport request, StreamObserver<AuditReply> responses) {
+    tieBreaker.recordAudit(request, store.getCursor().position());
+    Calls.sendReply(
+        responses, () -> CompletableFuture.completedFuture(AuditReply.getDefaultInstance()));
   }
 
   @Override

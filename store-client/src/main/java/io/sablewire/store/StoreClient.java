@@ -24,6 +24,7 @@ import io.sablewire.store.format.StoreCodec;
 import io.sablewire.store.proto.LogFormat.Build;
 import io.sablewire.store.proto.StoreGrpc.StoreFutureStub;
 import io.sablewire.store.proto.StoreRpc.AppliedPosition;
+import io.sablewire.store.proto.StoreRpc.AuditReport;
 import io.sablewire.store.proto.StoreRpc.AwaitVersionRequest;
 import io.sablewire.store.proto.StoreRpc.ListBuildsRequest;
 import io.sablewire.store.proto.StoreRpc.ListOpenWorkRequest;
@@ -227,6 +228,20 @@ public final class StoreClient implements StoreReader, AutoCloseable {
   public long getReadPosition() {
     AppliedPosition read = requireNonNull(lastRead.get());
     return read.getLogId() < monitor.getLogId() ? 0 : read.getPosition();
+  }
+
+  /**
+   * Tells a healthy root that the logical {@code partitions} have been audited and repaired since
+   * {@code start}. A failure is ignored: the next audit is reported too.
+   */
+  public void reportAudit(LogHead start, Collection<Integer> partitions) {
+    AuditReport report =
+        AuditReport.newBuilder()
+            .setLogId(start.logId())
+            .setStartPosition(start.position())
+            .addAllPartitions(partitions)
+            .build();
+    var _ = FailoverCall.startCall(monitor, false, READ_TIMEOUT, stub -> stub.reportAudit(report));
   }
 
   /** Makes reads prefer each root in turn. They still leave a root that is busier or unhealthy. */

@@ -14,6 +14,7 @@ import io.sablewire.core.model.InvalidInputException;
 import io.sablewire.core.model.Zone;
 import io.sablewire.core.plan.BuildScope;
 import io.sablewire.core.store.DomainState;
+import io.sablewire.core.store.LogHead;
 import io.sablewire.runtime.Node;
 import io.sablewire.store.EdgeLogWriter;
 import io.sablewire.store.StoreClient;
@@ -22,10 +23,12 @@ import io.sablewire.zonedb.ZoneDatabase;
 import io.sablewire.zonedb.snapshot.PostgresSnapshot;
 import io.sablewire.zonedb.snapshot.SnapshotSource;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,6 +46,8 @@ public final class Auditor implements Node.Task, AuditListener {
   private static final int GROUP_DOMAINS = 64;
   private static final int STEP_ROWS = 1024;
   private static final int MAX_QUEUED_REPAIRS = 16;
+
+  private static final Duration REPAIR_TIMEOUT = Duration.ofSeconds(10);
 
   private final DatabaseScan scan;
   private final StoreClient store;
@@ -148,21 +153,32 @@ public final class Auditor implements Node.Task, AuditListener {
 
   /** Starts at a random domain and wraps around, so that restarts leave no domain unaudited. */
   private void auditShard(Shard shard) throws InterruptedException {
+    LogHead startHead = store.confirmHead(LogHead.NONE);
+    // The partitions that this builder owns throughout.
+    List<Integer> audited = new ArrayList<>(scheduler.listOwnedLogicalPartitions(shard.getIndex()));
     String start =
         scan.readSnapshot(shard, snapshot -> snapshot.sampleDomains(1)).stream()
             .map(domain -> domain.name().toString())
             .findFirst()
             .orElse("");
-    auditNames(shard, start, _ -> true);
-    auditNames(shard, "", name -> name.toString().compareTo(start) <= 0);
+    auditNames(shard, start, _ -> true, audited);
+    auditNames(shard, "", name -> name.toString().compareTo(start) <= 0, audited);
+    if (repairPermits.tryAcquire(
+        MAX_QUEUED_REPAIRS, REPAIR_TIMEOUT.toSeconds(), TimeUnit.SECONDS)) {
+      repairPermits.release(MAX_QUEUED_REPAIRS);
+      store.reportAudit(startHead, audited);
+    }
   }
 
-  private void auditNames(Shard shard, String afterName, Predicate<DnsName> isInRange)
+  /** Removes from {@code audited} the partitions of which it may have left out a domain. */
+  private void auditNames(
+      Shard shard, String afterName, Predicate<DnsName> isInRange, List<Integer> audited)
       throws InterruptedException {
     String cursor = afterName;
     while (true) {
       String after = cursor;
       List<Integer> partitions = scheduler.listOwnedLogicalPartitions(shard.getIndex());
+      audited.retainAll(partitions);
       if (partitions.isEmpty()) {
         return;
       }
@@ -178,7 +194,9 @@ public final class Auditor implements Node.Task, AuditListener {
         return;
       }
       keyRate.acquire(page.size());
-      runOrSkip(() -> auditDomains(shard, page));
+      if (!runOrSkip(() -> auditDomains(shard, page))) {
+        audited.clear();
+      }
       cursor = page.getLast().toString();
     }
   }
@@ -187,13 +205,18 @@ public final class Auditor implements Node.Task, AuditListener {
     void run() throws InterruptedException;
   }
 
-  /** The next pass covers what a failure skips, so no domain can stop the auditor. */
-  private static void runOrSkip(Step step) throws InterruptedException {
+  /**
+   * Returns whether {@code step} succeeded. The next pass covers what a failure skips, so no domain
+   * can stop the auditor.
+   */
+  private static boolean runOrSkip(Step step) throws InterruptedException {
     try {
       step.run();
+      return true;
     } catch (RuntimeException e) {
       LOG.warn("The auditor skips a step: {}", e.toString());
       Thread.sleep(RETRY_INTERVAL);
+      return false;
     }
   }
 

@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ThreadLocalRandom;
@@ -33,6 +34,7 @@ public final class DigestCoordinator {
   private final Subtree subtree;
   private final ClusterMonitor peers;
   private final EdgeLogWriter writer;
+  private final TieBreaker tieBreaker;
   private final EdgeMetrics metrics;
   private long lastRequestNanos = System.nanoTime();
   private long mismatchPosition;
@@ -43,11 +45,13 @@ public final class DigestCoordinator {
       Subtree subtree,
       ClusterMonitor peers,
       EdgeLogWriter writer,
+      TieBreaker tieBreaker,
       EdgeMetrics metrics) {
     this.status = status;
     this.subtree = subtree;
     this.peers = peers;
     this.writer = writer;
+    this.tieBreaker = tieBreaker;
     this.metrics = metrics;
   }
 
@@ -78,15 +82,15 @@ public final class DigestCoordinator {
     Digest leader = votes.iterator().next();
     boolean hasVerdict = position > 0 && 2 * votes.count(leader) > digests.size();
     List<Digest> rootDigests =
-        sites.stream()
-            .filter(site -> site.getParent().isEmpty())
-            .map(Site::getDigest)
-            .distinct()
-            .toList();
+        sites.stream().filter(site -> site.getParent().isEmpty()).map(Site::getDigest).toList();
     // The auditor repairs only what a root holds, so roots that agree break a tie.
-    if (!hasVerdict && position > 0 && votes.size() == digests.size() && rootDigests.size() == 1) {
+    if (!hasVerdict
+        && position > 0
+        && votes.size() == digests.size()
+        && Set.copyOf(rootDigests).size() == 1) {
       leader = rootDigests.getFirst();
-      hasVerdict = true;
+      hasVerdict =
+          rootDigests.size() > 1 || tieBreaker.resolveTie(status.store.getLogId(), position);
     }
     boolean hasMismatch = votes.elementSet().size() > 1;
     if (hasMismatch && position != mismatchPosition) {
@@ -109,6 +113,10 @@ public final class DigestCoordinator {
     if (isRequestDue) {
       record.getDigestRequestBuilder().setStartKey(leader.getNextKey()).setMaxBytes(ROUND_BYTES);
       lastRequestNanos = System.nanoTime();
+      // A round that some node has missed does not show that a tie is gone.
+      if (leader.getNextKey().isEmpty() && votes.size() == digests.size()) {
+        tieBreaker.finishPass();
+      }
     }
     // A failed append only skips a round.
     var _ = writer.appendControlRecord(record.build());

@@ -6,8 +6,6 @@ import com.google.common.io.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import jdk.jfr.Recording;
-import jdk.jfr.consumer.RecordingFile;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
@@ -39,15 +37,8 @@ class KafkaPatchesTest {
   }
 
   private List<String> listFlushedExtensions(Executable action) throws Throwable {
-    Path recordingFile = directory.resolve("flushes.jfr");
-    try (Recording recording = new Recording()) {
-      recording.enable("jdk.FileForce").withoutThreshold();
-      recording.start();
-      action.execute();
-      recording.dump(recordingFile);
-    }
-    return RecordingFile.readAllEvents(recordingFile).stream()
-        .map(event -> Files.getFileExtension(event.getString("path")))
+    return FlushRecorder.listFlushedPaths(directory, action).stream()
+        .map(path -> Files.getFileExtension(path.toString()))
         .toList();
   }
 }

@@ -1,6 +1,7 @@
 package io.sablewire.systemtests.builder;
 
 import static io.sablewire.systemtests.builder.BuilderFixture.awaitCondition;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sablewire.core.keys.EdgeKeys;
 import io.sablewire.core.model.Bytes;
@@ -35,6 +36,20 @@ class DigestTieTest {
     addWrongKey("edge-1", zone);
     addWrongKey("edge-2", zone);
     waitUntilIdentical("edge-1,edge-2");
+  }
+
+  @Test
+  void keepsTheRelayOfALoneRootThatIsDamaged() throws Exception {
+    TestZone zone = fixture.createZone();
+    cluster.stopNode("edge-2");
+    cluster.stopNode("builder-1");
+    addWrongKey("edge-1", zone);
+    awaitCondition()
+        .until(() -> cluster.readMetric("sablewire_edge_digest_mismatches_total", "edge-1") >= 3);
+    cluster.startNode("builder-1");
+    waitUntilIdentical("edge-1,edge-3");
+
+    assertThat(cluster.readMetric("sablewire_edge_quarantines_total", "edge-3")).isZero();
   }
 
   private void addWrongKey(String nodeName, TestZone zone) throws Exception {
