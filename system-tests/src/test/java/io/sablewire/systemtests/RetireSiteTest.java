@@ -6,6 +6,9 @@ import static org.awaitility.Awaitility.await;
 import io.sablewire.cli.client.ApiClient;
 import io.sablewire.cli.client.ApiRequest;
 import io.sablewire.systemtests.harness.TestCluster;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -48,6 +51,38 @@ final class RetireSiteTest {
           .atMost(TestCluster.TIMEOUT)
           .until(() -> listServingSites(cluster).equals(List.of(1.0, 1.0)));
     }
+  }
+
+  @Test
+  void countsALostRelayAfterItsParentHasLostItsDisk() throws Exception {
+    try (TestCluster cluster = TestCluster.start("--small", "--edges=3", "--root-edges=2")) {
+      // Only one of the roots is the relay's parent.
+      for (String root : List.of("edge-1", "edge-2")) {
+        await().atMost(TestCluster.TIMEOUT).until(() -> hasStoredSite(cluster, root, "edge-3"));
+      }
+      cluster.killNode("edge-3");
+      for (String root : List.of("edge-1", "edge-2")) {
+        cluster.killNode(root);
+        cluster.emptyDataDirectory(root);
+        cluster.startNode(root);
+        await().atMost(TestCluster.TIMEOUT).until(() -> hasStoredSite(cluster, root, "edge-3"));
+      }
+      await()
+          .atMost(TestCluster.TIMEOUT)
+          .until(() -> listServingSites(cluster).equals(List.of(1.0, 1.0, 0.0)));
+
+      cluster.runSablewire("sites", "retire", "edge-3").requireOutput();
+      await()
+          .atMost(TestCluster.TIMEOUT)
+          .until(() -> listServingSites(cluster).equals(List.of(1.0, 1.0)));
+    }
+  }
+
+  private static boolean hasStoredSite(TestCluster cluster, String root, String siteName)
+      throws IOException {
+    return Files.readString(
+            cluster.getDataDirectory(root).resolve("sites"), StandardCharsets.ISO_8859_1)
+        .contains(siteName);
   }
 
   private static List<Double> listServingSites(TestCluster cluster) {

@@ -38,18 +38,21 @@ public record SiteFile(Path file, Subtree subtree, List<HostAndPort> configuredR
   }
 
   /**
-   * Saves each change until interrupted. Unless {@code isLoaded}, it adds the first list of {@code
-   * peers}.
+   * Saves each change until interrupted. It adds the connected relays of {@code peers}, which may
+   * lose their disks, and unless {@code isLoaded} their whole first list.
    */
   public void runSaving(boolean isLoaded, ClusterMonitor peers) throws InterruptedException {
     boolean needsPeerSites = !isLoaded;
     Set<Site> savedSites = null;
     while (true) {
-      if (needsPeerSites) {
-        List<Site> peerSites = peers.listSites();
-        peerSites.forEach(subtree::rememberSite);
-        needsPeerSites = peerSites.isEmpty();
+      List<Site> peerSites = peers.listSites();
+      for (Site site : peerSites) {
+        // A copy of an unreachable site could bring it back while it is being retired.
+        if (needsPeerSites || (site.getIsReachable() && !site.getParent().isEmpty())) {
+          subtree.rememberSite(site);
+        }
       }
+      needsPeerSites &= peerSites.isEmpty();
       Set<Site> sites = listSitesToSave();
       try {
         if (!sites.equals(savedSites)) {
