@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.sablewire.launcher.node.Commands;
+import io.sablewire.systemtests.harness.TestCluster;
 import io.sablewire.systemtests.harness.TestDatabases;
 import io.sablewire.systemtests.harness.TestShard;
 import java.nio.file.Files;
@@ -114,6 +115,44 @@ class DamagedWalTest extends AbstractFailoverTest {
     restartStream(standby);
 
     shard.waitUntilTrue(standby, "SELECT status = 'streaming' FROM pg_stat_wal_receiver");
+  }
+
+  @Test
+  void reconnectsAfterTheNamedPipeIsDeletedWhileTheReceiverWaits() throws Exception {
+    String standby = shard.listOtherDatabases(shard.waitForReplicatedPrimary()).getFirst();
+    blockReceiver(standby);
+
+    Files.delete(cluster.getContext(standby).resolveFile("pg_service.fifo"));
+    cluster.resumeNode(standby);
+
+    shard.waitUntilTrue(standby, "SELECT status = 'streaming' FROM pg_stat_wal_receiver");
+  }
+
+  @Test
+  void stopsAWaitingReceiverThatOutlivedItsAgentAndPostmaster() throws Exception {
+    String standby = shard.listOtherDatabases(shard.waitForReplicatedPrimary()).getFirst();
+    ProcessHandle receiver = blockReceiver(standby);
+    ProcessHandle postmaster = receiver.parent().orElseThrow();
+    ProcessHandle agent = postmaster.parent().orElseThrow();
+    postmaster.destroyForcibly();
+    agent.destroyForcibly();
+
+    cluster.stopNode(standby);
+
+    await().atMost(TestCluster.TIMEOUT).until(() -> receiver.info().command().isEmpty());
+    cluster.startNode(standby);
+  }
+
+  /** Pauses the agent, and returns the next receiver once that waits on the named pipe. */
+  private ProcessHandle blockReceiver(String standby) throws Exception {
+    long previousPid = shard.findPid(standby, "walreceiver");
+    cluster.pauseNode(standby);
+    Commands.sendSignal("TERM", List.of(previousPid));
+    shard.waitUntilTrue(
+        standby,
+        "SELECT count(*) = 1 FROM pg_stat_activity WHERE backend_type = 'walreceiver' AND pid <> "
+            + previousPid);
+    return ProcessHandle.of(shard.findPid(standby, "walreceiver")).orElseThrow();
   }
 
   private void restartStream(String standby) throws Exception {

@@ -10,7 +10,9 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.lang.foreign.Arena;
 import java.lang.invoke.MethodHandle;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
@@ -24,7 +26,7 @@ import org.slf4j.LoggerFactory;
  * libpq's connection service file is a named pipe, so the receiver blocks until the hook has ended,
  * and does not connect if the hook fails.
  */
-final class ConnectionGate {
+public final class ConnectionGate {
   /** The service that a gated connection string names. */
   static final String SERVICE_NAME = "stream";
 
@@ -36,11 +38,14 @@ final class ConnectionGate {
     void prepareConnection() throws IOException, SQLException;
   }
 
+  private final Path nodeDirectory;
   private final Path pipe;
   private final Hook hook;
   private volatile boolean isWaiting;
+  private volatile boolean isAbandoned;
 
   ConnectionGate(Path nodeDirectory, Hook hook) {
+    this.nodeDirectory = nodeDirectory;
     pipe = resolveServiceFile(nodeDirectory);
     this.hook = hook;
   }
@@ -50,16 +55,43 @@ final class ConnectionGate {
     return nodeDirectory.resolve("pg_service.fifo");
   }
 
-  /** Returns whether the pipe was deleted, so that no receiver can end this gate's wait. */
+  /** A hard link, through which a receiver that waits on a deleted pipe can be reached. */
+  private static Path resolveLink(Path nodeDirectory) {
+    return nodeDirectory.resolve("receiver.fifo");
+  }
+
+  /**
+   * Makes a waiting receiver fail. It ignores SIGTERM and the end of its postmaster until the pipe
+   * has had a writer.
+   */
+  public static void releaseReceiver(Path nodeDirectory) {
+    try {
+      // On Linux, opening a pipe for both directions never blocks.
+      FileChannel.open(
+              resolveLink(nodeDirectory),
+              StandardOpenOption.READ,
+              StandardOpenOption.WRITE,
+              LinkOption.NOFOLLOW_LINKS)
+          .close();
+    } catch (IOException e) {
+      LOG.debug("No receiver can be released: {}", e.toString());
+    }
+  }
+
+  /** Returns whether the pipe was deleted during this gate's wait. The gate then serves no more. */
   boolean isAbandoned() {
-    return isWaiting && Files.notExists(pipe);
+    if (isWaiting && Files.notExists(pipe)) {
+      isAbandoned = true;
+    }
+    return isAbandoned;
   }
 
   void serveConnections() {
     String lastError = "";
-    while (true) {
+    while (!isAbandoned) {
       try {
         if (!Files.exists(pipe) || Files.isRegularFile(pipe)) {
+          releaseReceiver(nodeDirectory);
           replacePipe();
         }
         serveConnection();
@@ -76,6 +108,9 @@ final class ConnectionGate {
 
   private void serveConnection() throws IOException, SQLException {
     try (OutputStream output = waitForReader()) {
+      if (isAbandoned) {
+        return;
+      }
       // Only a reader that was blocked before the hook started can then get this definition.
       replacePipe();
       hook.prepareConnection();
@@ -104,6 +139,8 @@ final class ConnectionGate {
     if (result != 0) {
       throw new IOException("Cannot create the named pipe=" + temporaryPipe);
     }
+    Files.deleteIfExists(resolveLink(nodeDirectory));
+    Files.createLink(resolveLink(nodeDirectory), temporaryPipe);
     Files.move(temporaryPipe, pipe, StandardCopyOption.ATOMIC_MOVE);
   }
 }

@@ -1,5 +1,6 @@
 package io.sablewire.launcher.node;
 
+import io.sablewire.failover.agent.ConnectionGate;
 import io.sablewire.failover.agent.DurableFiles;
 import io.sablewire.failover.agent.FailoverAgent;
 import io.sablewire.runtime.JdbcAddresses;
@@ -86,6 +87,7 @@ public record DatabaseDriver(NodeContext context) implements RoleDriver {
         .flatMap(postmaster -> Stream.concat(Stream.of(postmaster), postmaster.children()))
         .toList()
         .forEach(ProcessHandle::destroyForcibly);
+    ConnectionGate.releaseReceiver(context.getDirectory());
   }
 
   private static String readCommandLine(ProcessHandle process) {
