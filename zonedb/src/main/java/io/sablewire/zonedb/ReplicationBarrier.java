@@ -43,6 +43,7 @@ final class ReplicationBarrier implements AutoCloseable {
 
   private final Server server;
   private final ScopedValue.CallableOp<Connection, SQLException> connector;
+  private final ConfirmingProxy.Confirmation standbyCheck;
 
   // Guarded by this.
   private @Nullable CompletableFuture<String> nextCommit;
@@ -50,7 +51,11 @@ final class ReplicationBarrier implements AutoCloseable {
   private boolean isClosed;
 
   /** {@code connector} opens a session of {@link #PROFILE} whose commits are synchronous. */
-  ReplicationBarrier(Server server, ScopedValue.CallableOp<Connection, SQLException> connector) {
+  ReplicationBarrier(
+      Server server,
+      ScopedValue.CallableOp<Connection, SQLException> connector,
+      ConfirmingProxy.Confirmation standbyCheck) {
+    this.standbyCheck = standbyCheck;
     this.server = server;
     this.connector = connector;
   }
@@ -145,6 +150,7 @@ final class ReplicationBarrier implements AutoCloseable {
       if (!server.hasAgent()) {
         DurabilityCheck.addCheck(new Pipeline(), server.expectsStandby())
             .execute(statement.getConnection());
+        standbyCheck.awaitStandby();
       }
       row.next();
       return row.getString(1);

@@ -12,6 +12,9 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Map;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +33,7 @@ final class Server implements AutoCloseable {
   private static final Duration STABLE_PROBE_INTERVAL = Duration.ofMillis(400);
 
   /** For a reply, and then for a new connection: a silent server fails after twice this time. */
-  private static final Duration PROBE_TIMEOUT = Timeouts.scaleMillis(1000);
+  static final Duration PROBE_TIMEOUT = Timeouts.scaleMillis(1000);
 
   private static final SessionProfile PROBE_PROFILE =
       new SessionProfile("probe", 1, PROBE_TIMEOUT, Map.of());
@@ -63,6 +66,12 @@ final class Server implements AutoCloseable {
   private final Supplier<String> sessionName;
   private final Thread prober;
   private final SocketGroup probeSockets = new SocketGroup();
+  private final Semaphore probeRequests = new Semaphore(0);
+
+  /** Reaches zero with the outcome of the next probe that starts. */
+  private volatile CountDownLatch nextProbe = new CountDownLatch(1);
+
+  private volatile boolean isAnswering;
   private volatile @Nullable Role role;
   private volatile @Nullable SQLException lastError;
   private volatile long lastPrimaryNanos = System.nanoTime();
@@ -160,6 +169,28 @@ final class Server implements AutoCloseable {
     return error != null && DurabilityCheck.NOT_DURABLE_STATE.equals(error.getSQLState());
   }
 
+  /** Throws the error of the last probe if {@link #hasUnsafeSetting} is true. */
+  void refuseUnsafeSetting() throws SQLException {
+    SQLException error = lastError;
+    if (error != null && DurabilityCheck.NOT_DURABLE_STATE.equals(error.getSQLState())) {
+      throw new SQLException(
+          "server=%s: %s".formatted(address, error.getMessage()), error.getSQLState(), error);
+    }
+  }
+
+  /**
+   * Starts a probe, which concurrent callers share, and returns a latch for its outcome. The latch
+   * is open already if the last probe had no answer in time.
+   */
+  CountDownLatch requestProbe() {
+    CountDownLatch probe = nextProbe;
+    if (!isAnswering) {
+      return new CountDownLatch(0);
+    }
+    probeRequests.release();
+    return probe;
+  }
+
   /** Connections of {@code source} must be opened through a {@link SocketGroup}. */
   void configureDataSource(PGSimpleDataSource source, SessionProfile profile) {
     source.setServerNames(new String[] {JdbcAddresses.formatHost(address)});
@@ -182,15 +213,20 @@ final class Server implements AutoCloseable {
     try {
       while (!isClosed) {
         boolean hasAnswered = false;
+        CountDownLatch probe = nextProbe;
         try (Connection connection = probeSockets.openConnection(source::getConnection);
             PreparedStatement statement = connection.prepareStatement(PROBE_QUERY)) {
           while (!isClosed) {
+            probe = nextProbe;
+            nextProbe = new CountDownLatch(1);
             statement.setBoolean(1, expectsStandby);
             statement.setString(2, sessionName.get());
             try (ResultSet row = statement.executeQuery()) {
               row.next();
               hasAnswered = true;
               DurabilityCheck.refuseSetting(row.getString(3));
+              isAnswering = true;
+              probe.countDown();
               requiresStandby = row.getBoolean(5);
               hasAgent = row.getBoolean(6);
               if (requiresStandby) {
@@ -203,12 +239,24 @@ final class Server implements AutoCloseable {
                 updateRole(new Role(row.getInt(1)), null, listener);
               }
             }
-            Thread.sleep(isShardStable.getAsBoolean() ? STABLE_PROBE_INTERVAL : PROBE_INTERVAL);
+            Duration interval =
+                isShardStable.getAsBoolean() ? STABLE_PROBE_INTERVAL : PROBE_INTERVAL;
+            if (probeRequests.tryAcquire(interval.toNanos(), TimeUnit.NANOSECONDS)) {
+              probeRequests.drainPermits();
+            }
           }
         } catch (SQLException e) {
           // After a late reply, a new connection tells a slow server from an unreachable one.
-          if (!hasAnswered || !(e.getCause() instanceof SocketTimeoutException)) {
-            updateRole(null, e, listener);
+          boolean hasFailed = !hasAnswered || !(e.getCause() instanceof SocketTimeoutException);
+          boolean hasChanged = hasFailed && storeRole(null, e);
+          isAnswering = false;
+          probe.countDown();
+          nextProbe.countDown();
+          nextProbe = new CountDownLatch(1);
+          if (hasChanged) {
+            listener.run();
+          }
+          if (hasFailed) {
             Thread.sleep(PROBE_INTERVAL);
           }
         }
@@ -219,16 +267,24 @@ final class Server implements AutoCloseable {
   }
 
   private void updateRole(@Nullable Role next, @Nullable SQLException error, Runnable listener) {
+    if (storeRole(next, error)) {
+      listener.run();
+    }
+  }
+
+  /** Returns whether the listener must be called. */
+  private boolean storeRole(@Nullable Role next, @Nullable SQLException error) {
     String previous = toString();
     if (next != null && next.isPrimary()) {
       lastPrimaryNanos = System.nanoTime();
     }
     role = next;
     lastError = error;
-    if (!isClosed && !previous.equals(toString())) {
+    boolean hasChanged = !isClosed && !previous.equals(toString());
+    if (hasChanged) {
       LOG.atLevel(hasUnsafeSetting() ? Level.ERROR : Level.INFO).log("Database {}", this);
-      listener.run();
     }
+    return hasChanged;
   }
 
   @Override

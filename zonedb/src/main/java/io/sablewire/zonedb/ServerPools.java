@@ -49,10 +49,10 @@ final class ServerPools implements AutoCloseable {
 
   private volatile boolean isClosed;
 
-  ServerPools(Server server, Server.Role role) {
+  ServerPools(Server server, Server.Role role, ConfirmingProxy.Confirmation standbyCheck) {
     this.server = server;
     this.role = role;
-    barrier = new ReplicationBarrier(server, this::openBarrierConnection);
+    barrier = new ReplicationBarrier(server, this::openBarrierConnection, standbyCheck);
   }
 
   Server.Role getRole() {

@@ -1,5 +1,6 @@
 package io.sablewire.zonedb;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.sablewire.runtime.ReachabilityReports;
 import io.sablewire.runtime.Timeouts;
 import java.sql.Connection;
@@ -10,6 +11,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import javax.sql.DataSource;
@@ -131,8 +133,36 @@ public final class Shard implements AutoCloseable {
 
   /** Adds a COMMIT that fails, with an unknown outcome, if a server setting can lose it. */
   public Pipeline addDurableCommit(Pipeline pipeline) {
-    return DurabilityCheck.addCheck(
-        pipeline.addCommand("COMMIT"), servers.getFirst().expectsStandby());
+    return addDurabilityCheck(pipeline.addCommand("COMMIT"));
+  }
+
+  /** Adds a statement that fails if a setting of the primary can lose an earlier commit. */
+  public Pipeline addDurabilityCheck(Pipeline pipeline) {
+    return DurabilityCheck.addCheck(pipeline, servers.getFirst().expectsStandby());
+  }
+
+  /**
+   * Follows {@link #addDurableCommit}, and fails likewise. Without an agent, a reload can switch
+   * off a standby's fsync, which no primary can tell.
+   */
+  public void checkStandbySettings() throws SQLException {
+    if (servers.size() == 1 || servers.stream().anyMatch(Server::hasAgent)) {
+      return;
+    }
+    List<CountDownLatch> probes = new ArrayList<>();
+    for (Server server : servers) {
+      Server.Role role = server.getRole();
+      if (role != null && !role.isPrimary()) {
+        probes.add(server.requestProbe());
+      }
+    }
+    for (CountDownLatch probe : probes) {
+      // A standby that does not answer cannot be checked, and must not stop the shard.
+      var _ = Uninterruptibles.awaitUninterruptibly(probe, Server.PROBE_TIMEOUT);
+    }
+    for (Server server : servers) {
+      server.refuseUnsafeSetting();
+    }
   }
 
   /** Returns a connection to the next standby in turn, or to the primary if no standby answers. */
@@ -213,7 +243,8 @@ public final class Shard implements AutoCloseable {
     }
     roles.forEach(
         (server, role) ->
-            poolsByServer.computeIfAbsent(server, _ -> new ServerPools(server, role)));
+            poolsByServer.computeIfAbsent(
+                server, _ -> new ServerPools(server, role, this::checkStandbySettings)));
     List<ServerPools> nextStandbys = new ArrayList<>();
     ServerPools nextPrimary = null;
     for (ServerPools pools : poolsByServer.values()) {

@@ -1,10 +1,11 @@
 package io.sablewire.zonedb;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
-import io.sablewire.core.KnownBug;
+import io.sablewire.zonedb.query.AccountStore;
 import io.sablewire.zonedb.write.LockRequest;
 import io.sablewire.zonedb.write.WriteTransaction;
 import java.sql.Connection;
@@ -39,13 +40,40 @@ class DurabilityCheckTest {
     assertNoCommitAfterFsyncIsOff(primary);
   }
 
-  @KnownBug("K40")
   @Test
   void confirmsNoWriteAfterTheStandbysFsyncIsSwitchedOff() throws Exception {
     standby = primary.startStandby();
     primary.requireStandby();
     openShard(primary, standby);
+    await().atMost(TIMEOUT).until(() -> shard.getStandbyCount() == 1);
     assertNoCommitAfterFsyncIsOff(standby);
+  }
+
+  @Test
+  void confirmsWritesWhileAStandbyIsFrozen() throws Exception {
+    standby = primary.startStandby();
+    try (TestPostgres frozen = primary.startStandby()) {
+      primary.requireStandby();
+      openShard(primary, standby, frozen);
+      await().atMost(TIMEOUT).until(() -> shard.getStandbyCount() == 2);
+      frozen.sendSignal("STOP");
+      try {
+        assertThat(new AccountStore(database).createAccount("acme")).isTrue();
+      } finally {
+        frozen.sendSignal("CONT");
+      }
+    }
+  }
+
+  @Test
+  void confirmsNoAccountAfterFsyncIsSwitchedOff() throws Exception {
+    openShard(primary);
+    AccountStore accounts = new AccountStore(database);
+    Shard monitor = shard;
+    synchronized (monitor) {
+      changeSetting(primary, "fsync", "off");
+      assertThatThrownBy(() -> accounts.createAccount("acme")).hasMessageContaining("fsync=off");
+    }
   }
 
   private void assertNoCommitAfterFsyncIsOff(TestPostgres server) throws Exception {

@@ -5,6 +5,7 @@ import io.sablewire.core.model.Bytes;
 import io.sablewire.zonedb.Pipeline;
 import io.sablewire.zonedb.Shard;
 import io.sablewire.zonedb.ZoneDatabase;
+import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.SQLTransientException;
@@ -35,7 +36,7 @@ public final class AccountStore {
   /** Returns false if the account already exists. */
   public boolean createAccount(String name) throws SQLException {
     String sql = "INSERT INTO accounts (name) VALUES (?) ON CONFLICT DO NOTHING RETURNING name";
-    return findRow(sql, row -> row.getString(1), name).isPresent();
+    return !writeRows(sql, row -> row.getString(1), name).isEmpty();
   }
 
   /**
@@ -64,7 +65,7 @@ public final class AccountStore {
   /** Stores {@code credential} and creates its account if necessary. */
   public void addCredential(Credential credential) throws SQLException {
     createAccount(credential.account());
-    readRows(
+    writeRows(
         """
         INSERT INTO credentials (id, account, kind, secret, description, created_at,
           read_only, zone_ids, expires_at)
@@ -98,7 +99,8 @@ public final class AccountStore {
         DELETE FROM credentials WHERE account = ? AND kind = ? AND id = ? RETURNING *
         """;
     String key = RevocationKeys.formatKey(account, kind, id);
-    return findRow(sql, AccountStore::readCredential, key, account, kind.name(), id);
+    return writeRows(sql, AccountStore::readCredential, key, account, kind.name(), id).stream()
+        .findFirst();
   }
 
   /** Returns the stored {@link RevocationKeys}, even while the shard awaits a restore. */
@@ -135,6 +137,16 @@ public final class AccountStore {
   public Optional<Credential> findTsigKey(String id) throws SQLException {
     String sql = "SELECT * FROM credentials WHERE id = ? AND kind = 'TSIG_KEY'";
     return findRow(sql, AccountStore::readCredential, id);
+  }
+
+  /** Like {@link #readRows}, and fails afterward if a server setting can lose the commit. */
+  private <T> List<T> writeRows(String sql, Pipeline.RowMapper<T> mapper, Object... parameters)
+      throws SQLException {
+    List<T> rows = readRows(sql, mapper, parameters);
+    try (Connection connection = shard.getUnconfirmedConnection(statements.profile())) {
+      shard.addDurabilityCheck(new Pipeline()).execute(connection);
+    }
+    return rows;
   }
 
   /** Fails while the shard awaits a restore. */

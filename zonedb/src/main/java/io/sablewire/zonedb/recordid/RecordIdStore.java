@@ -128,6 +128,7 @@ public final class RecordIdStore {
             connection.setAutoCommit(false);
             shard.addDurableCommit(body.prepareCommit(shard, connection)).execute(connection);
           }
+          shard.checkStandbySettings();
           return true;
         });
   }

@@ -309,6 +309,7 @@ public final class WriteTransaction implements AutoCloseable {
     WriteStatements.addStatements(pipeline, rows, deadlineEpochMillis);
     shard.addDurableCommit(pipeline).execute(connection);
     isEnded = true;
+    shard.checkStandbySettings();
     if (rows.changes.isEmpty()) {
       // This commit has waited for no standby, but refusals and repeated replies rest on its reads.
       connection.confirmReads();
