@@ -13,7 +13,18 @@ their number with the claim's generation. The list is not in `layout.json`, beca
 **Test.** `MachineReplacementTest.replacesDatabaseBrokerAndCoordinatorAtANewAddress` boots the old machine with its data and without, and then returns it as a repaired one.
 It now includes the broker. It failed without the fix.
 
-**Limits.** etcd and Kafka store no generation. If A is replaced by B, B by A again, and B then boots with empty disks, B takes those two names. In a cluster of two brokers, neither is fenced.
+**A name that returns to a former host.** If A was replaced by B and B by A again, B's list names A, so B took the etcd and Kafka names when it booted with empty disks. Before a node
+takes its name from a former host, it now compares the length of its list with the stored one, and stores its own: under `sablewire/generations/NODE` in etcd, and in Kafka as the
+`controller_mutation_rate` of the client id `generation-of-NODE`. `fencesAnEmptiedMachineThatItsPredecessorHasReplaced` was the expected failure for this. A fourth broker runs the same code, and has no test of it.
+
+| Not chosen | Why |
+| --- | --- |
+| The generation in the voter's directory id | A broker that is no controller shows none |
+| A topic | It may have no leader until the new machine has joined |
+| Refusing while the name's holder answers | It fails while the holder restarts |
+| Deleting `former-hosts` after its use | An image of the machine brings it back |
+
+**Limit.** In a cluster of two brokers, neither is fenced.
 
 **A fourth broker.** A review (model-run) showed that the old machine of a broker that is no controller waited, and took the broker id when its successor restarted. Such a broker now
 asks for the id's registered host before it starts, and so waits for one of the first three. `BrokerRegistrationTest` covers the decision, and only the reproducer the whole start.

@@ -2,7 +2,6 @@ package io.sablewire.systemtests;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.sablewire.core.KnownBug;
 import io.sablewire.launcher.node.ClusterLayout;
 import io.sablewire.launcher.node.NodeGroup;
 import io.sablewire.launcher.node.PrivateFiles;
@@ -121,7 +120,6 @@ class MachineReplacementTest {
     workspace.assertVerified();
   }
 
-  @KnownBug("K41")
   @Test
   void fencesAnEmptiedMachineThatItsPredecessorHasReplaced() throws Exception {
     NodeGroup first = openNodes("127.0.0.2");

@@ -31,28 +31,32 @@ final class BrokerRegistration {
         KafkaDriver.createClientOptions(context, driver.findControllers())
             .createAdminProperties("broker-registration");
     KafkaDriver.putProbeTimeouts(properties, context.computeProbeTimeout());
-    checkHost(readBrokers(properties), context.node(), FormerHosts.readForNode(context).hosts());
-  }
-
-  static void checkHost(Collection<Node> brokers, NodeSpec own, List<String> formerHosts) {
-    for (Node broker : brokers) {
-      if (broker.id() == own.number()
-          && !broker.host().equals(own.host())
-          && !formerHosts.contains(broker.host())) {
-        throw new UsageException("node=%s was replaced by host=%s", own.name(), broker.host());
-      }
-    }
-  }
-
-  private static Collection<Node> readBrokers(Properties properties) throws InterruptedException {
+    FormerHosts formerHosts = FormerHosts.readForNode(context);
     DescribeClusterOptions options = new DescribeClusterOptions().includeFencedBrokers(true);
     while (true) {
       try (Admin admin = Admin.create(properties)) {
-        return admin.describeCluster(options).nodes().get();
+        Collection<Node> brokers = admin.describeCluster(options).nodes().get();
+        if (checkHost(brokers, context.node(), formerHosts.hosts())) {
+          BrokerGeneration.claimGeneration(context, driver.findControllers(), formerHosts);
+        }
+        return;
       } catch (ExecutionException | KafkaException e) {
         LOG.warn("Waiting for one of the first three brokers: {}", e.toString());
         Thread.sleep(RETRY_INTERVAL);
       }
     }
+  }
+
+  /** Returns whether one of {@code formerHosts} has the id, and throws if an unknown host has. */
+  static boolean checkHost(Collection<Node> brokers, NodeSpec own, List<String> formerHosts) {
+    for (Node broker : brokers) {
+      if (broker.id() == own.number() && !broker.host().equals(own.host())) {
+        if (!formerHosts.contains(broker.host())) {
+          throw new UsageException("node=%s was replaced by host=%s", own.name(), broker.host());
+        }
+        return true;
+      }
+    }
+    return false;
   }
 }

@@ -43,14 +43,14 @@ final class ControllerBarrier {
   private final List<NodeSpec> peers;
   private final ControllerRank rank;
   private final String directoryProperties;
-  private final List<String> formerHosts;
+  private final FormerHosts formerHosts;
   private final CompletableFuture<String> reason = new CompletableFuture<>();
 
   ControllerBarrier(KafkaDriver driver) throws IOException {
     context = driver.context();
     peers = driver.findControllers().stream().filter(n -> !n.equals(context.node())).toList();
     rank = ControllerRank.read(driver.getMetadataDirectory(), context.node().number());
-    formerHosts = FormerHosts.readForNode(context).hosts();
+    formerHosts = FormerHosts.readForNode(context);
     directoryProperties =
         Files.readString(driver.getMetadataDirectory().resolve("meta.properties"));
   }
@@ -178,17 +178,21 @@ final class ControllerBarrier {
   }
 
   /** Kafka's automatic joining would give this node its successor's vote. */
-  private void refuseReplacedMachine(QuorumInfo quorum) {
+  private void refuseReplacedMachine(QuorumInfo quorum)
+      throws ExecutionException, InterruptedException {
     QuorumInfo.Node voter = quorum.nodes().get(rank.nodeId());
     if (voter == null || KafkaDriver.hasVoter(quorum, directoryProperties)) {
       return;
     }
     List<String> hosts = voter.endpoints().stream().map(RaftVoterEndpoint::host).toList();
-    if (!hosts.contains(context.node().host())
-        && (rank.isVoter() || !formerHosts.containsAll(hosts))) {
+    if (hosts.contains(context.node().host())) {
+      return;
+    }
+    if (rank.isVoter() || !formerHosts.hosts().containsAll(hosts)) {
       throw new UsageException(
           "node=%s was replaced by endpoints=%s", context.node().name(), voter.endpoints());
     }
+    BrokerGeneration.claimGeneration(context, peers, formerHosts);
   }
 
   private static long findEndOffset(QuorumInfo quorum, int nodeId) {

@@ -1,5 +1,6 @@
 package io.sablewire.launcher.node;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
 import com.google.common.net.HostAndPort;
@@ -18,6 +19,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -140,8 +142,14 @@ record EtcdDriver(NodeContext context) implements RoleDriver {
       // A member that has never started has no name, and a replaced machine had another URL.
       if (peerUrls.equals(member.getJsonArray("peerURLs"))
           || context.node().name().equals(member.getString("name"))) {
-        if (!isOwnOrFormerHost(member.getJsonArray("peerURLs").getString(0))) {
-          throw createReplacedException(members);
+        String url = member.getJsonArray("peerURLs").getString(0);
+        String host = HostAndPort.fromString(URI.create(url).getAuthority()).getHost();
+        if (!host.equals(context.node().host())) {
+          FormerHosts formerHosts = FormerHosts.readForNode(context);
+          if (!formerHosts.hosts().contains(host)) {
+            throw createReplacedException(members);
+          }
+          claimGeneration(client, peer, formerHosts);
         }
         callMemberApi(client, peer, "remove", JsonObject.of("ID", member.getString("ID")));
       }
@@ -150,10 +158,22 @@ record EtcdDriver(NodeContext context) implements RoleDriver {
     callMemberApi(client, peer, "add", JsonObject.of("peerURLs", peerUrls));
   }
 
-  private boolean isOwnOrFormerHost(String url) throws IOException {
-    String host = HostAndPort.fromString(URI.create(url).getAuthority()).getHost();
-    return host.equals(context.node().host())
-        || FormerHosts.readForNode(context).hosts().contains(host);
+  private void claimGeneration(HttpClient client, NodeSpec peer, FormerHosts formerHosts)
+      throws IOException, InterruptedException {
+    String key = encodeBase64("sablewire/generations/" + context.node().name());
+    JsonArray entries =
+        callApi(client, peer, "kv/range", JsonObject.of("key", key)).getJsonArray("kvs");
+    if (entries != null) {
+      byte[] stored = Base64.getDecoder().decode(entries.getJsonObject(0).getString("value"));
+      formerHosts.refuseLaterGeneration(
+          context.node(), Integer.parseInt(new String(stored, UTF_8)));
+    }
+    String value = encodeBase64(Integer.toString(formerHosts.getGeneration()));
+    callApi(client, peer, "kv/put", JsonObject.of("key", key, "value", value));
+  }
+
+  private static String encodeBase64(String text) {
+    return Base64.getEncoder().encodeToString(text.getBytes(UTF_8));
   }
 
   private UsageException createReplacedException(JsonArray members) {
@@ -219,8 +239,12 @@ record EtcdDriver(NodeContext context) implements RoleDriver {
 
   private JsonObject callMemberApi(HttpClient client, NodeSpec peer, String method, JsonObject body)
       throws IOException, InterruptedException {
-    URI uri =
-        URI.create(context.layout().formatUrl(peer, "client") + "/v3/cluster/member/" + method);
+    return callApi(client, peer, "cluster/member/" + method, body);
+  }
+
+  private JsonObject callApi(HttpClient client, NodeSpec peer, String method, JsonObject body)
+      throws IOException, InterruptedException {
+    URI uri = URI.create(context.layout().formatUrl(peer, "client") + "/v3/" + method);
     HttpResponse<String> response =
         client.send(
             HttpRequest.newBuilder(uri)

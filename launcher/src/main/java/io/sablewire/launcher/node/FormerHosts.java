@@ -1,5 +1,6 @@
 package io.sablewire.launcher.node;
 
+import io.sablewire.runtime.UsageException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,6 +20,20 @@ public record FormerHosts(List<String> hosts) {
 
   static FormerHosts readForNode(NodeContext context) throws IOException {
     return readFile(context.resolveFile(FILE_NAME));
+  }
+
+  /** A name can return to a former host, so only this number orders the machines that had it. */
+  int getGeneration() {
+    return hosts.size();
+  }
+
+  /** Throws if {@code storedGeneration} is that of a later machine than this one. */
+  void refuseLaterGeneration(NodeSpec node, int storedGeneration) {
+    if (storedGeneration > getGeneration()) {
+      throw new UsageException(
+          "node=%s was replaced by a machine with generation=%d; this one has generation=%d",
+          node.name(), storedGeneration, getGeneration());
+    }
   }
 
   public FormerHosts addHost(String host) {
