@@ -18,6 +18,9 @@ simulation accepts only this state as not recovered.
 **Tests.** `FailoverSimulationTest` rolls the record back (200,000 seeds once, 10,000 in CI), and its variant `RECORD_NOT_REMEMBERED` must lose a
 commit. `DatabaseControlTest.keepsCommitsWhenEtcdReturnsToARecordWithAFormerVoter` stages the sequence. The reproducer holds.
 
+**The other new faults in the simulation.** It has mistaken force files and bootstraps, an unreachable etcd, failed copies and nodes that clients have lost. A confirmed read of the primary is a commit
+there, and the variant `PRIMARY_READS_UNCONFIRMED` must lose one. Forged log lines, abandoned backends, raised limits and the claims of replaced machines are handled outside the rules, so only unit and system tests have them.
+
 **Costs.** Two flushes on each node for each change of the record. A node that cannot write the file acts as if etcd were unreachable. Updates by
 agents of the previous release are not counted.
 

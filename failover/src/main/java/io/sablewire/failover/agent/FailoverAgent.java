@@ -135,7 +135,7 @@ public final class FailoverAgent {
         isRecordCurrent = false;
         ShardState state = store.getState();
         Observation local = observeNode(state, isStoreReachable);
-        Action action = FailoverRules.decideAction(state, local);
+        Action action = FailoverRules.decideAction(store.getRecord(), local);
         // Each attempt makes the source write a checkpoint.
         if (action instanceof Action.Copy && (disk.isFull() || clock.read() < nextCopyNanos)) {
           action = Command.WAIT;

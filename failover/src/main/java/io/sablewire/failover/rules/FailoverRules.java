@@ -29,6 +29,7 @@ import io.sablewire.failover.rules.Observation.Streaming;
 import io.sablewire.failover.rules.ShardState.Standby;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -42,8 +43,25 @@ public final class FailoverRules {
 
   private FailoverRules() {}
 
-  /** Returns the node's next action. Consecutive updates are merged into one. */
-  public static Action decideAction(ShardState state, Observation local) {
+  /**
+   * Returns the node's next action. A promotion waits until a second node has remembered it, so
+   * that no election reserves its timeline id again after a rollback of etcd.
+   */
+  public static Action decideAction(StoredRecord record, Observation local) {
+    Action action = decideAction(record.state(), local);
+    if (!record.awaitsAcknowledgement()) {
+      return action;
+    }
+    if (record.state().isPrimaryNode(local.node())) {
+      return action == PROMOTE ? WAIT : action;
+    }
+    return action instanceof Update || !local.isStoreReachable()
+        ? action
+        : new Update(record.state());
+  }
+
+  /** Consecutive updates are merged into one. */
+  static Action decideAction(ShardState state, Observation local) {
     Action action = decideStep(state, local);
     while (action instanceof Update(ShardState next)
         && decideStep(next, local) instanceof Update later) {
@@ -273,13 +291,18 @@ public final class FailoverRules {
     if (next.offers().size() < SHARD_SIZE) {
       return next.equals(state) ? WAIT : new Update(next);
     }
+    // Of two histories with one id, that of a single node is from an election that etcd has lost.
+    Collection<History> offers = next.offers().values();
     History newest =
-        next.offers().values().stream()
-            .max(comparingInt(history -> history.findNewest().id()))
+        offers.stream()
+            .max(
+                comparingInt((History history) -> history.findNewest().id())
+                    .thenComparingInt(history -> Collections.frequency(offers, history)))
             .orElseThrow();
     Map<String, Standby> standbys =
         Maps.transformValues(next.offers(), _ -> new Standby(null, false, false));
+    int lastTimelineId = Math.max(state.lastTimelineId(), newest.findNewest().id());
     return new Update(
-        new ShardState(newest, newest.findNewest().id(), null, standbys, true, Map.of(), Map.of()));
+        new ShardState(newest, lastTimelineId, null, standbys, true, Map.of(), Map.of()));
   }
 }

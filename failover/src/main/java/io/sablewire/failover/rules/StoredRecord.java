@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** A shard's state with its ancestry, from which a node can tell that etcd has lost updates. */
 public record StoredRecord(ShardState state, Ancestry ancestry) {
   public static final StoredRecord ABSENT =
-      new StoredRecord(ShardState.ABSENT, new Ancestry(Map.of(), 0, 0, Map.of()));
+      new StoredRecord(ShardState.ABSENT, new Ancestry(Map.of(), 0, 0, Map.of(), null));
 
   /**
    * Values that only grow. etcd's revision cannot replace them: it is reused after a rollback.
@@ -23,12 +23,14 @@ public record StoredRecord(ShardState state, Ancestry ancestry) {
    * @param forcedTimelineId the timeline of the last promotion without an election, or 0
    * @param precedingTimelineId the last timeline id before that promotion, and before any forced
    *     ones directly before it that no standby joined
+   * @param acknowledgedRunId the last primary whose election another node has remembered
    */
   public record Ancestry(
       Map<String, Long> updateCounts,
       int forcedTimelineId,
       int precedingTimelineId,
-      Map<String, Claim> claims) {
+      Map<String, Claim> claims,
+      @Nullable String acknowledgedRunId) {
     public Ancestry {
       updateCounts = ImmutableSortedMap.copyOf(updateCounts);
       claims = ImmutableSortedMap.copyOf(claims);
@@ -52,7 +54,8 @@ public record StoredRecord(ShardState state, Ancestry ancestry) {
                 ancestry.updateCounts,
                 ancestry.forcedTimelineId,
                 ancestry.precedingTimelineId,
-                claims))
+                claims,
+                ancestry.acknowledgedRunId))
         .applyUpdate(node, state);
   }
 
@@ -60,11 +63,31 @@ public record StoredRecord(ShardState state, Ancestry ancestry) {
   public StoredRecord applyUpdate(String node, ShardState next) {
     Map<String, Long> counts = new HashMap<>(ancestry.updateCounts);
     counts.merge(node, 1L, Long::sum);
-    boolean isForced = next.lastTimelineId() > state.lastTimelineId() && next.standbys().isEmpty();
+    boolean isForced =
+        next.lastTimelineId() > state.lastTimelineId()
+            && next.primary() != null
+            && next.standbys().isEmpty();
     int forcedId = isForced ? next.lastTimelineId() : ancestry.forcedTimelineId;
     int precedingId =
         isForced && !isForcedAndAlone() ? state.lastTimelineId() : ancestry.precedingTimelineId;
-    return new StoredRecord(next, new Ancestry(counts, forcedId, precedingId, ancestry.claims));
+    Run primary = state.primary();
+    String acknowledgedId =
+        primary != null && primary.equals(next.primary()) && !state.isPrimaryNode(node)
+            ? primary.id()
+            : ancestry.acknowledgedRunId;
+    return new StoredRecord(
+        next, new Ancestry(counts, forcedId, precedingId, ancestry.claims, acknowledgedId));
+  }
+
+  /**
+   * Returns whether no other node has updated the record since its primary was elected. An agent of
+   * the previous release, which has no claim, acknowledges nothing.
+   */
+  boolean awaitsAcknowledgement() {
+    Run primary = state.primary();
+    return primary != null
+        && !primary.id().equals(ancestry.acknowledgedRunId)
+        && state.standbys().keySet().stream().anyMatch(ancestry.claims::containsKey);
   }
 
   /** Returns whether the primary was forced and has had no standby, and so has saved nothing. */
@@ -123,7 +146,8 @@ public record StoredRecord(ShardState state, Ancestry ancestry) {
             ancestry.updateCounts,
             remembered.ancestry.forcedTimelineId,
             remembered.ancestry.precedingTimelineId,
-            ancestry.claims);
+            ancestry.claims,
+            ancestry.acknowledgedRunId);
     return Optional.of(new StoredRecord(state, reverted).applyUpdate(node, next));
   }
 
@@ -137,7 +161,13 @@ public record StoredRecord(ShardState state, Ancestry ancestry) {
     remembered.ancestry.claims.forEach(
         (name, claim) -> claims.merge(name, claim, maxBy(comparingInt(Claim::generation))));
     return new StoredRecord(
-            state, new Ancestry(counts, later.forcedTimelineId, later.precedingTimelineId, claims))
+            state,
+            new Ancestry(
+                counts,
+                later.forcedTimelineId,
+                later.precedingTimelineId,
+                claims,
+                ancestry.acknowledgedRunId))
         .applyUpdate(node, selectState(remembered));
   }
 
@@ -152,8 +182,12 @@ public record StoredRecord(ShardState state, Ancestry ancestry) {
     boolean isAncestor =
         remembered.descendsFrom(this)
             && state.history() != null
+            && known.history() != null
             && state.lastTimelineId() < known.lastTimelineId();
-    return isAncestor ? known.withElection(known.isElecting()) : ShardState.ABSENT;
+    int lastTimelineId = Math.max(state.lastTimelineId(), known.lastTimelineId());
+    return isAncestor
+        ? known.withElection(known.isElecting())
+        : new ShardState(null, lastTimelineId, null, Map.of(), true, Map.of(), Map.of());
   }
 
   /** Under one primary, the union of the members includes both holders of each saved commit. */

@@ -180,6 +180,34 @@ class FailoverRulesTest {
         .isEqualTo(Command.WAIT);
   }
 
+  @Test
+  void promotesOnlyAfterAnotherNodeHasUpdatedTheRecord() {
+    ShardState state =
+        new ShardState(HISTORY, 2, OWN, Map.of(), false, Map.of(), Map.of())
+            .withStandby("c", new Standby(PEER, true, false));
+    StoredRecord elected = StoredRecord.ABSENT.applyClaim("c", "").applyUpdate("b", state);
+    Observation local =
+        createRequest(
+            new Observation.Fenced(OWN, true, Map.of(), new Position(1, 100)), Request.NONE);
+
+    assertThat(FailoverRules.decideAction(elected.applyUpdate("b", state), local))
+        .isEqualTo(Command.WAIT);
+    assertThat(FailoverRules.decideAction(elected.applyUpdate("c", state), local))
+        .isEqualTo(Command.PROMOTE);
+    // A voter of the previous release has no claim.
+    assertThat(FailoverRules.decideAction(StoredRecord.ABSENT.applyUpdate("b", state), local))
+        .isEqualTo(Command.PROMOTE);
+  }
+
+  @Test
+  void recreatesTheRecordFromTheHistoryOfTwoNodesIfAThirdHasTheSameId() {
+    History abandoned = History.INITIAL.fork(HISTORY.findNewest().id(), new Position(1, 50));
+    ShardState state = ShardState.ABSENT.withOffer("a", abandoned).withOffer("c", HISTORY);
+    Observation local = createRequest(new Observation.Stopped(), Request.NONE);
+
+    assertThat(decideUpdate(state, local).history()).isEqualTo(HISTORY);
+  }
+
   private static void assertDiscarded(ShardState state, Observation local) {
     assertThat(FailoverRules.decideAction(state, local)).isInstanceOf(Action.DiscardForce.class);
   }

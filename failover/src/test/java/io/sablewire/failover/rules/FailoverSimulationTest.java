@@ -2,6 +2,7 @@ package io.sablewire.failover.rules;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sablewire.core.KnownBug;
 import io.sablewire.failover.rules.ShardSimulation.Defect;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -31,8 +32,20 @@ class FailoverSimulationTest {
         .forEach(seed -> new ShardSimulation(seed, Defect.NONE, true).runScenario());
   }
 
+  @KnownBug("etcd-rollback-with-forgotten-record")
+  @Test
+  void losesNoSavedCommitWhenOneDiskTakesBackBothEtcdAndTheRememberedRecord() {
+    assertThat(
+            LongStream.range(0, 200_000)
+                .filter(seed -> isUnsafe(seed, Defect.RECORD_LOST_WITH_DISK))
+                .findFirst())
+        .isEmpty();
+  }
+
   @ParameterizedTest
-  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "NONE")
+  @EnumSource(
+      mode = EnumSource.Mode.EXCLUDE,
+      names = {"NONE", "RECORD_LOST_WITH_DISK"})
   void detectsViolatedAssumption(Defect defect) {
     assertThat(LongStream.range(0, 200_000).filter(seed -> isUnsafe(seed, defect)).findFirst())
         .isPresent();

@@ -33,7 +33,10 @@ final class ShardSimulation {
     COPY_SOURCE_UNCHECKED,
     UPDATE_WITHOUT_COMPARISON,
     RECORD_NOT_REMEMBERED,
-    BOOTSTRAP_FORCES_PROMOTION
+    BOOTSTRAP_FORCES_PROMOTION,
+    PRIMARY_READS_UNCONFIRMED,
+    /** One machine's disk has a node's data, its remembered record and an etcd member's data. */
+    RECORD_LOST_WITH_DISK
   }
 
   private final long seed;
@@ -44,6 +47,7 @@ final class ShardSimulation {
   private final List<SimulatedNode> nodes =
       List.of(new SimulatedNode("a"), new SimulatedNode("b"), new SimulatedNode("c"));
   private final List<List<Object>> trace = new ArrayList<>();
+  private final Map<Integer, Run> writersByTimelineId = new TreeMap<>();
   private ShardState state = ShardState.ABSENT;
   private StoredRecord.Ancestry ancestry = StoredRecord.ABSENT.ancestry();
   private long revision;
@@ -57,7 +61,9 @@ final class ShardSimulation {
     this(
         seed,
         defect,
-        defect == Defect.RECORD_NOT_REMEMBERED || defect == Defect.BOOTSTRAP_FORCES_PROMOTION);
+        defect == Defect.RECORD_NOT_REMEMBERED
+            || defect == Defect.BOOTSTRAP_FORCES_PROMOTION
+            || defect == Defect.RECORD_LOST_WITH_DISK);
   }
 
   /** {@code hasControlFaults} adds rollbacks of etcd, and mistaken force files and bootstraps. */
@@ -70,6 +76,9 @@ final class ShardSimulation {
 
   /** Returns the number of promotions. Throws {@link AssertionError} on a violation. */
   int runScenario() {
+    for (SimulatedNode node : nodes) {
+      ancestry = new StoredRecord(state, ancestry).applyClaim(node.name, "").ancestry();
+    }
     boolean isBootstrap = random.nextBoolean();
     nodes.getFirst().request = isBootstrap ? Request.BOOTSTRAP : Request.NONE;
     for (SimulatedNode node : isBootstrap ? nodes.subList(0, 1) : nodes) {
@@ -236,6 +245,12 @@ final class ShardSimulation {
     } else {
       node.disk = Disk.EMPTY;
     }
+    if (defect == Defect.RECORD_LOST_WITH_DISK && kind != 0) {
+      crashNode(node);
+      node.pendingAction = null;
+      node.remembered = StoredRecord.ABSENT;
+      rollBackRecord();
+    }
   }
 
   private void stopServer(SimulatedNode node) {
@@ -276,7 +291,7 @@ final class ShardSimulation {
       readRecord(node);
     } else {
       node.observedRun = node.run;
-      node.pendingAction = FailoverRules.decideAction(node.readState, observeNode(node));
+      node.pendingAction = FailoverRules.decideAction(node.remembered, observeNode(node));
     }
   }
 
@@ -444,6 +459,8 @@ final class ShardSimulation {
         History.Timeline timeline = node.readState.history().findNewest();
         checkCondition(
             node.isPrimary() || node.disk.wal().size() == timeline.startLsn(), "wrong fork LSN");
+        Run writer = writersByTimelineId.computeIfAbsent(timeline.id(), _ -> node.run);
+        checkCondition(defect != Defect.NONE || writer.equals(node.run), "timeline id reused");
         node.promotedTimelineId = timeline.id();
         node.disk = node.disk.withHistory(node.readState.history());
         node.removeBootstrapMark();
@@ -462,8 +479,9 @@ final class ShardSimulation {
       boolean isTrusted = state.trustsRun(node.run);
       checkCondition(
           !node.disk.isCorrupt() || !(isTrusted || node.acceptsClients), "corrupt pages served");
-      if (node.acceptsClients && !node.isPrimary()) {
-        // A builder may publish whatever it reads.
+      if (node.acceptsClients
+          && (!node.isPrimary() || defect == Defect.PRIMARY_READS_UNCONFIRMED)) {
+        // A builder may publish whatever it reads. A read of the primary waits for a commit.
         saveCommits(node.listReplayed());
       }
       if (isTrusted && faultyNode == node) {
