@@ -10,9 +10,10 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
- * Selects new TLS connections of heavy source addresses to close before the handshake while their
- * event loop is overloaded. Otherwise clients that time out and reconnect keep it busy with
- * handshakes that nobody awaits. See journal/overload.md.
+ * Keeps clients that time out and reconnect from occupying the event loops with TLS handshakes that
+ * nobody awaits. A listener gets an {@link AcceptLimiter} once a loop has seen its first
+ * connection. Those accepted until then are closed if their loop is overloaded and their source
+ * address is heavy. See journal/bug-K4-reconnecting-clients.md.
  */
 final class HandshakeShedder {
   /** Fewer than for requests, because each slow iteration makes the next one longer. */
@@ -32,21 +33,17 @@ final class HandshakeShedder {
   @SuppressWarnings("FutureReturnValueIgnored") // The task cannot fail.
   boolean shouldRefuse(Channel channel) {
     AcceptLimiter limiter = limitersByListener.computeIfAbsent(channel.parent(), this::addLimiter);
-    channel.eventLoop().schedule(() -> limiter.finishWait(channel), 1, MILLISECONDS);
-    boolean isRefused =
-        channel.remoteAddress() instanceof InetSocketAddress address
-            && shedders
-                .computeIfAbsent(channel.eventLoop(), this::createShedder)
-                .shouldRefuse(address.getHostString());
-    if (isRefused) {
-      limiter.recordOverload();
-    }
-    return isRefused;
+    channel.eventLoop().schedule(() -> limiter.finishHandshake(channel), 1, MILLISECONDS);
+    return !AcceptLimiter.isDispatched(channel)
+        && channel.remoteAddress() instanceof InetSocketAddress address
+        && shedders
+            .computeIfAbsent(channel.eventLoop(), this::createShedder)
+            .shouldRefuse(address.getHostString());
   }
 
   /** Vert.x exposes a listening channel only as the parent of its connections. */
   private AcceptLimiter addLimiter(Channel listener) {
-    AcceptLimiter limiter = new AcceptLimiter(ticker, refusalListener);
+    AcceptLimiter limiter = new AcceptLimiter(listener, ticker, refusalListener);
     listener.pipeline().addFirst(limiter);
     return limiter;
   }

@@ -1,6 +1,7 @@
 package io.sablewire.api.http;
 
 import static io.sablewire.api.TestTickers.createTicker;
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -8,6 +9,9 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.common.base.Ticker;
 import com.google.common.net.HostAndPort;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.sablewire.api.auth.Authenticator;
 import io.sablewire.api.overload.OverloadPolicy;
@@ -29,11 +33,18 @@ import io.vertx.core.net.PemKeyCertOptions;
 import io.vertx.core.net.PemTrustOptions;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.net.Socket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -62,20 +73,19 @@ class ApiServerTlsTest {
     Ticker ticker = createTicker(() -> nowNanos.addAndGet(stepNanos.get()));
     Vertx vertx = Vertx.vertx();
     try {
-      HttpServerOptions options =
-          new HttpServerOptions()
-              .setSsl(true)
-              .setSslEngineOptions(
-                  new CoalescingTlsEngine(
-                      new OverloadPolicy(ticker, new PrometheusRegistry())::shouldRefuseConnection))
-              .setKeyCertOptions(new PemKeyCertOptions().setCertPath(certificate).setKeyPath(key));
+      OverloadPolicy policy = new OverloadPolicy(ticker, new PrometheusRegistry());
+      AtomicBoolean hasLimiter = new AtomicBoolean(true);
       int port =
-          vertx
-              .createHttpServer(options)
-              .requestHandler(request -> request.response().end())
-              .listen(0, HOST)
-              .await()
-              .actualPort();
+          startServer(
+              vertx,
+              channel -> {
+                boolean isRefused = policy.shouldRefuseConnection(channel);
+                // As if every connection had been accepted before the listener got its limiter.
+                if (hasLimiter.getAndSet(false)) {
+                  channel.parent().pipeline().removeFirst();
+                }
+                return isRefused;
+              });
       Callable<Boolean> isServed =
           () -> catchThrowable(() -> readStatusCode(createTlsClient(vertx), port)) == null;
       assertThat(readStatusCode(createTlsClient(vertx), port)).isEqualTo(200);
@@ -84,6 +94,58 @@ class ApiServerTlsTest {
       stepNanos.set(Duration.ofMillis(30).toNanos());
       await().atMost(TIMEOUT).until(isServed);
     } finally {
+      vertx.close().await();
+    }
+  }
+
+  @Test
+  void servesANewClientBeforeMostConnectionsWhoseClientsHaveLeft() throws Exception {
+    int departedCount = 1000;
+    OverloadPolicy policy = new OverloadPolicy(createTicker(() -> 0), new PrometheusRegistry());
+    List<Channel> startedChannels = new CopyOnWriteArrayList<>();
+    CompletableFuture<Boolean> resumption = new CompletableFuture<>();
+    Vertx vertx = Vertx.vertx();
+    try {
+      int port =
+          startServer(
+              vertx,
+              channel -> {
+                startedChannels.add(channel);
+                if (startedChannels.size() > 1) {
+                  // Blocks the event loop, as a lack of CPU time does.
+                  resumption.completeOnTimeout(true, TIMEOUT.toSeconds(), SECONDS).join();
+                }
+                return policy.shouldRefuseConnection(channel);
+              });
+      assertThat(readStatusCode(createTlsClient(vertx), port)).isEqualTo(200);
+      BlockingQueue<Object> acceptedChannels = new LinkedBlockingQueue<>();
+      Channel listener = startedChannels.getFirst().parent();
+      listener
+          .pipeline()
+          .addFirst(
+              new ChannelInboundHandlerAdapter() {
+                @Override
+                public void channelRead(ChannelHandlerContext context, Object channel) {
+                  context.fireChannelRead(channel);
+                  acceptedChannels.add(channel);
+                }
+              });
+      // The handler takes effect in a task of the acceptor thread.
+      listener.eventLoop().submit(() -> {}).sync();
+      for (int index = 0; index < departedCount; index++) {
+        new Socket(HOST, port).close();
+        assertThat(acceptedChannels.poll(TIMEOUT.toSeconds(), SECONDS)).isNotNull();
+      }
+
+      try (Socket _ = new Socket(HOST, port)) {
+        Object waitingChannel = acceptedChannels.poll(TIMEOUT.toSeconds(), SECONDS);
+        resumption.complete(true);
+
+        await().atMost(TIMEOUT).until(() -> startedChannels.contains(waitingChannel));
+        assertThat(startedChannels.indexOf(waitingChannel)).isLessThan(departedCount / 10);
+      }
+    } finally {
+      resumption.complete(true);
       vertx.close().await();
     }
   }
@@ -117,6 +179,21 @@ class ApiServerTlsTest {
       assertThatThrownBy(() -> readStatusCode(node.getVertx().createHttpClient(), port))
           .hasMessageContaining("Connection");
     }
+  }
+
+  /** Returns the port of a server with one event loop. */
+  private int startServer(Vertx vertx, Predicate<Channel> shouldRefuse) {
+    HttpServerOptions options =
+        new HttpServerOptions()
+            .setSsl(true)
+            .setSslEngineOptions(new CoalescingTlsEngine(shouldRefuse))
+            .setKeyCertOptions(new PemKeyCertOptions().setCertPath(certificate).setKeyPath(key));
+    return vertx
+        .createHttpServer(options)
+        .requestHandler(request -> request.response().end())
+        .listen(0, HOST)
+        .await()
+        .actualPort();
   }
 
   private HttpClient createTlsClient(Vertx vertx) {
