@@ -15,6 +15,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.sablewire.api.auth.Authenticator;
 import io.sablewire.api.overload.OverloadPolicy;
+import io.sablewire.core.KnownBug;
 import io.sablewire.runtime.CoalescingTlsEngine;
 import io.sablewire.runtime.Node;
 import io.sablewire.runtime.NodeOptions;
@@ -100,7 +101,18 @@ class ApiServerTlsTest {
 
   @Test
   void servesANewClientBeforeMostConnectionsWhoseClientsHaveLeft() throws Exception {
-    int departedCount = 1000;
+    assertThat(countHandshakesBeforeNewClient(1000)).isLessThan(100);
+  }
+
+  /** The listener cannot see that a connection has been closed before an event loop reads it. */
+  @KnownBug("K4")
+  @Test
+  void startsNoHandshakeForAConnectionWhoseClientHasLeft() throws Exception {
+    assertThat(countHandshakesBeforeNewClient(100)).isLessThanOrEqualTo(1);
+  }
+
+  /** Returns for how many of {@code departedCount} earlier, closed connections TLS was set up. */
+  private int countHandshakesBeforeNewClient(int departedCount) throws Exception {
     OverloadPolicy policy = new OverloadPolicy(createTicker(() -> 0), new PrometheusRegistry());
     List<Channel> startedChannels = new CopyOnWriteArrayList<>();
     CompletableFuture<Boolean> resumption = new CompletableFuture<>();
@@ -142,7 +154,7 @@ class ApiServerTlsTest {
         resumption.complete(true);
 
         await().atMost(TIMEOUT).until(() -> startedChannels.contains(waitingChannel));
-        assertThat(startedChannels.indexOf(waitingChannel)).isLessThan(departedCount / 10);
+        return startedChannels.indexOf(waitingChannel) - 1;
       }
     } finally {
       resumption.complete(true);
