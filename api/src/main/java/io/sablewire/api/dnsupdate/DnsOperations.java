@@ -49,7 +49,8 @@ public final class DnsOperations {
   private final BlockingExecutor signedQueries = new BlockingExecutor("query", MAX_SIGNED_QUERIES);
   private final BlockingExecutor unsignedQueries =
       new BlockingExecutor("unsigned query", MAX_UNSIGNED_QUERIES);
-  private final BlockingExecutor transfers = new BlockingExecutor("transfer", MAX_TRANSFERS);
+  private final BlockingExecutor transfers =
+      new BlockingExecutor("transfer", MAX_TRANSFERS, /* hasFixedShares= */ true);
 
   private final BlockingExecutor refusals = new BlockingExecutor("update refusal", MAX_REFUSALS);
   private final SignedUpdates signedUpdates;

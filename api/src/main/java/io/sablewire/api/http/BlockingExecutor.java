@@ -13,8 +13,13 @@ public final class BlockingExecutor {
   private final ThreadFactory threadFactory;
 
   public BlockingExecutor(String name, int maxTaskCount) {
+    this(name, maxTaskCount, /* hasFixedShares= */ false);
+  }
+
+  /** With {@code hasFixedShares}, the tasks of other accounts do not reduce an account's half. */
+  public BlockingExecutor(String name, int maxTaskCount, boolean hasFixedShares) {
     this.name = name;
-    this.quota = new SharedQuota(maxTaskCount);
+    this.quota = new SharedQuota(maxTaskCount, hasFixedShares);
     this.threadFactory = Thread.ofVirtual().name(name).factory();
   }
 

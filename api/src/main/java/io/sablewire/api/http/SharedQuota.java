@@ -10,12 +10,19 @@ import org.jspecify.annotations.Nullable;
  */
 final class SharedQuota {
   private final long capacity;
+  private final boolean hasFixedShares;
   // Has no entry for an account that holds nothing.
   private final Map<String, Long> usageByAccount = new HashMap<>();
   private long totalUsage;
 
   SharedQuota(long capacity) {
+    this(capacity, /* hasFixedShares= */ false);
+  }
+
+  /** With {@code hasFixedShares}, every acquisition is treated like an account's first. */
+  SharedQuota(long capacity, boolean hasFixedShares) {
     this.capacity = capacity;
+    this.hasFixedShares = hasFixedShares;
   }
 
   /** Takes {@code amount} if it is available. A null {@code account} may use the whole capacity. */
@@ -29,7 +36,8 @@ final class SharedQuota {
 
   private boolean exceedsShare(String account, long amount) {
     long usage = getUsage(account);
-    return usage + amount > (usage == 0 ? getAccountShare() : (capacity - totalUsage + usage) / 2);
+    return usage + amount
+        > (usage == 0 || hasFixedShares ? getAccountShare() : (capacity - totalUsage + usage) / 2);
   }
 
   synchronized long getUsage(String account) {

@@ -98,6 +98,12 @@ final class RecordLinter {
           WarningCause.PROXIED,
           line,
           () -> "the record is proxied at Cloudflare; here DNS answers reveal its origin server");
+    } else if (comment.contains("cf_tags=")
+        && !comment.strip().endsWith("cf_tags=cf-proxied:false")) {
+      report.addWarning(
+          WarningCause.CLOUDFLARE_TAGS,
+          line,
+          () -> "the record's Cloudflare tags are not imported");
     }
     if (comment.contains("AWS routing=")) {
       report.addWarning(

@@ -294,6 +294,21 @@ class CloudflareRecordsTest {
   }
 
   @Test
+  void dropsALaterCommentOfARecordThatHadNoIdAtTheRollbackPoint() throws Exception {
+    importZone("a 300 A 192.0.2.1\n");
+    long version = importZone("; empty\n");
+    patchRecords(createAddress("a", "192.0.2.1", 1), "'comment':'later'");
+    JsonNode edited = listRecords();
+
+    long undoVersion = rollBack(nativePath, version).get("version").asLong();
+
+    assertThat(listMembers("comment")).containsExactly("null");
+    assertThat(listMembers("ttl")).containsExactly("300");
+    rollBack(nativePath, undoVersion);
+    assertThat(listRecords()).isEqualTo(edited);
+  }
+
+  @Test
   void restoresIdsFromEachPointOfADeletedZone() throws Exception {
     String deletedId = createAddress("a", "192.0.2.1", 60);
     String keptId = createAddress("b", "192.0.2.1", 60);

@@ -27,6 +27,16 @@ class BlockingExecutorTest {
   }
 
   @Test
+  void givesAnAccountItsFixedHalfBesideAnother() {
+    BlockingExecutor transfers = new BlockingExecutor("test", 8, /* hasFixedShares= */ true);
+    for (String account : List.of("first", "second", "second", "second", "second")) {
+      assertThat(transfers.submit(account, latch::join)).isNotDone();
+    }
+    assertRefused(transfers.submit("second", latch::join));
+    latch.complete("done");
+  }
+
+  @Test
   void releasesQuotaOfFailedTask() {
     for (int attempt = 0; attempt < 5; attempt++) {
       CompletableFuture<Integer> result = executor.submit("first", () -> Integer.valueOf("text"));

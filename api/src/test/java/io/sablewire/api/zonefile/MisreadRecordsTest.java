@@ -40,6 +40,7 @@ class MisreadRecordsTest {
           a 60 NAPTR 1 1 x s y .               | a 60 NAPTR \\# 11 0001000101780173017900       | BIND refuses
           a 1 A 192.0.2.1                      | a 1 A 192.0.2.1                             | automatic TTL
           a 60 CNAME b ; cf_tags=x,cf-proxied:true | a 60 CNAME b.example.com.               | proxied
+          a 60 A 192.0.2.1 ; cf_tags=cf-proxied:false,team:dns | a 60 A 192.0.2.1            | tags
           a 60 A 192.0.2.1 ; AWS routing="WEIGHTED" | a 60 A 192.0.2.1                       | routing policy
           """)
   void warnsOnTheLine(String text, String expectedRecord, String expectedCause) throws Exception {

@@ -20,6 +20,17 @@ public final class RetainedRecordIds {
             WHERE old.generation = ?))
           """);
 
+  /**
+   * Finds the rows that are newer than a point, whose records may have had no row then. The limit
+   * keeps a rollback within its deadline.
+   */
+  private static final String REMOVE_LATER_ROWS =
+      formatRemoval(
+          """
+          DELETE FROM record_ids WHERE ctid = ANY (ARRAY(
+            SELECT ctid FROM record_ids WHERE zone_id = ? AND written_version >= ? LIMIT 50000))
+          """);
+
   private static final String RESTORE_ROWS =
       """
       WITH restored AS (DELETE FROM retained_record_ids WHERE generation = ? RETURNING *)
@@ -51,12 +62,14 @@ public final class RetainedRecordIds {
   }
 
   /**
-   * Restores the rows of {@code generation}, which the rollback at {@code version} makes live. The
-   * rollback's own point must exist by then.
+   * Restores the rows of {@code generation}, which the rollback at {@code version} makes live, and
+   * which {@code undoneVersion} had replaced. The rollback's own point must exist by then.
    */
-  public static void addRestoration(Pipeline pipeline, long zoneId, long generation, long version) {
+  public static void addRestoration(
+      Pipeline pipeline, long zoneId, long generation, long undoneVersion, long version) {
     pipeline
         .addCommand(REMOVE_SUCCESSORS, zoneId, zoneId, generation)
+        .addCommand(REMOVE_LATER_ROWS, zoneId, undoneVersion)
         .addCommand(RESTORE_ROWS, generation, zoneId, version);
   }
 }
