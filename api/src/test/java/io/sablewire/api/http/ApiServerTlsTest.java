@@ -145,11 +145,11 @@ class ApiServerTlsTest {
       // The handler takes effect in a task of the acceptor thread.
       listener.eventLoop().submit(() -> {}).sync();
       for (int index = 0; index < departedCount; index++) {
-        new Socket(HOST, port).close();
+        new Socket(InetAddress.getLoopbackAddress(), port).close();
         assertThat(acceptedChannels.poll(TIMEOUT.toSeconds(), SECONDS)).isNotNull();
       }
 
-      try (Socket _ = new Socket(HOST, port)) {
+      try (Socket _ = new Socket(InetAddress.getLoopbackAddress(), port)) {
         Object waitingChannel = acceptedChannels.poll(TIMEOUT.toSeconds(), SECONDS);
         resumption.complete(true);
 
