@@ -52,7 +52,9 @@ public final class KafkaBroker {
         new ProgressWatch(
                 KafkaBroker::readJoinProgress, OBSERVER_TIMEOUT, KafkaBroker::exitWithoutQuorum)
             .startThread("observer-watch");
-      } else if (!driver.isController()) {
+      } else if (driver.isController()) {
+        BrokerPair.refuseReplacedMachine(driver);
+      } else {
         BrokerRegistration.refuseReplacedMachine(driver);
       }
       CriticalThreads.startThread(
