@@ -24,8 +24,11 @@
 - **A second bug**, found by a review: if the only root was the damaged one, its intact relay was quarantined, and could copy the damage. Auditors now report each complete pass to a root, and a lone root
   wins only with a digest from after passes over all partitions that began after the first tie (`TieBreaker`). `DigestTieTest.keepsTheRelayOfALoneRootThatIsDamaged` was seen failing.
 - **Cost.** A damaged relay beside a lone root is repaired one audit later, and not at all while every audit skips a step. `sablewire_edge_digest_mismatches_total` rises meanwhile.
-- **Other ties.** Roots that differ get no verdict: each is audited in turn, which the first test shows. Damage that the auditor does not compare, such as a domain's state, stays a reported mismatch between two roots,
-  and a lone root still wins with it. Two copies do not show which is wrong, and the database has no third. For the same reason nodes that copied a damaged checkpoint before a digest reached it vote with their source.
+- **A third bug**, found by an independent test (model-run): roots that differed got no verdict. With a wrong batch id in a domain's state, which no audit compares, each root accepted other batches for good,
+  and edits were `in_sync` while one served the old value. After one audit for each root, one of them now wins, so that the auditor and the outbox have a single copy to repair.
+  `DigestTieTest.reconcilesTwoRootsWhoseDomainStatesDiffer` got no quarantine without that.
+- **What remains.** The winner can hold damage that no audit compares, or that an audit missed because its reads moved to the other root. Two copies do not show which is wrong, and the database has no
+  third copy of a state. Nodes that copied a damaged checkpoint before a digest reached it also vote with their source.
 - **Rejected.** Restarting the log at a tie. The refill would drop forked domains' only copy because of one flipped bit.
 
 ## What no check can reach

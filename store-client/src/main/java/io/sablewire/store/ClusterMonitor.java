@@ -9,6 +9,7 @@ import io.grpc.StatusRuntimeException;
 import io.sablewire.runtime.Timeouts;
 import io.sablewire.store.proto.StoreGrpc;
 import io.sablewire.store.proto.StoreRpc.AppliedPosition;
+import io.sablewire.store.proto.StoreRpc.AuditReport;
 import io.sablewire.store.proto.StoreRpc.ForgetSiteRequest;
 import io.sablewire.store.proto.StoreRpc.Report;
 import io.sablewire.store.proto.StoreRpc.Site;
@@ -225,6 +226,13 @@ public final class ClusterMonitor implements AutoCloseable {
                 .formatted(name, root.address, e.getStatus().getCode()),
             e);
       }
+    }
+  }
+
+  /** Sends {@code report} to every root, without waiting for the replies. */
+  void reportAudit(AuditReport report, Duration timeout) {
+    for (RootConnection root : watchedRoots) {
+      var _ = StoreGrpc.newFutureStub(root.channel).withDeadlineAfter(timeout).reportAudit(report);
     }
   }
 

@@ -231,8 +231,8 @@ public final class StoreClient implements StoreReader, AutoCloseable {
   }
 
   /**
-   * Tells a healthy root that the logical {@code partitions} have been audited and repaired since
-   * {@code start}. A failure is ignored: the next audit is reported too.
+   * Tells each root that the logical {@code partitions} have been audited and repaired since {@code
+   * start}. A failure is ignored: the next audit is reported too.
    */
   public void reportAudit(LogHead start, Collection<Integer> partitions) {
     AuditReport report =
@@ -241,7 +241,7 @@ public final class StoreClient implements StoreReader, AutoCloseable {
             .setStartPosition(start.position())
             .addAllPartitions(partitions)
             .build();
-    var _ = FailoverCall.startCall(monitor, false, READ_TIMEOUT, stub -> stub.reportAudit(report));
+    monitor.reportAudit(report, READ_TIMEOUT);
   }
 
   /** Makes reads prefer each root in turn. They still leave a root that is busier or unhealthy. */

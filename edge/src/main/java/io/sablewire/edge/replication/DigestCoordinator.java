@@ -83,14 +83,13 @@ public final class DigestCoordinator {
     boolean hasVerdict = position > 0 && 2 * votes.count(leader) > digests.size();
     List<Digest> rootDigests =
         sites.stream().filter(site -> site.getParent().isEmpty()).map(Site::getDigest).toList();
-    // The auditor repairs only what a root holds, so roots that agree break a tie.
-    if (!hasVerdict
-        && position > 0
-        && votes.size() == digests.size()
-        && Set.copyOf(rootDigests).size() == 1) {
-      leader = rootDigests.getFirst();
+    // The auditor repairs only what a root holds, so a root breaks a tie. Roots that differ must
+    // converge too: with different states, they accept different batches from then on.
+    if (!hasVerdict && position > 0 && votes.size() == digests.size()) {
+      leader = votes.elementSet().stream().filter(rootDigests::contains).findFirst().orElseThrow();
       hasVerdict =
-          rootDigests.size() > 1 || tieBreaker.resolveTie(status.store.getLogId(), position);
+          (rootDigests.size() > 1 && Set.copyOf(rootDigests).size() == 1)
+              || tieBreaker.resolveTie(status.store.getLogId(), position, rootDigests.size());
     }
     boolean hasMismatch = votes.elementSet().size() > 1;
     if (hasMismatch && position != mismatchPosition) {

@@ -2,21 +2,24 @@ package io.sablewire.edge.replication;
 
 import io.sablewire.core.model.Partitions;
 import io.sablewire.store.proto.StoreRpc.AuditReport;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 
 /**
- * Lets a lone root win a tie of digests only once the auditors have compared it with the database
- * since the first tie. Until then it may be the damaged node, which its relay would copy.
+ * Lets a root win a tie of digests only once the auditors have compared each root with the database
+ * since the first tie. Until then it may be the damaged node, which the others would copy.
  * Thread-safe.
  */
 public final class TieBreaker {
+  private static final int MAX_ROUND_COUNT = 8;
+
   // By logical partition, the position at which the last complete audit began.
   private final long[] auditPositions = new long[Partitions.COUNT];
   private long logId;
-  // 0 if no tie is open.
-  private long firstTiePosition;
-  // The position at which the last audit since that tie was reported; 0 until all have been.
-  private long auditEndPosition;
+  // The position of the first tie, and then the end of each successive audit of all partitions.
+  // Empty if no tie is open.
+  private final List<Long> roundPositions = new ArrayList<>();
   private boolean hasTieInPass;
 
   /** {@code position} is the root's own, which includes the audit's repairs. */
@@ -27,28 +30,35 @@ public final class TieBreaker {
         auditPositions[partition] = Math.max(auditPositions[partition], report.getStartPosition());
       }
     }
-    if (firstTiePosition > 0
-        && auditEndPosition == 0
-        && Arrays.stream(auditPositions).allMatch(audited -> audited >= firstTiePosition)) {
-      auditEndPosition = position;
+    if (!roundPositions.isEmpty()
+        && roundPositions.size() <= MAX_ROUND_COUNT
+        && Arrays.stream(auditPositions).allMatch(start -> start >= roundPositions.getLast())) {
+      roundPositions.add(position);
+      Arrays.fill(auditPositions, 0);
     }
   }
 
-  /** Returns whether the root wins the tie at {@code position} of the log {@code tieLogId}. */
-  synchronized boolean resolveTie(long tieLogId, long position) {
+  /**
+   * Returns whether a root wins the tie at {@code position} of the log {@code tieLogId}. Successive
+   * audits prefer each of the {@code rootCount} answering roots in turn.
+   */
+  synchronized boolean resolveTie(long tieLogId, long position, int rootCount) {
     followLog(tieLogId);
     hasTieInPass = true;
-    if (firstTiePosition == 0) {
-      firstTiePosition = position;
+    if (roundPositions.isEmpty()) {
+      roundPositions.add(position);
     }
+    int roundCount = Math.min(rootCount, MAX_ROUND_COUNT);
     // A digest from before the end of an audit can hold damage that the audit has repaired.
-    return tieLogId == logId && auditEndPosition > 0 && position > auditEndPosition;
+    return tieLogId == logId
+        && roundPositions.size() > roundCount
+        && position > roundPositions.get(roundCount);
   }
 
   /** Ends a pass of digests over the store. After one without a tie, earlier audits are void. */
   synchronized void finishPass() {
     if (!hasTieInPass) {
-      closeTie();
+      roundPositions.clear();
     }
     hasTieInPass = false;
   }
@@ -56,13 +66,8 @@ public final class TieBreaker {
   private void followLog(long newLogId) {
     if (newLogId > logId) {
       logId = newLogId;
-      closeTie();
+      roundPositions.clear();
       Arrays.fill(auditPositions, 0);
     }
-  }
-
-  private void closeTie() {
-    firstTiePosition = 0;
-    auditEndPosition = 0;
   }
 }

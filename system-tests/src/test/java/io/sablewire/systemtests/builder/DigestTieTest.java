@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sablewire.core.keys.EdgeKeys;
 import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.DnsName;
+import io.sablewire.core.store.DomainState;
+import io.sablewire.store.format.StoreCodec;
 import io.sablewire.systemtests.builder.BuilderFixture.TestZone;
 import io.sablewire.systemtests.harness.TestCluster;
 import org.junit.jupiter.api.AutoClose;
@@ -50,6 +52,32 @@ class DigestTieTest {
     waitUntilIdentical("edge-1,edge-3");
 
     assertThat(cluster.readMetric("sablewire_edge_quarantines_total", "edge-3")).isZero();
+  }
+
+  @Test
+  void reconcilesTwoRootsWhoseDomainStatesDiffer() throws Exception {
+    TestZone zone = fixture.createZone();
+    DomainState state = fixture.readState(zone);
+    cluster.stopNode("edge-3");
+    cluster.stopNode("edge-2");
+    AuditTest.writeKeys(
+        cluster,
+        "edge-2",
+        Bytes.wrap(
+            StoreCodec.encodeState(state).toBuilder()
+                .setBatchId(state.batchId() + 2)
+                .build()
+                .toByteArray()),
+        Bytes.parseHex("81").concat(state.domain().key().bytes()));
+    cluster.startNode("edge-2");
+    // Only one of the roots can accept this edit's batch.
+    fixture.setAddress(zone, "www", "192.0.2.1").join();
+
+    awaitCondition()
+        .until(
+            () -> cluster.readMetric("sablewire_edge_quarantines_total", "edge-1", "edge-2") > 0);
+    fixture.waitUntilInSync(zone, fixture.setAddress(zone, "www", "192.0.2.2").join());
+    waitUntilIdentical("edge-1,edge-2");
   }
 
   private void addWrongKey(String nodeName, TestZone zone) throws Exception {
