@@ -4,6 +4,8 @@ import static io.sablewire.systemtests.harness.TestCluster.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.base.Stopwatch;
+import io.sablewire.core.KnownBug;
 import io.sablewire.launcher.node.SlowDiskMonitor;
 import io.sablewire.runtime.KafkaTopics;
 import io.sablewire.systemtests.harness.CommandResult;
@@ -15,6 +17,7 @@ import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
@@ -27,9 +30,9 @@ import org.junit.jupiter.api.function.Executable;
 /**
  * Faults of a leader that Kafka alone would not route around. Each lasts until edits flow again.
  */
-@ExtendWith(InTestNetwork.class)
 class DegradedBrokerTest {
   @Test
+  @ExtendWith(InTestNetwork.class)
   void routesAroundASlowUnreachableOrIsolatedLeader() throws Throwable {
     try (TestCluster cluster = TestCluster.start("--small", "--tls", "--brokers=3");
         Admin admin =
@@ -53,15 +56,31 @@ class DegradedBrokerTest {
     }
   }
 
+  @Test
+  @KnownBug("K28")
+  @ExtendWith(InTestNetwork.class)
+  void keepsItsConnectionsIfNoBrokerHasAFasterDisk() throws Exception {
+    try (TestCluster cluster = TestCluster.start("--small", "--brokers=3")) {
+      List<String> brokers = List.of("log-1", "log-2", "log-3");
+      for (String broker : brokers) {
+        blockDiskProbe(cluster, broker);
+      }
+
+      Stopwatch stopwatch = Stopwatch.createStarted();
+      while (stopwatch.elapsed().compareTo(Duration.ofMinutes(1)) < 0) {
+        for (String broker : brokers) {
+          assertThat(cluster.readLog(broker)).doesNotContain("Refused all connections");
+        }
+        Thread.sleep(Duration.ofMillis(200));
+      }
+    }
+  }
+
   private static void assertLeaderLeavesHungDisk(TestCluster cluster, Admin admin)
       throws Exception {
     TopicPartitionInfo before = describeEdgeLog(admin);
     String broker = "log-" + before.leader().id();
-    // Opening a FIFO blocks until it has a reader.
-    Path fifo = cluster.getDataDirectory(broker).resolve("fifo");
-    Path probe = fifo.resolveSibling(SlowDiskMonitor.PROBE_FILE_NAME);
-    CommandResult.runProgram(List.of("mkfifo", fifo.toString()), "").requireOutput();
-    Files.move(fifo, probe, StandardCopyOption.ATOMIC_MOVE);
+    Path probe = blockDiskProbe(cluster, broker);
     await()
         .atMost(TIMEOUT)
         .untilAsserted(
@@ -72,9 +91,17 @@ class DegradedBrokerTest {
               assertThat(after.replicas()).isEqualTo(before.replicas());
               assertThat(after.isr()).extracting(Node::id).contains(before.leader().id());
             });
-    Files.move(probe, fifo);
+    Path fifo = Files.move(probe, probe.resolveSibling("fifo"));
     // Unlike a read, this cannot block.
     new RandomAccessFile(fifo.toFile(), "rw").close();
+  }
+
+  /** Replaces the probe's file by a FIFO, whose opening blocks until it has a reader. */
+  private static Path blockDiskProbe(TestCluster cluster, String broker) throws Exception {
+    Path fifo = cluster.getDataDirectory(broker).resolve("fifo");
+    CommandResult.runProgram(List.of("mkfifo", fifo.toString()), "").requireOutput();
+    return Files.move(
+        fifo, fifo.resolveSibling(SlowDiskMonitor.PROBE_FILE_NAME), StandardCopyOption.ATOMIC_MOVE);
   }
 
   private static void assertEditsFlow(TestCluster cluster, Executable fault) throws Throwable {
