@@ -24,7 +24,8 @@ takes its name from a former host, it now compares the length of its list with t
 | Refusing while the name's holder answers | It fails while the holder restarts |
 | Deleting `former-hosts` after its use | An image of the machine brings it back |
 
-**Limit.** In a cluster of two brokers, neither is fenced.
+**Two brokers.** Neither was fenced, because neither can wait for the other. They have no quorum without both, so a replacement bootstraps both again. The old machine then joined that quorum with an unrelated
+log; in `BrokerPairTest` its Raft thread died of a conflicting leader. It now asks the other broker once for its id's host, which delays a restart by up to 6 s. It is not fenced if it boots while that broker does not answer.
 
 **A fourth broker.** A review (model-run) showed that the old machine of a broker that is no controller waited, and took the broker id when its successor restarted. Such a broker now
-asks for the id's registered host before it starts, and so waits for one of the first three. `BrokerRegistrationTest` covers the decision, and only the reproducer the whole start.
+asks for the id's registered host before it starts, and so waits for one of the first three. `BrokerRegistrationTest` covers the decision and failed when the check matched no broker, and only the reproducer the whole start.
