@@ -11,6 +11,6 @@ timeouts in that run's log are probably those of 100 ms in `LOCK_WAIT`, behind t
 **Test.** `OverloadTest.admitsTheBacklogOfAFailoverThatDrainsSlowly` failed for all four outages from 1.2 to 4 s, with 20% more capacity than load. Two other cases show that overload after a failover is still limited.
 
 **A primary cut off from the API nodes** took 5.2 s in that run. Without load, on one machine, the first edit was saved 2.8 to 3.0 s after the cut (4 trials), which is about the probe's interval and its two
-timeouts, and one poll of the agents. No other cause was found that is independent of load.
+timeouts, and one poll of the agents. That was [shortened later](bug-K20-database-recovery-times.md).
 
 **Cost.** A backlog that neither grows nor shrinks after a stall is limited after about 14 s instead of 1.5 s. The run on 16 machines was not repeated.

@@ -35,6 +35,12 @@ final class Server implements AutoCloseable {
   /** For a reply, and then for a new connection: a silent server fails after twice this time. */
   static final Duration PROBE_TIMEOUT = Timeouts.scaleMillis(1000);
 
+  /**
+   * For a primary's replies after the first. A late one costs only a new connection, which alone
+   * can show that the primary is cut off.
+   */
+  private static final Duration PRIMARY_REPLY_TIMEOUT = Timeouts.scaleMillis(400);
+
   private static final SessionProfile PROBE_PROFILE =
       new SessionProfile("probe", 1, PROBE_TIMEOUT, Map.of());
   private static final String PROBE_QUERY =
@@ -236,7 +242,10 @@ final class Server implements AutoCloseable {
                 updateRole(
                     null, new SQLException("sablewire.untrusted_pages=on", "57P03"), listener);
               } else {
-                updateRole(new Role(row.getInt(1)), null, listener);
+                Role next = new Role(row.getInt(1));
+                updateRole(next, null, listener);
+                Duration timeout = next.isPrimary() ? PRIMARY_REPLY_TIMEOUT : PROBE_TIMEOUT;
+                connection.setNetworkTimeout(Runnable::run, Math.toIntExact(timeout.toMillis()));
               }
             }
             Duration interval =
