@@ -365,6 +365,25 @@ class CloudflareRecordsTest {
     assertThat(listMembers("id")).isEqualTo(ids);
   }
 
+  @Test
+  void keepsNoCommentOrTagOfTheRecordsThatAListScans() throws Exception {
+    String id = createAddress("a", "192.0.2.1", 60);
+    patchRecords(id, "'comment':'ticket','tags':['team:dns']");
+    ZoneQueries zones = new ZoneQueries(fixture.database);
+    DnsRecord record = new RecordReader(zones).findRecords(zone, List.of(id)).get(id);
+
+    try (var snapshot = zones.openSnapshot(zone.domain())) {
+      RecordScan scan = new RecordScan(snapshot, zone.id(), List.of(record), _ -> true);
+      scan.readIdentities(null);
+
+      assertThat(scan.listMatches())
+          .map(match -> match.getIdentity().attributes())
+          .singleElement()
+          .asString()
+          .doesNotContain("ticket", "team:dns");
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {1, 255})
   void listsALargeTypeBitmapInTheGenericForm(int windowCount) throws Exception {

@@ -12,6 +12,7 @@ import com.google.common.net.HostAndPort;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOption;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.sablewire.api.auth.Authenticator;
 import io.sablewire.api.overload.OverloadPolicy;
@@ -164,21 +165,13 @@ class ApiServerTlsTest {
 
   @Test
   void servesOnlyHttpsWhenTlsFilesAreSet() throws Exception {
-    NodeOptions options =
-        CommandLine.populateCommand(
-            new NodeOptions(),
-            "--name=api",
-            "--admin-listen=" + HOST + ":0",
-            "--tls-certificate=" + certificate,
-            "--tls-private-key=" + key,
-            "--tls-ca=" + certificate);
     int port;
     try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       port = socket.getLocalPort();
     }
 
     try (ZoneDatabase database = TestPostgres.openDatabase(1);
-        Node node = Node.start(options, _ -> {});
+        Node node = Node.start(createNodeOptions(), _ -> {});
         ApiServer _ =
             new ApiServer(
                 node.getVertx(),
@@ -193,6 +186,34 @@ class ApiServerTlsTest {
     }
   }
 
+  @Test
+  void enablesTcpKeepalivesOnAcceptedConnections() throws Exception {
+    AtomicBoolean hasKeepalive = new AtomicBoolean();
+    try (Node node = Node.start(createNodeOptions(), _ -> {})) {
+      HttpServerOptions options =
+          node.createHttpServerOptions("--listen", HostAndPort.fromParts(HOST, 0));
+      options.setSslEngineOptions(
+          new CoalescingTlsEngine(
+              channel -> {
+                hasKeepalive.set(channel.config().getOption(ChannelOption.SO_KEEPALIVE));
+                return false;
+              }));
+
+      readStatusCode(createTlsClient(node.getVertx()), startListener(node.getVertx(), options));
+    }
+    assertThat(hasKeepalive).isTrue();
+  }
+
+  private NodeOptions createNodeOptions() {
+    return CommandLine.populateCommand(
+        new NodeOptions(),
+        "--name=api",
+        "--admin-listen=" + HOST + ":0",
+        "--tls-certificate=" + certificate,
+        "--tls-private-key=" + key,
+        "--tls-ca=" + certificate);
+  }
+
   /** Returns the port of a server with one event loop. */
   private int startServer(Vertx vertx, Predicate<Channel> shouldRefuse) {
     HttpServerOptions options =
@@ -200,6 +221,10 @@ class ApiServerTlsTest {
             .setSsl(true)
             .setSslEngineOptions(new CoalescingTlsEngine(shouldRefuse))
             .setKeyCertOptions(new PemKeyCertOptions().setCertPath(certificate).setKeyPath(key));
+    return startListener(vertx, options);
+  }
+
+  private static int startListener(Vertx vertx, HttpServerOptions options) {
     return vertx
         .createHttpServer(options)
         .requestHandler(request -> request.response().end())

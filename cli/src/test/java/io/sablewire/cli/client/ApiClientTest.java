@@ -3,6 +3,7 @@ package io.sablewire.cli.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.common.io.ByteSource;
 import com.sun.net.httpserver.HttpExchange;
@@ -16,6 +17,9 @@ import java.io.SequenceInputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,6 +28,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -171,6 +176,40 @@ final class ApiClientTest {
               () -> client.importZoneFile("1", new ByteArrayInputStream(new byte[64 << 20]), false))
           .hasMessageContaining("outcome unknown");
     }
+  }
+
+  @Test
+  void enablesTcpKeepalives() throws Exception {
+    try (ServerSocket listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+        ApiClient client =
+            new ApiClient(List.of("http://127.0.0.1:" + listener.getLocalPort()), "token")) {
+      var _ = client.getZone("1");
+      try (Socket accepted = listener.accept()) {
+        accepted.setKeepAlive(true);
+        assumeTrue(
+            hasKeepaliveTimer(accepted.getLocalPort(), accepted.getPort()),
+            "/proc/net/tcp shows no keepalive timers");
+
+        // Another timer is shown until the request is acknowledged.
+        for (int pollCount = 0;
+            !hasKeepaliveTimer(accepted.getPort(), accepted.getLocalPort());
+            pollCount++) {
+          assertThat(pollCount).as("polls without a keepalive timer").isLessThan(100);
+          Thread.sleep(100);
+        }
+      }
+    }
+  }
+
+  private static boolean hasKeepaliveTimer(int localPort, int remotePort) throws IOException {
+    // Both addresses, the state "established", the queue lengths and the kind of timer.
+    Pattern row = Pattern.compile(":%04X \\w+:%04X 01 \\S+ 02:".formatted(localPort, remotePort));
+    for (Path table : List.of(Path.of("/proc/net/tcp"), Path.of("/proc/net/tcp6"))) {
+      if (Files.exists(table) && row.matcher(Files.readString(table)).find()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   @Test

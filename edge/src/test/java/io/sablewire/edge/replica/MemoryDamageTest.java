@@ -41,6 +41,13 @@ final class MemoryDamageTest {
     }
   }
 
+  @Test
+  void limitsTheFilterToMaxBytesWhateverItsCapacity() throws Exception {
+    AtomicLongArray words = (AtomicLongArray) readField(new DomainFilter(1 << 20, 1024), "words");
+
+    assertThat(words.length()).isLessThanOrEqualTo(1024 / Long.BYTES + 1);
+  }
+
   private static Object readField(Object owner, String name) throws Exception {
     return ReflectionSupport.tryToReadFieldValue(owner.getClass().getDeclaredField(name), owner)
         .get();
