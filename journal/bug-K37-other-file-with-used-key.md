@@ -16,7 +16,7 @@ Found by reading each path from a client that gives up to a commit.
 | The client leaves while the transaction waits for its lock | Committed | Checked again under the domain lock, so a write that passes precedes whatever the client sends next | `dropsWritesWhoseClientsLeaveDuringTheirTransaction` |
 | A zone's creation | Never checked | Checked | The same |
 | A forwarded write | The owner saw only the peer's connection | The peer reports the disconnect with its next message, or within 100 ms | `ForwardingTest.tellsTheOwnerThatAClientHasLeft` |
-| `zones import FILE` | No key, no retry | One key, and retries on the next node | `ApiClientTest.repeatsImportWithTheSameIdempotencyKeyAndFile` |
+| `zones import FILE` | No key, no retry | One key, and retries on the next node | `ApiClientTest.repeatsImportWithTheSameIdempotencyKeyAndFile`, which fails with a single attempt |
 
 Cost: a client that closes its sending side after the request, and so gets no reply, can no longer count on its write. An import whose client or proxy times out is dropped.
 
@@ -25,7 +25,7 @@ Netty reads the end of a stream one loop iteration after the request, and the co
 Refusing such writes after every pause was rejected, because a starved node would refuse live clients too. Test: `submitsNoRequestWhoseDisconnectIsAlreadyInTheSocketBuffer`. The cost was not measured.
 
 The same review found that a paused owner committed up to 71 of 737 forwarded writes before it had read their cancellations. For 2 s after a pause of 1 s or more, a node now closes
-its forwarding connections instead, and the senders repeat the writes of the clients that still wait. `RetryGuardTest` covers the detection; only the review's script covers its use.
+its forwarding connections instead, and the senders repeat the writes of the clients that still wait. `RetryGuardTest` fails without the detection, and `ForwardingTest.savesAWriteItselfWhileTheOwnerIsNotReady` without the closing; only the review's script covers the line that joins them.
 Shorter pauses are in [bug-writes-7](bug-writes-7-forwarded-write-undoes-later-write.md).
 
 ## What no server can fix

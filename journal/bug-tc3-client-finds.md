@@ -19,7 +19,7 @@ Cloudflare's `DELETE` requests still ignore their body, because its clients may 
 
 | | How it showed | Cause | Fix | Test |
 | --- | --- | --- | --- | --- |
-| tc3-5 | An account got 3 of its 4 AXFRs beside another account's one | A regression: the rule "half of what the others leave" was meant for memory and reads | Transfers have a fixed half again | `BlockingExecutorTest.givesAnAccountItsFixedHalfBesideAnother`, which needs the new constructor |
+| tc3-5 | An account got 3 of its 4 AXFRs beside another account's one | A regression: the rule "half of what the others leave" was meant for memory and reads | Transfers have a fixed half again | `BlockingExecutorTest.givesAnAccountItsFixedHalfBesideAnother`, which fails if the shares are not fixed |
 | tc3-6 | A rollback kept a later comment and TTL 1 | It removed only the successors of retained rows, and a record that was never listed has none | It also removes the rows written since its point | `CloudflareRecordsTest.dropsALaterCommentOfARecordThatHadNoIdAtTheRollbackPoint`, which failed without the fix |
 | Lead | An import dropped `cf_tags` silently | Zone files carry no attributes | A warning | A row of `MisreadRecordsTest.warnsOnTheLine`, which failed without it |
 

@@ -12,6 +12,8 @@ Independent tests (model-run) listed these from reading the code.
 
 Only the idle connections were shown on a real node: 4,419 unauthenticated TLS connections, each with 700 short headers and no end, ended one with a heap of 512 MiB.
 
-**Costs.** `HeaderCountDecoder` and `ClientMemory.abortConnection` use internal classes of Vert.x, which has no option for either.
+**Costs.** `HeaderCountDecoder` and `ClientMemory.abortConnection` use internal classes of Vert.x, which has no option for either. So does `SocketPolls`. In 5.2.3, the public `HttpConnection`
+has no channel, event loop or abort, and its `close` waits for unsent bytes. A public timer takes at least 1 ms, so four of them would add 4 ms to each write without a key.
+The three therefore stay.
 
 **Not changed.** `explain` shows an activation that the write would refuse as a takeover: its body has no `allow_takeover`, so a refusal would make that change impossible to explain.

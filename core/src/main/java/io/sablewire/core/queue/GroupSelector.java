@@ -29,6 +29,7 @@ public final class GroupSelector {
   private long nextStartNanos;
   private long nextCreationNanos;
   private boolean isSettingsTurn;
+  private boolean wasLastGroupCreations;
   // Started, and waiting for a worker.
   private List<BuildTask> busyTasks = List.of();
 
@@ -78,8 +79,13 @@ public final class GroupSelector {
       busyTasks = List.of();
       return group;
     }
-    if (queue.isReady(Lane.CREATIONS) && nanoClock.getAsLong() - nextCreationNanos >= 0) {
-      nextCreationNanos = nanoClock.getAsLong() + MAX_INTERVAL_FACTOR * baseIntervalNanos;
+    // Creation groups that outlast their interval would otherwise occupy every worker.
+    long nowNanos = nanoClock.getAsLong();
+    boolean isTargetedTurn =
+        wasLastGroupCreations && hasTargetedWork() && nowNanos - nextStartNanos >= 0;
+    if (!isTargetedTurn && queue.isReady(Lane.CREATIONS) && nowNanos - nextCreationNanos >= 0) {
+      wasLastGroupCreations = true;
+      nextCreationNanos = nowNanos + MAX_INTERVAL_FACTOR * baseIntervalNanos;
       return new Group(queue.startBuilds(Lane.CREATIONS), false);
     }
     List<BuildTask> tasks = startTargetedBuilds();
@@ -97,6 +103,7 @@ public final class GroupSelector {
     if (!hasTargetedWork() || nowNanos - nextStartNanos < 0) {
       return List.of();
     }
+    wasLastGroupCreations = false;
     List<BuildTask> tasks;
     if (queue.countReadyDomains(Lane.SETTINGS) <= MAX_SETTINGS_BESIDE_EDITS) {
       tasks = queue.startBuilds(Lane.SETTINGS, Lane.EDITS);

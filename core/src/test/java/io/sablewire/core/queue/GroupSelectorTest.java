@@ -67,6 +67,20 @@ class GroupSelectorTest {
   }
 
   @Test
+  void alternatesEditsWithCreationGroupsThatOutlastTheirInterval() {
+    for (int domain = 100; domain < 5000; domain++) {
+      queue.addEvent(createChange(domain, 1, Change.Kind.CREATE_ZONE, List.of()), 0, nextOffset++);
+    }
+    for (int domain = 0; domain < 3; domain++) {
+      addEdit(domain, 1);
+      assertThat(startTasks()).hasSizeGreaterThan(1);
+      nanos.addAndGet(Duration.ofSeconds(1).toNanos());
+      assertThat(startTasks()).hasSize(1);
+      nanos.addAndGet(Duration.ofSeconds(1).toNanos());
+    }
+  }
+
+  @Test
   void reportsWhenARetryIsDue() {
     addEdit(0, 1);
     queue.retryBuild(startTasks().getFirst(), Duration.ofSeconds(1));
