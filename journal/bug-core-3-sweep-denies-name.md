@@ -47,3 +47,5 @@ stored value. The test has no cuts for that reason.
 | ra-4: deleting a served former owner dropped its boundary | A retained zone keeps its sweep |
 
 Its random script also saw occluded records after overlapping imports, and 5 of 45,418 answers in which a deleted name matched a new wildcard above an unwritten parent. These are not fixed.
+
+**Replaced.** An [undo log](bug-late-4-unchanged-alias-fails.md) has since replaced the boundary, and ends these cases.

@@ -4,7 +4,6 @@ import io.sablewire.core.keys.EdgeKeys;
 import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.DnsName;
 import io.sablewire.core.model.DomainVersion;
-import io.sablewire.core.model.NameKey;
 import io.sablewire.core.plan.ScopeKind;
 import io.sablewire.core.store.BuildRecord;
 import io.sablewire.core.store.DomainState;
@@ -15,12 +14,11 @@ import io.sablewire.core.store.Pass;
 import io.sablewire.core.store.PendingActivation;
 import io.sablewire.core.store.SplitBuild;
 import io.sablewire.core.store.Sweep;
-import io.sablewire.core.store.SweepBoundary;
+import io.sablewire.core.store.UndoLayer;
+import io.sablewire.core.store.UndoLog;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Random;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Synthetic batches. The batch with id N has version and sequence N, and the parent N - 1. */
@@ -57,15 +55,7 @@ public final class TestBatches {
             new Pass(11, Bytes.parseHex("0b"), 31),
             new Pass(12, Bytes.parseHex("0c"), Pass.NO_IMPORT),
             13,
-            build,
-            new SweepBoundary(
-                Map.of(NameKey.WILDCARD, Bytes.parseHex("0d")),
-                Set.of(DnsName.parse("old").key()),
-                Set.of(DnsName.parse("new").key()),
-                Set.of(DnsName.parse("edited").key()),
-                Set.of(DnsName.parse("*.stale").key()),
-                Set.of(DnsName.parse("mixed").key()),
-                true));
+            build);
     DomainState state =
         new DomainState(
             DnsName.parse("all-fields.test"),
@@ -77,7 +67,19 @@ public final class TestBatches {
             List.of(sweep),
             new PendingActivation(21, 25, 26, 27, true),
             new SplitBuild(22, 23, 24, List.of(new SplitBuild.ZoneRange(28, 29, 30))),
-            new Failure("fork", true));
+            new Failure("fork", true),
+            List.of(
+                new UndoLog(
+                    32,
+                    true,
+                    true,
+                    List.of(
+                        new UndoLayer(
+                            33,
+                            34,
+                            Bytes.parseHex("0d"),
+                            Bytes.parseHex("0f"),
+                            Bytes.parseHex("0e"))))));
     return new EdgeBatch(
         0,
         state,

@@ -3,6 +3,7 @@ package io.sablewire.core.audit;
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Longs;
 import io.sablewire.core.keys.EdgeKeys;
+import io.sablewire.core.keys.UndoKeys;
 import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.DnsName;
 import io.sablewire.core.model.DomainVersion;
@@ -19,6 +20,10 @@ public final class PartitionHashes {
   private final long[] sums = new long[Partitions.COUNT];
 
   public void addEntry(byte[] key, byte[] value) {
+    // The domain's state already shows the open work that an undo log belongs to.
+    if (UndoKeys.ALL_KEYS.contains(Bytes.wrap(key))) {
+      return;
+    }
     byte[] entry =
         ByteBuffer.allocate(Integer.BYTES + key.length + value.length)
             .putInt(key.length)

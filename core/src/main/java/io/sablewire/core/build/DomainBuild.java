@@ -14,6 +14,7 @@ import io.sablewire.core.store.Mutation;
 import io.sablewire.core.store.PendingActivation;
 import io.sablewire.core.store.SplitBuild;
 import io.sablewire.core.store.Sweep;
+import io.sablewire.core.store.UndoLog;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -62,7 +63,8 @@ final class DomainBuild {
             state.sweeps(),
             state.activation(),
             state.splitBuild(),
-            failure);
+            failure,
+            state.undoLogs());
     return new BuildOutcome.Built(new EdgeBatch(state.batchId(), failed, List.of(), List.of()), 0);
   }
 
@@ -90,6 +92,8 @@ final class DomainBuild {
   BuildOutcome createOutcome(StoredValues stored, LongSupplier batchIds) {
     List<Mutation> mutations = new ArrayList<>(domainKeyMutations);
     List<BuildRecord> records = new ArrayList<>();
+    SortedMap<Long, UndoLog> undoLogs = new TreeMap<>();
+    state.undoLogs().forEach(log -> undoLogs.put(log.zoneId(), log));
     long rowsRead = 0;
     for (ZoneBuild zone : plan.getZoneBuilds()) {
       if (isRetained(zone)) {
@@ -99,6 +103,12 @@ final class DomainBuild {
         zone.endRetention();
       }
       mutations.addAll(zone.computeMutations(stored));
+      UndoBuild undo = zone.getUndo();
+      if (activation != null && activation.zoneId() == zone.getZoneId()) {
+        undo.discardBase();
+      }
+      mutations.addAll(undo.getMutations());
+      undoLogs.compute(zone.getZoneId(), (_, _) -> undo.getLog());
       records.addAll(zone.recordBuilds(records.isEmpty() ? domainKeyMutations.size() : 0));
       rowsRead += zone.getRowsRead();
     }
@@ -123,7 +133,8 @@ final class DomainBuild {
             sweeps,
             activation,
             plan.getSplitBuild(),
-            failure);
+            failure,
+            List.copyOf(undoLogs.values()));
     // StoredValues searches unconfirmed batches by key. The sort is stable, so later writes win.
     mutations.sort(Comparator.comparing(Mutation::key));
     return new BuildOutcome.Built(

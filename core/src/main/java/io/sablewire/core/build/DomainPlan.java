@@ -20,10 +20,13 @@ import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The second planning pass: the scope of each zone of a domain, from fresh state alone. */
@@ -89,7 +92,10 @@ final class DomainPlan {
     }
     zonePlans
         .values()
-        .forEach(zone -> zoneBuilds.add(new ZoneBuild(zone, state, row.version().number())));
+        .forEach(
+            zone ->
+                zoneBuilds.add(
+                    new ZoneBuild(zone, state, row.version().number(), isSplit(zone.zoneId))));
     return true;
   }
 
@@ -312,7 +318,7 @@ final class DomainPlan {
     if (zone == null || zone.generation() != range.generation()) {
       return;
     }
-    Set<Bytes> changedKeys = new HashSet<>();
+    NavigableSet<Bytes> changedNames = new TreeSet<>();
     Set<Change.Kind> kinds = new HashSet<>();
     ChangeHistory.Chain chain =
         history.visitChanges(
@@ -327,13 +333,21 @@ final class DomainPlan {
         .forEachRemaining(
             change -> {
               if (change.zoneId() == zone.id()) {
+                // An edit also writes the cuts and wildcards above its names.
                 change.names().stream()
+                    .flatMap(
+                        name ->
+                            Stream.concat(
+                                Stream.of(name), NameKey.listContextNames(name.bytes()).stream()))
                     .filter(name -> range.names().contains(name.bytes()))
-                    .forEach(name -> changedKeys.add(EdgeKeys.getNameKey(zone.id(), name)));
+                    .forEach(name -> changedNames.add(name.bytes()));
               }
             });
-    if (chain == ChangeHistory.Chain.COMPLETE && !kinds.contains(Change.Kind.UNKNOWN)) {
-      getZonePlan(zone.id()).addRange(range, changedKeys);
+    // Each changed name can add a gap to the batch.
+    if (chain == ChangeHistory.Chain.COMPLETE
+        && !kinds.contains(Change.Kind.UNKNOWN)
+        && changedNames.size() <= BuildLimits.DEFAULT.maxNames()) {
+      getZonePlan(zone.id()).addRange(range, changedNames);
     }
   }
 

@@ -7,6 +7,7 @@ import com.google.common.collect.Lists;
 import io.sablewire.core.keys.EdgeKeys;
 import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.DnsName;
+import io.sablewire.core.model.InvalidInputException;
 import io.sablewire.core.model.NameKey;
 import io.sablewire.core.model.NameRecords;
 import io.sablewire.core.model.ZoneTraits;
@@ -106,7 +107,7 @@ final class GroupBuild {
     List<ZoneTask> named =
         listZones(zone -> mode == BuildMode.SHARED && !zone.getNamesToRead().isEmpty());
     List<Bytes> keys = new ArrayList<>();
-    named.forEach(task -> keys.addAll(task.zone().listNameKeys(task.zone().getNamesToRead())));
+    named.forEach(task -> keys.addAll(task.zone().listKeysToRead(task.zone().getNamesToRead())));
     for (ZoneTask task : listZones(ZoneBuild::needsMetadata)) {
       keys.add(EdgeKeys.getMetadataKey(task.zone().getZoneId()));
     }
@@ -122,6 +123,16 @@ final class GroupBuild {
       List<NameRecords> zoneRecords = records.get(i);
       runIsolated(
           named.get(i).index(), () -> zone.diffNames(zone.getNamesToRead(), zoneRecords, stored));
+    }
+    if (mode == BuildMode.SHARED) {
+      PagedBuild pages = new PagedBuild(snapshot, stored, limits, mode, named.size());
+      for (ZoneTask task : listZones(zone -> zone.getAheadWrites() != null)) {
+        try {
+          pages.completeAheadWrites(task.zone());
+        } catch (InvalidInputException e) {
+          setOutcome(task.index(), new BuildOutcome.Failed(e));
+        }
+      }
     }
     for (var entry : List.copyOf(builds.entrySet())) {
       entry.getValue().diffDomainKey(stored);

@@ -5,6 +5,7 @@ import io.sablewire.core.model.NameKey;
 import io.sablewire.core.model.NameRecords;
 import io.sablewire.core.store.EdgeBatch;
 import java.util.List;
+import java.util.Set;
 
 /**
  * Diffs the zones of one domain in reads of bounded size. All zones share one budget of writes, so
@@ -21,6 +22,7 @@ final class PagedBuild {
   private final boolean isLarge;
   private final long maxReadBytes;
   private final long maxMutationBytes;
+  private final long maxDependencyBytes;
   private long mutationBytes;
   private long remainingRows;
   private long remainingReadBytes;
@@ -35,6 +37,7 @@ final class PagedBuild {
     this.stored = stored;
     isLarge = mode == BuildMode.LARGE;
     maxReadBytes = limits.maxReadBytes();
+    maxDependencyBytes = limits.maxBatchBytes() / 8;
     maxMutationBytes =
         isLarge
             ? limits.maxBatchBytes() - (long) zoneCount * EdgeBatch.MAX_ZONE_OVERHEAD_BYTES
@@ -85,7 +88,25 @@ final class PagedBuild {
    * @throws BatchLimitException if their writes exceed the budget
    */
   void diffNames(ZoneBuild zone) {
-    List<NameKey> remaining = zone.getNamesToRead().stream().sorted().toList();
+    diffNames(zone, zone.getNamesToRead());
+    completeAheadWrites(zone);
+  }
+
+  /** Diffs the dependencies of the zone's listed names, which are diffed already. */
+  void completeAheadWrites(ZoneBuild zone) {
+    AheadWrites writes = zone.getAheadWrites();
+    if (writes != null) {
+      Set<NameKey> names = writes.takeDependencies(maxDependencyBytes);
+      while (!names.isEmpty()) {
+        diffNames(zone, names);
+        names = writes.takeDependencies(maxDependencyBytes);
+      }
+      writes.writeMarkers(snapshot, maxReadBytes);
+    }
+  }
+
+  private void diffNames(ZoneBuild zone, Set<NameKey> allNames) {
+    List<NameKey> remaining = allNames.stream().sorted().toList();
     int pageSize = MAX_NAMES_PER_READ;
     int successCount = 0;
     while (!remaining.isEmpty()) {
@@ -109,7 +130,7 @@ final class PagedBuild {
   private void diffPage(ZoneBuild zone, List<NameKey> names) {
     ZoneSnapshot.NameQuery query = new ZoneSnapshot.NameQuery(zone.getZone().generation(), names);
     List<NameRecords> records = snapshot.readNames(List.of(query), maxReadBytes).getFirst();
-    List<Bytes> keys = zone.listNameKeys(names);
+    List<Bytes> keys = zone.listKeysToRead(names);
     stored.startReadingMissing(keys).run();
     mutationBytes += zone.diffNames(names, records, stored);
     stored.releaseValues(keys);

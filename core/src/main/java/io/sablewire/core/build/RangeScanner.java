@@ -1,6 +1,5 @@
 package io.sablewire.core.build;
 
-import com.google.common.collect.Sets;
 import io.sablewire.core.keys.EdgeKeys;
 import io.sablewire.core.keys.KeyRange;
 import io.sablewire.core.keys.KeyValue;
@@ -9,10 +8,9 @@ import io.sablewire.core.model.DnsName;
 import io.sablewire.core.model.NameKey;
 import io.sablewire.core.model.Zone;
 import io.sablewire.core.store.DomainState;
+import io.sablewire.core.store.Mutation;
 import io.sablewire.core.store.Sweep;
-import io.sablewire.core.store.SweepBoundary;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Supplier;
 
 /** Compares one short range of a swept zone in the database and in the store. */
@@ -58,7 +56,7 @@ public final class RangeScanner {
     if (sweep == null) {
       return new Result.Obsolete();
     }
-    StoreReader.Page storedPage = stored.pages().getFirst();
+    StoreReader.Page storedPage = limitPageBytes(stored.pages().getFirst());
     KeyRange storedNames =
         new KeyRange(names.from(), EdgeKeys.decodeName(storedPage.next()).bytes());
 
@@ -84,7 +82,9 @@ public final class RangeScanner {
         storedCount--;
       }
       List<KeyValue> oldEntries = storedPage.entries().subList(0, storedCount);
-      List<KeyValue> newEntries = KeyDiff.compileNames(zone, page.names());
+      List<Mutation> mutations =
+          KeyDiff.computeMutations(KeyDiff.compileNames(zone, page.names()), oldEntries);
+      KeyRange scannedNames = new KeyRange(names.from(), page.next());
       return new Result.Scanned(
           new SweepRange(
               zoneId,
@@ -94,22 +94,23 @@ public final class RangeScanner {
               row.version(),
               state.version().number(),
               state.isSplit(zoneId),
-              new KeyRange(names.from(), page.next()),
-              KeyDiff.computeMutations(newEntries, oldEntries),
+              scannedNames,
+              mutations,
               KeyDiff.countRows(page.names()),
-              selectNames(SweepBoundary.listNames(page.next()), oldEntries),
-              selectNames(
-                  Sets.union(
-                      SweepBoundary.listNames(names.from()), SweepBoundary.listNames(page.next())),
-                  newEntries)));
+              RangeUndo.compute(scannedNames, oldEntries, mutations)));
     }
   }
 
-  /** Returns the {@code names} that have one of {@code entries} at or under them. */
-  private static Set<NameKey> selectNames(Set<NameKey> names, List<KeyValue> entries) {
-    return Set.copyOf(
-        Sets.filter(
-            names,
-            name -> entries.stream().anyMatch(entry -> EdgeKeys.hasNameWithin(entry.key(), name))));
+  /** A queued range holds the values that it replaces. */
+  private static StoreReader.Page limitPageBytes(StoreReader.Page page) {
+    long sizeBytes = 0;
+    for (int i = 0; i < page.entries().size(); i++) {
+      KeyValue entry = page.entries().get(i);
+      if (sizeBytes > MAX_RANGE_BYTES) {
+        return new StoreReader.Page(page.entries().subList(0, i), entry.key());
+      }
+      sizeBytes += entry.value().length();
+    }
+    return page;
   }
 }

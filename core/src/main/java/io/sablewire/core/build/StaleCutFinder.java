@@ -1,8 +1,10 @@
 package io.sablewire.core.build;
 
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import io.sablewire.core.keys.EdgeKeys;
 import io.sablewire.core.keys.NameValue;
+import io.sablewire.core.keys.UndoMarker;
 import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.Change;
 import io.sablewire.core.model.DnsName;
@@ -11,8 +13,8 @@ import io.sablewire.core.model.NameRecords;
 import io.sablewire.core.model.RRset;
 import io.sablewire.core.model.Zone;
 import io.sablewire.core.store.DomainState;
-import io.sablewire.core.store.Sweep;
-import io.sablewire.core.store.SweepBoundary;
+import io.sablewire.core.store.UndoLayer;
+import io.sablewire.core.store.UndoLog;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
@@ -20,7 +22,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Function;
@@ -62,7 +63,8 @@ public record StaleCutFinder(
           ancestors.stream()
                   .anyMatch(
                       name -> !listCutTypes(name, current).containsAll(listCutTypes(name, values)))
-              || isOverridden(change, stored, Set.copyOf(staleWildcards));
+              || isOverridden(change, stored, Set.copyOf(staleWildcards))
+              || isWaiting(change, stored);
       return isHidden ? OptionalLong.empty() : OptionalLong.of(stored.position());
     } catch (ReadLimitException e) {
       return OptionalLong.empty();
@@ -103,9 +105,12 @@ public record StaleCutFinder(
   private StoreReader.Result readKeys(Change change, Collection<NameKey> names, long position) {
     List<Bytes> keys =
         names.stream().map(name -> EdgeKeys.getNameKey(change.zoneId(), name)).toList();
+    return readKeys(change.domain(), keys, position);
+  }
+
+  private StoreReader.Result readKeys(DnsName domain, List<Bytes> keys, long position) {
     return store.read(
-        new StoreReader.Query(
-            position, List.of(change.domain()), keys, List.of(), MAX_READ_BYTES, false));
+        new StoreReader.Query(position, List.of(domain), keys, List.of(), MAX_READ_BYTES, false));
   }
 
   /** Reads the wildcards, and the ancestors that have a stored cut, from the database. */
@@ -129,24 +134,35 @@ public record StaleCutFinder(
     }
   }
 
-  /** Returns whether a stale wildcard or an old value of the sweep answers for an edited name. */
+  /** Returns whether the latest edit of a name is missing in an earlier version that DNS serves. */
+  private boolean isWaiting(Change change, StoreReader.Result stored) {
+    UndoLog log = stored.states().getFirst().findUndoLog(change.zoneId()).orElse(null);
+    if (log == null) {
+      return false;
+    }
+    Set<NameKey> names = new HashSet<>(change.names());
+    for (UndoLayer layer : log.layers().reversed()) {
+      Map<Bytes, NameKey> markers = Maps.uniqueIndex(names, log.getKeys(layer)::getMarkerKey);
+      for (var marker :
+          readKeys(change.domain(), List.copyOf(markers.keySet()), stored.position())
+              .values()
+              .entrySet()) {
+        if (UndoMarker.decode(marker.getValue()).kind() == UndoMarker.Kind.DELAYED_EDIT) {
+          return true;
+        }
+        names.remove(markers.get(marker.getKey()));
+      }
+    }
+    return false;
+  }
+
+  /** Returns whether a stale wildcard or a split build may answer for an edited name. */
   private boolean isOverridden(
       Change change, StoreReader.Result stored, Set<NameKey> staleWildcards) {
     DomainState state = stored.states().getFirst();
-    Optional<Sweep> sweep = state.findSweep(change.zoneId());
-    SweepBoundary boundary = sweep.map(Sweep::boundary).orElse(SweepBoundary.EMPTY);
-    Bytes cursor = sweep.map(Sweep::cursor).orElse(Bytes.EMPTY);
     Set<NameKey> requiredNames = new HashSet<>();
     for (NameKey name : change.names()) {
-      boolean usesOldValues =
-          name.bytes().compareTo(cursor) >= 0 && !boundary.editedNames().contains(name);
-      if (boundary.oldValues().containsKey(name)
-          || (usesOldValues && boundary.overridesName(name, true))) {
-        return true;
-      }
-      if (boundary.requiresRecords(name)
-          || state.isSplit(change.zoneId())
-          || (usesOldValues && boundary.overridesName(name, false))
+      if (state.isSplit(change.zoneId())
           || !Collections.disjoint(staleWildcards, listWildcards(listAncestors(List.of(name))))) {
         requiredNames.add(name);
       }

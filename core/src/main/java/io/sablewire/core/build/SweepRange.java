@@ -2,10 +2,8 @@ package io.sablewire.core.build;
 
 import io.sablewire.core.keys.KeyRange;
 import io.sablewire.core.model.DomainVersion;
-import io.sablewire.core.model.NameKey;
 import io.sablewire.core.store.Mutation;
 import java.util.List;
-import java.util.Set;
 
 /**
  * The differences that a sweep worker found in one range of names.
@@ -15,8 +13,6 @@ import java.util.Set;
  * @param storedVersion the version of the store that was compared. A later build may write a name
  *     from newer rows than the scan read, even for an older change, if they were changed by hand.
  * @param overlapsSplitBuild whether a split build had yet to write names of earlier versions
- * @param oldNames the boundary names of the range's end that have stored keys in the range
- * @param newNames the boundary names of its start or end that have rows in it
  */
 public record SweepRange(
     long zoneId,
@@ -29,5 +25,4 @@ public record SweepRange(
     KeyRange names,
     List<Mutation> mutations,
     long rowsRead,
-    Set<NameKey> oldNames,
-    Set<NameKey> newNames) {}
+    RangeUndo undo) {}

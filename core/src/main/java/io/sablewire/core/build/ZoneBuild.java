@@ -18,11 +18,12 @@ import io.sablewire.core.store.BuildRecord;
 import io.sablewire.core.store.DomainState;
 import io.sablewire.core.store.EdgeBatch;
 import io.sablewire.core.store.Mutation;
+import io.sablewire.core.store.Pass;
 import io.sablewire.core.store.Sweep;
-import io.sablewire.core.store.SweepBoundary;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -60,7 +61,11 @@ final class ZoneBuild {
   private final DomainState state;
   private final long toVersion;
   private final List<Mutation> mutations = new ArrayList<>();
-  private final BoundaryBuild boundary = new BoundaryBuild();
+  private final boolean isSplit;
+  private final UndoBuild undo;
+  // Names of ranges whose scanned differences may be outdated.
+  private final Set<NameKey> rereadNames = new HashSet<>();
+  private @Nullable AheadWrites aheadWrites;
   private Phase phase;
   private @Nullable Sweep sweep;
   // The history entry of a sweep that this batch opens, extends or advances.
@@ -71,7 +76,10 @@ final class ZoneBuild {
 
   private ZoneTraits traits = ZoneTraits.ALL;
 
-  ZoneBuild(ZonePlan plan, DomainState state, long toVersion) {
+  /** {@code isSplit} tells whether the zone is part of a split build after this batch. */
+  ZoneBuild(ZonePlan plan, DomainState state, long toVersion, boolean isSplit) {
+    this.isSplit = isSplit;
+    undo = new UndoBuild(plan.zoneId, state);
     this.plan = plan;
     this.zoneId = plan.zoneId;
     this.state = state;
@@ -131,6 +139,7 @@ final class ZoneBuild {
   /** Deletes the zone's keys. {@code stored} is null if they are too many to list. */
   void purgeKeys(@Nullable List<KeyValue> stored) {
     transition(Phase.UNDECIDED, Phase.COMPARED);
+    undo.removeAllLayers();
     mutations.addAll(
         stored == null
             ? List.of(new Mutation.DeleteRange(EdgeKeys.getZoneRange(zoneId)))
@@ -140,6 +149,7 @@ final class ZoneBuild {
   /** Builds the whole zone in this batch, which also ends an open sweep. */
   void completeFullBuild(ZoneComparison comparison) {
     transition(Phase.UNDECIDED, Phase.COMPARED);
+    undo.removeAllLayers();
     sweep = null;
     rowsRead += comparison.getRowCount();
     mutations.addAll(comparison.getMutations());
@@ -148,26 +158,27 @@ final class ZoneBuild {
   /** Opens or extends the sweep of a full build that does not fit the batch. */
   void triggerSweep(long zoneRows) {
     transition(Phase.UNDECIDED, Phase.TARGETED);
-    boundary.addTrigger(
-        startLap(zoneRows, plan.getImportVersion(), plan.hasUnlistedNames()).cursor());
+    startLap(zoneRows, plan.getImportVersion(), plan.hasUnlistedNames());
   }
 
   /** Leaves the changes that a retained zone did not get to a sweep. The zone is not served. */
   void endRetention() {
     if (phase != Phase.COMPARED && !isOwner()) {
       setTraits(ZoneTraits.ALL);
-      var _ = startLap(0, 0, true);
+      startLap(0, 0, true);
     }
   }
 
-  private Sweep startLap(long zoneRows, long importVersion, boolean hasUnlistedNames) {
+  private void startLap(long zoneRows, long importVersion, boolean hasUnlistedNames) {
     Sweep next =
         sweep == null
             ? Sweep.open(createRecord(0, 0, 0), zoneRows, importVersion)
             : sweep.extend(state.version().number(), toVersion, zoneRows, importVersion);
     sweep = hasUnlistedNames ? next.coverUnlistedNames() : next;
     sweepRecord = sweep.build();
-    return sweep;
+    if (importVersion != Pass.NO_IMPORT) {
+      undo.openImportLayer(sweep.cursor());
+    }
   }
 
   /** Applies the ranges that continue the sweep from its cursor. The others are scanned again. */
@@ -176,6 +187,7 @@ final class ZoneBuild {
       return;
     }
     transition(Phase.TARGETED, Phase.READING_NAMES);
+    undo.updateSplitLayer(isSplit);
     for (SweepRange range : plan.ranges) {
       if (sweep != null
           && range.passId() == sweep.passId()
@@ -188,40 +200,35 @@ final class ZoneBuild {
         }
         sweepRowsRead += range.rowsRead();
         sweepRecord = sweep.build();
-        Bytes end = range.names().to();
-        sweep =
-            sweep
-                .updateBoundary(old -> old.advance(end, range.oldNames(), range.newNames()))
-                .advance(end, range.startVersion(), state.sequence() + 1);
+        undo.addRange(
+            range.names(),
+            range.overlapsSplitBuild() ? range.undo().excludeValues() : range.undo());
+        sweep = sweep.advance(range.names().to(), range.startVersion(), state.sequence() + 1);
       }
     }
-    if (sweep != null && !mutations.isEmpty() && !sweep.cursor().equals(Sweep.FIRST_KEY)) {
-      rereadBoundaryNames(sweep.cursor());
-    }
-    if (sweep != null) {
-      boundary.addEdits(plan.names, sweep.cursor());
-    }
-  }
-
-  /** Diffs the changed boundary names again, because a scan's stored values may be outdated. */
-  private void rereadBoundaryNames(Bytes cursor) {
-    Set<Bytes> keys = Set.copyOf(listNameKeys(SweepBoundary.listNames(cursor)));
-    mutations.stream().map(Mutation::key).filter(keys::contains).forEach(this::rereadName);
-    Set<Bytes> rereadKeys = Set.copyOf(listNameKeys(boundary.sweptNames));
-    int previousCount = mutations.size();
-    mutations.removeIf(mutation -> rereadKeys.contains(mutation.key()));
-    sweepKeyCount -= previousCount - mutations.size();
+    aheadWrites = undo.createAheadWrites(getZone(), plan);
   }
 
   private void rereadName(Bytes key) {
     NameKey name = EdgeKeys.decodeName(key);
     if (!plan.names.contains(name)) {
-      boundary.sweptNames.add(name);
+      rereadNames.add(name);
     }
   }
 
   Set<NameKey> getNamesToRead() {
-    return phase == Phase.COMPARED ? Set.of() : Sets.union(plan.names, boundary.listNamesToRead());
+    return phase == Phase.COMPARED
+        ? Set.of()
+        : Sets.union(plan.names, Sets.union(rereadNames, undo.getOpeningNames()));
+  }
+
+  /** Returns null unless the batch writes names out of key order beside an undo log. */
+  @Nullable AheadWrites getAheadWrites() {
+    return getNamesToRead().isEmpty() ? null : aheadWrites;
+  }
+
+  UndoBuild getUndo() {
+    return undo;
   }
 
   boolean needsMetadata() {
@@ -230,8 +237,16 @@ final class ZoneBuild {
             || (sweepRecord != null && sweep == null));
   }
 
-  List<Bytes> listNameKeys(Collection<NameKey> names) {
-    return names.stream().map(name -> EdgeKeys.getNameKey(zoneId, name)).toList();
+  /** Lists the keys that {@link #diffNames} reads for {@code names}. */
+  List<Bytes> listKeysToRead(Collection<NameKey> names) {
+    List<Bytes> keys = new ArrayList<>(names.size());
+    for (NameKey name : names) {
+      keys.add(EdgeKeys.getNameKey(zoneId, name));
+      if (aheadWrites != null) {
+        keys.addAll(aheadWrites.listKeysToRead(name));
+      }
+    }
+    return keys;
   }
 
   /** Replaces the default, all traits, which is the only safe value while old and new names mix. */
@@ -244,36 +259,35 @@ final class ZoneBuild {
     if (phase != Phase.COMPARED) {
       checkPhase(Phase.READING_NAMES);
       diffMetadata(stored);
-      if (sweep != null) {
-        Bytes cursor = sweep.cursor();
-        sweep = sweep.updateBoundary(old -> boundary.updateBoundary(old, cursor, isOwner()));
-      }
     }
     phase = Phase.DIFFED;
     return mutations;
   }
 
-  /** Diffs some of {@link #getNamesToRead}, and returns the size of their writes. */
+  /**
+   * Diffs some of {@link #getNamesToRead} or their dependencies, and returns the size of their
+   * writes.
+   */
   @CanIgnoreReturnValue
   long diffNames(Collection<NameKey> names, List<NameRecords> nameRecords, StoredValues stored) {
     checkPhase(Phase.READING_NAMES);
     int previousCount = mutations.size();
+    int previousUndoCount = undo.getMutations().size();
     Map<NameKey, NameRecords> recordsByName = new HashMap<>();
     nameRecords.forEach(records -> recordsByName.put(records.name(), records));
     for (NameKey name : names) {
       NameRecords records = recordsByName.getOrDefault(name, new NameRecords(name, List.of()));
       Bytes key = EdgeKeys.getNameKey(zoneId, name);
       Bytes expected = Compiler.compileOwner(getZone(), records);
-      if (sweep != null) {
-        boundary.addDifference(name, expected, stored.getValue(key));
-      }
-      boolean isPlanned = plan.names.contains(name);
-      rowsRead += isPlanned ? records.rrsets().size() : 0;
-      if (isPlanned || boundary.sweptNames.contains(name)) {
+      rowsRead += plan.names.contains(name) ? records.rrsets().size() : 0;
+      if (aheadWrites == null || aheadWrites.addWrite(name, expected, stored)) {
         KeyDiff.addDifference(key, expected, stored.getValue(key), mutations);
       }
     }
-    return EdgeBatch.estimateSizeBytes(mutations.subList(previousCount, mutations.size()));
+    List<Mutation> undoMutations = undo.getMutations();
+    return EdgeBatch.estimateSizeBytes(mutations.subList(previousCount, mutations.size()))
+        + EdgeBatch.estimateSizeBytes(
+            undoMutations.subList(previousUndoCount, undoMutations.size()));
   }
 
   private void diffMetadata(StoredValues stored) {

@@ -14,6 +14,7 @@ import io.sablewire.core.store.SplitBuild;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +27,13 @@ final class ZonePlan {
   final long zoneId;
   final @Nullable Zone zone;
   final Set<NameKey> names = new HashSet<>();
+
+  /** Those of {@link #names} that are not written for a split build, a repair or a setting. */
+  final Set<NameKey> editedNames = new HashSet<>();
+
+  /** The edited wildcards whose values are of a later import. */
+  final Set<NameKey> reimportedNames = new HashSet<>();
+
   final List<SweepRange> ranges = new ArrayList<>();
   private ScopeKind kind = ScopeKind.NAMES;
   private long importVersion = Pass.NO_IMPORT;
@@ -59,6 +67,10 @@ final class ZonePlan {
     if (!scope.names().isEmpty()) {
       firstEditVersion = firstEditVersion == 0 ? version : firstEditVersion;
       lastEditVersion = version;
+      editedNames.addAll(isDeferred || zone == null ? Set.of() : scope.names());
+    }
+    if (change.kind() == Change.Kind.IMPORT) {
+      editedNames.stream().filter(NameKey::isWildcard).forEach(reimportedNames::add);
     }
     joinScope(
         isDeferred ? BuildScope.of(scope.kind()) : scope,
@@ -115,6 +127,7 @@ final class ZonePlan {
   /** Leaves the names of all merged changes, earlier and later ones, to a split build. */
   void deferNames() {
     isDeferred = true;
+    editedNames.clear();
     names.removeIf(name -> !name.isApex() || !kind.includes(ScopeKind.APEX_AND_METADATA));
   }
 
@@ -138,10 +151,11 @@ final class ZonePlan {
     return zone != null && zone.status().isOwner();
   }
 
-  void addRange(SweepRange range, Set<Bytes> changedKeys) {
+  void addRange(SweepRange range, NavigableSet<Bytes> changedNames) {
     List<Mutation> current = new ArrayList<>(range.mutations().size());
     for (Mutation mutation : range.mutations()) {
-      if (changedKeys.contains(mutation.key())) {
+      if (!changedNames.isEmpty()
+          && changedNames.contains(EdgeKeys.decodeName(mutation.key()).bytes())) {
         // The edit may wait in a split build, and the cursor must not pass a name that is not
         // written.
         names.add(EdgeKeys.decodeName(mutation.key()));
@@ -161,8 +175,7 @@ final class ZonePlan {
             range.names(),
             current,
             range.rowsRead(),
-            range.oldNames(),
-            range.newNames()));
+            range.undo().excludeNames(changedNames)));
   }
 
   ScopeKind getKind() {

@@ -36,11 +36,15 @@ public final class NameValue {
 
   /** Returns the RRsets that occlude the descendants of {@code name}; none of a corrupt value. */
   public static List<RRset> listCuts(NameKey name, Bytes value) {
+    return decodeIfValid(value).stream()
+        .filter(rrset -> rrset.type() == Type.DNAME || (rrset.type() == Type.NS && !name.isApex()))
+        .toList();
+  }
+
+  /** Returns no RRsets for a corrupt value. */
+  public static List<RRset> decodeIfValid(Bytes value) {
     try {
-      return decode(value).stream()
-          .filter(
-              rrset -> rrset.type() == Type.DNAME || (rrset.type() == Type.NS && !name.isApex()))
-          .toList();
+      return decode(value);
     } catch (BufferUnderflowException | InvalidInputException e) {
       return List.of();
     }

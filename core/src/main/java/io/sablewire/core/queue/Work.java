@@ -23,6 +23,9 @@ final class Work {
   private static final int MAX_HINTED_VERSIONS = 16;
   private static final int MAX_SMALL_EDIT_NAMES = 2048;
 
+  /** Replaced values count toward the keys of a batch, which bounds its size. */
+  private static final int UNDO_BYTES_PER_KEY = 1024;
+
   final Map<Long, BuildScope> expectedScopes = new HashMap<>(2);
   final Map<Long, BuildScope> repairScopes = new HashMap<>(0);
   final List<CompletableFuture<DomainState>> repairResults = new ArrayList<>(0);
@@ -106,7 +109,8 @@ final class Work {
     for (long keyCount = 0;
         keptCount < ranges.size() && keyCount < (maxKeys + 1) / 2;
         keptCount++) {
-      keyCount += ranges.get(keptCount).range().mutations().size();
+      SweepRange range = ranges.get(keptCount).range();
+      keyCount += range.mutations().size() + range.undo().countValueBytes() / UNDO_BYTES_PER_KEY;
     }
     if (keptCount == ranges.size()) {
       return null;

@@ -28,10 +28,38 @@ public record DomainState(
     List<Sweep> sweeps,
     @Nullable PendingActivation activation,
     @Nullable SplitBuild splitBuild,
-    @Nullable Failure failure) {
+    @Nullable Failure failure,
+    List<UndoLog> undoLogs) {
   public DomainState {
     builtZoneIds = List.copyOf(builtZoneIds);
     sweeps = List.copyOf(sweeps);
+    undoLogs = List.copyOf(undoLogs);
+  }
+
+  /** Creates a state without undo logs. */
+  public DomainState(
+      DnsName domain,
+      DomainVersion version,
+      long batchId,
+      long sequence,
+      int keyFormatVersion,
+      List<Long> builtZoneIds,
+      List<Sweep> sweeps,
+      @Nullable PendingActivation activation,
+      @Nullable SplitBuild splitBuild,
+      @Nullable Failure failure) {
+    this(
+        domain,
+        version,
+        batchId,
+        sequence,
+        keyFormatVersion,
+        builtZoneIds,
+        sweeps,
+        activation,
+        splitBuild,
+        failure,
+        List.of());
   }
 
   /** Returns the state of a domain that has no accepted batch. */
@@ -90,6 +118,10 @@ public record DomainState(
     return findSweep(zoneId).isPresent() || isSplit(zoneId);
   }
 
+  public Optional<UndoLog> findUndoLog(long zoneId) {
+    return undoLogs.stream().filter(log -> log.zoneId() == zoneId).findAny();
+  }
+
   public boolean isSplit(long zoneId) {
     return splitBuild != null && splitBuild.findRange(zoneId).isPresent();
   }
@@ -131,10 +163,26 @@ public record DomainState(
         : progress;
   }
 
+  /** DNS serves the base of an undo log until the split build has written all names of the zone. */
+  private boolean isDeferredBySplitBuild(Change change) {
+    if (splitBuild == null) {
+      return false;
+    }
+    long number = change.version().number();
+    return splitBuild.defersChange(change)
+        || (splitBuild
+                .findRange(change.zoneId())
+                .filter(range -> number <= range.lastVersion())
+                .isPresent()
+            && findUndoLog(change.zoneId())
+                .map(log -> log.layers().getFirst())
+                .filter(layer -> layer.isSplit() && layer.firstVersion() <= number)
+                .isPresent());
+  }
+
   private boolean isDeferred(Change change) {
     long number = change.version().number();
-    if ((splitBuild != null && splitBuild.defersChange(change))
-        || (activation != null && activation.defersChange(change))) {
+    if (isDeferredBySplitBuild(change) || (activation != null && activation.defersChange(change))) {
       return true;
     }
     Sweep sweep = findSweep(change.zoneId()).orElse(null);
@@ -147,7 +195,8 @@ public record DomainState(
       return sweep.hasImportThrough(number) && number >= sweep.pass().firstVersion();
     }
     return sweep != null
-        && number >= sweep.pass().firstVersion()
+        && (number >= sweep.pass().firstVersion()
+            || findUndoLog(change.zoneId()).filter(log -> log.precedesImport(number)).isPresent())
         && BuildPlanner.TARGETED.classifyChange(change).kind() == ScopeKind.FULL;
   }
 }

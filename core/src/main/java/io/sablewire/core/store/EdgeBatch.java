@@ -23,6 +23,7 @@ public record EdgeBatch(
   private static final int MAX_ZONE_RANGE_BYTES = 40;
   private static final int MAX_BUILD_RECORD_BYTES = 768;
   private static final int MAX_SWEEP_BYTES = MAX_BUILD_RECORD_BYTES + 3 * MAX_KEY_BYTES + 128;
+  private static final long LAYER_OVERHEAD_BYTES = 64;
   private static final int STATE_OVERHEAD_BYTES = 512;
 
   /** An upper bound on what one zone adds to a batch beside its mutations. */
@@ -50,13 +51,20 @@ public record EdgeBatch(
         + (state.splitBuild() == null
             ? 0
             : (long) MAX_ZONE_RANGE_BYTES * state.splitBuild().zones().size())
-        + state.sweeps().stream().mapToLong(EdgeBatch::estimateSweepBytes).sum()
+        + (long) MAX_SWEEP_BYTES * state.sweeps().size()
+        + state.undoLogs().stream()
+            .flatMap(log -> log.layers().stream())
+            .mapToLong(EdgeBatch::estimateLayerBytes)
+            .sum()
         + (long) MAX_BUILD_RECORD_BYTES * builds.size()
         + estimateSizeBytes(mutations);
   }
 
-  private static long estimateSweepBytes(Sweep sweep) {
-    return MAX_SWEEP_BYTES + (sweep.boundary() == null ? 0 : sweep.boundary().estimateSizeBytes());
+  private static long estimateLayerBytes(UndoLayer layer) {
+    return LAYER_OVERHEAD_BYTES
+        + layer.start().length()
+        + layer.end().length()
+        + (layer.gapStart() == null ? 0 : layer.gapStart().length());
   }
 
   public static long estimateSizeBytes(List<Mutation> mutations) {

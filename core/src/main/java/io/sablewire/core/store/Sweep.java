@@ -1,9 +1,7 @@
 package io.sablewire.core.store;
 
-import io.sablewire.core.keys.KeyRange;
 import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.NameKey;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,7 +15,6 @@ import org.jspecify.annotations.Nullable;
  * @param cursor the name keys below it are done in {@code pass}
  * @param nextPass repeats the keys that {@code pass} visited before the newest trigger
  * @param expectedRows an estimate of {@code build.rowsRead} at the end; 0 if unknown
- * @param boundary null if a builder of an earlier release has written a batch of the sweep
  */
 public record Sweep(
     long startVersion,
@@ -27,23 +24,14 @@ public record Sweep(
     Pass pass,
     @Nullable Pass nextPass,
     long expectedRows,
-    BuildRecord build,
-    @Nullable SweepBoundary boundary) {
+    BuildRecord build) {
   /** The apex is written by the batch that triggers a sweep, so passes start after it. */
   public static final Bytes FIRST_KEY = NameKey.APEX.bytes().getSuccessor();
 
   public static Sweep open(BuildRecord build, long expectedRows, long importVersion) {
     Pass pass = new Pass(build.fromVersion() + 1, NameKey.UPPER_BOUND, importVersion);
     return new Sweep(
-        build.toVersion(),
-        0,
-        build.sequence(),
-        FIRST_KEY,
-        pass,
-        null,
-        expectedRows,
-        build,
-        SweepBoundary.EMPTY);
+        build.toVersion(), 0, build.sequence(), FIRST_KEY, pass, null, expectedRows, build);
   }
 
   public long zoneId() {
@@ -63,13 +51,6 @@ public record Sweep(
     return hasImportThrough(Pass.NO_IMPORT - 1);
   }
 
-  /** Returns whether the keys of both names are known to be of one import. */
-  public boolean isSameImport(NameKey first, NameKey second) {
-    KeyRange remaining = new KeyRange(cursor, pass.end());
-    return (nextPass == null || nextPass.importVersion() == Pass.NO_IMPORT)
-        && remaining.contains(first.bytes()) == remaining.contains(second.bytes());
-  }
-
   /** Returns the fraction done, below 1. */
   public double getProgress() {
     return expectedRows <= 0 ? 0 : Math.min(0.99, (double) build.rowsRead() / expectedRows);
@@ -80,13 +61,9 @@ public record Sweep(
    * ({@code fromVersion}, {@code toVersion}].
    */
   public Sweep extend(long fromVersion, long toVersion, long zoneRows, long importVersion) {
-    // Widening a partial pass loses the key at which its two imports meet, so the repeat counts as
-    // part of that import.
-    long partialImportVersion =
-        pass.end().equals(NameKey.UPPER_BOUND) ? Pass.NO_IMPORT : pass.importVersion();
     Pass repeat =
         nextPass == null
-            ? new Pass(fromVersion + 1, cursor, Math.min(importVersion, partialImportVersion))
+            ? new Pass(fromVersion + 1, cursor, importVersion)
             : new Pass(
                 nextPass.firstVersion(), cursor, Math.min(importVersion, nextPass.importVersion()));
     return new Sweep(
@@ -97,10 +74,7 @@ public record Sweep(
         pass.withEnd(NameKey.UPPER_BOUND),
         repeat,
         build.rowsRead() + zoneRows,
-        build,
-        boundary == null || importVersion == Pass.NO_IMPORT
-            ? boundary
-            : boundary.addTrigger(cursor));
+        build);
   }
 
   /**
@@ -116,15 +90,7 @@ public record Sweep(
             : nextPass;
     if (rangeEnd.compareTo(pass.end()) < 0) {
       return new Sweep(
-          startVersion,
-          unlistedVersion,
-          passId,
-          rangeEnd,
-          pass,
-          repeat,
-          expectedRows,
-          build,
-          boundary);
+          startVersion, unlistedVersion, passId, rangeEnd, pass, repeat, expectedRows, build);
     }
     if (repeat == null || repeat.end().equals(FIRST_KEY)) {
       return null;
@@ -139,42 +105,17 @@ public record Sweep(
         repeat,
         null,
         expectedRows,
-        build,
-        boundary == null ? null : boundary.startPass());
+        build);
   }
 
   /** Records that the names of some edits up to the start version are unknown. */
   public Sweep coverUnlistedNames() {
     return new Sweep(
-        startVersion, startVersion, passId, cursor, pass, nextPass, expectedRows, build, boundary);
+        startVersion, startVersion, passId, cursor, pass, nextPass, expectedRows, build);
   }
 
   public Sweep withBuild(BuildRecord newBuild) {
     return new Sweep(
-        startVersion,
-        unlistedVersion,
-        passId,
-        cursor,
-        pass,
-        nextPass,
-        expectedRows,
-        newBuild,
-        boundary);
-  }
-
-  /** Applies {@code update} to the boundary, if there is one. */
-  public Sweep updateBoundary(UnaryOperator<SweepBoundary> update) {
-    return boundary == null
-        ? this
-        : new Sweep(
-            startVersion,
-            unlistedVersion,
-            passId,
-            cursor,
-            pass,
-            nextPass,
-            expectedRows,
-            build,
-            update.apply(boundary));
+        startVersion, unlistedVersion, passId, cursor, pass, nextPass, expectedRows, newBuild);
   }
 }

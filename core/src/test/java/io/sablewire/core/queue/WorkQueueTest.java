@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.Iterables;
 import io.sablewire.core.build.BuildLimits;
 import io.sablewire.core.build.BuildOutcome;
+import io.sablewire.core.build.RangeUndo;
 import io.sablewire.core.build.SweepRange;
 import io.sablewire.core.keys.EdgeKeys;
 import io.sablewire.core.keys.KeyRange;
@@ -215,8 +216,7 @@ class WorkQueueTest {
             new KeyRange(Bytes.EMPTY, NameKey.UPPER_BOUND),
             Collections.nCopies(BuildLimits.DEFAULT.stepKeys(), new Mutation.Delete(Bytes.EMPTY)),
             0,
-            Set.of(),
-            Set.of());
+            RangeUndo.EMPTY);
     for (int i = 0; i < count; i++) {
       var _ = queue.addRange(DOMAIN, PARTITION, range);
     }

@@ -9,6 +9,7 @@ import io.sablewire.core.audit.FullRebuild;
 import io.sablewire.core.keys.EdgeKeys;
 import io.sablewire.core.keys.KeyRange;
 import io.sablewire.core.keys.NameValue;
+import io.sablewire.core.keys.UndoKeys;
 import io.sablewire.core.keys.ZoneMetadata;
 import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.DnsName;
@@ -61,6 +62,7 @@ final class Invariants {
     check(image != null && image.version.equals(state.version()), "KnownVersion", "%s", state);
     check(state.sequence() == previous.sequence() + 1, "GaplessSequence", "%s", state);
     checkHistory(previous, image);
+    checkUndoKeys(state, after);
     NavigableMap<Bytes, Bytes> keys = selectKeys(after, batch.domain());
     if (state.sweeps().isEmpty() && state.splitBuild() == null) {
       checkExact(image, keys, _ -> true);
@@ -83,6 +85,26 @@ final class Invariants {
         state);
   }
 
+  /** Only a delayed zone has an undo log, and only the layers of that log have keys. */
+  private void checkUndoKeys(DomainState state, ModelStore.Image store) {
+    state
+        .undoLogs()
+        .forEach(log -> check(state.isDelayed(log.zoneId()), "NoIdleUndoLog", "%s", state));
+    for (Bytes key : store.keys().tailMap(UndoKeys.ALL_KEYS.from()).keySet()) {
+      check(
+          !database.findKeyDomain(key).equals(state.domain())
+              || state.undoLogs().stream()
+                  .anyMatch(
+                      log ->
+                          log.layers().stream()
+                              .anyMatch(layer -> log.getKeys(layer).getLayerRange().contains(key))),
+          "NoOrphanedUndoKey",
+          "key=%s in %s",
+          key,
+          state);
+    }
+  }
+
   /** A change of the database's history is in sync only if the edge's version descends from it. */
   void checkStatuses(DomainState state, BooleanSupplier isInSameHistory) {
     List<DomainImage> served = database.findImage(state).listHistory();
@@ -100,7 +122,9 @@ final class Invariants {
 
   NavigableMap<Bytes, Bytes> selectKeys(ModelStore.Image store, DnsName domain) {
     return new TreeMap<>(
-        Maps.filterKeys(store.keys(), key -> database.findKeyDomain(key).equals(domain)));
+        Maps.filterKeys(
+            store.keys(),
+            key -> !UndoKeys.ALL_KEYS.contains(key) && database.findKeyDomain(key).equals(domain)));
   }
 
   void checkExact(DomainImage image, NavigableMap<Bytes, Bytes> keys, Predicate<Bytes> filter) {
@@ -237,7 +261,12 @@ final class Invariants {
         continue;
       }
       Bytes value = mutation instanceof Mutation.Put put ? put.value() : null;
-      check(!Objects.equals(value, keys.get(mutation.key())), "NoRedundantWrite", "%s", mutation);
+      check(
+          !Objects.equals(value, keys.get(mutation.key()))
+              || UndoKeys.ALL_KEYS.contains(mutation.key()),
+          "NoRedundantWrite",
+          "%s",
+          mutation);
     }
   }
 }

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.xbill.DNS.Name;
 
 /**
@@ -43,7 +44,7 @@ final class Oracle {
     int flags = getSetting(zone, "flatten_cnames", false) ? 8 : 0;
     SortedMap<Integer, RRset> apex = new TreeMap<>();
     for (NameRecords name : zone.names().values()) {
-      flags |= HistoryGenerator.WILDCARD_NAMES.contains(name.name()) ? 1 : 0;
+      flags |= hasWildcardLabel(new DnsName(name.name()).toName()) ? 1 : 0;
       for (RRset rrset : name.rrsets()) {
         flags |= (rrset.type() == 2 ? 2 : 0) | (rrset.type() == 39 ? 4 : 0);
         if (name.name().isApex()) {
@@ -112,5 +113,9 @@ final class Oracle {
 
   private static Bytes toBytes(ByteArrayDataOutput output) {
     return Bytes.wrap(output.toByteArray());
+  }
+
+  private static boolean hasWildcardLabel(Name name) {
+    return IntStream.range(0, name.labels()).mapToObj(name::getLabelString).anyMatch("*"::equals);
   }
 }

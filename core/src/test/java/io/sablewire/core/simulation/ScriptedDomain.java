@@ -161,7 +161,7 @@ public final class ScriptedDomain {
         List.of(HistoryGenerator.UNKNOWN_SETTING));
   }
 
-  Change getLastChange() {
+  public Change getLastChange() {
     return getHead().change;
   }
 
@@ -259,7 +259,7 @@ public final class ScriptedDomain {
     return applyBatch(scanRange(zoneId, maxRows));
   }
 
-  SweepRange scanRange(long zoneId, int maxRows) {
+  public SweepRange scanRange(long zoneId, int maxRows) {
     Sweep sweep = getState().findSweep(zoneId).orElseThrow();
     RangeScanner.Result result =
         new RangeScanner(this::readStore, maxRows)
@@ -274,6 +274,10 @@ public final class ScriptedDomain {
 
   public Map<Bytes, Bytes> getStoredKeys() {
     return store.getHead().keys();
+  }
+
+  public Map<Bytes, Bytes> getExpectedKeys() {
+    return getHead().getExpectedKeys();
   }
 
   public DomainState getState() {

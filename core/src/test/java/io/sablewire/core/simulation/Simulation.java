@@ -8,6 +8,7 @@ import io.sablewire.core.build.ChangeHistory;
 import io.sablewire.core.build.StoreReader;
 import io.sablewire.core.build.ZoneSnapshot;
 import io.sablewire.core.keys.EdgeKeys;
+import io.sablewire.core.keys.UndoKeys;
 import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.Change;
 import io.sablewire.core.model.DnsName;
@@ -351,8 +352,9 @@ final class Simulation {
     if (isInjected(Fault.FAILING_DOMAINS, 20) && !database.failingDomains.remove(domain)) {
       database.failingDomains.add(domain);
     }
-    if (!store.getHead().keys().isEmpty() && isInjected(Fault.CORRUPT_KEYS, 20)) {
-      corruptKey(generator.chooseElement(store.getHead().keys().keySet()));
+    Set<Bytes> edgeKeys = store.getHead().keys().headMap(UndoKeys.ALL_KEYS.from()).keySet();
+    if (!edgeKeys.isEmpty() && isInjected(Fault.CORRUPT_KEYS, 20)) {
+      corruptKey(generator.chooseElement(edgeKeys));
     }
   }
 

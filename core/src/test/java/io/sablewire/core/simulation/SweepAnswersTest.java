@@ -27,9 +27,10 @@ class SweepAnswersTest {
 
   @ParameterizedTest
   @ValueSource(ints = {Type.NS, Type.DNAME})
-  void findsAnEditBelowACutThatTheImportRemoved(int type) {
+  void findsAnEditBelowACutThatWasRemovedByHand(int type) {
     NameRecords keptCut = createName("y", type);
-    replaceImport(List.of(createName("x", type), keptCut), keptCut);
+    completeImport(List.of(createName("x", type), keptCut));
+    domain.requestRebuild(zoneId, createName("x", Type.TXT));
     NameRecords hidden = createName("a.b.x", Type.TXT);
     NameRecords glue = createName("a.y", Type.TXT);
     Change hiddenEdit = domain.editRecords(zoneId, Map.of(hidden.name(), hidden));
@@ -51,9 +52,10 @@ class SweepAnswersTest {
   }
 
   @Test
-  void findsADeletedNameThatARemovedWildcardStillMatches() {
+  void findsADeletedNameThatAWildcardChangedByHandStillMatches() {
     NameRecords host = createName("app.b", Type.TXT);
-    replaceImport(List.of(createName("*.b", Type.TXT), host), host);
+    completeImport(List.of(createName("*.b", Type.TXT), host));
+    domain.requestRebuild(zoneId, createName("*.b", Type.PTR));
     Change deletion =
         domain.editRecords(zoneId, Map.of(host.name(), new NameRecords(host.name(), List.of())));
     domain.applyBatch();
@@ -85,13 +87,17 @@ class SweepAnswersTest {
 
   /** Builds one import completely, and opens the sweep of another. */
   private void replaceImport(List<NameRecords> oldRecords, NameRecords... newRecords) {
-    domain.importRecords(zoneId, oldRecords.toArray(NameRecords[]::new));
+    completeImport(oldRecords);
+    domain.importRecords(zoneId, newRecords);
+    domain.applyBatch();
+  }
+
+  private void completeImport(List<NameRecords> records) {
+    domain.importRecords(zoneId, records.toArray(NameRecords[]::new));
     domain.applyBatch();
     while (domain.getState().hasOpenWork()) {
       domain.advanceSweep(zoneId);
     }
-    domain.importRecords(zoneId, newRecords);
-    domain.applyBatch();
   }
 
   private static NameRecords createName(String name, int type) {

@@ -26,6 +26,9 @@ public interface DnsSnapshot extends AutoCloseable {
    */
   byte @Nullable [] findLowerBound(byte[] prefix);
 
+  /** Like {@link #findLowerBound}, for the keys of {@code range}. */
+  byte @Nullable [] findLowerBoundInRange(KeyRange range);
+
   /**
    * Returns the applied version of a domain, or 0 if it has no state.
    *

@@ -1,8 +1,8 @@
 package io.sablewire.edge.dns;
 
 import static io.sablewire.edge.dns.ZoneReader.findRRset;
-import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
 import io.sablewire.core.keys.DomainValue;
 import io.sablewire.core.keys.EdgeKeys;
 import io.sablewire.core.model.Bytes;
@@ -27,6 +27,7 @@ final class QueryResolver {
 
   private final DnsSnapshot snapshot;
   private final ZoneReader zone;
+  private final ZoneVersion version;
   private final WireName queryName;
   private final int queryType;
   private final Response response = new Response();
@@ -34,9 +35,15 @@ final class QueryResolver {
   /** {@code value} is null if the store lacks the domain's build. */
   private record Owner(DnsName domain, @Nullable DomainValue value) {}
 
-  private QueryResolver(DnsSnapshot snapshot, Owner owner, WireName queryName, int queryType) {
+  private QueryResolver(
+      DnsSnapshot snapshot,
+      ZoneReader zone,
+      ZoneVersion version,
+      WireName queryName,
+      int queryType) {
     this.snapshot = snapshot;
-    this.zone = new ZoneReader(snapshot, owner.domain(), requireNonNull(owner.value()).zoneId());
+    this.zone = zone;
+    this.version = version;
     this.queryName = queryName;
     this.queryType = queryType;
   }
@@ -50,7 +57,21 @@ final class QueryResolver {
     if (owner.value() == null) {
       return Response.createError(Rcode.SERVFAIL);
     }
-    return new QueryResolver(snapshot, owner, name, question.type()).followAliases();
+    ZoneReader zone = new ZoneReader(snapshot, owner.domain(), owner.value().zoneId());
+    int type = question.type();
+    List<ZoneVersion> versions = zone.listVersions(type);
+    for (ZoneVersion version : versions.subList(0, versions.size() - 1)) {
+      Response response = new QueryResolver(snapshot, zone, version, name, type).followAliases();
+      // An alias switches to a version at one time for all types.
+      Response followed =
+          type == Type.CNAME || type == Type.ANY
+              ? new QueryResolver(snapshot, zone, version, name, Type.A).followAliases()
+              : response;
+      if (response.rcode != Rcode.SERVFAIL && followed.rcode != Rcode.SERVFAIL) {
+        return response;
+      }
+    }
+    return new QueryResolver(snapshot, zone, versions.getLast(), name, type).followAliases();
   }
 
   /** Returns the zone that answers. A hosted parent answers a DS query for an apex. */
@@ -81,7 +102,7 @@ final class QueryResolver {
     List<DnsName> aliases = new ArrayList<>();
     WireName name = queryName;
     while (true) {
-      byte[] target = answerName(name);
+      byte[] target = answerName(name, aliases);
       if (target == null || queryType == Type.CNAME || queryType == Type.ANY) {
         return response;
       }
@@ -90,14 +111,6 @@ final class QueryResolver {
       if (aliases.size() > MAX_ALIAS_COUNT
           || aliases.contains(name.name())
           || !isAnsweredByZone(name.name())) {
-        return response;
-      }
-      NameKey targetKey = zone.getDomain().relativize(name.name());
-      if (aliases.stream()
-              .anyMatch(
-                  alias -> zone.isUnprovenTarget(zone.getDomain().relativize(alias), targetKey))
-          && zone.matchName(targetKey, queryType) instanceof ZoneReader.Records) {
-        setServerFailure();
         return response;
       }
     }
@@ -110,8 +123,10 @@ final class QueryResolver {
   }
 
   /** Adds the records for {@code name} and returns its target if it is an alias. */
-  private byte @Nullable [] answerName(WireName name) {
-    switch (zone.matchName(zone.getDomain().relativize(name.name()), queryType)) {
+  private byte @Nullable [] answerName(WireName name, List<DnsName> aliases) {
+    DnsName domain = zone.getDomain();
+    switch (version.matchName(
+        domain.relativize(name.name()), queryType, Lists.transform(aliases, domain::relativize))) {
       case ZoneReader.Records records -> {
         RRset requested = selectRRset(records.rrsets());
         RRset cname = findRRset(records.rrsets(), Type.CNAME);
@@ -128,14 +143,7 @@ final class QueryResolver {
         return addRedirection(name, redirection);
       }
       case ZoneReader.Delegation delegation -> addReferral(name, delegation);
-      case ZoneReader.Absent _ -> {
-        // The alias may be new and its target unwritten, or the reverse.
-        if (zone.isDelayed() && !response.entries.isEmpty()) {
-          setServerFailure();
-        } else {
-          addNegativeAnswer(name, Rcode.NXDOMAIN);
-        }
-      }
+      case ZoneReader.Absent _ -> addNegativeAnswer(name, Rcode.NXDOMAIN);
       case ZoneReader.Unknown _ -> setServerFailure();
     }
     return null;
@@ -161,7 +169,7 @@ final class QueryResolver {
     } else if (rrset.type() == Type.NS) {
       // Only the apex answers with NS, and min_ttl does not apply to it.
       entries.add(new Entry(Section.ANSWER, name.wire(), rrset, rrset.ttl(), true));
-      addGlue(rrset, null);
+      var _ = addGlue(rrset, null);
     } else if (zone.getMetadata().flattenCnames()
         && (queryType == Type.A || queryType == Type.AAAA)) {
       int lowestTtl = getServedTtl(rrset);
@@ -215,21 +223,17 @@ final class QueryResolver {
     response.isAuthoritative = !response.entries.isEmpty();
     DnsName cut = zone.getDomain().resolve(delegation.owner());
     addRRset(Section.AUTHORITY, name.getSuffix(cut), delegation.nameservers(), true);
-    int entryCount = response.entries.size();
-    addGlue(delegation.nameservers(), cut);
-    // Without glue, which a sweep writes after the cut, no resolver can reach these servers.
-    if (zone.isDelayed()
-        && response.entries.size() == entryCount
-        && delegation.nameservers().rdata().stream()
-            .allMatch(server -> WireName.fromWire(server.array()).name().isWithin(cut))) {
+    List<NameKey> requiredServers = addGlue(delegation.nameservers(), cut);
+    if (!requiredServers.isEmpty() && !version.isGlueKnown(requiredServers)) {
       setServerFailure();
     }
   }
 
   /**
-   * Adds in-zone server addresses. Those below {@code cut} are required (RFC 9471), so go first.
+   * Adds in-zone server addresses. Those below {@code cut} are required (RFC 9471), so go first,
+   * and their names are returned.
    */
-  private void addGlue(RRset nameservers, @Nullable DnsName cut) {
+  private List<NameKey> addGlue(RRset nameservers, @Nullable DnsName cut) {
     List<WireName> servers = new ArrayList<>();
     int requiredCount = 0;
     for (Bytes rdata : nameservers.rdata()) {
@@ -240,14 +244,18 @@ final class QueryResolver {
         servers.add(server);
       }
     }
+    NameKey owner = cut == null ? NameKey.APEX : zone.getDomain().relativize(cut);
     for (int index = 0; index < Math.min(servers.size(), MAX_GLUE_NAMES); index++) {
       WireName server = servers.get(index);
-      for (RRset rrset : zone.readRRsets(zone.getDomain().relativize(server.name()))) {
+      for (RRset rrset : version.readGlue(owner, zone.getDomain().relativize(server.name()))) {
         if (rrset.type() == Type.A || rrset.type() == Type.AAAA) {
           addRRset(Section.ADDITIONAL, server.wire(), rrset, index < requiredCount);
         }
       }
     }
+    return Lists.transform(
+        servers.subList(0, Math.min(requiredCount, MAX_GLUE_NAMES)),
+        server -> zone.getDomain().relativize(server.name()));
   }
 
   private void addRRset(int section, byte[] owner, RRset rrset, boolean isRequired) {

@@ -10,7 +10,7 @@ import io.sablewire.core.model.NameKey;
 import io.sablewire.core.model.RRset;
 import io.sablewire.core.model.ZoneTraits;
 import io.sablewire.core.store.DomainState;
-import io.sablewire.core.store.Sweep;
+import io.sablewire.core.store.UndoLog;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +32,7 @@ final class ZoneReader implements NameView {
 
   record Absent() implements Match {}
 
-  /** The zone is delayed, and the stored keys prove neither the old answer nor the new one. */
+  /** The zone is delayed, and the match depends on a name that this version has yet to write. */
   record Unknown() implements Match {}
 
   /**
@@ -50,9 +50,8 @@ final class ZoneReader implements NameView {
   private final DnsName domain;
   private final long zoneId;
   private final ZoneMetadata metadata;
-  // Null unless an import is being swept.
-  private final @Nullable Sweep sweep;
-  private final boolean isSplit;
+  // Null unless the zone may be delayed.
+  private final @Nullable DomainState state;
 
   ZoneReader(DnsSnapshot snapshot, DnsName domain, long zoneId) {
     this.snapshot = snapshot;
@@ -64,10 +63,7 @@ final class ZoneReader implements NameView {
           "Cannot answer for domain=%s: zoneId=%d has no metadata key".formatted(domain, zoneId));
     }
     metadata = ZoneMetadata.decode(Bytes.wrap(value));
-    DomainState stored =
-        metadata.traits().equals(ZoneTraits.ALL) ? snapshot.readDomainState(domain) : null;
-    sweep = stored == null ? null : stored.findSweep(zoneId).filter(Sweep::hasImport).orElse(null);
-    isSplit = stored != null && stored.isSplit(zoneId);
+    state = metadata.traits().equals(ZoneTraits.ALL) ? snapshot.readDomainState(domain) : null;
   }
 
   static @Nullable RRset findRRset(List<RRset> rrsets, int type) {
@@ -100,27 +96,31 @@ final class ZoneReader implements NameView {
     return value == null ? List.of() : NameValue.decode(Bytes.wrap(value));
   }
 
-  /** Returns whether two names of the zone may be matched in different versions. */
-  boolean isDelayed() {
-    return sweep != null || isSplit;
+  /** Lists the versions that may answer a query, newest first. */
+  List<ZoneVersion> listVersions(int queryType) {
+    UndoLog log = state == null ? null : state.findUndoLog(zoneId).orElse(null);
+    if (log == null) {
+      // A split build that overlapped a sweep may have yet to write an absent name.
+      return List.of(
+          state != null && state.isSplit(zoneId)
+              ? new MixedVersion(this, (_, match) -> !(match instanceof Absent))
+              : new StoredVersion(this));
+    }
+    UndoReader reader = new UndoReader(snapshot, log);
+    List<ZoneVersion> versions = new ArrayList<>();
+    for (int layerCount = log.layers().size(); layerCount > 0; layerCount--) {
+      versions.add(new LayerVersion(this, reader, layerCount));
+    }
+    LayerVersion base = new LayerVersion(this, reader, 0);
+    versions.add(
+        log.hasBase()
+            ? base
+            : new MixedVersion(
+                this, (name, match) -> match.equals(base.matchOwnName(name, queryType))));
+    return versions;
   }
 
-  /** Returns whether a wildcard may match {@code target} only because it is of another import. */
-  boolean isUnprovenTarget(NameKey alias, NameKey target) {
-    return sweep != null && !sweep.isSameImport(alias, target) && readRRsets(target).isEmpty();
-  }
-
-  Match matchName(NameKey name, int queryType) {
-    Match match =
-        sweep == null || sweep.boundary() == null
-            ? matchInView(this, name, queryType)
-            : new SweepMatcher(snapshot, zoneId, this, sweep.cursor(), sweep.boundary())
-                .matchName(name, view -> matchInView(view, name, queryType));
-    // A later edit, such as the deletion of a wildcard, overtakes the names of a split build.
-    return isSplit && match instanceof Absent ? new Unknown() : match;
-  }
-
-  private Match matchInView(NameView view, NameKey name, int queryType) {
+  Match matchInView(NameView view, NameKey name, int queryType) {
     ZoneTraits traits = metadata.traits();
     if (traits.hasDelegation() || traits.hasDname()) {
       Match occlusion = findOccludingAncestor(view, name);

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.primitives.Longs;
 import io.sablewire.core.keys.EdgeKeys;
 import io.sablewire.core.keys.KeyRange;
+import io.sablewire.core.keys.UndoKeys;
 import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.DnsName;
 import io.sablewire.core.model.NameKey;
@@ -66,6 +67,9 @@ record QueryCache(ValueCache values, DomainFilter domains, TombstoneRuns tombsto
   }
 
   private void invalidateRange(KeyRange range, long sequenceNumber) {
+    if (UndoKeys.ALL_KEYS.contains(range.from())) {
+      return;
+    }
     if (EdgeKeys.isMetadataKey(range.from()) || EdgeKeys.isNameKey(range.from())) {
       long zoneId = EdgeKeys.decodeZoneId(range.from());
       if (range.to().compareTo(EdgeKeys.getZoneRange(zoneId).to()) <= 0) {
@@ -150,6 +154,11 @@ record QueryCache(ValueCache values, DomainFilter domains, TombstoneRuns tombsto
     @Override
     public byte @Nullable [] findLowerBound(byte[] prefix) {
       return snapshot.findLowerBound(prefix);
+    }
+
+    @Override
+    public byte @Nullable [] findLowerBoundInRange(KeyRange range) {
+      return snapshot.findLowerBoundInRange(range);
     }
 
     @Override

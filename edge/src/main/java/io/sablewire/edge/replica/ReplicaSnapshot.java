@@ -128,9 +128,15 @@ public final class ReplicaSnapshot implements DnsSnapshot {
 
   @Override
   public byte @Nullable [] findLowerBound(byte[] prefix) {
-    SeekResult first =
-        seekFirstKey(ReplicaKeys.getPrefixRange(Bytes.wrap(prefix)), LOWER_BOUND_SEEK_LIMIT);
-    return first.key() != null ? first.key().array() : first.isComplete() ? null : prefix;
+    return findLowerBoundInRange(ReplicaKeys.getPrefixRange(Bytes.wrap(prefix)));
+  }
+
+  @Override
+  public byte @Nullable [] findLowerBoundInRange(KeyRange range) {
+    SeekResult first = seekFirstKey(range, LOWER_BOUND_SEEK_LIMIT);
+    return first.key() != null
+        ? first.key().array()
+        : first.isComplete() ? null : range.from().array();
   }
 
   /** Skips at most {@code limit} tombstones and hidden values. */

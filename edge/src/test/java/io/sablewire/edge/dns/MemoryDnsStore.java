@@ -147,6 +147,13 @@ final class MemoryDnsStore implements DnsStore, DnsSnapshot {
     return isLowerBoundExact ? findFirstKey(prefix) : prefix;
   }
 
+  @Override
+  public byte[] findLowerBoundInRange(KeyRange range) {
+    seekCount++;
+    Bytes key = keys.ceilingKey(range.from());
+    return key != null && range.contains(key) ? key.array() : null;
+  }
+
   private byte[] findFirstKey(byte[] prefix) {
     seekCount++;
     Bytes key = keys.ceilingKey(Bytes.wrap(prefix));

@@ -1,5 +1,7 @@
 package io.sablewire.store.format;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
@@ -18,9 +20,9 @@ import io.sablewire.core.store.Pass;
 import io.sablewire.core.store.PendingActivation;
 import io.sablewire.core.store.SplitBuild;
 import io.sablewire.core.store.Sweep;
-import io.sablewire.core.store.SweepBoundary;
+import io.sablewire.core.store.UndoLayer;
+import io.sablewire.core.store.UndoLog;
 import io.sablewire.store.proto.LogFormat.Batch;
-import io.sablewire.store.proto.LogFormat.Boundary;
 import io.sablewire.store.proto.LogFormat.Build;
 import io.sablewire.store.proto.LogFormat.BuildFailure;
 import io.sablewire.store.proto.LogFormat.LogRecord;
@@ -29,10 +31,7 @@ import io.sablewire.store.proto.LogFormat.OpenSweep;
 import io.sablewire.store.proto.LogFormat.State;
 import io.sablewire.store.proto.LogFormat.SweepPass;
 import io.sablewire.store.proto.LogFormat.Write;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
-import java.util.Set;
+import io.sablewire.store.proto.LogFormat.ZoneUndoLog;
 
 /** Converts between the core store types and their protobuf messages. */
 public final class StoreCodec {
@@ -146,6 +145,7 @@ public final class StoreCodec {
           .setIsPreviousOwnerKnown(activation.isPreviousOwnerKnown());
     }
     state.sweeps().forEach(sweep -> message.addSweeps(encodeSweep(sweep)));
+    state.undoLogs().forEach(log -> message.addUndoLogs(encodeUndoLog(log)));
     if (state.splitBuild() != null) {
       message.setSplitBuild(
           OpenSplitBuild.newBuilder()
@@ -190,7 +190,8 @@ public final class StoreCodec {
             : null,
         state.hasFailure()
             ? new Failure(state.getFailure().getReason(), state.getFailure().getIsFork())
-            : null);
+            : null,
+        Lists.transform(state.getUndoLogsList(), StoreCodec::decodeUndoLog));
   }
 
   private static OpenSplitBuild.ZoneRange encodeZoneRange(SplitBuild.ZoneRange range) {
@@ -219,9 +220,6 @@ public final class StoreCodec {
     if (sweep.nextPass() != null) {
       message.setNextPass(encodePass(sweep.nextPass()));
     }
-    if (sweep.boundary() != null) {
-      message.setBoundary(encodeBoundary(sweep.boundary()));
-    }
     return message.build();
   }
 
@@ -234,51 +232,41 @@ public final class StoreCodec {
         decodePass(sweep.getPass()),
         sweep.hasNextPass() ? decodePass(sweep.getNextPass()) : null,
         sweep.getExpectedRows(),
-        decodeBuild(sweep.getBuild()),
-        sweep.hasBoundary() ? decodeBoundary(sweep.getBoundary()) : null);
+        decodeBuild(sweep.getBuild()));
   }
 
-  private static Boundary.Builder encodeBoundary(SweepBoundary boundary) {
-    Boundary.Builder message =
-        Boundary.newBuilder()
-            .addAllOldNames(encodeNames(boundary.oldNames()))
-            .addAllNewNames(encodeNames(boundary.newNames()))
-            .addAllEditedNames(encodeNames(boundary.editedNames()))
-            .addAllStaleWildcards(encodeNames(boundary.staleWildcards()))
-            .addAllMixedNames(encodeNames(boundary.mixedNames()))
-            .setIsAmbiguous(boundary.isAmbiguous());
-    boundary
-        .oldValues()
-        .forEach(
-            (name, value) ->
-                message
-                    .addOldValuesBuilder()
-                    .setName(encodeBytes(name.bytes()))
-                    .setValue(encodeBytes(value)));
+  private static ZoneUndoLog.Builder encodeUndoLog(UndoLog log) {
+    ZoneUndoLog.Builder message =
+        ZoneUndoLog.newBuilder()
+            .setZoneId(log.zoneId())
+            .setHasBase(log.hasBase())
+            .setHasKeys(log.hasKeys());
+    for (UndoLayer layer : log.layers()) {
+      message
+          .addLayersBuilder()
+          .setId(layer.id())
+          .setFirstVersion(layer.firstVersion())
+          .setStart(encodeBytes(layer.start()))
+          .setEnd(encodeBytes(layer.end()))
+          .setGapStart(encodeBytes(requireNonNullElse(layer.gapStart(), Bytes.EMPTY)));
+    }
     return message;
   }
 
-  private static SweepBoundary decodeBoundary(Boundary boundary) {
-    Map<NameKey, Bytes> oldValues = new HashMap<>();
-    for (Boundary.OldValue old : boundary.getOldValuesList()) {
-      oldValues.put(new NameKey(decodeBytes(old.getName())), decodeBytes(old.getValue()));
-    }
-    return new SweepBoundary(
-        oldValues,
-        decodeNames(boundary.getOldNamesList()),
-        decodeNames(boundary.getNewNamesList()),
-        decodeNames(boundary.getEditedNamesList()),
-        decodeNames(boundary.getStaleWildcardsList()),
-        decodeNames(boundary.getMixedNamesList()),
-        boundary.getIsAmbiguous());
-  }
-
-  private static List<ByteString> encodeNames(Set<NameKey> names) {
-    return names.stream().map(name -> encodeBytes(name.bytes())).toList();
-  }
-
-  private static Set<NameKey> decodeNames(List<ByteString> names) {
-    return Set.copyOf(Lists.transform(names, name -> new NameKey(decodeBytes(name))));
+  private static UndoLog decodeUndoLog(ZoneUndoLog log) {
+    return new UndoLog(
+        log.getZoneId(),
+        log.getHasBase(),
+        log.getHasKeys(),
+        Lists.transform(
+            log.getLayersList(),
+            layer ->
+                new UndoLayer(
+                    layer.getId(),
+                    layer.getFirstVersion(),
+                    decodeBytes(layer.getStart()),
+                    decodeBytes(layer.getEnd()),
+                    layer.getGapStart().isEmpty() ? null : decodeBytes(layer.getGapStart()))));
   }
 
   private static SweepPass encodePass(Pass pass) {

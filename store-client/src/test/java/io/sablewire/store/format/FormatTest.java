@@ -8,7 +8,6 @@ import io.sablewire.core.keys.KeyRange;
 import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.DnsName;
 import io.sablewire.core.model.DomainVersion;
-import io.sablewire.core.model.NameKey;
 import io.sablewire.core.model.NameRecords;
 import io.sablewire.core.plan.ScopeKind;
 import io.sablewire.core.store.BuildRecord;
@@ -20,7 +19,8 @@ import io.sablewire.core.store.Pass;
 import io.sablewire.core.store.PendingActivation;
 import io.sablewire.core.store.SplitBuild;
 import io.sablewire.core.store.Sweep;
-import io.sablewire.core.store.SweepBoundary;
+import io.sablewire.core.store.UndoLayer;
+import io.sablewire.core.store.UndoLog;
 import io.sablewire.runtime.KafkaTopics;
 import io.sablewire.store.StoreClient;
 import io.sablewire.store.StoreTransport;
@@ -28,8 +28,6 @@ import io.sablewire.store.TestBatches;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 final class FormatTest {
@@ -88,9 +86,7 @@ final class FormatTest {
     BuildRecord build = new BuildRecord(-1, -1, ScopeKind.PURGE, reason, -1, -1, -1, -1, -1);
     Bytes key = Bytes.wrap(new byte[1024]);
     Pass pass = new Pass(-1, key, -1);
-    Set<NameKey> names = Set.of(new NameKey(key));
-    SweepBoundary boundary =
-        new SweepBoundary(Map.of(new NameKey(key), key), names, names, names, names, names, true);
+    UndoLog undoLog = new UndoLog(-1, true, true, List.of(new UndoLayer(-1, -1, key, key, key)));
     DomainState state =
         new DomainState(
             DnsName.parse(("a".repeat(62) + ".").repeat(4)),
@@ -99,14 +95,15 @@ final class FormatTest {
             -1,
             Integer.MAX_VALUE,
             Collections.nCopies(100, -1L),
-            Collections.nCopies(100, new Sweep(-1, -1, -1, key, pass, pass, -1, build, boundary)),
+            Collections.nCopies(100, new Sweep(-1, -1, -1, key, pass, pass, -1, build)),
             new PendingActivation(-1, -1, -1, -1, true),
             new SplitBuild(
                 -1,
                 -1,
                 Integer.MAX_VALUE,
                 Collections.nCopies(100, new SplitBuild.ZoneRange(-1, -1, -1))),
-            new Failure(reason, true));
+            new Failure(reason, true),
+            Collections.nCopies(100, undoLog));
     List<Mutation> puts =
         Collections.nCopies(100, new Mutation.Put(key, Bytes.wrap(new byte[300_000])));
     for (EdgeBatch batch :

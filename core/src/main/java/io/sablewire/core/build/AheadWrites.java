@@ -1,0 +1,289 @@
+package io.sablewire.core.build;
+
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.collect.Lists;
+import io.sablewire.core.keys.EdgeKeys;
+import io.sablewire.core.keys.KeyRange;
+import io.sablewire.core.keys.NameValue;
+import io.sablewire.core.keys.UndoKeys;
+import io.sablewire.core.keys.UndoMarker;
+import io.sablewire.core.model.Bytes;
+import io.sablewire.core.model.DnsName;
+import io.sablewire.core.model.NameKey;
+import io.sablewire.core.model.RRset;
+import io.sablewire.core.model.Zone;
+import io.sablewire.core.store.Mutation;
+import io.sablewire.core.store.UndoLayer;
+import io.sablewire.core.store.UndoLog;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+import org.xbill.DNS.Name;
+import org.xbill.DNS.Type;
+
+/**
+ * The undo entries of the names that one batch writes out of key order. Such a name is answered
+ * from the stored keys, so the batch also writes its <i>dependencies</i>: its ancestors, their
+ * wildcards and, for an edit, its alias target or glue. Earlier versions keep their values, except
+ * that they get an edit of a wildcard or a cut.
+ */
+final class AheadWrites {
+  private static final int MIN_DEPENDENCY_LIMIT = 4096;
+  private static final int MAX_DEPENDENCIES_PER_NAME = 8;
+  private static final int MAX_DEPENDENCY_ROUNDS = 8;
+
+  /** Each probe of a packed import is one statement. */
+  private static final int MAX_EXISTENCE_PROBES = 64;
+
+  private record Write(boolean hasRecords, @Nullable UndoMarker storedMarker) {}
+
+  private final UndoLog log;
+  private final UndoKeys keys;
+  private final Zone zone;
+  private final ZonePlan plan;
+  private final Set<NameKey> openingNames;
+  private final List<Mutation> mutations;
+  private final Map<NameKey, Write> writes = new HashMap<>();
+  private final Map<NameKey, UndoMarker.Kind> markedNames = new HashMap<>();
+  private final Map<NameKey, List<NameKey>> targetsByName = new HashMap<>();
+  private final Set<NameKey> targets = new HashSet<>();
+  private final Set<NameKey> dependencies = new HashSet<>();
+  private int roundCount;
+  private long remainingBytes;
+  private boolean lacksDependencies;
+
+  /** The undo entries are added to {@code mutations}. */
+  AheadWrites(
+      UndoLog log, Zone zone, ZonePlan plan, Set<NameKey> openingNames, List<Mutation> mutations) {
+    this.openingNames = openingNames;
+    this.log = log;
+    this.zone = zone;
+    this.plan = plan;
+    this.mutations = mutations;
+    keys = log.getKeys(log.layers().getLast());
+  }
+
+  /** Lists the keys that {@link #addWrite} reads for {@code name}. */
+  List<Bytes> listKeysToRead(NameKey name) {
+    List<Bytes> result = new ArrayList<>(List.of(keys.getAddedKey(name), keys.getMarkerKey(name)));
+    log.layers().forEach(each -> result.add(log.getKeys(each).getValueKey(name)));
+    return result;
+  }
+
+  /** Records the diff of {@code name}. Returns false if it is a dependency that does not fit. */
+  boolean addWrite(NameKey name, @Nullable Bytes expected, StoredValues stored) {
+    Bytes current = stored.getValue(EdgeKeys.getNameKey(zone.id(), name));
+    boolean isChanged = !Objects.equals(expected, current);
+    if (isChanged && roundCount > 0) {
+      remainingBytes -= getLength(expected) + getLength(current) + 3L * name.bytes().length();
+      if (remainingBytes < 0) {
+        lacksDependencies = true;
+        return false;
+      }
+    }
+    Bytes marker = stored.getValue(keys.getMarkerKey(name));
+    writes.put(
+        name, new Write(expected != null, marker == null ? null : UndoMarker.decode(marker)));
+    targetsByName.put(name, listTargets(name, expected));
+    boolean isEdited = plan.editedNames.contains(name);
+    boolean isDelayed = isEdited && affectsUnwrittenNames(name, expected, stored);
+    if (isEdited && !isDelayed && !listSharedTypes(name, expected).isEmpty()) {
+      log.layers().forEach(each -> writeValue(log.getKeys(each), name, expected));
+    } else if (isChanged
+        && stored.getValue(keys.getValueKey(name)) == null
+        && stored.getValue(keys.getAddedKey(name)) == null) {
+      writeValue(keys, name, current);
+    }
+    if (isEdited) {
+      markName(name, isDelayed ? UndoMarker.Kind.DELAYED_EDIT : UndoMarker.Kind.EDIT);
+      targets.add(name);
+    } else if ((isChanged && (plan.names.contains(name) || expected != null))
+        || (openingNames.contains(name) && !name.isApex())) {
+      markName(name, UndoMarker.Kind.DEPENDENCY);
+    }
+    return true;
+  }
+
+  private static int getLength(@Nullable Bytes value) {
+    return value == null ? 0 : value.length();
+  }
+
+  private void writeValue(UndoKeys layerKeys, NameKey name, @Nullable Bytes value) {
+    mutations.add(
+        value == null
+            ? new Mutation.Put(layerKeys.getAddedKey(name), Bytes.EMPTY)
+            : new Mutation.Put(layerKeys.getValueKey(name), value));
+  }
+
+  private void markName(NameKey name, UndoMarker.Kind kind) {
+    if (markedNames.putIfAbsent(name, kind) == null && !lacksDependencies) {
+      dependencies.addAll(NameKey.listContextNames(name.bytes()));
+      lacksDependencies =
+          dependencies.size()
+              > MIN_DEPENDENCY_LIMIT + MAX_DEPENDENCIES_PER_NAME * plan.names.size();
+    }
+  }
+
+  /**
+   * Returns whether {@code expected}, in an earlier version, would take from the unwritten names a
+   * cut or wildcard that answers for them, or give them a wildcard that they never had.
+   */
+  private boolean affectsUnwrittenNames(
+      NameKey name, @Nullable Bytes expected, StoredValues stored) {
+    Bytes value = stored.getValue(EdgeKeys.getNameKey(zone.id(), name));
+    for (UndoLayer each : log.layers().reversed()) {
+      Bytes previous = stored.getValue(log.getKeys(each).getValueKey(name));
+      value = previous == null ? value : previous;
+      boolean isNewWildcard =
+          name.isWildcard()
+              && expected != null
+              && (value == null
+                  ? each.isSplit()
+                  : plan.reimportedNames.contains(name) && !value.equals(expected));
+      if (isNewWildcard
+          || !listSharedTypes(name, expected).containsAll(listSharedTypes(name, value))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Lists the types at {@code name} that answer for other names. */
+  private static List<Integer> listSharedTypes(NameKey name, @Nullable Bytes value) {
+    Bytes encoded = requireNonNullElse(value, Bytes.EMPTY);
+    return Lists.transform(
+        name.isWildcard() ? NameValue.decodeIfValid(encoded) : NameValue.listCuts(name, encoded),
+        RRset::type);
+  }
+
+  /** Lists the alias target of {@code name} in the zone, or its required glue. */
+  private List<NameKey> listTargets(NameKey name, @Nullable Bytes value) {
+    List<NameKey> names = new ArrayList<>(0);
+    for (RRset rrset : value == null ? List.<RRset>of() : NameValue.decode(value)) {
+      if (rrset.type() == Type.CNAME || (rrset.type() == Type.NS && !name.isApex())) {
+        DnsName scope = rrset.type() == Type.NS ? zone.domain().resolve(name) : zone.domain();
+        rrset.rdata().stream()
+            .flatMap(rdata -> parseName(rdata).stream())
+            .filter(target -> target.isWithin(scope))
+            .forEach(target -> names.add(zone.domain().relativize(target)));
+      }
+    }
+    return names;
+  }
+
+  private static Optional<DnsName> parseName(Bytes rdata) {
+    try {
+      return Optional.of(DnsName.fromName(new Name(rdata.array())));
+    } catch (IOException e) {
+      return Optional.empty();
+    }
+  }
+
+  /**
+   * Returns the dependencies that the batch has yet to diff. Their writes may take {@code maxBytes}
+   * in all rounds together.
+   */
+  Set<NameKey> takeDependencies(long maxBytes) {
+    remainingBytes = roundCount++ == 0 ? maxBytes : remainingBytes;
+    for (int count = -1; count != targets.size() && !lacksDependencies; ) {
+      count = targets.size();
+      // A cut or wildcard above a name answers for it, with targets of its own.
+      Set<NameKey> sources = new HashSet<>(targets);
+      targets.forEach(name -> sources.addAll(NameKey.listContextNames(name.bytes())));
+      for (NameKey source : sources) {
+        for (NameKey target : targetsByName.getOrDefault(source, List.of())) {
+          if (!lacksDependencies && targets.add(target)) {
+            dependencies.add(target);
+            markName(target, UndoMarker.Kind.DEPENDENCY);
+          }
+        }
+      }
+    }
+    Set<NameKey> unread = new HashSet<>(dependencies);
+    unread.removeAll(writes.keySet());
+    lacksDependencies |= !unread.isEmpty() && roundCount > MAX_DEPENDENCY_ROUNDS;
+    return lacksDependencies ? Set.of() : unread;
+  }
+
+  /** Writes the markers, after the last dependencies. */
+  void writeMarkers(ZoneSnapshot snapshot, long maxReadBytes) {
+    markedNames.keySet().retainAll(writes.keySet());
+    Map<NameKey, Boolean> existence = new HashMap<>(Map.of(NameKey.APEX, true));
+    for (NameKey name : List.copyOf(markedNames.keySet())) {
+      // An ancestor without records exists through the name, which an earlier version may lack.
+      for (NameKey ancestor = name;
+          getWrite(name).hasRecords() && existence.put(ancestor, true) == null;
+          ancestor = ancestor.getParent()) {
+        if (writes.containsKey(ancestor) && !getWrite(ancestor).hasRecords()) {
+          markedNames.putIfAbsent(ancestor, UndoMarker.Kind.DEPENDENCY);
+        }
+      }
+    }
+    probeExistence(snapshot, maxReadBytes, existence);
+    markedNames.forEach(
+        (name, kind) -> {
+          UndoMarker stored = getWrite(name).storedMarker();
+          UndoMarker.Kind newKind =
+              kind == UndoMarker.Kind.DEPENDENCY
+                  ? stored == null ? kind : stored.kind()
+                  : lacksDependencies ? UndoMarker.Kind.DELAYED_EDIT : kind;
+          UndoMarker marker = createMarker(newKind, name, existence);
+          if (!marker.equals(stored)) {
+            mutations.add(new Mutation.Put(keys.getMarkerKey(name), marker.encode()));
+          }
+        });
+  }
+
+  private Write getWrite(NameKey name) {
+    return Objects.requireNonNull(writes.get(name));
+  }
+
+  private void probeExistence(
+      ZoneSnapshot snapshot, long maxReadBytes, Map<NameKey, Boolean> existence) {
+    Set<NameKey> unknown = new TreeSet<>();
+    for (NameKey name : markedNames.keySet()) {
+      for (; !existence.containsKey(name); name = name.getParent()) {
+        unknown.add(name);
+        unknown.add(name.getParent().resolve(NameKey.WILDCARD));
+        if (unknown.size() > MAX_EXISTENCE_PROBES) {
+          return;
+        }
+      }
+    }
+    List<NameKey> names = List.copyOf(unknown);
+    List<ZoneSnapshot.RangeQuery> queries =
+        Lists.transform(
+            names,
+            name -> new ZoneSnapshot.RangeQuery(zone.generation(), KeyRange.ofSubtree(name), 1));
+    List<ZoneSnapshot.Page> pages =
+        names.isEmpty() ? List.of() : snapshot.readRanges(queries, maxReadBytes);
+    for (int i = 0; i < pages.size(); i++) {
+      ZoneSnapshot.Page page = pages.get(i);
+      if (!page.names().isEmpty() || page.next().equals(queries.get(i).range().to())) {
+        existence.put(names.get(i), !page.names().isEmpty());
+      }
+    }
+  }
+
+  private static UndoMarker createMarker(
+      UndoMarker.Kind kind, NameKey name, Map<NameKey, Boolean> existence) {
+    NameKey encloser = name;
+    while (!existence.getOrDefault(encloser, true)) {
+      encloser = encloser.getParent();
+    }
+    Boolean hasWildcard =
+        encloser.equals(name) ? Boolean.FALSE : existence.get(encloser.resolve(NameKey.WILDCARD));
+    return hasWildcard != null && existence.containsKey(encloser)
+        ? new UndoMarker(kind, encloser.bytes().length(), hasWildcard)
+        : new UndoMarker(kind, UndoMarker.UNKNOWN_LENGTH, false);
+  }
+}

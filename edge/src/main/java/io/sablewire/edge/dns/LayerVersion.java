@@ -1,0 +1,116 @@
+package io.sablewire.edge.dns;
+
+import io.sablewire.core.keys.UndoMarker;
+import io.sablewire.core.model.NameKey;
+import io.sablewire.core.model.RRset;
+import io.sablewire.core.store.UndoLayer;
+import io.sablewire.edge.dns.ZoneReader.Match;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A delayed zone after the first {@code layerCount} layers of its undo log. The base is complete.
+ * In a later version, a match is {@link ZoneReader.Unknown} if it depends on an unwritten name.
+ */
+record LayerVersion(ZoneReader zone, UndoReader reader, int layerCount) implements ZoneVersion {
+  @Override
+  public Match matchName(NameKey name, int queryType, List<NameKey> aliases) {
+    Match match = matchOwnName(name, queryType);
+    // An edit applies to its name in every chain, and brings its own targets.
+    boolean followsEdit = isEditedLater(name) || aliases.stream().anyMatch(this::isEditedLater);
+    if (!followsEdit && (aliases.isEmpty() || match instanceof ZoneReader.Unknown)) {
+      return match;
+    }
+    for (int count = reader.log().layers().size(); count > layerCount; count--) {
+      LayerVersion later = new LayerVersion(zone, reader, count);
+      Match laterMatch = later.matchOwnName(name, queryType);
+      if (!(laterMatch instanceof ZoneReader.Unknown)) {
+        // The node already serves these records for the target, so it must not serve older ones.
+        boolean replacesRecords =
+            laterMatch instanceof ZoneReader.Records(List<RRset> rrsets)
+                && ZoneReader.findRRset(rrsets, queryType) != null
+                && (!hasRecords(name) || later.hasRecords(name));
+        return followsEdit || replacesRecords ? laterMatch : match;
+      }
+    }
+    return followsEdit && !hasRecords(name) ? new ZoneReader.Unknown() : match;
+  }
+
+  /** Matches {@code name} in this version alone. */
+  Match matchOwnName(NameKey name, int queryType) {
+    UndoLayer layer = findLayer();
+    if (layer == null || layer.containsName(name)) {
+      Match match = matchKnownNames(name, queryType, layer);
+      if (layer == null || !(match instanceof ZoneReader.Unknown)) {
+        return match;
+      }
+    }
+    UndoMarker marker = reader.readMarker(layer, name);
+    if (marker == null) {
+      return new ZoneReader.Unknown();
+    }
+    LayerView view = new LayerView(reader, layerCount, null, true);
+    return zone.matchInView(new MarkedView(view, name, marker), name, queryType);
+  }
+
+  private Match matchKnownNames(NameKey name, int queryType, @Nullable UndoLayer layer) {
+    LayerView view = new LayerView(reader, layerCount, layer, true);
+    LayerView alternative = new LayerView(reader, layerCount, layer, false);
+    Match match = zone.matchInView(view, name, queryType);
+    boolean isKnown =
+        (!view.hasAssumedExistence || match.equals(zone.matchInView(alternative, name, queryType)))
+            && !view.hasReadUnknownValue
+            && !alternative.hasReadUnknownValue;
+    return isKnown ? match : new ZoneReader.Unknown();
+  }
+
+  /** Takes the existence of {@code markedName} and its ancestors from its marker. */
+  private record MarkedView(NameView view, NameKey markedName, UndoMarker marker)
+      implements NameView {
+    @Override
+    public List<RRset> readRRsets(NameKey name) {
+      return view.readRRsets(name);
+    }
+
+    @Override
+    public boolean nameExists(NameKey name) {
+      return marker.findExistence(markedName, name).orElseGet(() -> view.nameExists(name));
+    }
+
+    @Override
+    public boolean overridesName(NameKey name) {
+      return marker.findExistence(markedName, name).orElse(false) || view.overridesName(name);
+    }
+  }
+
+  private boolean hasRecords(NameKey name) {
+    return reader.readValue(layerCount, name) != null;
+  }
+
+  @Override
+  public List<RRset> readGlue(NameKey cut, NameKey server) {
+    int count =
+        isEditedLater(cut) || isEditedLater(server) ? reader.log().layers().size() : layerCount;
+    return new LayerView(reader, count, null, true).readRRsets(server);
+  }
+
+  @Override
+  public boolean isGlueKnown(List<NameKey> servers) {
+    UndoLayer layer = findLayer();
+    return layer == null
+        || servers.stream()
+            .allMatch(name -> layer.containsName(name) || reader.readMarker(layer, name) != null);
+  }
+
+  /** Returns whether an edit of {@code name} followed the import of a later layer. */
+  private boolean isEditedLater(NameKey name) {
+    return reader.log().layers().stream()
+        .skip(layerCount)
+        .map(layer -> reader.readMarker(layer, name))
+        .anyMatch(marker -> marker != null && marker.kind() != UndoMarker.Kind.DEPENDENCY);
+  }
+
+  private @Nullable UndoLayer findLayer() {
+    return layerCount == 0 ? null : reader.log().layers().get(layerCount - 1);
+  }
+}
