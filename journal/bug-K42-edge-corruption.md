@@ -28,7 +28,7 @@
   and edits were `in_sync` while one served the old value. After one audit for each root, one of them now wins, so that the auditor and the outbox have a single copy to repair.
   `DigestTieTest.reconcilesTwoRootsWhoseDomainStatesDiffer` got no quarantine without that.
 - **What remains.** The winner can hold damage that no audit compares, or that an audit missed because its reads moved to the other root. Two copies do not show which is wrong, and the database has no
-  third copy of a state. Nodes that copied a damaged checkpoint before a digest reached it also vote with their source.
+  third copy of a state. If the loser had accepted later batches than the winner, it serves the winner's older version until the next build. Nodes that copied a damaged checkpoint before a digest reached it also vote with their source.
 - **Rejected.** Restarting the log at a tie. The refill would drop forked domains' only copy because of one flipped bit.
 
 ## What no check can reach

@@ -15,5 +15,8 @@ iterator, but its consumer does not use it. `BoundedRecords` patches that one ca
 a newer broker refuses the whole batch too, and the outbox delivers committed changes. `OversizedEventTest` removes the setting and produces 300 MiB of zeros. Without the patch the
 builder did not pass the event in 3 minutes. It replaces an expected failure in `TopicSpecTest`, which only looked at settings. The cost is a second patch of the client's internals.
 
+**The same in API nodes** (an independent test, model-run). To report a partition's lag, one poll decompressed up to 5,000 waiting events, and a batch of 250 of 7 MiB ended the node. It now reads one.
+`OversizedEventTest.reportsTheLagOfABatchThatDecompressesBeyondTheHeap` was seen failing.
+
 **A regression** (late-2, a model-run review). A node without `AlterConfigs` exited, even for topics that it had just created. A refusal of this
 setting alone is now a warning. `TopicSpecTest` checks which corrections are optional; no test of the project has a broker with ACLs.

@@ -24,6 +24,8 @@ Then only the database shows the loss. The auditor repaired it, which takes hour
   A reconciler also checks the head when it first has the lease, and a builder before a fill, so that a new log is restarted with higher sequences before it answers.
 - **Tests.** `LostRootsTest.recomputesLostRecordsThatOnlyTheDatabaseKnowsOf` and `continuesTheSequencesInANewLogThatOnlyTheDatabaseKnowsToBeNew`. Without the stored head, the first got the old address for
   3 minutes, and the second sequence 1.
+- **A regression**, found by an independent test (model-run): the head was written in the middle of a scan, so an API node that froze then kept the lease's row locked, and one SQL change took 13.7 s. It is now written
+  with the cursor. `OutboxReconcilerTest.storesTheLogHeadWithoutLockingTheLeaseDuringAScan` was seen failing.
 - **Cost.** One store read and two statements for each page of the outbox; not measured. Such a loss now costs a whole refill, and a forked domain gets the database's state.
 - **Limit.** If only records of about the last second are lost, the outbox publishes their changes again and the log is not restarted. Those domains' sequences then repeat.
 - **Open.** Until an API node runs, a root answers with the older data: `LostRootsTest.servesNothingOlderAfterALossOfRecordsThatNoRunningNodeHasSeen` is the expected failure. Its disk and Kafka are then

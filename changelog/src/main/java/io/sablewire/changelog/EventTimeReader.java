@@ -21,6 +21,8 @@ public final class EventTimeReader implements AutoCloseable {
   public EventTimeReader(KafkaOptions options) {
     Properties properties = options.createConsumerProperties("event-times");
     properties.put(ConsumerConfig.MAX_PARTITION_FETCH_BYTES_CONFIG, 16 << 10);
+    // A poll decompresses every record that it returns.
+    properties.put(ConsumerConfig.MAX_POLL_RECORDS_CONFIG, 1);
     consumer = new KafkaConsumer<>(properties);
   }
 

@@ -16,10 +16,12 @@ import io.sablewire.core.model.DnsName;
 import io.sablewire.core.model.DomainVersion;
 import io.sablewire.core.model.Zone;
 import io.sablewire.core.store.DomainState;
+import io.sablewire.core.store.LogHead;
 import io.sablewire.runtime.KafkaTopics;
 import io.sablewire.zonedb.Pipeline;
 import io.sablewire.zonedb.TestPostgres;
 import io.sablewire.zonedb.outbox.OutboxSession;
+import io.sablewire.zonedb.outbox.TransactionSet;
 import java.sql.Connection;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -93,6 +95,26 @@ class OutboxReconcilerTest {
       assertThat(republished)
           .extracting(Change::domain)
           .containsExactly(later.domain(), zone.domain());
+    }
+  }
+
+  @Test
+  void storesTheLogHeadWithoutLockingTheLeaseDuringAScan() throws Exception {
+    LogHead head = new LogHead(1, 2, -3);
+    try (OutboxSession frozen = new OutboxSession(fixture.database.getShard(0));
+        Connection other = fixture.database.getShard(0).getPrimaryConnection()) {
+      frozen.scanChanges(
+          TransactionSet.EMPTY,
+          frozen.readSnapshot(),
+          _ -> {
+            frozen.advanceLogHead(head);
+            String sql = "SELECT FROM outbox_cursor FOR UPDATE SKIP LOCKED";
+            assertThat(Pipeline.queryRows(other, sql, _ -> true)).hasSize(1);
+            return List.of();
+          });
+      frozen.advanceLogHead(new LogHead(1, 1, 0));
+
+      assertThat(frozen.readLogHead()).isEqualTo(head);
     }
   }
 

@@ -105,6 +105,7 @@ public final class OutboxSession implements AutoCloseable {
   }
 
   private final Connection connection;
+  private LogHead head = LogHead.NONE;
 
   public OutboxSession(Shard shard) throws SQLException {
     connection = shard.getPrimaryConnection(PROFILE);
@@ -170,10 +171,12 @@ public final class OutboxSession implements AutoCloseable {
         }
       }
     }
-    executeCommand(
-        "UPDATE outbox_cursor SET next_transaction_id = ?, open_transaction_ids = ?",
-        next.nextId(),
-        toLongs(next.openIds(), id -> id));
+    addHeadUpdate(new Pipeline())
+        .addCommand(
+            "UPDATE outbox_cursor SET next_transaction_id = ?, open_transaction_ids = ?",
+            next.nextId(),
+            toLongs(next.openIds(), id -> id))
+        .execute(connection);
     connection.commit();
     connection.setAutoCommit(true);
     return next;
@@ -207,9 +210,19 @@ public final class OutboxSession implements AutoCloseable {
     return queryRows(Rows.READ_LOG_HEAD, Rows::readLogHead).getFirst();
   }
 
-  /** Stores {@code head}, unless the stored one is later. */
-  public void advanceLogHead(LogHead head) throws SQLException {
-    executeCommand(
+  /**
+   * Stores {@code newHead}, unless the stored one is later. A scan stores it with its cursor, so
+   * that a node that freezes meanwhile holds no lock on the lease's row.
+   */
+  public void advanceLogHead(LogHead newHead) throws SQLException {
+    head = newHead;
+    if (connection.getAutoCommit()) {
+      addHeadUpdate(new Pipeline()).execute(connection);
+    }
+  }
+
+  private Pipeline addHeadUpdate(Pipeline pipeline) {
+    return pipeline.addCommand(
         """
         UPDATE outbox_cursor SET edge_log_id = ?, edge_position = ?, edge_frame_checksum = ?
         WHERE (edge_log_id, edge_position) < (?, ?)
