@@ -10,7 +10,7 @@ zones. The backfill has listed the primary since an earlier commit, which had no
 | Export, and an import's comparison | The standby's number was not below the primary's | Wrong in the same way. `StandbySelector` asks the primary whether that version is in its history |
 | Sweep scan | The commit checks the scan's version and token against the primary's changes | Holds |
 | Auditor, orphan scan | The primary confirms each difference, and a repair reads the primary | Holds; a lagging listing only postpones an audit |
-| `verify` | The standby has replayed the primary's WAL position | Holds for lag. By reading, a diverged standby with a longer WAL could hide a domain from one run |
+| `verify` | The standby has replayed the primary's WAL position | Holds for lag, but not for a [diverged standby](bug-operator-21-verify-reads-diverged-standby.md) |
 
 **Tests.** `BuilderTest.backfillsADomainThatThePausedStandbyLacks` failed with the backfill on standbys. Both tests of
 `DivergedStandbyTest` failed with the checks by number. The diverged cases were shown on the model database only, not on a cluster.

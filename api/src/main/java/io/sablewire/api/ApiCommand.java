@@ -43,6 +43,7 @@ import io.sablewire.store.StoreOptions;
 import io.sablewire.zonedb.DatabaseOptions;
 import io.sablewire.zonedb.ZoneDatabase;
 import io.sablewire.zonedb.move.AbandonedMoveCleaner;
+import io.sablewire.zonedb.move.FormerSourceFence;
 import io.sablewire.zonedb.query.AccountStore;
 import io.sablewire.zonedb.query.ZoneQueries;
 import io.vertx.core.http.HttpServerOptions;
@@ -115,6 +116,11 @@ public final class ApiCommand implements Callable<Integer> {
     database.trackAddedShards(dataDirectory);
     defaultSettings.publishDefaults(node, database);
     node.startThread("move-cleaner", new AbandonedMoveCleaner(database)::runCleanup);
+    database.addShardListener(
+        shard ->
+            node.startThread(
+                "source-fence-" + shard.getIndex(),
+                new FormerSourceFence(database, shard)::runChecks));
     AccountStore accounts = new AccountStore(database);
     RevocationLog revocations = new RevocationLog(kafkaOptions);
     node.startThread("revocations", revocations::followLog);

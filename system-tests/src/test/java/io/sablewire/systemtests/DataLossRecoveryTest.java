@@ -88,7 +88,7 @@ class DataLossRecoveryTest {
     String intactZone = createZone("intact.test");
     setAddress(forkedZone, "www.forked.test", "192.0.2.1");
     Path copy = cluster.backUpDatabase("database-1");
-    setAddress(forkedZone, "www.forked.test", "192.0.2.2");
+    long lostVersion = setAddress(forkedZone, "www.forked.test", "192.0.2.2");
     setAddress(createZone("lost.test"), "www.lost.test", "192.0.2.2");
     cluster.stopNode("database-1");
     cluster.replaceDataDirectory("database-1", copy);
@@ -100,6 +100,8 @@ class DataLossRecoveryTest {
     await().atMost(TIMEOUT).until(() -> resolveAddresses("www.forked.test").contains("192.0.2.1"));
     await().atMost(TIMEOUT).until(() -> resolveAddresses("www.lost.test").isEmpty());
     assertThat(api.getZone(intactZone).join().get("version").asLong()).isEqualTo(intactVersion);
+    assertThat(getChangeStatusCode(forkedZone, lostVersion)).isEqualTo(410);
+    assertThat(getChangeStatusCode(forkedZone, lostVersion - 1)).isEqualTo(200);
 
     // As after an interrupted restore, the database equals the backup and the edge lacks a domain.
     cluster.killNode("builder-1");
@@ -123,18 +125,12 @@ class DataLossRecoveryTest {
     String zoneId = createZone("a.test");
     setAddress(zoneId, "www.a.test", "192.0.2.1");
     cluster.runSablewire("backup", directory + "/backup").requireOutput();
-    String firstUrl = cluster.readFile().databaseUrls().getFirst();
-    TestDatabases.runSql(firstUrl, "CREATE DATABASE added");
     Path clusterFile = cluster.getDirectory().resolve(ClusterFile.FILE_NAME);
     String oldConfiguration = Files.readString(clusterFile);
-    String newConfiguration =
-        oldConfiguration.replace(firstUrl, firstUrl + "\", \"" + formatDatabaseUrl("added"));
-    Files.writeString(clusterFile, newConfiguration);
-    cluster.runSablewire("shards", "add").requireOutput();
+    addShard("added");
+    String newConfiguration = Files.readString(clusterFile);
     cluster.runSablewire("shards", "move", "0-255", "--to=1").requireOutput();
     setAddress(zoneId, "www.a.test", "192.0.2.2");
-    RevocationLog log = new RevocationLog(cluster.readFile().createKafkaOptions());
-    await().atMost(TIMEOUT).until(() -> RevocationKeys.findShardCount(log.readKeys()) == 2);
     cluster.killNode("api-1");
     cluster.killNode("builder-1");
     emptyFirstShard();
@@ -149,6 +145,49 @@ class DataLossRecoveryTest {
     cluster.startAll();
     assertThat(resolveAddresses("www.a.test")).containsExactly("192.0.2.2");
     setAddress(zoneId, "www.a.test", "192.0.2.3");
+  }
+
+  @Test
+  void restoresOntoFewerShardsBesideTheSameKafka() throws Exception {
+    String zoneId = createZone("a.test");
+    setAddress(zoneId, "www.a.test", "192.0.2.1");
+    Path clusterFile = cluster.getDirectory().resolve(ClusterFile.FILE_NAME);
+    String oldConfiguration = Files.readString(clusterFile);
+    addShard("added");
+    cluster.runSablewire("shards", "move", "0-255", "--to=1").requireOutput();
+    cluster.runSablewire("backup", directory + "/backup").requireOutput();
+    setAddress(zoneId, "www.a.test", "192.0.2.2");
+    cluster.killNode("api-1");
+    cluster.killNode("builder-1");
+    emptyFirstShard();
+    Files.writeString(clusterFile, oldConfiguration);
+
+    assertThat(cluster.runSablewire("restore", directory + "/backup", "--yes").errors())
+        .contains("--fewer-shards");
+    restoreAndStartNodes("--fewer-shards");
+
+    assertThat(resolveAddresses("www.a.test")).containsExactly("192.0.2.1");
+    setAddress(zoneId, "www.a.test", "192.0.2.3");
+    awaitLoggedShardCount(1);
+    addShard("added_again");
+  }
+
+  /** Returns once Kafka has the new shard count. */
+  private void addShard(String databaseName) throws Exception {
+    String firstUrl = cluster.readFile().databaseUrls().getFirst();
+    TestDatabases.runSql(firstUrl, "CREATE DATABASE " + databaseName);
+    Path clusterFile = cluster.getDirectory().resolve(ClusterFile.FILE_NAME);
+    Files.writeString(
+        clusterFile,
+        Files.readString(clusterFile)
+            .replace(firstUrl, firstUrl + "\", \"" + formatDatabaseUrl(databaseName)));
+    cluster.runSablewire("shards", "add").requireOutput();
+    awaitLoggedShardCount(2);
+  }
+
+  private void awaitLoggedShardCount(int count) {
+    RevocationLog log = new RevocationLog(cluster.readFile().createKafkaOptions());
+    await().atMost(TIMEOUT).until(() -> RevocationKeys.findShardCount(log.readKeys()) == count);
   }
 
   @Test
@@ -181,9 +220,16 @@ class DataLossRecoveryTest {
         .contains("shard=0 is empty");
     assertThat(resolveAddresses("www.a.test")).containsExactly("192.0.2.2");
 
+    restoreAndStartNodes("--shard=0");
+    assertThat(resolveAddresses("www.a.test")).containsExactly("192.0.2.1");
+    assertThat(api.getZone(zoneId).join().get("version").asLong()).isGreaterThan(servedVersion);
+    assertThat(getChangeStatusCode(zoneId, servedVersion)).isEqualTo(410);
+  }
+
+  private void restoreAndStartNodes(String flag) throws Exception {
     FutureTask<CommandResult> restore =
         new FutureTask<>(
-            () -> cluster.runSablewire("restore", directory + "/backup", "--shard=0", "--yes"));
+            () -> cluster.runSablewire("restore", directory + "/backup", flag, "--yes"));
     Thread.ofPlatform().start(restore);
     await()
         .atMost(TIMEOUT)
@@ -196,8 +242,6 @@ class DataLossRecoveryTest {
             });
     cluster.startAll();
     restore.get().requireOutput();
-    assertThat(resolveAddresses("www.a.test")).containsExactly("192.0.2.1");
-    assertThat(api.getZone(zoneId).join().get("version").asLong()).isGreaterThan(servedVersion);
   }
 
   private void emptyFirstShard() throws Exception {
@@ -226,6 +270,11 @@ class DataLossRecoveryTest {
         new ApiClient(cluster.readFile().apiUrls(), token.get("token").asText())) {
       return client.send(ApiRequest.get("/v1/zones")).join().status();
     }
+  }
+
+  private int getChangeStatusCode(String zoneId, long version) {
+    String path = "/v1/zones/%s/changes/%d?wait_ms=10000".formatted(zoneId, version);
+    return api.send(ApiRequest.get(path)).join().status();
   }
 
   private long setAddress(String zoneId, String name, String address) {

@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import org.flywaydb.core.Flyway;
 import org.flywaydb.core.api.FlywayException;
@@ -90,6 +91,10 @@ final class Schema {
 
   void checkMigration() throws SQLException {
     loadMap(findMissingShards());
+  }
+
+  void publishAddresses() throws InterruptedException {
+    retryUntilAvailable(directory::publishAddresses);
   }
 
   UUID readDeploymentId() throws InterruptedException {
@@ -167,14 +172,24 @@ final class Schema {
       try (Connection connection = shard.getPrimaryConnection()) {
         stored.register(connection);
         if (shard.getIndex() == 0 && shards.size() > 1) {
-          new Pipeline()
-              .addCommand(
-                  "INSERT INTO revocations VALUES (?) ON CONFLICT DO NOTHING",
-                  RevocationKeys.SHARD_COUNT_PREFIX + shards.size())
-              .execute(connection);
+          recordShardCount(connection, shards.size());
         }
       }
     }
+  }
+
+  private static void recordShardCount(Connection connection, int count) throws SQLException {
+    List<String> keys =
+        Pipeline.queryRows(
+            connection,
+            "SELECT key FROM revocations WHERE starts_with(key, ?)",
+            row -> row.getString(1),
+            RevocationKeys.SHARD_COUNT_PREFIX);
+    new Pipeline()
+        .addCommand(
+            "INSERT INTO revocations VALUES (?) ON CONFLICT DO NOTHING",
+            RevocationKeys.formatRaisedShardCount(Set.copyOf(keys), count))
+        .execute(connection);
   }
 
   private static Optional<StoredMap> findMap(Shard shard) throws SQLException {

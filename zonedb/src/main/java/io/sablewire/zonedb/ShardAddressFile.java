@@ -19,9 +19,10 @@ record ShardAddressFile(Path path) {
   }
 
   /** Only logs a failure, because a node with a full disk must keep serving. */
-  void extendAddresses(List<String> addresses) {
+  void updateAddresses(List<String> addresses) {
     try {
-      if (addresses.size() > Math.max(1, readAddresses().size())) {
+      List<String> recorded = readAddresses();
+      if (addresses.size() >= Math.max(2, recorded.size()) && !addresses.equals(recorded)) {
         Path temporaryFile = Path.of(path + ".new");
         MoreFiles.createParentDirectories(path);
         Files.write(

@@ -2,6 +2,7 @@ package io.sablewire.zonedb;
 
 import com.google.common.collect.ImmutableList;
 import io.sablewire.core.model.PartitionMap;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -24,6 +25,8 @@ final class ShardDirectory implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ShardDirectory.class);
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
 
+  private final int configuredCount;
+
   // Guarded by this.
   private final @Nullable String nodeRole;
   private final List<DatabaseUrl> urls = new ArrayList<>();
@@ -45,6 +48,7 @@ final class ShardDirectory implements AutoCloseable {
   /** Assumes the map of a new deployment until it has read a shard. */
   ShardDirectory(List<DatabaseUrl> configuredUrls, @Nullable String nodeRole) {
     this.nodeRole = nodeRole;
+    configuredCount = configuredUrls.size();
     map = PartitionMap.createInitial(configuredUrls.size());
     synchronized (this) {
       configuredUrls.forEach(this::openShard);
@@ -65,6 +69,19 @@ final class ShardDirectory implements AutoCloseable {
 
   List<String> getStoredAddresses() {
     return storedAddresses;
+  }
+
+  /** Replaces the stored addresses of the configured shards, whose servers may have changed. */
+  void publishAddresses() throws SQLException {
+    List<String> configured = listAddresses().subList(0, configuredCount);
+    for (Shard shard : shards) {
+      try (Connection connection = shard.getPrimaryConnection()) {
+        StoredMap.replaceAddresses(connection, configured);
+      }
+    }
+    synchronized (this) {
+      storedAddresses = listAddresses();
+    }
   }
 
   synchronized void addShardListener(Consumer<Shard> listener) {

@@ -4,6 +4,8 @@ import com.google.common.base.Throwables;
 import java.sql.SQLException;
 import java.sql.SQLTransientException;
 import java.util.Set;
+import org.postgresql.util.PSQLException;
+import org.postgresql.util.ServerErrorMessage;
 
 /** Classifies errors by SQLSTATE (PostgreSQL manual, appendix A). */
 public final class SqlErrors {
@@ -18,7 +20,17 @@ public final class SqlErrors {
     String state = error.getSQLState();
     return error instanceof SQLTransientException
         || state == null
-        || TRANSIENT_CLASSES.contains(state.substring(0, 2));
+        || TRANSIENT_CLASSES.contains(state.substring(0, 2))
+        || isPlanOutdated(error);
+  }
+
+  /**
+   * A migration has changed a prepared statement's columns. The pool then closes the connection.
+   */
+  private static boolean isPlanOutdated(SQLException error) {
+    ServerErrorMessage message =
+        error instanceof PSQLException serverError ? serverError.getServerErrorMessage() : null;
+    return message != null && "RevalidateCachedQuery".equals(message.getRoutine());
   }
 
   public static boolean isLockTimeout(SQLException error) {

@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
 
-/** One shard's row of {@code partition_map}. {@code shardAddresses} only grows. */
+/** One shard's row of {@code partition_map}. {@code shardAddresses} never gets shorter. */
 public record StoredMap(PartitionMap map, List<String> shardAddresses) {
   /** Computes a shard's next map from its current one. */
   @FunctionalInterface
@@ -61,6 +61,18 @@ public record StoredMap(PartitionMap map, List<String> shardAddresses) {
             encodeShardIndexes(map),
             encodeEpochs(map),
             Pipeline.toTexts(shardAddresses, address -> address))
+        .execute(connection);
+  }
+
+  /** Replaces the first of the shard's addresses, and keeps the others. */
+  static void replaceAddresses(Connection connection, List<String> addresses) throws SQLException {
+    new Pipeline()
+        .addCommand(
+            """
+            UPDATE partition_map SET shard_addresses = new || shard_addresses[cardinality(new) + 1:]
+            FROM (VALUES (?::text[])) AS configured(new) WHERE shard_addresses[:cardinality(new)] <> new
+            """,
+            Pipeline.toTexts(addresses, address -> address))
         .execute(connection);
   }
 

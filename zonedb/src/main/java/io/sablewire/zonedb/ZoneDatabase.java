@@ -78,7 +78,8 @@ public final class ZoneDatabase implements AutoCloseable {
   /**
    * Opens the shards that this node has recorded in {@code dataDirectory}, and records later ones.
    * A shard 0 that went back to before an addition would otherwise serve its old copy of moved
-   * partitions. Call it after {@link #migrateSchema()}.
+   * partitions. Also stores this node's configured addresses, for the nodes that lack them. Call it
+   * after {@link #migrateSchema()}.
    */
   public void trackAddedShards(Path dataDirectory) throws IOException, InterruptedException {
     ShardAddressFile file =
@@ -89,7 +90,8 @@ public final class ZoneDatabase implements AutoCloseable {
       directory.mergeMap(new StoredMap(getPartitionMap(), addresses));
       migrateSchema();
     }
-    addShardListener(_ -> file.extendAddresses(directory.getStoredAddresses()));
+    new Schema(directory).publishAddresses();
+    addShardListener(_ -> file.updateAddresses(directory.getStoredAddresses()));
   }
 
   /** Returns whether no known shard has been initialized. */

@@ -1,27 +1,33 @@
 package io.sablewire.zonedb;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.net.HostAndPort;
+import io.sablewire.core.KnownBug;
 import io.sablewire.core.model.PartitionMap;
 import io.sablewire.core.model.Partitions;
 import io.sablewire.zonedb.move.PartitionMover;
 import io.sablewire.zonedb.query.AccountStore;
 import io.sablewire.zonedb.query.ZoneQueries;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.FutureTask;
+import java.util.stream.Stream;
 import org.flywaydb.core.Flyway;
 import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.postgresql.PGConnection;
 
 class ZoneDatabaseTest {
   @Test
@@ -198,6 +204,65 @@ class ZoneDatabaseTest {
             .execute(connection);
       }
     }
+  }
+
+  @Test
+  void discoversAShardAtTheAddressThatTheLastApiNodeWasGiven(@TempDir Path dataDirectory)
+      throws Exception {
+    String first = createUrl();
+    String second = createUrl();
+    String relocated = second.replace("127.0.0.1", "localhost");
+    // The last node knows the second shard only from the database, and so changes nothing.
+    for (List<String> urls :
+        List.of(List.of(first, second), List.of(first, relocated), List.of(first))) {
+      try (ZoneDatabase node = ZoneDatabase.open(urls)) {
+        node.migrateSchema();
+        node.trackAddedShards(dataDirectory);
+      }
+    }
+
+    try (ZoneDatabase tool = ZoneDatabase.open(List.of(first));
+        Stream<Path> files = Files.list(dataDirectory)) {
+      tool.awaitSchema();
+      assertThat(tool.getShards().getLast().getUrl()).isEqualTo(DatabaseUrl.parse(relocated));
+      assertThat(files.findAny().orElseThrow()).content().contains("localhost");
+    }
+  }
+
+  @Test
+  void reportsATransientErrorForAStatementWhoseColumnsAMigrationChanged() throws Exception {
+    try (ZoneDatabase database = TestPostgres.openDatabase(1);
+        Connection connection = database.getShard(0).getPrimaryConnection()) {
+      readChanges(connection);
+      try (Connection migration = database.getShard(0).getPrimaryConnection()) {
+        new Pipeline().addCommand("ALTER TABLE changes ADD COLUMN added int").execute(migration);
+      }
+
+      assertThatThrownBy(() -> readChanges(connection))
+          .isInstanceOfSatisfying(
+              SQLException.class, error -> assertThat(SqlErrors.isTransient(error)).isTrue());
+    }
+  }
+
+  @Test
+  @KnownBug("operator-24")
+  void keepsThePreparedStatementsOfThePreviousReleaseValid() throws Exception {
+    TestPostgres server = TestPostgres.getShared();
+    String name = server.createDatabase();
+    try (Connection oldNode = server.connect(name)) {
+      TestPostgres.createPreviousSchema(oldNode, 0);
+      oldNode.unwrap(PGConnection.class).setPrepareThreshold(1);
+      readChanges(oldNode);
+
+      migrateSchema(TestPostgres.formatUrl(name, server));
+
+      assertThatCode(() -> readChanges(oldNode)).doesNotThrowAnyException();
+    }
+  }
+
+  /** The driver repeats a single statement by itself, but not one that follows a fence. */
+  private static void readChanges(Connection connection) throws SQLException {
+    new Pipeline().addCommand("SELECT 'fence'").addCommand("TABLE changes").execute(connection);
   }
 
   private static String createUrl() throws Exception {

@@ -5,6 +5,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
+import io.sablewire.api.http.ApiException;
 import io.sablewire.core.build.StaleCutFinder;
 import io.sablewire.core.build.StoreReader;
 import io.sablewire.core.model.Change;
@@ -100,21 +101,30 @@ public final class StatusReader {
     }
   }
 
-  /** Returns whether {@code state} is in the same history as a change that was read earlier. */
-  private boolean sharesHistory(DomainState state, Optional<Change> retainedChange) {
+  /**
+   * Returns whether {@code state} is in the same history as a change that was read earlier. Answers
+   * 410 if that history has discarded version {@code number}.
+   */
+  private boolean sharesHistory(DomainState state, long number, Optional<Change> retainedChange) {
     DomainVersion version = retainedChange.map(Change::version).orElse(null);
     if (state.version().equals(version)) {
       return true;
     }
     try {
+      if (!findUnprovenDomains(List.of(state)).isEmpty()) {
+        return false;
+      }
       // The database may have lost the change during the wait.
-      return findUnprovenDomains(List.of(state)).isEmpty()
-          && (version == null
-              || zones
-                  .findChange(state.domain(), version.number())
-                  .map(Change::version)
-                  .orElse(version)
-                  .equals(version));
+      ZoneQueries.HistoryEntry entry = zones.readHistoryEntry(state.domain(), number);
+      if (entry.isUndone()) {
+        throw new ApiException(
+            410,
+            "Change version=%d of domain=%s was undone by a restore or by accept-history"
+                .formatted(number, state.domain()));
+      }
+      return version == null
+          || entry.historyToken() == 0
+          || entry.historyToken() == version.historyToken();
     } catch (SQLException e) {
       LOG.debug("Cannot read the change again", e);
       return false;
@@ -189,7 +199,8 @@ public final class StatusReader {
     if (result != null) {
       DomainState state = result.states().getFirst();
       Change change = retainedChange.orElseGet(() -> describeExpiredChange(row, version, state));
-      progress = state.getProvenProgress(change, () -> sharesHistory(state, retainedChange));
+      progress =
+          state.getProvenProgress(change, () -> sharesHistory(state, version, retainedChange));
       OptionalLong visiblePosition =
           progress == BuildState.IN_SYNC
               ? findVisiblePosition(change, result)

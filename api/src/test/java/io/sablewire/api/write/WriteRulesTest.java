@@ -249,6 +249,10 @@ class WriteRulesTest {
             fixture.queryTexts(
                 zone, "SELECT accepted_token FROM domains WHERE name = 'fork.test.'"))
         .containsExactly("123");
+    assertThat(
+            fixture.queryTexts(
+                zone, "SELECT undone_versions FROM domains WHERE name = 'fork.test.'"))
+        .containsExactly("{[2,41)}");
     assertThat(fixture.execute(new AcceptHistory(DnsName.parse("lost.test"), edge)).getVersion())
         .isEqualTo(41);
   }

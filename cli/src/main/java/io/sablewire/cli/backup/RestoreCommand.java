@@ -74,6 +74,11 @@ public final class RestoreCommand implements Callable<Integer> {
           "Restore the backup's tokens and keys even if the deployment cannot know which were revoked later.")
   boolean trustsCredentials;
 
+  @Option(
+      names = "--fewer-shards",
+      description = "Confirm that the given empty shards replace all of the deployment's shards.")
+  boolean acceptsFewerShards;
+
   @Override
   public Integer call() throws InterruptedException {
     Manifest manifest;
@@ -107,6 +112,9 @@ public final class RestoreCommand implements Callable<Integer> {
           requireConfirmation(restores.getLast().hasData());
         }
       }
+      if (!isConfirmed) {
+        restores.forEach(ShardRestore::requireEmptyShard);
+      }
       restoreShards(database, restores, store, manifest);
       reportUnrestoredShards(database);
       List<Integer> partitions =
@@ -130,21 +138,26 @@ public final class RestoreCommand implements Callable<Integer> {
   }
 
   /** Empty shards cannot name the others, and would take the partitions of those that have data. */
-  private void checkKnownShards(ZoneDatabase database, Manifest manifest) throws SQLException {
+  private void checkKnownShards(ZoneDatabase database, Manifest manifest)
+      throws SQLException, ExecutionException, InterruptedException {
     if (!database.isUninitialized()) {
       return;
     }
     int knownCount = database.getShards().size();
     int backupCount = shardIndexes.isEmpty() ? 0 : manifest.shards().size();
-    int loggedCount =
-        RevocationKeys.findShardCount(
-            new RevocationLog(deployment.createKafkaOptions()).readKeysIfPresent());
-    if (knownCount < Math.max(backupCount, loggedCount)) {
+    RevocationLog log = new RevocationLog(deployment.createKafkaOptions());
+    Set<String> loggedKeys = log.readKeysIfPresent();
+    int loggedCount = RevocationKeys.findShardCount(loggedKeys);
+    if (knownCount < Math.max(backupCount, loggedCount) && !acceptsFewerShards) {
       throw new UsageException(
-          "The %s has %d shards, but this command knows only %d, which are empty: give it the current --dir or every --database-url",
+          "The %s has %d shards, but this command knows only %d, which are empty: give it the current --dir or every --database-url."
+              + " To give up the other shards, stop the API nodes and builders, and add --fewer-shards",
           loggedCount > backupCount ? "deployment" : "backup",
           Math.max(backupCount, loggedCount),
           knownCount);
+    }
+    if (knownCount < loggedCount) {
+      log.appendKeys(Set.of(RevocationKeys.formatLoweredShardCount(loggedKeys, knownCount)));
     }
   }
 

@@ -14,6 +14,7 @@ import io.sablewire.zonedb.SqlErrors;
 import io.sablewire.zonedb.ZoneDatabase;
 import io.sablewire.zonedb.snapshot.SnapshotException;
 import io.sablewire.zonedb.snapshot.SnapshotSource;
+import io.sablewire.zonedb.snapshot.WalPosition;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -130,7 +131,7 @@ public final class Verifier {
         ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor()) {
       SnapshotSource snapshots = new SnapshotSource("verify", threadCount + 1, READ_TIMEOUT);
       // A shard that is added later has no position, and its primary is read.
-      Map<Shard, String> walPositions =
+      Map<Shard, WalPosition> walPositions =
           Maps.toMap(
               database.getShards(),
               shard -> DatabaseScan.retryRead(() -> snapshots.readWalPosition(shard)));
@@ -139,7 +140,7 @@ public final class Verifier {
               database,
               snapshots,
               shard -> {
-                String position = walPositions.get(shard);
+                WalPosition position = walPositions.get(shard);
                 return position == null
                     ? snapshots.openOnPrimary(shard)
                     : snapshots.openAtOrAfter(shard, position);

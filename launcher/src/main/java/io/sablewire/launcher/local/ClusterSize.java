@@ -6,6 +6,7 @@ import io.sablewire.launcher.node.Role;
 import io.sablewire.launcher.node.TestNetwork;
 import io.sablewire.runtime.UsageException;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -49,6 +50,12 @@ public final class ClusterSize {
 
   @Mixin OverrideOptions overrides = new OverrideOptions();
 
+  @Option(
+      names = "--unset",
+      paramLabel = "ROLE:KEY",
+      description = "Removes a stored --set, or with ROLE:OPTION a stored --java-option.")
+  Set<String> removedOverrides = Set.of();
+
   public ClusterLayout createLayout() {
     ClusterLayout layout =
         ClusterLayout.createEmpty(
@@ -77,6 +84,9 @@ public final class ClusterSize {
     layout = growRole(layout, Role.EDGE, "--edges", edgeCount);
     if (shardCount != null) {
       layout = growShards(layout, shardCount, existing.findShardNodes(0).size() - 1);
+    }
+    for (String name : removedOverrides) {
+      layout = layout.removeOverride(name);
     }
     return layout.addOverrides(overrides.toSettings());
   }

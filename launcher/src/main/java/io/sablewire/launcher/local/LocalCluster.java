@@ -8,9 +8,11 @@ import io.sablewire.launcher.node.NodeProcess;
 import io.sablewire.launcher.node.PrivateFiles;
 import io.sablewire.launcher.node.Secret;
 import io.sablewire.launcher.node.TlsCredentials;
+import io.sablewire.runtime.UsageException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 
 /** A cluster whose nodes are processes on this machine. Operations on it may overlap. */
 public final class LocalCluster {
@@ -37,10 +39,21 @@ public final class LocalCluster {
             if (!wasRunning) {
               nodes.stopAll();
             }
-            throw e;
+            throw addOverrideHint(e);
           }
           return writeClusterFile();
         });
+  }
+
+  /** A node may have failed because of a mistyped override of this or an earlier command. */
+  private Exception addOverrideHint(Exception failure) {
+    List<String> names = ClusterLayout.read(directory).overrides().listNames();
+    if (failure instanceof UsageException && !names.isEmpty()) {
+      return new UsageException(
+          "%s%nThe cluster has stored overrides=%s; 'local up --unset NAME' removes one.",
+          String.valueOf(failure.getMessage()), names);
+    }
+    return failure;
   }
 
   public void stopAll() throws Exception {

@@ -80,6 +80,11 @@ public record ClusterLayout(
     return new ClusterLayout(clusterId, basePort, small, tls, overrides.append(later), nodes);
   }
 
+  public ClusterLayout removeOverride(String name) {
+    return new ClusterLayout(
+        clusterId, basePort, small, tls, overrides.removeOverride(name), nodes);
+  }
+
   public List<NodeSpec> findNodes(Role role) {
     return nodes.stream().filter(node -> node.role() == role).toList();
   }

@@ -14,12 +14,18 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.regex.Pattern;
 
 /** Starts, probes and stops the process of one node on this machine. */
 public record NodeProcess(NodeContext context) {
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration PORT_RELEASE_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+  private static final int READ_LOG_BYTES = 1 << 17;
+  private static final int PRINTED_LOG_LENGTH = 5000;
+
+  /** In plain text, or in a JSON string. */
+  private static final Pattern STACK_FRAME = Pattern.compile("\n\tat .*|\\\\n\\\\tat [^\\\\\"]*");
 
   /** A pid alone can be reused, so the process's boot and start time are recorded with it. */
   private record ProcessIdentity(long pid, String bootId, String startTicks) {
@@ -149,12 +155,18 @@ public record NodeProcess(NodeContext context) {
 
   public String describeLog() throws IOException {
     try (RandomAccessFile log = new RandomAccessFile(context.getLogFile().toFile(), "r")) {
-      byte[] tail = new byte[(int) Math.min(3000, log.length())];
+      byte[] tail = new byte[(int) Math.min(READ_LOG_BYTES, log.length())];
       log.seek(log.length() - tail.length);
       log.readFully(tail);
       return "The end of %s:%n%s"
-          .formatted(context.getLogFile(), new String(tail, StandardCharsets.UTF_8));
+          .formatted(context.getLogFile(), shortenLog(new String(tail, StandardCharsets.UTF_8)));
     }
+  }
+
+  /** Omits stack frames, which would displace the message of the error that ended the node. */
+  static String shortenLog(String text) {
+    String messages = STACK_FRAME.matcher(text).replaceAll("");
+    return messages.substring(Math.max(0, messages.length() - PRINTED_LOG_LENGTH));
   }
 
   private void launchScript(Path script) throws IOException {

@@ -43,6 +43,39 @@ public record NodeSettings(List<String> settings, List<String> javaOptions) {
         appendDistinct(settings, later.settings), appendDistinct(javaOptions, later.javaOptions));
   }
 
+  /**
+   * Returns these overrides without the one named {@code TARGET:KEY} or {@code TARGET:OPTION}.
+   *
+   * @throws UsageException if there is none
+   */
+  public NodeSettings removeOverride(String name) {
+    NodeSettings remaining =
+        new NodeSettings(
+            settings.stream().filter(entry -> !isSettingName(name, entry)).toList(),
+            javaOptions.stream().filter(entry -> !entry.equals(name)).toList());
+    if (remaining.equals(this)) {
+      throw new UsageException("--unset=%s names none of the overrides=%s", name, listNames());
+    }
+    return remaining;
+  }
+
+  /** Returns the arguments for {@link #removeOverride}. They hold no value of a setting. */
+  public List<String> listNames() {
+    return Stream.concat(settings.stream().map(NodeSettings::formatName), javaOptions.stream())
+        .distinct()
+        .toList();
+  }
+
+  /** As in {@code --set}, the key may have leading dashes. */
+  private static boolean isSettingName(String name, String entry) {
+    return name.replaceFirst(":--", ":").equals(formatName(entry));
+  }
+
+  private static String formatName(String entry) {
+    Matcher match = parseSetting(entry);
+    return match.group(1) + ":" + match.group(2);
+  }
+
   private static List<String> appendDistinct(List<String> earlier, List<String> later) {
     List<String> entries = new ArrayList<>(earlier);
     entries.removeAll(later);

@@ -2,6 +2,7 @@ package io.sablewire.launcher.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -13,5 +14,18 @@ class NodeProcessTest {
     String stat = "7 (a) Z b) " + state + " 1 7 7 0 -1 0 0 0 0 0 0 0 0 0 20 0 1 0 4242 0 0\n";
 
     assertThat(NodeProcess.parseStartTicks(stat).orElse(null)).isEqualTo(isRunning ? "4242" : null);
+  }
+
+  @Test
+  void printsAFatalErrorThatStackTracesFollow() {
+    String log =
+        "shard=0 is empty"
+            + "\n\tat a.B.run(B.java:1)".repeat(500)
+            + "\n{\"exception\":\"Closed"
+            + "\\n\\tat a.B.run(B.java:1)".repeat(500)
+            + "\\n\"}\n";
+
+    assertThat(NodeProcess.shortenLog(log))
+        .isEqualTo("shard=0 is empty\n{\"exception\":\"Closed\\n\"}\n");
   }
 }

@@ -52,7 +52,7 @@ final class RestoreSql {
   static final String SELECT_DOMAINS =
       """
       CREATE TEMPORARY TABLE restored_domains AS
-      SELECT name, partition, keeps_version, staged_version,
+      SELECT name, partition, keeps_version, staged_version, staged_undone_versions,
         CASE WHEN keeps_version THEN 0 ELSE edge_token END AS edge_token,
         CASE WHEN keeps_version THEN max_version ELSE max_version + 2 END AS version,
         CASE WHEN keeps_version THEN staged_token
@@ -60,6 +60,7 @@ final class RestoreSql {
       FROM (
         SELECT name, partition, greatest(staged.version, live.version, edge.version) AS max_version,
           coalesce(staged.version, 0) AS staged_version, has_split_build,
+          coalesce(staged.undone_versions, '{}') AS staged_undone_versions,
           coalesce(staged.history_token, 0) AS staged_token,
           coalesce(live.history_token, 0) AS live_token,
           coalesce(edge.history_token, 0) AS edge_token
@@ -173,10 +174,13 @@ final class RestoreSql {
   /** The outbox publishes these changes. A move reads a change's partition from its zone id. */
   static final String APPEND_CHANGES =
       """
-      INSERT INTO domains (name, partition, version, history_token, accepted_token)
-        SELECT name, partition, version, history_token, edge_token FROM restored_domains
+      INSERT INTO domains (name, partition, version, history_token, accepted_token, undone_versions)
+        SELECT name, partition, version, history_token, edge_token,
+          staged_undone_versions + multirange(int8range(staged_version, version, '()'))
+        FROM restored_domains
         ON CONFLICT (name) DO UPDATE SET version = excluded.version,
-          history_token = excluded.history_token, accepted_token = excluded.accepted_token;
+          history_token = excluded.history_token, accepted_token = excluded.accepted_token,
+          undone_versions = excluded.undone_versions;
       INSERT INTO changes (domain, version, history_token, previous_token, zone_id, kind)
         SELECT DISTINCT ON (name) name, restored.version, history_token, 0,
           coalesce(id, partition), 'rebuild'

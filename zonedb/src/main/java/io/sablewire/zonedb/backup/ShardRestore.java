@@ -38,6 +38,7 @@ public final class ShardRestore implements AutoCloseable {
   private final Connection connection;
   private final List<Integer> partitions;
   private final List<Integer> partitionsWithChanges = new ArrayList<>();
+  private boolean requiresEmptyShard;
   private long omittedCredentialCount;
   private long withheldPointCount;
 
@@ -49,6 +50,11 @@ public final class ShardRestore implements AutoCloseable {
 
   public List<Integer> getPartitions() {
     return partitions;
+  }
+
+  /** Makes {@link #replaceDomains} fail if the shard has received data by then. */
+  public void requireEmptyShard() {
+    requiresEmptyShard = true;
   }
 
   public boolean hasData() throws SQLException {
@@ -151,6 +157,15 @@ public final class ShardRestore implements AutoCloseable {
     if (!readStablePartitions().equals(partitions)) {
       throw new UsageException(
           "Partitions of shard=%d moved meanwhile; repeat the restore", shard.getIndex());
+    }
+    if (requiresEmptyShard) {
+      executeSql("LOCK TABLE credentials IN EXCLUSIVE MODE");
+      if (hasData()) {
+        throw new UsageException(
+            "shard=%d has received zones, tokens or keys meanwhile, and is unchanged; other shards may be restored."
+                + " To delete that data, repeat the restore with --yes",
+            shard.getIndex());
+      }
     }
     executeSql(RestoreSql.SELECT_DOMAINS);
     executeSql(RestoreSql.DELETE_ROWS);

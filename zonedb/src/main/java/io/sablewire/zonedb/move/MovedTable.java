@@ -49,6 +49,7 @@ public record MovedTable(String name, List<String> keyColumns, List<String> colu
       Set.of(
           "accounts",
           "clock_periods",
+          "copied_transactions",
           "credentials",
           "flyway_schema_history",
           "legacy_generations",

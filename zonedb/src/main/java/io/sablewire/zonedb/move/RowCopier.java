@@ -1,6 +1,7 @@
 package io.sablewire.zonedb.move;
 
 import io.sablewire.zonedb.Pipeline;
+import io.sablewire.zonedb.outbox.OutboxSession;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -40,6 +41,9 @@ final class RowCopier {
   void copyPages(MovedTable table, PageRange pages, List<Integer> partitions) throws SQLException {
     String rows = table.formatRows(pages, partitions);
     replaceRows(table, rows, rows);
+    if (table.name().equals("changes")) {
+      new Pipeline().addCommand(OutboxSession.RECORD_COPIED_TRANSACTION).execute(target);
+    }
   }
 
   private void replaceRows(MovedTable table, String keySource, String rowSource)

@@ -33,6 +33,13 @@ import java.util.Set;
 public final class OutboxSession implements AutoCloseable {
   public static final int PAGE_SIZE = 1000;
 
+  /** Must accompany an insertion of old {@code changes}, which would otherwise expire late. */
+  public static final String RECORD_COPIED_TRANSACTION =
+      "INSERT INTO copied_transactions DEFAULT VALUES ON CONFLICT DO NOTHING";
+
+  /** Bounds how often a copied transaction is examined, and so how late its changes expire. */
+  private static final int COPY_EXPIRY_ROUNDS = 24;
+
   /** Bounds the work that one step repeats after a failure. */
   private static final int TRANSACTIONS_PER_STEP = 500;
 
@@ -90,6 +97,26 @@ public final class OutboxSession implements AutoCloseable {
         AND NOT EXISTS (SELECT FROM outbox_backlog WHERE domain = changes.domain)
         AND NOT EXISTS (
           SELECT FROM partition_move WHERE is_singleton AND zone_id & 255 = ANY (partitions))
+      """;
+
+  private static final String FIND_DUE_COPY =
+      """
+      WITH expiry AS (SELECT read_expiry_clock(?) - ? * interval '1 millisecond' AS cutoff)
+      SELECT transaction_id::text::bigint, cutoff
+      FROM expiry, (SELECT transaction_id, due_created_at FROM copied_transactions
+        WHERE transaction_id < ?::text::xid8 ORDER BY due_created_at LIMIT 1) AS head
+      WHERE due_created_at < cutoff
+      """;
+  private static final String POSTPONE_COPY =
+      """
+      UPDATE copied_transactions AS copied SET due_created_at = greatest(?,
+        (SELECT min(created_at) FROM changes WHERE transaction_id = copied.transaction_id))
+      WHERE transaction_id = ?::text::xid8
+      """;
+  private static final String DELETE_EMPTY_COPY =
+      """
+      DELETE FROM copied_transactions AS copied WHERE transaction_id = ?::text::xid8
+        AND NOT EXISTS (SELECT FROM changes WHERE transaction_id = copied.transaction_id)
       """;
 
   /** The highest version of a domain among some changes. */
@@ -327,6 +354,7 @@ public final class OutboxSession implements AutoCloseable {
    */
   public long expireChanges(long fromId, TransactionSet scanned, Duration retention)
       throws SQLException {
+    expireCopiedChanges(scanned, retention);
     Head head = findExpiryHead(fromId, retention).orElse(null);
     if (head == null || head.isRetained() || head.id() >= scanned.getFirstMissingId()) {
       return 0;
@@ -334,6 +362,24 @@ public final class OutboxSession implements AutoCloseable {
     long endId = Math.min(head.id() + TRANSACTIONS_PER_STEP / 5, scanned.getFirstMissingId());
     executeCommand(EXPIRE_CHANGES, head.id(), endId, head.cutoff());
     return endId;
+  }
+
+  /** Deletes the expired changes of at most one of the {@code copied_transactions}. */
+  private void expireCopiedChanges(TransactionSet scanned, Duration retention) throws SQLException {
+    for (Head copy :
+        queryRows(
+            FIND_DUE_COPY,
+            row -> new Head(row.getLong(1), row.getObject(2, OffsetDateTime.class), false),
+            retention.toMillis(),
+            retention.toMillis(),
+            scanned.getFirstMissingId())) {
+      OffsetDateTime nextCutoff = copy.cutoff().plus(retention.dividedBy(COPY_EXPIRY_ROUNDS));
+      new Pipeline()
+          .addCommand(EXPIRE_CHANGES, copy.id(), copy.id() + 1, copy.cutoff())
+          .addCommand(POSTPONE_COPY, nextCutoff, copy.id())
+          .addCommand(DELETE_EMPTY_COPY, copy.id())
+          .execute(connection);
+    }
   }
 
   /**

@@ -126,6 +126,29 @@ public final class ZoneQueries {
         version);
   }
 
+  /**
+   * What the database's history holds for one version number.
+   *
+   * @param isUndone whether a restore or the acceptance of a fork has discarded or skipped it
+   * @param historyToken the token of its change, or 0 if no such change is retained
+   */
+  public record HistoryEntry(boolean isUndone, long historyToken) {}
+
+  public HistoryEntry readHistoryEntry(DnsName domain, long version) throws SQLException {
+    return findRow(
+            Partitions.getPartition(domain),
+            """
+            SELECT undone_versions @> ?::bigint,
+              (SELECT history_token FROM changes WHERE domain = name AND version = ?)
+            FROM domains WHERE name = ?
+            """,
+            row -> new HistoryEntry(row.getBoolean(1), row.getLong(2)),
+            version,
+            version,
+            domain.toString())
+        .orElse(new HistoryEntry(false, 0));
+  }
+
   /** Returns whether a request to the zone was saved with {@code requestId}; false for null. */
   public boolean isRequestSaved(long zoneId, @Nullable RequestId requestId) throws SQLException {
     return requestId != null

@@ -324,15 +324,30 @@ public final class PostgresSnapshot implements ZoneSnapshot {
         });
   }
 
-  String readWalPosition() {
-    return queryRows("SELECT pg_current_wal_flush_lsn()::text", row -> row.getString(1)).getFirst();
+  WalPosition readWalPosition() {
+    return queryRows(
+            """
+            SELECT ('x' || left(pg_walfile_name(lsn), 8))::bit(32)::int, lsn::text
+            FROM pg_current_wal_flush_lsn() AS lsn
+            """,
+            row -> new WalPosition(row.getInt(1), row.getString(2)))
+        .getFirst();
   }
 
-  /** Must precede the first read: it runs before the transaction, whose snapshot is thus later. */
-  boolean hasReplayed(String walPosition) {
+  /**
+   * Must precede the first read: it runs before the transaction, whose snapshot is thus later. It
+   * is false until the standby's control file has the timeline, which can take one checkpoint.
+   */
+  boolean hasReplayed(WalPosition position) {
     try (PreparedStatement statement =
-        connection.prepareStatement("SELECT WHERE pg_last_wal_replay_lsn() >= ?::text::pg_lsn")) {
-      statement.setString(1, walPosition);
+        connection.prepareStatement(
+            """
+            SELECT FROM pg_control_checkpoint(), pg_control_recovery()
+            WHERE greatest(timeline_id, min_recovery_end_timeline) = ?
+              AND pg_last_wal_replay_lsn() >= ?::text::pg_lsn
+            """)) {
+      statement.setInt(1, position.timeline());
+      statement.setString(2, position.lsn());
       return statement.executeQuery().next();
     } catch (SQLException e) {
       LOG.debug("Cannot read the replay position of a standby", e);

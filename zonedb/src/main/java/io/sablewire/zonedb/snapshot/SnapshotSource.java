@@ -61,14 +61,14 @@ public final class SnapshotSource {
   public String probePrimary(Shard shard) {
     try (PostgresSnapshot snapshot =
         new PostgresSnapshot(shard, shard.getUnconfirmedConnection(profile), true)) {
-      return snapshot.readWalPosition();
+      return snapshot.readWalPosition().lsn();
     } catch (SQLException e) {
       throw new SnapshotException(e);
     }
   }
 
   /** Returns the WAL position of the primary, which includes every acknowledged commit. */
-  public String readWalPosition(Shard shard) {
+  public WalPosition readWalPosition(Shard shard) {
     try (PostgresSnapshot snapshot = openOnPrimary(shard)) {
       return snapshot.readWalPosition();
     }
@@ -77,7 +77,7 @@ public final class SnapshotSource {
   /**
    * Opens a snapshot on the next standby if it has replayed {@code walPosition}, else the primary.
    */
-  public PostgresSnapshot openAtOrAfter(Shard shard, String walPosition) {
+  public PostgresSnapshot openAtOrAfter(Shard shard, WalPosition walPosition) {
     Optional<PostgresSnapshot> standby = openOnStandby(shard);
     if (standby.isPresent() && standby.get().hasReplayed(walPosition)) {
       return standby.get();

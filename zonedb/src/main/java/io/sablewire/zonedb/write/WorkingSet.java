@@ -77,6 +77,10 @@ public final class WorkingSet {
   final List<Change> changes = new ArrayList<>();
   final Map<DomainVersion, RequestId> requestIdsByVersion = new HashMap<>();
   final Map<DnsName, Long> acceptedTokens = new HashMap<>();
+
+  /** The numbers that a domain's changes skip, as a comma-separated list of SQL ranges. */
+  final Map<DnsName, String> skippedVersions = new HashMap<>();
+
   final Map<Long, ZoneRow> modifiedZones = new LinkedHashMap<>();
   final Map<NameAddress, SortedMap<Integer, RRset>> modifiedNames = new LinkedHashMap<>();
   final RecordIdUpdates recordIds = new RecordIdUpdates();
@@ -263,6 +267,12 @@ public final class WorkingSet {
         "change=%s does not follow version=%s",
         change,
         current);
+    if (change.version().number() > current.number() + 1) {
+      skippedVersions.merge(
+          change.domain(),
+          "(%d,%d)".formatted(current.number(), change.version().number()),
+          (earlier, later) -> earlier + "," + later);
+    }
     versions.put(change.domain(), change.version());
     changes.add(change);
   }

@@ -38,9 +38,12 @@ final class WriteStatements {
   private static final String UPDATE_DOMAINS =
       """
       UPDATE domains SET version = new.version, history_token = new.token,
-        accepted_token = coalesce(new.accepted_token::bigint, domains.accepted_token)
+        accepted_token = coalesce(new.accepted_token::bigint, domains.accepted_token),
+        undone_versions = coalesce(
+          domains.undone_versions + ('{' || new.skipped || '}')::int8multirange, domains.undone_versions)
       FROM (SELECT unnest(?::text[])::tid AS row_id, unnest(?::bigint[]) AS version,
-        unnest(?::bigint[]) AS token, unnest(?::text[]) AS accepted_token) AS new
+        unnest(?::bigint[]) AS token, unnest(?::text[]) AS accepted_token,
+        unnest(?::text[]) AS skipped) AS new
       WHERE domains.ctid = new.row_id
       """;
 
@@ -172,8 +175,8 @@ final class WriteStatements {
         toOptionalTexts(domains, rows.domainRowIds::get),
         toLongs(domains, domain -> rows.getVersion(domain).number()),
         toLongs(domains, domain -> rows.getVersion(domain).historyToken()),
-        toOptionalTexts(
-            domains, domain -> Objects.toString(rows.acceptedTokens.get(domain), null)));
+        toOptionalTexts(domains, domain -> Objects.toString(rows.acceptedTokens.get(domain), null)),
+        toOptionalTexts(domains, rows.skippedVersions::get));
     List<Optional<RequestId>> requestIds =
         changes.stream()
             .map(change -> Optional.ofNullable(rows.requestIdsByVersion.get(change.version())))

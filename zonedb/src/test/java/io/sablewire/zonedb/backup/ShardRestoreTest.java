@@ -61,6 +61,47 @@ class ShardRestoreTest {
   }
 
   @Test
+  void recordsTheVersionsThatEachRestoreUndoes() throws Exception {
+    saveKeyedWrite();
+    restoreDump(database);
+    saveKeyedWrite();
+    Path laterDirectory = Files.createDirectory(directory.resolve("later"));
+    reopenDatabase();
+    try (DatabaseDump dumper = new DatabaseDump()) {
+      dumper.exportSnapshots(database.getShards());
+      dump = dumper.writeDump(database.getShard(0), tools, laterDirectory);
+    }
+    directory = laterDirectory;
+    reopenDatabase();
+    saveKeyedWrite();
+
+    restoreDump(database);
+
+    assertThat(
+            queryNumbers(
+                database,
+                "SELECT n FROM domains, generate_series(1, version) AS n WHERE undone_versions @> n"))
+        .containsExactly(2, 3, 6, 7);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "INSERT INTO zones VALUES (512, 'b.', 'acme', 'active', '{}', 512, 0, 0)",
+        "INSERT INTO accounts VALUES ('new'); INSERT INTO credentials (id, account, kind, secret, description) VALUES ('id', 'new', 'TOKEN', '', '')"
+      })
+  void keepsDataThatAnEmptyShardReceivesDuringAnUnconfirmedRestore(String write) throws Exception {
+    try (ZoneDatabase empty = TestPostgres.openDatabase(1);
+        ShardRestore restore = new ShardRestore(empty.getShard(0))) {
+      restore.requireEmptyShard();
+      restore.stageDumps(List.of(dump), tools, directory);
+      queryNumbers(empty, "SELECT 1;" + write);
+
+      assertThatThrownBy(() -> restore.replaceDomains(true)).hasMessageContaining("--yes");
+    }
+  }
+
+  @Test
   void givesAnEmptyShardTheIdempotencyKeysOfTheBackup() throws Exception {
     try (ZoneDatabase empty = TestPostgres.openDatabase(1)) {
       restoreDump(empty);

@@ -24,6 +24,7 @@ import io.sablewire.zonedb.bulk.GenerationCleaner;
 import io.sablewire.zonedb.bulk.GenerationLoader;
 import io.sablewire.zonedb.move.MoveListener.Event;
 import io.sablewire.zonedb.outbox.OutboxSession;
+import io.sablewire.zonedb.outbox.TransactionSet;
 import io.sablewire.zonedb.query.ZoneQueries;
 import io.sablewire.zonedb.snapshot.PostgresSnapshot;
 import io.sablewire.zonedb.snapshot.SnapshotSource;
@@ -404,6 +405,96 @@ class PartitionMoverTest {
                 node.getShards().getFirst(),
                 "SELECT 'zone' FROM zones UNION ALL SELECT 'rrset' FROM rrsets"))
         .containsExactly("zone");
+  }
+
+  @Test
+  void redirectsProductsFromASourceThatWentBackUntilTheTargetGoesBackToo() throws Exception {
+    List<String> copyUrls = putSourceBackToBeforeAMove();
+    Shard source = node.getShards().getFirst();
+    String shardQuery = "SELECT get_zone_shard(%d)".formatted(getZoneId(0));
+
+    new FormerSourceFence(node, source).updateFences();
+    // This node has read no other shard yet.
+    new FormerSourceFence(operator, operator.getShards().getFirst()).updateFences();
+
+    try (Connection product = source.getPrimaryConnection()) {
+      assertThatThrownBy(() -> updateSettings(product)).matches(SqlErrors::isPartitionMoved);
+      assertThat(queryTexts(source, shardQuery)).containsExactly("1");
+
+      openShards(copyUrls.toArray(String[]::new));
+      new FormerSourceFence(node, node.getShard(0)).updateFences();
+      updateSettings(product);
+      assertThat(queryTexts(source, shardQuery)).containsExactly("0");
+    }
+  }
+
+  @Test
+  void acceptsProductsOnAFencedSourceOnceThePartitionHasReturned() throws Exception {
+    putSourceBackToBeforeAMove();
+    Shard source = node.getShards().getFirst();
+    new FormerSourceFence(node, source).updateFences();
+
+    PartitionMover.acceptMergedMap(operator);
+    createMover().movePartitions(List.of(0), 0);
+
+    try (Connection product = source.getPrimaryConnection()) {
+      updateSettings(product);
+    }
+    assertThat(queryTexts(source, "SELECT kind FROM changes")).containsExactly("update_settings");
+  }
+
+  @Test
+  @KnownBug("operator-20")
+  void refusesProductsOnASourceThatWentBackBeforeAnyNodeHasReadIt() throws Exception {
+    putSourceBackToBeforeAMove();
+    try (Connection product = node.getShards().getFirst().getPrimaryConnection()) {
+      assertThatThrownBy(() -> updateSettings(product)).matches(SqlErrors::isPartitionMoved);
+    }
+  }
+
+  /** Moves a zone to shard 1. Returns the URLs of both shards' copies from before that move. */
+  private List<String> putSourceBackToBeforeAMove() throws Exception {
+    TestPostgres server = TestPostgres.getShared();
+    openShards(createUrl(), createUrl());
+    insertZone(node.getShard(0), getZoneId(0));
+    node.close();
+    operator.close();
+    for (Shard shard : node.getShards()) {
+      server.execute(
+          "CREATE DATABASE %s_backup TEMPLATE %1$s".formatted(shard.getUrl().databaseName()));
+    }
+    List<String> copyUrls = urls.stream().map(url -> url + "_backup").toList();
+    openShards(urls.toArray(String[]::new));
+    createMover().movePartitions(List.of(0), 1);
+    openShards(copyUrls.getFirst(), urls.getLast());
+    return copyUrls;
+  }
+
+  @Test
+  void expiresMovedChangesBeforeTheTargetsNewerOnes() throws Exception {
+    openShards(createUrl(), createUrl());
+    String insert =
+        """
+        INSERT INTO changes (domain, version, history_token, previous_token, zone_id, kind, created_at)
+        VALUES ('%s', 1, 1, 0, %d, 'edit_records', now() - interval '%d hours')""";
+    Shard target = node.getShard(1);
+    executeSql(target, insert.formatted("own.", 1, 0));
+    executeSql(node.getShard(0), insert.formatted("recent.", 0, 2));
+    executeSql(node.getShard(0), insert.formatted("old.", 0, 25));
+    createMover().movePartitions(List.of(0), 1);
+
+    try (OutboxSession outbox = new OutboxSession(target)) {
+      outbox.expireChanges(0, TransactionSet.EMPTY, Duration.ofHours(24));
+      assertThat(queryTexts(target, "SELECT domain FROM changes")).hasSize(3);
+
+      outbox.expireChanges(0, outbox.readSnapshot(), Duration.ofHours(24));
+      assertThat(queryTexts(target, "SELECT domain FROM changes"))
+          .containsExactlyInAnyOrder("own.", "recent.");
+
+      outbox.expireChanges(0, outbox.readSnapshot(), Duration.ofHours(1));
+      assertThat(queryTexts(target, "SELECT domain FROM changes")).containsExactly("own.");
+    }
+    assertThat(queryTexts(target, "SELECT transaction_id FROM copied_transactions")).isEmpty();
   }
 
   @Test

@@ -322,7 +322,7 @@ class PostgresSnapshotTest {
                   return snapshot.listDomains("", 9, Partitions.ALL).size() == 1;
                 }
               });
-      String replayedPosition = "0/1";
+      WalPosition replayedPosition = new WalPosition(1, "0/1");
       standby.execute("SELECT pg_wal_replay_pause()");
       executeSql(replicatedShard, "INSERT INTO domains VALUES ('b.', 0)");
       try (PostgresSnapshot snapshot =
@@ -335,6 +335,36 @@ class PostgresSnapshotTest {
         assertThatThrownBy(() -> snapshot.listDomains("", 9, Partitions.ALL))
             .isInstanceOfSatisfying(
                 SnapshotException.class, e -> assertThat(e.isTransient()).isTrue());
+      }
+    }
+  }
+
+  @Test
+  void avoidsAStandbyWhoseLongerWalIsOfAnEarlierTimeline() throws Exception {
+    try (TestPostgres formerPrimary = TestPostgres.startPrimary()) {
+      try (ZoneDatabase original =
+          ZoneDatabase.open(List.of(TestPostgres.formatUrl("postgres", formerPrimary)))) {
+        original.migrateSchema();
+      }
+      try (TestPostgres promoted = formerPrimary.startStandby()) {
+        promoted.promote();
+        promoted.execute("INSERT INTO domains VALUES ('saved.', 0)");
+        try (TestPostgres diverged = formerPrimary.startStandby();
+            ZoneDatabase replicated =
+                ZoneDatabase.open(
+                    List.of(TestPostgres.formatUrl("postgres", promoted, diverged)))) {
+          replicated.awaitPrimaries();
+          Shard forkedShard = replicated.getShard(0);
+          await().atMost(Duration.ofMinutes(1)).until(() -> forkedShard.getStandbyCount() == 1);
+          WalPosition position = SOURCE.readWalPosition(forkedShard);
+          // The second base backup has switched the former primary to a later WAL segment.
+          diverged.execute(
+              "SELECT 1 / (pg_last_wal_replay_lsn() > '%s')::int".formatted(position.lsn()));
+
+          try (PostgresSnapshot snapshot = SOURCE.openAtOrAfter(forkedShard, position)) {
+            assertThat(snapshot.listDomains("", 9, Partitions.ALL)).hasSize(1);
+          }
+        }
       }
     }
   }
