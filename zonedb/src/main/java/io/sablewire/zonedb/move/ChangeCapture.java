@@ -101,6 +101,15 @@ final class ChangeCapture {
     return Pipeline.queryRows(transaction, sql, row -> tables.get(row.getInt(1)));
   }
 
+  /** Deletes the captured keys of {@code tables} that the transaction's snapshot has. */
+  static void deleteKeys(Connection transaction, List<MovedTable> tables) throws SQLException {
+    if (!tables.isEmpty()) {
+      Pipeline pipeline = new Pipeline();
+      tables.forEach(table -> pipeline.addCommand("DELETE FROM " + table.getCaptureName()));
+      pipeline.execute(transaction);
+    }
+  }
+
   /** Keeps the key tables small, because each step scans them. Needs auto-commit mode. */
   static void vacuumKeys(Connection connection, List<MovedTable> tables) throws SQLException {
     try (Statement statement = connection.createStatement()) {

@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Takes a move from COPYING to SWITCHED, in steps of one short source snapshot and one target
- * transaction. Each step copies all captured rows and the next pages of the initial copy.
+ * transaction. Each step copies the next pages of the initial copy, and all captured rows of the
+ * tables that it has reached.
  *
  * <p>Invariant: a row before the cursor is equal on both shards, or its key is captured. The target
  * commits first, so a crash only repeats a step.
@@ -27,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 final class PartitionCopier {
   private static final int TARGET_STEP_BYTES = 1 << 20;
   private static final int MAX_STEP_PAGES = 512;
+
+  /** The most by which captured rows multiply a step's pages. */
+  private static final int MAX_STEP_SCALE = 16;
 
   /** Reading a page of the source counts as copying this much. */
   private static final int PAGE_COST_BYTES = 1024;
@@ -80,7 +84,8 @@ final class PartitionCopier {
   private final RateLimiter byteRate;
   private final Stopwatch sinceVacuum = Stopwatch.createStarted();
   private Duration drainTimeout = MAX_DRAIN_DURATION.dividedBy(4);
-  private int stepPageCount = 8;
+  private int basePageCount = 8;
+  private int stepPageCount = basePageCount;
   private long totalBytes;
   private String progress = "";
 
@@ -122,16 +127,18 @@ final class PartitionCopier {
           StandbyPacer.awaitStandbys(to);
           beginSnapshot(from);
           beginStep(from, to, false);
+          PageRange cursor = readCursor(from);
+          ChangeCapture.deleteKeys(from, listUnreachedTables(cursor));
           RowCopier copier = copyCapturedRows(from, to, Long.MAX_VALUE);
           long capturedBytes = copier.getByteCount();
-          PageRange pages = copyNextPages(from, copier);
+          PageRange pages = copyNextPages(from, copier, cursor);
           commit(to);
           commit(from);
           totalBytes += copier.getByteCount();
           if (pages == null) {
             return false;
           }
-          paceSteps(pages, copier.getByteCount() - capturedBytes);
+          paceSteps(pages, copier.getByteCount() - capturedBytes, capturedBytes);
           progress =
               "%s, page %d of %d; %d MB in all"
                   .formatted(
@@ -143,9 +150,27 @@ final class PartitionCopier {
         });
   }
 
-  private void paceSteps(PageRange pages, long pageBytes) {
-    long fittingPageCount = pages.countPages() * TARGET_STEP_BYTES / Math.max(1, pageBytes);
-    stepPageCount = Math.clamp(fittingPageCount, 1, Math.min(2 * stepPageCount, MAX_STEP_PAGES));
+  /**
+   * Returns the tables of which the target has no row, and whose scan will see every change so far.
+   * The target may have committed a step that the source has lost, and so the next table's pages.
+   */
+  private List<MovedTable> listUnreachedTables(PageRange cursor) {
+    return tables.stream()
+        .filter(table -> table.name().compareTo(cursor.table()) > 0)
+        .skip(1)
+        .toList();
+  }
+
+  /**
+   * The next step's pages match this step's captured rows in size, so writers cannot starve them.
+   */
+  private void paceSteps(PageRange pages, long pageBytes, long capturedBytes) {
+    double scale = Math.clamp((double) capturedBytes / TARGET_STEP_BYTES, 1, MAX_STEP_SCALE);
+    if (pages.countPages() > 0) {
+      long fittingPageCount = pages.countPages() * TARGET_STEP_BYTES / Math.max(1, pageBytes);
+      basePageCount = Math.clamp(fittingPageCount, 1, Math.min(2 * stepPageCount, MAX_STEP_PAGES));
+    }
+    stepPageCount = (int) (basePageCount * scale);
     // Guava charges a request to the next one, which the next step makes before its snapshot.
     byteRate.acquire(
         Math.clamp(pageBytes + pages.countPages() * PAGE_COST_BYTES, 1, Integer.MAX_VALUE));
@@ -212,14 +237,17 @@ final class PartitionCopier {
     return copier;
   }
 
-  /** Advances the cursor. Returns null if it has passed all tables. */
-  private @Nullable PageRange copyNextPages(Connection from, RowCopier copier) throws SQLException {
-    PageRange cursor =
-        Pipeline.queryRows(
-                from,
-                "SELECT cursor_table, cursor_file_node, cursor_page FROM partition_move",
-                row -> new PageRange(row.getString(1), row.getLong(2), 0, row.getLong(3)))
-            .getFirst();
+  private static PageRange readCursor(Connection from) throws SQLException {
+    return Pipeline.queryRows(
+            from,
+            "SELECT cursor_table, cursor_file_node, cursor_page FROM partition_move",
+            row -> new PageRange(row.getString(1), row.getLong(2), 0, row.getLong(3)))
+        .getFirst();
+  }
+
+  /** Advances the cursor by at most one table. Returns null if it has passed all tables. */
+  private @Nullable PageRange copyNextPages(Connection from, RowCopier copier, PageRange cursor)
+      throws SQLException {
     for (MovedTable table : tables) {
       if (table.name().compareTo(cursor.table()) < 0) {
         continue;

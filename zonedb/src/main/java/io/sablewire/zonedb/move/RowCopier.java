@@ -35,7 +35,7 @@ final class RowCopier {
         table,
         keyTable + " GROUP BY " + table.formatKeys(),
         table.name() + " WHERE " + table.formatKeyFilter(keyTable));
-    new Pipeline().addCommand("DELETE FROM " + keyTable).execute(source);
+    ChangeCapture.deleteKeys(source, List.of(table));
   }
 
   void copyPages(MovedTable table, PageRange pages, List<Integer> partitions) throws SQLException {

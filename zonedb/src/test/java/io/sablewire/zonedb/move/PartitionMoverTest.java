@@ -533,17 +533,7 @@ class PartitionMoverTest {
     String targetName = server.createDatabase();
     openShards(createUrl(), TestPostgres.formatUrl(targetName, server));
     insertZone(node.getShard(0), getZoneId(0));
-    MoveListener listener =
-        (_, event, detail) -> {
-          if (event == Event.COPIED_ROWS && detail.startsWith("name_segments")) {
-            crash();
-          }
-        };
-    assertThatThrownBy(
-            () ->
-                new PartitionMover(operator, listener, BYTES_PER_SECOND)
-                    .movePartitions(List.of(0), 1))
-        .isInstanceOf(Crash.class);
+    crashAfterFirstSegmentStep();
     node.close();
     operator.close();
     server.execute("CREATE DATABASE %s_backup TEMPLATE %1$s".formatted(targetName));
@@ -773,6 +763,69 @@ class PartitionMoverTest {
   }
 
   @Test
+  void copiesNoChangeOfATableLongBeforeItsScan() throws Exception {
+    openShards(createUrl(), createUrl());
+    crashAt(Event.CAPTURING, List.of(0), 1);
+    executeSql(
+        node.getShard(0), "INSERT INTO rrsets VALUES (%d, 1, 60, '', '')".formatted(getZoneId(0)));
+    Shard target = node.getShard(1);
+
+    assertThatThrownBy(() -> createMover(Event.COPIED_ROWS, this::crash).resumeMoves(false))
+        .isInstanceOf(Crash.class);
+    assertThat(queryTexts(target, "SELECT ttl FROM rrsets")).isEmpty();
+
+    createMover().resumeMoves(false);
+    assertThat(queryTexts(target, "SELECT ttl FROM rrsets")).containsExactly("60");
+  }
+
+  @Test
+  void deletesARowOfTheNextTableThatAnInterruptedStepCopied() throws Exception {
+    openShards(createUrl(), createUrl());
+    Shard source = node.getShard(0);
+    insertZone(source, getZoneId(0));
+    executeSql(
+        source, "INSERT INTO name_segments SELECT -id, 1, false, false, false, '', '' FROM zones");
+    crashAfterFirstSegmentStep();
+    assertThat(queryTexts(node.getShard(1), "SELECT 1 FROM name_segments")).hasSize(1);
+    // As if only the target had committed that step.
+    executeSql(
+        source,
+        """
+        UPDATE partition_move SET cursor_table = 'domains', cursor_page = 0, step_count = step_count - 1;
+        DELETE FROM name_segments""");
+
+    createMover().resumeMoves(false);
+
+    assertThat(queryTexts(node.getShard(1), "SELECT 1 FROM name_segments")).isEmpty();
+  }
+
+  @Test
+  void scansMorePagesInEachStepWhileWritersChangeManyRows() throws Exception {
+    openShards(createUrl(), createUrl());
+    Shard source = node.getShard(0);
+    // 19 MB, which is as many steps without writers.
+    executeSql(
+        source,
+        "INSERT INTO rrsets SELECT %d, i, 60, '', repeat('x', 1900)::bytea FROM generate_series(1, 10000) AS i"
+            .formatted(getZoneId(0)));
+    AtomicInteger stepCount = new AtomicInteger();
+    MoveListener listener =
+        (_, event, detail) -> {
+          if (event == Event.COPIED_ROWS && detail.startsWith("rrsets")) {
+            stepCount.incrementAndGet();
+            runUnchecked(() -> executeSql(source, "UPDATE rrsets SET ttl = 5 WHERE type <= 2500"));
+          }
+        };
+
+    new PartitionMover(operator, listener, BYTES_PER_SECOND).movePartitions(List.of(0), 1);
+
+    assertThat(stepCount).hasValueLessThan(12);
+    assertThat(
+            queryTexts(node.getShard(1), "SELECT ttl || ' ' || count(*) FROM rrsets GROUP BY ttl"))
+        .containsExactlyInAnyOrder("5 2500", "60 7500");
+  }
+
+  @Test
   @KnownBug("K17")
   void needsNoFurtherStepsForRetainedChanges() throws Exception {
     openShards(createUrl(), createUrl());
@@ -837,6 +890,20 @@ class PartitionMoverTest {
   private void crashAt(Event event, List<Integer> partitions, int targetShard) {
     assertThatThrownBy(
             () -> createMover(event, this::crash).movePartitions(partitions, targetShard))
+        .isInstanceOf(Crash.class);
+  }
+
+  private void crashAfterFirstSegmentStep() {
+    MoveListener listener =
+        (_, event, detail) -> {
+          if (event == Event.COPIED_ROWS && detail.startsWith("name_segments")) {
+            crash();
+          }
+        };
+    assertThatThrownBy(
+            () ->
+                new PartitionMover(operator, listener, BYTES_PER_SECOND)
+                    .movePartitions(List.of(0), 1))
         .isInstanceOf(Crash.class);
   }
 
