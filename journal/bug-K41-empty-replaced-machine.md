@@ -15,7 +15,7 @@ It now includes the broker. It failed without the fix.
 
 **A name that returns to a former host.** If A was replaced by B and B by A again, B's list names A, so B took the etcd and Kafka names when it booted with empty disks. Before a node
 takes its name from a former host, it now compares the length of its list with the stored one, and stores its own: under `sablewire/generations/NODE` in etcd, and in Kafka as the
-`controller_mutation_rate` of the client id `generation-of-NODE`. `fencesAnEmptiedMachineThatItsPredecessorHasReplaced` was the expected failure for this. A fourth broker runs the same code, and has no test of it.
+`controller_mutation_rate` of the client id `generation-of-NODE`. `fencesAnEmptiedMachineThatItsPredecessorHasReplaced` was the expected failure for this. A fourth broker runs the same code. It was fenced in one staged run, and has no test of that.
 
 | Not chosen | Why |
 | --- | --- |

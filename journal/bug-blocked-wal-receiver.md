@@ -14,6 +14,6 @@ Found as a leftover process of an independent test (model-run), an hour after it
 
 **Not chosen.** The launcher could kill the processes whose working directory is `data`, as the agent does. Reading that for another user needs a capability that containers often lack.
 
-**Tests.** `DamagedWalTest.reconnectsAfterTheNamedPipeIsDeletedWhileTheReceiverWaits` and `stopsAWaitingReceiverThatOutlivedItsAgentAndPostmaster`.
+**Tests.** `DamagedWalTest.reconnectsAfterTheNamedPipeIsDeletedWhileTheReceiverWaits` and `stopsAWaitingReceiverThatOutlivedItsAgentAndPostmaster`. Both failed without the fix.
 
 **Limit.** If both processes are killed and nothing stops or starts the node, the receiver stays. Under systemd it ends with the unit.
