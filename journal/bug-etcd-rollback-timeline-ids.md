@@ -22,7 +22,7 @@ shard could save a commit. A recreated record keeps the last reserved id. Of two
 **Tests.** `FailoverSimulationTest` requires one writer for each id (100,000 seeds once). Its 10,000 seeds fail if the last id is forgotten, but not without the wait, which took 30,000 with more
 rollbacks. `FailoverRulesTest` covers the wait and the choice of a history, and both of its tests failed without the fix.
 
-Eleven failovers with one, two and three upgraded agents beside those of f822414 each saved an edit.
+In an upgrade from f822414, an edit was saved after each of ten failovers with one, two or three upgraded agents.
 
 **Cost.** Each failover has one more update of etcd, and waits for the voter's next poll. In two logs, the promotion followed the election after 41 and 62 ms instead of 12 and 20 ms.
 
