@@ -11,6 +11,8 @@ Found by an independent test (model-run). f822414 has all but tc3-5.
 
 Each test failed without its fix.
 
+`RollbackTest.keepsTheDeletionsPointAfterARestorationFromAnEarlierOne` shows that the moved point of the deletion still has its records and settings.
+
 **Costs.** An HTTP/1.0 export is formatted twice. After a restoration, the deleted id no longer has rollback points, so `CloudflareRecordsTest.restoresIdsFromEachPointOfADeletedZone`
 now sends its second rollback to the id that the list shows. Points that an earlier restoration left behind still need the restored zone to be deleted first.
 Cloudflare's `DELETE` requests still ignore their body, because its clients may send one.

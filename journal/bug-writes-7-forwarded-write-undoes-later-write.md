@@ -6,7 +6,7 @@
 - **Cause.** Only the disconnect protects a write without a key, and the owner learns of it in a later message. No pause is needed in principle: the sender reports it up to 100 ms late.
 - **Fix.** A write without a key is not forwarded. Its own node checks the disconnect under the domain's lock.
 - **Not built.** Detecting shorter pauses leaves the 100 ms. Asking the sender under the lock would be exact, but holds each transaction's locks for a round trip to nodes that may be paused.
-- **Test.** `ForwardingTest.keepsALaterWriteIfTheOwnerHasNotReadTheDisconnectOfAWriteWithoutAKey`, which failed without the fix. The class's other writes now have keys.
+- **Test.** `ForwardingTest.keepsALaterWriteIfTheOwnerHasNotReadTheDisconnectOfAWriteWithoutAKey`, which failed without the fix. The class's other writes now have keys. The original case undid none in 12 rounds.
 - **Cost.** Above 1,000 writes a second on a node, those without a key compete for row locks, as in the first row of [write-forwarding.md](write-forwarding.md). Not measured again.
   The client commands, the benchmarks and the checker send keys.
 - **What remains.** A client that sends a key, gives up without a retry and writes again can still be overtaken in this way. Its retry would have been answered once, before its next write.

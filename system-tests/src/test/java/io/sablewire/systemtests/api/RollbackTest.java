@@ -108,6 +108,20 @@ class RollbackTest {
   }
 
   @Test
+  void keepsTheDeletionsPointAfterARestorationFromAnEarlierOne() throws Exception {
+    long version = importFile("@ 60 NS ns.new.test.\nnew 60 A 192.0.2.2\n");
+    JsonNode settings = customer.get(zone.getPath()).body().get("settings");
+    long deletion = customer.send("DELETE", zone.getPath(), "").body().get("version").asLong();
+    String successorId = rollBack(version).expectStatus(200).get("id").asText();
+
+    CLUSTER.runSablewire("zones", "rollback", zone.name(), Long.toString(deletion)).requireOutput();
+
+    TestZone successor = new TestZone(successorId, zone.name(), zone.account());
+    assertThat(customer.listRRsets(successor)).containsExactly("new.~ 60 A 192.0.2.2");
+    assertThat(customer.get(successor.getPath()).body().get("settings")).isEqualTo(settings);
+  }
+
+  @Test
   void refusesTheCommandForANameOfSeveralAccounts() throws Exception {
     long version = importFile("www 60 A 192.0.2.1\n");
     OPERATOR.createZone(zone.name(), "other-owner", "pending");
