@@ -12,7 +12,7 @@
 
 - **Cause.** Frames and table blocks had checksums, but memtables, the block cache, the query cache and the domain filter had none. No digest reads the last two, so damage there could stay.
 - **Fix.** RocksDB keeps a checksum for each entry of the first two. A cache bucket has a CRC-32C and a filter word a parity bit; reads bypass damaged ones.
-  The filter is also limited to the query cache's size, because no memory may grow with the number of zones.
+  The filter is also limited to the query cache's size, because no memory may grow with the number of zones. `MemoryDamageTest.limitsTheFilterToMaxBytesWhateverItsCapacity` fails without that limit.
 - **Test.** `MemoryDamageTest` flips every bit of a bucket and of a word, and was seen failing. For RocksDB, `RocksSettingsTest` checks only that the options are in force.
 - **Not kept.** `paranoid_file_checks`: a test then no longer noticed a damaged file, presumably because the check had filled the block cache.
 
