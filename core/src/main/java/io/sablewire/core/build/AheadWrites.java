@@ -249,17 +249,12 @@ final class AheadWrites {
 
   private void probeExistence(
       ZoneSnapshot snapshot, long maxReadBytes, Map<NameKey, Boolean> existence) {
-    Set<NameKey> unknown = new TreeSet<>();
-    for (NameKey name : markedNames.keySet()) {
-      for (; !existence.containsKey(name); name = name.getParent()) {
-        unknown.add(name);
-        unknown.add(name.getParent().resolve(NameKey.WILDCARD));
-        if (unknown.size() > MAX_EXISTENCE_PROBES) {
-          return;
-        }
-      }
+    Set<NameKey> unknown = listUnknownNames(existence, true);
+    // Many deleted names usually share their ancestors, which decide whether a wildcard matches.
+    if (unknown.size() > MAX_EXISTENCE_PROBES) {
+      unknown = listUnknownNames(existence, false);
     }
-    List<NameKey> names = List.copyOf(unknown);
+    List<NameKey> names = unknown.size() > MAX_EXISTENCE_PROBES ? List.of() : List.copyOf(unknown);
     List<ZoneSnapshot.RangeQuery> queries =
         Lists.transform(
             names,
@@ -274,16 +269,34 @@ final class AheadWrites {
     }
   }
 
+  /** Stops listing above {@link #MAX_EXISTENCE_PROBES}. */
+  private Set<NameKey> listUnknownNames(
+      Map<NameKey, Boolean> existence, boolean includesMarkedNames) {
+    Set<NameKey> unknown = new TreeSet<>();
+    for (NameKey marked : markedNames.keySet()) {
+      for (NameKey name = marked;
+          !existence.containsKey(name) && unknown.size() <= MAX_EXISTENCE_PROBES;
+          name = name.getParent()) {
+        if (includesMarkedNames || !name.equals(marked)) {
+          unknown.add(name);
+        }
+        unknown.add(name.getParent().resolve(NameKey.WILDCARD));
+      }
+    }
+    return unknown;
+  }
+
   private static UndoMarker createMarker(
       UndoMarker.Kind kind, NameKey name, Map<NameKey, Boolean> existence) {
-    NameKey encloser = name;
+    boolean isNameProbed = existence.containsKey(name);
+    NameKey encloser = isNameProbed ? name : name.getParent();
     while (!existence.getOrDefault(encloser, true)) {
       encloser = encloser.getParent();
     }
     Boolean hasWildcard =
         encloser.equals(name) ? Boolean.FALSE : existence.get(encloser.resolve(NameKey.WILDCARD));
     return hasWildcard != null && existence.containsKey(encloser)
-        ? new UndoMarker(kind, encloser.bytes().length(), hasWildcard)
-        : new UndoMarker(kind, UndoMarker.UNKNOWN_LENGTH, false);
+        ? new UndoMarker(kind, encloser.bytes().length(), hasWildcard, isNameProbed)
+        : new UndoMarker(kind, UndoMarker.UNKNOWN_LENGTH, false, false);
   }
 }

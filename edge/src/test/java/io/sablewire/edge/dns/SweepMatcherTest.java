@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -226,6 +227,20 @@ final class SweepMatcherTest {
                 .collect(Collectors.joining(" ")));
     assertThat(List.of(zone.queryName("www"), zone.queryName("x7"))).containsExactly("old", "new");
     assertThat(zone.domain.isVisible(deletion)).isTrue();
+  }
+
+  @Test
+  void doesNotMatchManyDeletedNamesWithAWildcardAboveTheirUnwrittenParent() {
+    DelayedZone zone = new DelayedZone("*:TXT:any a.x7:TXT:old", 10_000);
+    zone.importZone("*:TXT:any a.x7:TXT:old z.us:TXT:new");
+    zone.editNames(
+        IntStream.range(0, 100)
+            .mapToObj("x%d.us"::formatted)
+            .collect(Collectors.joining(" ", "x7 x8 ", "")));
+    zone.completeBuild(
+        () ->
+            assertThat(Stream.of("x7.us", "x7", "x8").map(zone::queryName))
+                .containsExactly("NXDOMAIN", "NOERROR", "any"));
   }
 
   @Test
