@@ -6,6 +6,7 @@ import io.sablewire.core.build.BatchBuilder;
 import io.sablewire.core.build.BuildMode;
 import io.sablewire.core.build.BuildOutcome;
 import io.sablewire.core.build.BuildRequest;
+import io.sablewire.core.keys.UndoKeys;
 import io.sablewire.core.queue.BuildTask;
 import io.sablewire.core.queue.GroupSelector;
 import io.sablewire.core.queue.WorkQueue;
@@ -169,8 +170,14 @@ final class BuildWorker implements Node.Task {
     }
   }
 
-  private static int countKeys(BuildOutcome outcome) {
-    return outcome instanceof BuildOutcome.Built built ? built.batch().mutations().size() : 0;
+  /** Undo keys do not count, because the longest pause after a batch grows with this count. */
+  static int countKeys(BuildOutcome outcome) {
+    return outcome instanceof BuildOutcome.Built built
+        ? (int)
+            built.batch().mutations().stream()
+                .filter(mutation -> !UndoKeys.ALL_KEYS.contains(mutation.key()))
+                .count()
+        : 0;
   }
 
   private List<BuildOutcome> buildDomains(

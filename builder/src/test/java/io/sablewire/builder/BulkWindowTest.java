@@ -2,8 +2,17 @@ package io.sablewire.builder;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sablewire.core.build.BuildOutcome;
+import io.sablewire.core.keys.EdgeKeys;
+import io.sablewire.core.keys.UndoKeys;
+import io.sablewire.core.model.DnsName;
+import io.sablewire.core.model.NameKey;
 import io.sablewire.core.queue.SweepWindow;
+import io.sablewire.core.store.DomainState;
+import io.sablewire.core.store.EdgeBatch;
+import io.sablewire.core.store.Mutation;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -13,6 +22,16 @@ class BulkWindowTest {
   private static final int BESIDE_EVENTS = 2;
 
   private final BulkWindow window = new BulkWindow(4096);
+
+  @Test
+  void countsNoUndoKeysOfABatch() {
+    List<Mutation> mutations =
+        List.of(
+            new Mutation.Delete(EdgeKeys.getNameKey(1, NameKey.WILDCARD)),
+            new Mutation.Delete(new UndoKeys(1, 1).getValueKey(NameKey.WILDCARD)));
+    EdgeBatch batch = new EdgeBatch(0, DomainState.createEmpty(DnsName.ROOT), mutations, List.of());
+    assertThat(BuildWorker.countKeys(new BuildOutcome.Built(batch, 0))).isOne();
+  }
 
   @Test
   void fullBuildHasTheWindowToItselfBesideEvents() throws Exception {
