@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -86,10 +87,12 @@ public final class DigestCoordinator {
     // The auditor repairs only what a root holds, so a root breaks a tie. Roots that differ must
     // converge too: with different states, they accept different batches from then on.
     if (!hasVerdict && position > 0 && votes.size() == digests.size()) {
-      leader = votes.elementSet().stream().filter(rootDigests::contains).findFirst().orElseThrow();
-      hasVerdict =
-          (rootDigests.size() > 1 && Set.copyOf(rootDigests).size() == 1)
-              || tieBreaker.resolveTie(status.store.getLogId(), position, rootDigests.size());
+      OptionalInt winnerIndex =
+          rootDigests.size() > 1 && Set.copyOf(rootDigests).size() == 1
+              ? OptionalInt.of(0)
+              : tieBreaker.resolveTie(status.store.getLogId(), position, rootDigests.size());
+      leader = rootDigests.get(winnerIndex.orElse(0));
+      hasVerdict = winnerIndex.isPresent();
     }
     boolean hasMismatch = votes.elementSet().size() > 1;
     if (hasMismatch && position != mismatchPosition) {

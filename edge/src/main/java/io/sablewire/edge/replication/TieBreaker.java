@@ -5,6 +5,7 @@ import io.sablewire.store.proto.StoreRpc.AuditReport;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.OptionalInt;
 
 /**
  * Lets a root win a tie of digests only once the auditors have compared each root with the database
@@ -21,6 +22,8 @@ public final class TieBreaker {
   // Empty if no tie is open.
   private final List<Long> roundPositions = new ArrayList<>();
   private boolean hasTieInPass;
+  private long verdictPosition;
+  private int verdictCount;
 
   /** {@code position} is the root's own, which includes the audit's repairs. */
   public synchronized void recordAudit(AuditReport report, long position) {
@@ -39,10 +42,12 @@ public final class TieBreaker {
   }
 
   /**
-   * Returns whether a root wins the tie at {@code position} of the log {@code tieLogId}. Successive
-   * audits prefer each of the {@code rootCount} answering roots in turn.
+   * Returns the index of the root that wins the tie at {@code position} of the log {@code
+   * tieLogId}, if there has been an audit for each of {@code rootCount} roots since the first tie
+   * or the last verdict. The roots win in turn: a loser that differs again after replaying the log
+   * was the intact one.
    */
-  synchronized boolean resolveTie(long tieLogId, long position, int rootCount) {
+  synchronized OptionalInt resolveTie(long tieLogId, long position, int rootCount) {
     followLog(tieLogId);
     hasTieInPass = true;
     if (roundPositions.isEmpty()) {
@@ -50,9 +55,17 @@ public final class TieBreaker {
     }
     int roundCount = Math.min(rootCount, MAX_ROUND_COUNT);
     // A digest from before the end of an audit can hold damage that the audit has repaired.
-    return tieLogId == logId
+    if (tieLogId == logId
         && roundPositions.size() > roundCount
-        && position > roundPositions.get(roundCount);
+        && position > roundPositions.get(roundCount)) {
+      verdictPosition = position;
+      verdictCount++;
+      roundPositions.clear();
+      roundPositions.add(position);
+    }
+    return position == verdictPosition
+        ? OptionalInt.of((verdictCount - 1) % rootCount)
+        : OptionalInt.empty();
   }
 
   /** Ends a pass of digests over the store. After one without a tie, earlier audits are void. */
@@ -66,6 +79,7 @@ public final class TieBreaker {
   private void followLog(long newLogId) {
     if (newLogId > logId) {
       logId = newLogId;
+      verdictPosition = 0;
       roundPositions.clear();
       Arrays.fill(auditPositions, 0);
     }

@@ -15,36 +15,49 @@ final class TieBreakerTest {
 
   @Test
   void needsAnAuditOfEveryPartitionBetweenTheFirstTieAndTheDigest() {
-    assertThat(ties.resolveTie(LOG_ID, 10, 1)).isFalse();
+    assertThat(ties.resolveTie(LOG_ID, 10, 1)).isEmpty();
     recordAudit(9, 11, ALL_PARTITIONS);
     recordAudit(11, 12, ALL_PARTITIONS.subList(1, Partitions.COUNT));
-    assertThat(ties.resolveTie(LOG_ID, 13, 1)).isFalse();
+    assertThat(ties.resolveTie(LOG_ID, 13, 1)).isEmpty();
 
     recordAudit(12, 15, ALL_PARTITIONS.subList(0, 1));
-    assertThat(ties.resolveTie(LOG_ID, 14, 1)).isFalse();
-    assertThat(ties.resolveTie(LOG_ID, 16, 1)).isTrue();
+    assertThat(ties.resolveTie(LOG_ID, 14, 1)).isEmpty();
+    assertThat(ties.resolveTie(LOG_ID, 16, 1)).hasValue(0);
   }
 
   @Test
   void needsANewAuditAfterAPassWithoutATie() {
-    assertThat(ties.resolveTie(LOG_ID, 10, 1)).isFalse();
+    assertThat(ties.resolveTie(LOG_ID, 10, 1)).isEmpty();
     recordAudit(10, 11, ALL_PARTITIONS);
     ties.finishPass();
-    assertThat(ties.resolveTie(LOG_ID, 12, 1)).isTrue();
+    assertThat(ties.resolveTie(LOG_ID, 12, 1)).hasValue(0);
 
     ties.finishPass();
     ties.finishPass();
-    assertThat(ties.resolveTie(LOG_ID, 14, 1)).isFalse();
+    assertThat(ties.resolveTie(LOG_ID, 14, 1)).isEmpty();
   }
 
   @Test
   void needsOneAuditForEachRoot() {
-    assertThat(ties.resolveTie(LOG_ID, 10, 2)).isFalse();
+    assertThat(ties.resolveTie(LOG_ID, 10, 2)).isEmpty();
     recordAudit(10, 10, ALL_PARTITIONS);
-    assertThat(ties.resolveTie(LOG_ID, 11, 2)).isFalse();
+    assertThat(ties.resolveTie(LOG_ID, 11, 2)).isEmpty();
 
     recordAudit(11, 12, ALL_PARTITIONS);
-    assertThat(ties.resolveTie(LOG_ID, 13, 2)).isTrue();
+    assertThat(ties.resolveTie(LOG_ID, 13, 2)).hasValue(0);
+  }
+
+  @Test
+  void letsTheOtherRootWinAfterFurtherAuditsIfTheTieReturns() {
+    for (int winnerIndex = 0; winnerIndex < 2; winnerIndex++) {
+      long position = 10L * (winnerIndex + 1);
+      assertThat(ties.resolveTie(LOG_ID, position, 2)).isEmpty();
+      recordAudit(position, position, ALL_PARTITIONS);
+      recordAudit(position, position, ALL_PARTITIONS);
+
+      assertThat(ties.resolveTie(LOG_ID, position + 1, 2)).hasValue(winnerIndex);
+      assertThat(ties.resolveTie(LOG_ID, position + 1, 2)).hasValue(winnerIndex);
+    }
   }
 
   private void recordAudit(long startPosition, long endPosition, List<Integer> partitions) {
