@@ -22,3 +22,18 @@ bin/sablewire bench throughput --rate 20k --duration 20
 The host was busy, and two of the three runs of `f822414` met much more steal, so the lower medians are no gain. Only its second run is comparable:
 against that, the headline p99 is 13 to 76 ms higher, and the upload takes 3 to 5 s longer. 20,000 changes/s held in every run of the fixed code, so the builders'
 smaller Kafka polls do not limit that rate.
+
+## At 0ffd0e5, with the undo log
+
+Only the headline scenario ran. Steal was at most 1.4 cores in every run.
+
+| Measure | `f822414` | `0ffd0e5` |
+| --- | --- | --- |
+| Headline p99, ms | 57, 56, 40 | 78, 58, 50 |
+| Its maximum, ms | 143, 89, 76 | 112, 102, 66 |
+| p50 of the giant's edits, ms | 24, 23, 21 | 37, 33, 30 |
+| p50 of its neighbors' edits, ms | 19, 18, 17 | 26, 23, 21 |
+| Upload of 6M records, s | 9.0, 6.3, 4.9 | 9.6, 10.4, 9.3 |
+| Rewrite, s | 24, 25, 21 | 52, 46, 41 |
+
+A rewrite of every record takes about twice as long, as expected of the [undo log](bug-late-4-unchanged-alias-fails.md), which writes each old value too.
