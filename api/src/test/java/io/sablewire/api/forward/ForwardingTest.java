@@ -21,6 +21,7 @@ import io.sablewire.api.write.WriteRequest.UpdateZone;
 import io.sablewire.api.write.WriteRequest.ZoneWrite;
 import io.sablewire.api.write.WriteResult;
 import io.sablewire.api.write.ZoneTarget;
+import io.sablewire.core.KnownBug;
 import io.sablewire.core.model.PartitionMap;
 import io.sablewire.core.model.Zone;
 import io.sablewire.runtime.Token;
@@ -37,6 +38,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -129,11 +131,22 @@ class ForwardingTest {
 
   @Test
   void keepsALaterWriteIfTheOwnerHasNotReadTheDisconnectOfAWriteWithoutAKey() throws Exception {
+    assertLaterWriteIsKept(writer::submit);
+  }
+
+  @Test
+  @KnownBug("K37")
+  void keepsALaterWriteIfTheOwnerHasNotReadTheDisconnectOfAWriteWithAKey() throws Exception {
+    assertLaterWriteIsKept(this::submitWithKey);
+  }
+
+  private void assertLaterWriteIsKept(Function<PatchRRsets, CompletableFuture<WriteResult>> submit)
+      throws Exception {
     isOwnerStalled = true;
     AtomicBoolean hasLeft = new AtomicBoolean();
     ZoneTarget target = new ZoneTarget(zone.id(), null, null, hasLeft::get);
     CompletableFuture<WriteResult> reply =
-        writer.submit(new PatchRRsets(target, createEdit(zone, "www", 1).patches()));
+        submit.apply(new PatchRRsets(target, createEdit(zone, "www", 1).patches()));
     await()
         .atMost(Duration.ofMinutes(1))
         .pollInterval(Duration.ofMillis(1))
