@@ -12,7 +12,8 @@ Reading them from a root's previous replica was considered. A root that has rest
 
 ## Test and cost
 
-`DataLossRecoveryTest.keepsAnsweringAndRaisesSerialsAfterTheLossOfBothDatabaseAndKafka`. A first start whose edge nodes come last waits 5 s longer.
+`DataLossRecoveryTest.keepsAnsweringAndRaisesSerialsAfterTheLossOfBothDatabaseAndKafka` failed with each half reverted: the API node started, or the version went from 3 to 2.
+A first start whose edge nodes come last waits 5 s longer.
 
 A review (model-run) lost both twice and restored one backup each time, which lowered a serial again. The step now grows by 100 for each second of the backup's age, up to 2 × 10^9
 (`ShardRestoreTest.raisesVersionsAboveThoseOfAnEarlierRestoreAfterALostEdgeLog`, which fails with a constant step). That still fails for a domain with over 100 writes a second between the two restores, or a backup older than 115 days.

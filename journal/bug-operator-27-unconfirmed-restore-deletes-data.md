@@ -5,3 +5,4 @@ Found by an independent test (model-run). The command checked that the deploymen
 Each shard now checks again under the locks of its transaction, credentials included. Other shards may be restored by then; the message says so.
 
 `ShardRestoreTest.keepsDataThatAnEmptyShardReceivesDuringAnUnconfirmedRestore` failed without the check.
+The tester's script holds (one run).

@@ -9,3 +9,4 @@ Deleting the undone `changes` was rejected, because they prove the edge's versio
 
 `ShardRestoreTest.recordsTheVersionsThatEachRestoreUndoes` and `WriteRulesTest.raisesVersionAboveAcceptedHistory` failed without the ranges, and `DataLossRecoveryTest` checks the replies.
 A number that a forked database has used again names the new change, because the request carries no token.
+The tester's script holds (one run of each kind of recovery).

@@ -5,5 +5,5 @@ A lead of a review (model-run). `deploy generate` renews all certificates, and t
 Nodes that use Kafka now read each bootstrap broker's certificate in a handshake that they then abort, and export the earliest expiry. The failover agent has no port at which its certificate could be
 read, so the alert's instructions restart the brokers last. Renewing only near the expiry would have moved the gap to the weeks in which it matters.
 
-`DeploymentTest.exportsTheExpiryOfTheCertificateThatTheBrokerPresents` needs a series that did not exist before; it was not run without the fix. Each node adds one failed handshake to a broker's log every 10 minutes.
+`DeploymentTest.exportsTheExpiryOfTheCertificateThatTheBrokerPresents` failed when nodes did not watch the brokers. Each node adds one failed handshake to a broker's log every 10 minutes.
 Nothing renews the authorities, which last ten years.
