@@ -10,6 +10,7 @@ import io.sablewire.systemtests.harness.TestCluster;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
@@ -68,7 +69,7 @@ class UncommittedTailTest {
                 consumer
                     .poll(Duration.ofSeconds(1))
                     .forEach(record -> values.add(new String(record.value(), UTF_8)));
-                return values.size() >= 7;
+                return Collections.frequency(values, "committed") >= 7;
               });
       assertThat(values).contains("committed").doesNotContain("uncommitted");
     }
@@ -77,6 +78,8 @@ class UncommittedTailTest {
   /** Leaves the first broker killed, and returns a copy of its disk. */
   private Path createUncommittedTail() throws Exception {
     waitUntilFirstBrokerLeads();
+    // Its acknowledgement shows that both followers fetch the new partition.
+    appendCommittedRecords(1);
     Properties properties =
         cluster.readFile().createKafkaOptions().createProducerProperties("test");
     properties.put(ProducerConfig.ACKS_CONFIG, "1");

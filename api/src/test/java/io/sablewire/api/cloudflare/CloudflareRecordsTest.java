@@ -327,6 +327,18 @@ class CloudflareRecordsTest {
   }
 
   @Test
+  void keepsTheIdsOfADeletionsPointAfterARestorationFromAnEarlierOne() throws Exception {
+    long importVersion = importZone("a 60 A 192.0.2.1");
+    String id = createAddress("b", "192.0.2.1", 60);
+    long deletionVersion = deleteZone(zone.id());
+
+    long successorId = rollBack("/v1/zones/" + zone.id(), importVersion).get("id").asLong();
+    rollBack("/v1/zones/" + successorId, deletionVersion);
+    recordsPath = "/client/v4/zones/%032x/dns_records".formatted(successorId);
+    assertThat(listMembers("id")).contains(id);
+  }
+
+  @Test
   void retainsOnlyOlderIdsAndDeletesThemWithTheirPoint() throws Exception {
     String oldId = createAddress("a", "192.0.2.1", 60);
     importZone("a 60 A 192.0.2.1");

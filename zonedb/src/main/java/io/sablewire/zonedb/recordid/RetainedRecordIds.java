@@ -1,5 +1,6 @@
 package io.sablewire.zonedb.recordid;
 
+import io.sablewire.core.model.Zone;
 import io.sablewire.zonedb.Pipeline;
 
 /**
@@ -9,7 +10,7 @@ import io.sablewire.zonedb.Pipeline;
 public final class RetainedRecordIds {
   /** Finds the rows that have the key of a retained row, or to which its id has moved. */
   private static final String REMOVE_SUCCESSORS =
-      formatRemoval(
+      formatRestorationRemoval(
           """
           DELETE FROM record_ids WHERE ctid = ANY (ARRAY(
             SELECT found.ctid FROM retained_record_ids AS old, LATERAL (
@@ -25,7 +26,7 @@ public final class RetainedRecordIds {
    * keeps a rollback within its deadline.
    */
   private static final String REMOVE_LATER_ROWS =
-      formatRemoval(
+      formatRestorationRemoval(
           """
           DELETE FROM record_ids WHERE ctid = ANY (ARRAY(
             SELECT ctid FROM record_ids WHERE zone_id = ? AND written_version >= ? LIMIT 50000))
@@ -45,31 +46,46 @@ public final class RetainedRecordIds {
    * lock keeps the cleaner from deleting a point before those rows are visible.
    */
   static String formatRemoval(String deletion) {
+    return formatRemoval(
+        deletion,
+        "SELECT domain, id FROM zones WHERE id = ANY (ARRAY(SELECT DISTINCT zone_id FROM removed))");
+  }
+
+  private static String formatRemoval(String deletion, String zoneQuery) {
     return """
       WITH removed AS (%s RETURNING record_ids.*),
       points AS MATERIALIZED (
         SELECT point.generation, point.zone_id, point.replaced_version
-        FROM zones JOIN detached_generations AS point
-          ON (point.domain, point.zone_id) = (zones.domain, zones.id)
-        WHERE zones.id = ANY (ARRAY(SELECT DISTINCT zone_id FROM removed)) AND replaced_at IS NOT NULL
+        FROM (%s) AS zone(domain, id) JOIN detached_generations AS point
+          ON (point.domain, point.zone_id) = (zone.domain, zone.id)
+        WHERE replaced_at IS NOT NULL
         FOR KEY SHARE OF point)
       INSERT INTO retained_record_ids (generation, name_key, type, rdata_hash, id, attributes)
       SELECT generation, name_key, type, rdata_hash, id, attributes
       FROM removed JOIN points USING (zone_id) WHERE written_version < replaced_version
       ON CONFLICT DO NOTHING
       """
-        .formatted(deletion);
+        .formatted(deletion, zoneQuery);
+  }
+
+  /** Takes the domain and the zone's id as parameters: a restored zone has no row yet. */
+  private static String formatRestorationRemoval(String deletion) {
+    return formatRemoval(deletion, "SELECT ?::text, ?::bigint");
   }
 
   /**
-   * Restores the rows of {@code generation}, which the rollback at {@code version} makes live, and
-   * which {@code undoneVersion} had replaced. The rollback's own point must exist by then.
+   * Restores the rows of the generation of {@code zone}, which the rollback at {@code version}
+   * makes live, and which {@code undoneVersion} had replaced. The rollback's own point must exist
+   * by then.
    */
   public static void addRestoration(
-      Pipeline pipeline, long zoneId, long generation, long undoneVersion, long version) {
+      Pipeline pipeline, Zone zone, long undoneVersion, long version) {
+    long zoneId = zone.id();
+    long generation = zone.generation();
+    String domain = zone.domain().toString();
     pipeline
-        .addCommand(REMOVE_SUCCESSORS, zoneId, zoneId, generation)
-        .addCommand(REMOVE_LATER_ROWS, zoneId, undoneVersion)
+        .addCommand(REMOVE_SUCCESSORS, zoneId, zoneId, generation, domain, zoneId)
+        .addCommand(REMOVE_LATER_ROWS, zoneId, undoneVersion, domain, zoneId)
         .addCommand(RESTORE_ROWS, generation, zoneId, version);
   }
 }

@@ -340,11 +340,7 @@ final class WriteStatements {
       if (point.undoneVersion() != 0) {
         Zone zone = requireNonNull(rows.findZone(point.change().zoneId())).zone();
         RetainedRecordIds.addRestoration(
-            pipeline,
-            zone.id(),
-            zone.generation(),
-            point.undoneVersion(),
-            point.change().version().number());
+            pipeline, zone, point.undoneVersion(), point.change().version().number());
       }
     }
   }
