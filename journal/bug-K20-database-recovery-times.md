@@ -22,3 +22,5 @@ The 429 replies began 7 s after the pause, about when the old primary started it
 
 **Two full disks: no fix within the rules.** Each primary had a `PANIC` in its next WAL segment, the first 20 ms after the fault, which is before any probe could react. A commit needs two nodes with free space, so nothing can be saved
 while both are full. Both are then donors, and one must copy the third node: 2.4 s here after the space had returned, and longer with more data. Trusting a crashed primary's pages would avoid the copy, and break rule 7.
+
+**Cost of the shorter probe,** from an independent test (model-run): after 0.8 s of packet loss, an API node reported the primary as unreachable in 9 of 10 trials, and before in none. No failover followed, and writes stopped for 0.9 s in both.

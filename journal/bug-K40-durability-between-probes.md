@@ -30,3 +30,6 @@ Behind one address, removing the last standby stops the shard until the nodes re
 
 **Also found.** The new test hit a `NullPointerException` in HikariCP, which resets the auto-commit mode of a returned connection although the closed pool has discarded it. Every
 failover closes the pools. `ServerPools` now ignores that, and `ShardTest.closesAManualCommitConnectionAfterItsPoolWasRetired` failed before.
+
+**Open: a distant standby delays every write.** An independent test (model-run) gave one of two standbys under `ANY 1` a round trip of 0.1 and 0.4 s. The median write took 202 and 802 ms instead of
+at most 18, and `in_sync` 0.8 and 3.2 s instead of 0.05. So the check costs two round trips to the slowest standby, not the one that was reasoned.

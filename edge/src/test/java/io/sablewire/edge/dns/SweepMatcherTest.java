@@ -6,6 +6,7 @@ import io.sablewire.core.KnownBug;
 import io.sablewire.core.model.Change;
 import io.sablewire.core.model.NameRecords;
 import io.sablewire.core.model.ZoneStatus;
+import io.sablewire.core.store.DomainState;
 import io.sablewire.core.store.UndoLog;
 import java.util.ArrayList;
 import java.util.List;
@@ -307,6 +308,29 @@ final class SweepMatcherTest {
     zone.importZone("www:TXT:new");
     zone.editNames("*:TXT:any");
     assertThat(collectAnswers(zone, "www")).isEqualTo("NXDOMAIN,new");
+  }
+
+  @Test
+  @KnownBug("sweeps-1")
+  void deniesNoNameInASweepWithoutAnUndoLog() {
+    DelayedZone zone = new DelayedZone("*:TXT:old");
+    zone.importZone("www:TXT:new");
+    zone.applyBatches(1);
+    MemoryDnsStore store = zone.copyStore();
+    DomainState state = store.state;
+    store.state =
+        new DomainState(
+            state.domain(),
+            state.version(),
+            state.batchId(),
+            state.sequence(),
+            state.keyFormatVersion(),
+            state.builtZoneIds(),
+            state.sweeps(),
+            null,
+            null,
+            null);
+    assertThat(DelayedZone.queryName(store, "www", Type.TXT)).isIn("old", "new", "SERVFAIL");
   }
 
   /** Completes the build, and lists the answers that {@code name} gets until then. */
