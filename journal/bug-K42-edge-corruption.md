@@ -29,7 +29,7 @@
   `DigestTieTest.reconcilesTwoRootsWhoseDomainStatesDiffer` got no quarantine without that.
 - **A regression** of that fix (an independent test, model-run): if the damaged root won, the loser replayed a short log, differed again and was quarantined in every round. Each verdict now needs new audits,
   and the roots win in turn. `TieBreakerTest.letsTheOtherRootWinAfterFurtherAuditsIfTheTieReturns` covers that.
-- **What remains.** The winner can hold damage that no audit compares, or that an audit missed because its reads moved to the other root. Two copies do not show which is wrong, and the database has no
+- **What remains.** The winner can hold damage that no audit compares, which includes a domain with open work, or that an audit missed because its reads moved to the other root. Two copies do not show which is wrong, and the database has no
   third copy of a state. If the loser had accepted later batches than the winner, it serves the winner's older version until the next build. Nodes that copied a damaged checkpoint before a digest reached it also vote with their source.
 - **Rejected.** Restarting the log at a tie. The refill would drop forked domains' only copy because of one flipped bit.
 
