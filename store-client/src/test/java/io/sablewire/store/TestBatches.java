@@ -55,7 +55,8 @@ public final class TestBatches {
             new Pass(11, Bytes.parseHex("0b"), 31),
             new Pass(12, Bytes.parseHex("0c"), Pass.NO_IMPORT),
             13,
-            build);
+            build,
+            true);
     DomainState state =
         new DomainState(
             DnsName.parse("all-fields.test"),

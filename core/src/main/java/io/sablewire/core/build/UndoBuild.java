@@ -82,6 +82,14 @@ final class UndoBuild {
     }
   }
 
+  /** At the end of a sweep, deletes the keys of the layers that an older builder dropped. */
+  void deleteOrphanedKeys() {
+    if (layers.isEmpty() && state.findSweep(zoneId).filter(open -> !open.isLogged()).isPresent()) {
+      mutations.clear();
+      mutations.add(new Mutation.DeleteRange(UndoKeys.getZoneRange(zoneId)));
+    }
+  }
+
   private boolean hasStoredKeys() {
     return state.findUndoLog(zoneId).filter(UndoLog::hasKeys).isPresent();
   }

@@ -260,6 +260,9 @@ final class ZoneBuild {
       checkPhase(Phase.READING_NAMES);
       diffMetadata(stored);
     }
+    if (sweep == null) {
+      undo.deleteOrphanedKeys();
+    }
     phase = Phase.DIFFED;
     return mutations;
   }

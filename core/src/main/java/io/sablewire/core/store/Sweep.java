@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param cursor the name keys below it are done in {@code pass}
  * @param nextPass repeats the keys that {@code pass} visited before the newest trigger
  * @param expectedRows an estimate of {@code build.rowsRead} at the end; 0 if unknown
+ * @param isLogged false if a builder without {@link UndoLog}s opened or continued the sweep
  */
 public record Sweep(
     long startVersion,
@@ -24,14 +25,15 @@ public record Sweep(
     Pass pass,
     @Nullable Pass nextPass,
     long expectedRows,
-    BuildRecord build) {
+    BuildRecord build,
+    boolean isLogged) {
   /** The apex is written by the batch that triggers a sweep, so passes start after it. */
   public static final Bytes FIRST_KEY = NameKey.APEX.bytes().getSuccessor();
 
   public static Sweep open(BuildRecord build, long expectedRows, long importVersion) {
     Pass pass = new Pass(build.fromVersion() + 1, NameKey.UPPER_BOUND, importVersion);
     return new Sweep(
-        build.toVersion(), 0, build.sequence(), FIRST_KEY, pass, null, expectedRows, build);
+        build.toVersion(), 0, build.sequence(), FIRST_KEY, pass, null, expectedRows, build, true);
   }
 
   public long zoneId() {
@@ -49,6 +51,15 @@ public record Sweep(
    */
   public boolean hasImport() {
     return hasImportThrough(Pass.NO_IMPORT - 1);
+  }
+
+  public boolean isInFirstPass() {
+    return passId == build.sequence();
+  }
+
+  /** Returns whether an unfinished import may have replaced values that no undo log restores. */
+  public boolean hasUnloggedWrites() {
+    return !isLogged && hasImport() && !(isInFirstPass() && cursor.equals(FIRST_KEY));
   }
 
   /** Returns the fraction done, below 1. */
@@ -74,7 +85,8 @@ public record Sweep(
         pass.withEnd(NameKey.UPPER_BOUND),
         repeat,
         build.rowsRead() + zoneRows,
-        build);
+        build,
+        isLogged || (importVersion != Pass.NO_IMPORT && !hasUnloggedWrites()));
   }
 
   /**
@@ -90,7 +102,15 @@ public record Sweep(
             : nextPass;
     if (rangeEnd.compareTo(pass.end()) < 0) {
       return new Sweep(
-          startVersion, unlistedVersion, passId, rangeEnd, pass, repeat, expectedRows, build);
+          startVersion,
+          unlistedVersion,
+          passId,
+          rangeEnd,
+          pass,
+          repeat,
+          expectedRows,
+          build,
+          isLogged);
     }
     if (repeat == null || repeat.end().equals(FIRST_KEY)) {
       return null;
@@ -105,17 +125,26 @@ public record Sweep(
         repeat,
         null,
         expectedRows,
-        build);
+        build,
+        isLogged);
   }
 
   /** Records that the names of some edits up to the start version are unknown. */
   public Sweep coverUnlistedNames() {
     return new Sweep(
-        startVersion, startVersion, passId, cursor, pass, nextPass, expectedRows, build);
+        startVersion, startVersion, passId, cursor, pass, nextPass, expectedRows, build, isLogged);
   }
 
   public Sweep withBuild(BuildRecord newBuild) {
     return new Sweep(
-        startVersion, unlistedVersion, passId, cursor, pass, nextPass, expectedRows, newBuild);
+        startVersion,
+        unlistedVersion,
+        passId,
+        cursor,
+        pass,
+        nextPass,
+        expectedRows,
+        newBuild,
+        isLogged);
   }
 }

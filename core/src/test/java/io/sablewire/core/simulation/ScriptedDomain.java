@@ -18,6 +18,7 @@ import io.sablewire.core.build.ZoneSnapshot;
 import io.sablewire.core.keys.DomainValue;
 import io.sablewire.core.keys.EdgeKeys;
 import io.sablewire.core.keys.KeyRange;
+import io.sablewire.core.keys.UndoKeys;
 import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.Change;
 import io.sablewire.core.model.DnsName;
@@ -32,6 +33,7 @@ import io.sablewire.core.queue.WorkQueue;
 import io.sablewire.core.store.BatchGuard;
 import io.sablewire.core.store.DomainState;
 import io.sablewire.core.store.EdgeBatch;
+import io.sablewire.core.store.Mutation;
 import io.sablewire.core.store.Sweep;
 import java.util.ArrayList;
 import java.util.List;
@@ -239,6 +241,40 @@ public final class ScriptedDomain {
     assertThat(store.applyBatch(batch, BatchGuard::accepts)).isTrue();
     invariants.checkBatch(before, batch, store.getHead());
     return batch.state();
+  }
+
+  /** Applies a batch of a builder that has no undo logs, which drops them from the state. */
+  public void dropUndoLogs(boolean deletesKeys) {
+    DomainState state = getState();
+    DomainState next =
+        new DomainState(
+            domain,
+            state.version(),
+            database.generateId(),
+            state.sequence() + 1,
+            state.keyFormatVersion(),
+            state.builtZoneIds(),
+            Lists.transform(state.sweeps(), ScriptedDomain::clearLoggedFlag),
+            state.activation(),
+            state.splitBuild(),
+            state.failure());
+    List<Mutation> mutations =
+        deletesKeys ? List.of(new Mutation.DeleteRange(UndoKeys.ALL_KEYS)) : List.of();
+    EdgeBatch batch = new EdgeBatch(state.batchId(), next, mutations, List.of());
+    assertThat(store.applyBatch(batch, BatchGuard::accepts)).isTrue();
+  }
+
+  private static Sweep clearLoggedFlag(Sweep sweep) {
+    return new Sweep(
+        sweep.startVersion(),
+        sweep.unlistedVersion(),
+        sweep.passId(),
+        sweep.cursor(),
+        sweep.pass(),
+        sweep.nextPass(),
+        sweep.expectedRows(),
+        sweep.build(),
+        false);
   }
 
   /** Marks the store as one that is being refilled. */

@@ -4,14 +4,17 @@ import io.sablewire.core.model.NameKey;
 import io.sablewire.core.model.RRset;
 import io.sablewire.edge.dns.ZoneReader.Match;
 import java.util.List;
-import java.util.function.BiPredicate;
 
 /**
  * The stored keys of a delayed zone whose undo log restores no version that may be served. A match
- * that depends on which other names exist must pass {@code isConfirmed}.
+ * that depends on which other names exist must pass {@code proof}.
  */
-record MixedVersion(ZoneReader zone, BiPredicate<NameKey, Match> isConfirmed)
-    implements ZoneVersion {
+record MixedVersion(ZoneReader zone, Proof proof) implements ZoneVersion {
+  @FunctionalInterface
+  interface Proof {
+    boolean confirmsMatch(NameKey name, List<NameKey> aliases, Match match);
+  }
+
   @Override
   public Match matchName(NameKey name, int queryType, List<NameKey> aliases) {
     Match match = zone.matchInView(zone, name, queryType);
@@ -19,7 +22,7 @@ record MixedVersion(ZoneReader zone, BiPredicate<NameKey, Match> isConfirmed)
         !zone.readRRsets(name).isEmpty()
             || match instanceof ZoneReader.Redirection
             || (match instanceof ZoneReader.Delegation cut && !cut.owner().equals(name))
-            || isConfirmed.test(name, match);
+            || proof.confirmsMatch(name, aliases, match);
     return isKnown ? match : new ZoneReader.Unknown();
   }
 

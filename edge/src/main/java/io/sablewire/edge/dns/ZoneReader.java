@@ -10,6 +10,7 @@ import io.sablewire.core.model.NameKey;
 import io.sablewire.core.model.RRset;
 import io.sablewire.core.model.ZoneTraits;
 import io.sablewire.core.store.DomainState;
+import io.sablewire.core.store.Sweep;
 import io.sablewire.core.store.UndoLog;
 import java.util.ArrayList;
 import java.util.List;
@@ -99,11 +100,16 @@ final class ZoneReader implements NameView {
   /** Lists the versions that may answer a query, newest first. */
   List<ZoneVersion> listVersions(int queryType) {
     UndoLog log = state == null ? null : state.findUndoLog(zoneId).orElse(null);
+    Sweep sweep = state == null ? null : state.findSweep(zoneId).orElse(null);
+    boolean hasUnloggedWrites = sweep != null && sweep.hasUnloggedWrites();
     if (log == null) {
+      if (state != null && sweep != null && hasUnloggedWrites) {
+        return new UnloggedSweep(this, state, sweep).listVersions(snapshot);
+      }
       // A split build that overlapped a sweep may have yet to write an absent name.
       return List.of(
           state != null && state.isSplit(zoneId)
-              ? new MixedVersion(this, (_, match) -> !(match instanceof Absent))
+              ? new MixedVersion(this, (_, _, match) -> !(match instanceof Absent))
               : new StoredVersion(this));
     }
     UndoReader reader = new UndoReader(snapshot, log);
@@ -113,10 +119,12 @@ final class ZoneReader implements NameView {
     }
     LayerVersion base = new LayerVersion(this, reader, 0);
     versions.add(
-        log.hasBase()
+        log.hasBase() && !hasUnloggedWrites
             ? base
             : new MixedVersion(
-                this, (name, match) -> match.equals(base.matchOwnName(name, queryType))));
+                this,
+                (name, _, match) ->
+                    !hasUnloggedWrites && match.equals(base.matchOwnName(name, queryType))));
     return versions;
   }
 

@@ -3,10 +3,10 @@ package io.sablewire.edge.dns;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sablewire.core.KnownBug;
+import io.sablewire.core.keys.UndoKeys;
 import io.sablewire.core.model.Change;
 import io.sablewire.core.model.NameRecords;
 import io.sablewire.core.model.ZoneStatus;
-import io.sablewire.core.store.DomainState;
 import io.sablewire.core.store.UndoLog;
 import java.util.ArrayList;
 import java.util.List;
@@ -310,27 +310,82 @@ final class SweepMatcherTest {
     assertThat(collectAnswers(zone, "www")).isEqualTo("NXDOMAIN,new");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          *:TXT:old            | www:TXT:new             | www  | old,SERVFAIL,new
+          *:TXT:old            | *:TXT:other www:TXT:new | www  | old,SERVFAIL,new
+          *:TXT:old            | *:TXT:old               | b    | old,SERVFAIL,old
+          a:TXT:old z:TXT:z    | a:TXT:new z:TXT:z       | b    | NXDOMAIN,SERVFAIL,NXDOMAIN
+          a:TXT:old z:TXT:old  | a:TXT:new z:TXT:new     | z    | old,new
+          *.x:TXT:any          | *.x:TXT:any             | !.x  | any
+          a.x:TXT:old          | a.x:TXT:new             | x    | NOERROR
+          *.x:TXT:any a:TXT:old | a:CNAME:z.x z.x:TXT:new | a   | old,SERVFAIL,z new
+          *:TXT:any a:TXT:old z:CNAME:a | *:TXT:any b:TXT:new z:CNAME:b | z | a old,SERVFAIL,b new
+          """)
+  void deniesNoNameInASweepWithoutAnUndoLog(
+      String oldZone, String newZone, String name, String expected) {
+    DelayedZone zone = new DelayedZone(oldZone);
+    zone.importZone(newZone);
+    zone.domain.dropUndoLogs(true);
+    assertThat(collectAnswers(zone, name)).isEqualTo(expected);
+  }
+
   @Test
-  @KnownBug("sweeps-1")
-  void deniesNoNameInASweepWithoutAnUndoLog() {
+  void answersTheSweptNamesOfASweepWithoutAnUndoLog() {
+    DelayedZone zone = new DelayedZone("*:TXT:old");
+    zone.importZone("*:TXT:new a:TXT:new");
+    zone.domain.dropUndoLogs(true);
+    zone.applyBatches(5);
+    zone.domain.requestRebuild(zone.zoneId);
+    zone.domain.applyBatch();
+    zone.applyBatches(1);
+    assertThat(Stream.of("b", "x.a").map(zone::queryName)).containsExactly("new", "NXDOMAIN");
+    while (zone.domain.getState().findSweep(zone.zoneId).orElseThrow().isInFirstPass()) {
+      zone.applyBatches(1);
+    }
+    assertThat(collectAnswers(zone, "z")).isEqualTo("new");
+  }
+
+  @Test
+  void takesNoBaseFromASweepWithoutAnUndoLog() {
     DelayedZone zone = new DelayedZone("*:TXT:old");
     zone.importZone("www:TXT:new");
-    zone.applyBatches(1);
-    MemoryDnsStore store = zone.copyStore();
-    DomainState state = store.state;
-    store.state =
-        new DomainState(
-            state.domain(),
-            state.version(),
-            state.batchId(),
-            state.sequence(),
-            state.keyFormatVersion(),
-            state.builtZoneIds(),
-            state.sweeps(),
-            null,
-            null,
-            null);
-    assertThat(DelayedZone.queryName(store, "www", Type.TXT)).isIn("old", "new", "SERVFAIL");
+    zone.domain.dropUndoLogs(true);
+    zone.applyBatches(3);
+    zone.importZone("www:TXT:third");
+    assertThat(collectAnswers(zone, "www")).isEqualTo("SERVFAIL,third");
+  }
+
+  @Test
+  void logsAnImportThatExtendsARebuildWithoutAnUndoLog() {
+    DelayedZone zone = new DelayedZone("*:TXT:old");
+    zone.domain.requestRebuild(zone.zoneId);
+    zone.domain.applyBatch();
+    zone.domain.dropUndoLogs(true);
+    zone.applyBatches(3);
+    assertThat(zone.queryName("www")).isEqualTo("old");
+    zone.importZone("www:TXT:new");
+    assertThat(collectAnswers(zone, "www")).isEqualTo("old,new");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void deletesTheKeysOfAnUndoLogThatAnOlderBuilderDropped(boolean deletesZone) {
+    DelayedZone zone = new DelayedZone("*:TXT:old");
+    zone.importZone("a:TXT:new");
+    zone.applyBatches(21);
+    zone.domain.dropUndoLogs(false);
+    assertThat(zone.domain.getStoredKeys().keySet()).anyMatch(UndoKeys.ALL_KEYS::contains);
+    if (deletesZone) {
+      zone.domain.deleteZone(zone.zoneId);
+      zone.domain.applyBatch();
+    } else {
+      zone.domain.advanceSweep(zone.zoneId);
+    }
+    assertThat(zone.domain.getStoredKeys().keySet()).noneMatch(UndoKeys.ALL_KEYS::contains);
   }
 
   /** Completes the build, and lists the answers that {@code name} gets until then. */

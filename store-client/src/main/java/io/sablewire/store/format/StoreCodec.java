@@ -216,7 +216,8 @@ public final class StoreCodec {
             .setCursor(encodeBytes(sweep.cursor()))
             .setPass(encodePass(sweep.pass()))
             .setExpectedRows(sweep.expectedRows())
-            .setBuild(encodeBuild(sweep.build()));
+            .setBuild(encodeBuild(sweep.build()))
+            .setIsLogged(sweep.isLogged());
     if (sweep.nextPass() != null) {
       message.setNextPass(encodePass(sweep.nextPass()));
     }
@@ -232,7 +233,8 @@ public final class StoreCodec {
         decodePass(sweep.getPass()),
         sweep.hasNextPass() ? decodePass(sweep.getNextPass()) : null,
         sweep.getExpectedRows(),
-        decodeBuild(sweep.getBuild()));
+        decodeBuild(sweep.getBuild()),
+        sweep.getIsLogged());
   }
 
   private static ZoneUndoLog.Builder encodeUndoLog(UndoLog log) {

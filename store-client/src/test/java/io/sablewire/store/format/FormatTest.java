@@ -95,7 +95,7 @@ final class FormatTest {
             -1,
             Integer.MAX_VALUE,
             Collections.nCopies(100, -1L),
-            Collections.nCopies(100, new Sweep(-1, -1, -1, key, pass, pass, -1, build)),
+            Collections.nCopies(100, new Sweep(-1, -1, -1, key, pass, pass, -1, build, true)),
             new PendingActivation(-1, -1, -1, -1, true),
             new SplitBuild(
                 -1,
