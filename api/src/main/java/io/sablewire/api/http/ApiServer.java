@@ -19,6 +19,7 @@ import io.vertx.core.http.HttpServer;
 import io.vertx.core.http.HttpServerConfig;
 import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.http.HttpServerRequest;
+import io.vertx.core.http.HttpVersion;
 import io.vertx.ext.web.Router;
 import java.time.Duration;
 import java.util.List;
@@ -94,6 +95,8 @@ public final class ApiServer implements AutoCloseable {
     options
         .setSslEngineOptions(new CoalescingTlsEngine(overload::shouldRefuseConnection))
         .setUseAlpn(true)
+        // Vert.x answers 501 to a version that is missing here, as HTTP/1.0 is by default.
+        .setAlpnVersions(List.of(HttpVersion.HTTP_2, HttpVersion.HTTP_1_1, HttpVersion.HTTP_1_0))
         .setInitialSettings(
             new Http2Settings()
                 .setMaxConcurrentStreams(MAX_STREAMS_PER_CONNECTION)

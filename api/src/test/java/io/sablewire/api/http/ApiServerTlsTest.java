@@ -31,6 +31,7 @@ import io.vertx.core.http.HttpClientOptions;
 import io.vertx.core.http.HttpClientResponse;
 import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.HttpServerOptions;
+import io.vertx.core.http.HttpVersion;
 import io.vertx.core.net.PemKeyCertOptions;
 import io.vertx.core.net.PemTrustOptions;
 import java.net.InetAddress;
@@ -181,6 +182,10 @@ class ApiServerTlsTest {
                 new Authenticator(TokenHash.compute(token.value()), new AccountStore(database)),
                 List.of())) {
       assertThat(readStatusCode(createTlsClient(node.getVertx()), port)).isEqualTo(200);
+      for (HttpVersion version : List.of(HttpVersion.HTTP_1_0, HttpVersion.HTTP_2)) {
+        HttpClientOptions options = createTlsOptions().setProtocolVersion(version).setUseAlpn(true);
+        assertThat(readStatusCode(node.getVertx().createHttpClient(options), port)).isEqualTo(200);
+      }
       assertThatThrownBy(() -> readStatusCode(node.getVertx().createHttpClient(), port))
           .hasMessageContaining("Connection");
     }
@@ -234,10 +239,13 @@ class ApiServerTlsTest {
   }
 
   private HttpClient createTlsClient(Vertx vertx) {
-    return vertx.createHttpClient(
-        new HttpClientOptions()
-            .setSsl(true)
-            .setTrustOptions(new PemTrustOptions().addCertPath(certificate)));
+    return vertx.createHttpClient(createTlsOptions());
+  }
+
+  private HttpClientOptions createTlsOptions() {
+    return new HttpClientOptions()
+        .setSsl(true)
+        .setTrustOptions(new PemTrustOptions().addCertPath(certificate));
   }
 
   private int readStatusCode(HttpClient client, int port) {
