@@ -28,6 +28,12 @@ public final class SocketGroup implements AutoCloseable {
   /** The driver instantiates {@link Factory} by name, on the thread that connects. */
   private static final ScopedValue<SocketGroup> CONNECTING_GROUP = ScopedValue.newInstance();
 
+  /**
+   * The driver's connect timeouts are whole seconds, and TCP retransmits a SYN after 1 s. Without
+   * this margin, one lost packet would make a server unreachable.
+   */
+  private static final int CONNECT_MARGIN_MILLIS = 200;
+
   private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
   private volatile boolean isClosed;
 
@@ -52,7 +58,7 @@ public final class SocketGroup implements AutoCloseable {
     }
   }
 
-  private Socket createSocket() throws IOException {
+  Socket createSocket() throws IOException {
     Socket socket = new MemberSocket();
     sockets.add(socket);
     if (isClosed) {
@@ -69,7 +75,7 @@ public final class SocketGroup implements AutoCloseable {
     @Override
     public void connect(SocketAddress address, int timeoutMillis) throws IOException {
       try {
-        super.connect(address, timeoutMillis);
+        super.connect(address, timeoutMillis == 0 ? 0 : timeoutMillis + CONNECT_MARGIN_MILLIS);
       } catch (SocketTimeoutException e) {
         throw new NoRouteToHostException("No reply within timeoutMillis=" + timeoutMillis);
       }
