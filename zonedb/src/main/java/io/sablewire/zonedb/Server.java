@@ -12,7 +12,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Map;
-import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
 import org.slf4j.event.Level;
 
 /** One PostgreSQL server of a shard, with a thread that keeps probing its role. */
-final class Server implements AutoCloseable {
+final class Server implements AutoCloseable, StandbyProbes.Target {
   private static final Logger LOG = LoggerFactory.getLogger(Server.class);
   private static final Duration PROBE_INTERVAL = Duration.ofMillis(100);
 
@@ -51,7 +51,9 @@ final class Server implements AutoCloseable {
         %s,
         set_config('application_name', ?, false),
         current_setting('synchronous_standby_names') <> '',
-        current_setting('sablewire.run_id', true) <> ''
+        current_setting('sablewire.run_id', true) <> '',
+        coalesce(CASE WHEN pg_is_in_recovery() THEN pg_last_wal_receive_lsn()
+          ELSE pg_current_wal_flush_lsn() END - '0/0', 0)::bigint
       """
           .formatted(DurabilityCheck.UNSAFE_SETTING);
 
@@ -74,8 +76,8 @@ final class Server implements AutoCloseable {
   private final SocketGroup probeSockets = new SocketGroup();
   private final Semaphore probeRequests = new Semaphore(0);
 
-  /** Reaches zero with the outcome of the next probe that starts. */
-  private volatile CountDownLatch nextProbe = new CountDownLatch(1);
+  /** The outcome of the next probe that starts. */
+  private volatile CompletableFuture<Long> nextProbe = new CompletableFuture<>();
 
   private volatile boolean isAnswering;
   private volatile @Nullable Role role;
@@ -184,14 +186,12 @@ final class Server implements AutoCloseable {
     }
   }
 
-  /**
-   * Starts a probe, which concurrent callers share, and returns a latch for its outcome. The latch
-   * is open already if the last probe had no answer in time.
-   */
-  CountDownLatch requestProbe() {
-    CountDownLatch probe = nextProbe;
+  /** Concurrent callers share a probe. Fails at once if the last one had no answer in time. */
+  @Override
+  public CompletableFuture<Long> requestProbe() {
+    CompletableFuture<Long> probe = nextProbe;
     if (!isAnswering) {
-      return new CountDownLatch(0);
+      return CompletableFuture.completedFuture(StandbyProbes.NO_POSITION);
     }
     probeRequests.release();
     return probe;
@@ -219,12 +219,12 @@ final class Server implements AutoCloseable {
     try {
       while (!isClosed) {
         boolean hasAnswered = false;
-        CountDownLatch probe = nextProbe;
+        CompletableFuture<Long> probe = nextProbe;
         try (Connection connection = probeSockets.openConnection(source::getConnection);
             PreparedStatement statement = connection.prepareStatement(PROBE_QUERY)) {
           while (!isClosed) {
             probe = nextProbe;
-            nextProbe = new CountDownLatch(1);
+            nextProbe = new CompletableFuture<>();
             statement.setBoolean(1, expectsStandby);
             statement.setString(2, sessionName.get());
             try (ResultSet row = statement.executeQuery()) {
@@ -232,7 +232,7 @@ final class Server implements AutoCloseable {
               hasAnswered = true;
               DurabilityCheck.refuseSetting(row.getString(3));
               isAnswering = true;
-              probe.countDown();
+              probe.complete(row.getLong(7));
               requiresStandby = row.getBoolean(5);
               hasAgent = row.getBoolean(6);
               if (requiresStandby) {
@@ -259,9 +259,9 @@ final class Server implements AutoCloseable {
           boolean hasFailed = !hasAnswered || !(e.getCause() instanceof SocketTimeoutException);
           boolean hasChanged = hasFailed && storeRole(null, e);
           isAnswering = false;
-          probe.countDown();
-          nextProbe.countDown();
-          nextProbe = new CountDownLatch(1);
+          probe.complete(StandbyProbes.NO_POSITION);
+          nextProbe.complete(StandbyProbes.NO_POSITION);
+          nextProbe = new CompletableFuture<>();
           if (hasChanged) {
             listener.run();
           }

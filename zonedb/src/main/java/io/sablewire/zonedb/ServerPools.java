@@ -55,6 +55,10 @@ final class ServerPools implements AutoCloseable {
     barrier = new ReplicationBarrier(server, this::openBarrierConnection, standbyCheck);
   }
 
+  Server getServer() {
+    return server;
+  }
+
   Server.Role getRole() {
     return role;
   }

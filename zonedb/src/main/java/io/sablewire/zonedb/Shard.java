@@ -1,6 +1,5 @@
 package io.sablewire.zonedb;
 
-import com.google.common.util.concurrent.Uninterruptibles;
 import io.sablewire.runtime.ReachabilityReports;
 import io.sablewire.runtime.Timeouts;
 import java.sql.Connection;
@@ -11,7 +10,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import javax.sql.DataSource;
@@ -149,17 +148,19 @@ public final class Shard implements AutoCloseable {
     if (servers.size() == 1 || servers.stream().anyMatch(Server::hasAgent)) {
       return;
     }
-    List<CountDownLatch> probes = new ArrayList<>();
+    List<Server> standbyServers = new ArrayList<>();
     for (Server server : servers) {
       Server.Role role = server.getRole();
       if (role != null && !role.isPrimary()) {
-        probes.add(server.requestProbe());
+        standbyServers.add(server);
       }
     }
-    for (CountDownLatch probe : probes) {
-      // A standby that does not answer cannot be checked, and must not stop the shard.
-      var _ = Uninterruptibles.awaitUninterruptibly(probe, Server.PROBE_TIMEOUT);
-    }
+    ServerPools pools = primary;
+    StandbyProbes.Target primaryServer =
+        pools == null
+            ? () -> CompletableFuture.completedFuture(StandbyProbes.NO_POSITION)
+            : pools.getServer();
+    StandbyProbes.awaitProbes(primaryServer, standbyServers, Server.PROBE_TIMEOUT);
     for (Server server : servers) {
       server.refuseUnsafeSetting();
     }
