@@ -171,6 +171,18 @@ final class RestoreSql {
         ON CONFLICT DO NOTHING
       """;
 
+  /** Runs before writers are blocked, so that they wait only for the rows that are missing. */
+  static final String OMIT_LIVE_SIGNED_UPDATES =
+      """
+      ANALYZE staged_signed_updates;
+      DELETE FROM staged_signed_updates AS staged USING signed_updates AS live
+        WHERE live.request_id = staged.request_id
+      """;
+
+  /** The live outcomes stay, so no copy applies an update that the restore has undone either. */
+  static final String INSERT_SIGNED_UPDATES =
+      "INSERT INTO signed_updates TABLE staged_signed_updates ON CONFLICT DO NOTHING";
+
   /** The outbox publishes these changes. A move reads a change's partition from its zone id. */
   static final String APPEND_CHANGES =
       """

@@ -79,6 +79,7 @@ public final class ShardRestore implements AutoCloseable {
       createDifferenceView(table);
     }
     createStagingTable("changes");
+    createStagingTable("signed_updates");
     long formatUpgradeTime = 0;
     for (ShardDump dump : dumps) {
       if (!schemaVersion.canLoad(dump.schemaVersion())) {
@@ -97,6 +98,7 @@ public final class ShardRestore implements AutoCloseable {
       if (!common.isEmpty()) {
         stagePartitions(tools, file, tables, common);
         stageRequestIds(tools, file, common);
+        stageSignedUpdates(tools, file, common);
         if (!dump.schemaVersion().protectsRollbackPoints()) {
           withholdIncompletePoints(tools, file, common, formatUpgradeTime);
         }
@@ -112,6 +114,7 @@ public final class ShardRestore implements AutoCloseable {
       executeSql("ANALYZE staged_" + table.name());
     }
     executeSql(RestoreSql.FIND_ALTERED_DOMAINS);
+    executeSql(RestoreSql.OMIT_LIVE_SIGNED_UPDATES);
     executeSql(
         "CREATE TEMPORARY TABLE edge_versions (LIKE domains INCLUDING DEFAULTS, has_split_build boolean)");
   }
@@ -152,7 +155,7 @@ public final class ShardRestore implements AutoCloseable {
    */
   public long replaceDomains(boolean addsCredentials) throws SQLException {
     executeSql("ANALYZE edge_versions, staged_changes");
-    String changeColumns = String.join(", ", readChangesTable().columns());
+    String changeColumns = String.join(", ", readTable("changes").columns());
     blockWriters();
     if (!readStablePartitions().equals(partitions)) {
       throw new UsageException(
@@ -176,6 +179,7 @@ public final class ShardRestore implements AutoCloseable {
             Pipeline.toInts(partitionsWithChanges, partition -> partition))
         .execute(connection);
     executeSql(RestoreSql.INSERT_REQUEST_IDS.formatted(changeColumns));
+    executeSql(RestoreSql.INSERT_SIGNED_UPDATES);
     executeSql(RestoreSql.APPEND_CHANGES);
     if (shard.getIndex() == 0) {
       executeSql(RestoreSql.OMIT_REVOKED_CREDENTIALS);
@@ -230,9 +234,9 @@ public final class ShardRestore implements AutoCloseable {
     }
   }
 
-  private MovedTable readChangesTable() throws SQLException {
+  private MovedTable readTable(String name) throws SQLException {
     return MovedTable.readTables(connection).stream()
-        .filter(table -> table.name().equals("changes"))
+        .filter(table -> table.name().equals(name))
         .findAny()
         .orElseThrow();
   }
@@ -244,10 +248,20 @@ public final class ShardRestore implements AutoCloseable {
   private void stageRequestIds(DumpTools tools, Path file, List<Integer> selected)
       throws IOException, SQLException {
     String condition =
-        "request_id IS NOT NULL AND " + readChangesTable().formatPartitionFilter(selected);
+        "request_id IS NOT NULL AND " + readTable("changes").formatPartitionFilter(selected);
     if (tools.loadTableIfPresent(connection, file, "changes", "staged_changes", condition)) {
       partitionsWithChanges.addAll(selected);
     }
+  }
+
+  /** The backups of earlier releases lack this table. */
+  private void stageSignedUpdates(DumpTools tools, Path file, List<Integer> selected)
+      throws IOException, SQLException {
+    String condition =
+        "deadline_epoch_ms > extract(epoch FROM now() - interval '1 hour') * 1000 AND "
+            + readTable("signed_updates").formatPartitionFilter(selected);
+    tools.loadTableIfPresent(
+        connection, file, "signed_updates", "staged_signed_updates", condition);
   }
 
   private List<Integer> readStablePartitions() throws SQLException {

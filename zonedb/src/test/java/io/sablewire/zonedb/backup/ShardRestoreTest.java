@@ -45,6 +45,12 @@ class ShardRestoreTest {
           VALUES (512, 256, 'retired', now());
         INSERT INTO retained_record_ids VALUES (512, 1, '', '', 'id', '')
         """);
+    executeSql(
+        """
+        INSERT INTO signed_updates (request_id, deadline_epoch_ms, partition, rcode)
+        SELECT gen_random_uuid(), extract(epoch FROM now() + lifetime) * 1000, 0, rcode
+        FROM (VALUES (0, interval '1 hour'), (8, '1 hour'), (5, '-1 day')) AS outcome(rcode, lifetime)
+        """);
     saveKeyedWrite();
     try (DatabaseDump dumper = new DatabaseDump()) {
       dumper.exportSnapshots(database.getShards());
@@ -107,6 +113,27 @@ class ShardRestoreTest {
       restoreDump(empty);
       assertThat(queryNumbers(empty, REQUEST_IDS)).containsExactly(1);
     }
+  }
+
+  @Test
+  void givesAnEmptyShardTheUnexpiredOutcomesOfSignedUpdates() throws Exception {
+    try (ZoneDatabase empty = TestPostgres.openDatabase(1)) {
+      restoreDump(empty);
+      assertThat(queryNumbers(empty, "SELECT rcode FROM signed_updates"))
+          .containsExactlyInAnyOrder(0, 8);
+    }
+  }
+
+  @Test
+  void keepsTheLiveOutcomesOfSignedUpdates() throws Exception {
+    executeSql(
+        """
+        DELETE FROM signed_updates WHERE rcode <> 0;
+        INSERT INTO signed_updates SELECT gen_random_uuid(), deadline_epoch_ms, 0, 3 FROM signed_updates
+        """);
+    restoreDump(database);
+    assertThat(queryNumbers(database, "SELECT rcode FROM signed_updates"))
+        .containsExactlyInAnyOrder(0, 3, 8);
   }
 
   @Test
