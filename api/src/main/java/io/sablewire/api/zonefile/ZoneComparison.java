@@ -56,10 +56,11 @@ final class ZoneComparison {
 
   /**
    * Corrects the counts of the import that was saved as {@code version}, if other writes came
-   * between. Its rollback point holds exactly what it replaced. Does not fail the saved import.
+   * between, or if {@code isCopy}: a copy may have been compared with the original's result. Its
+   * rollback point holds exactly what it replaced. Does not fail the saved import.
    */
-  void compareWithReplaced(long version) throws InterruptedException {
-    if (version <= zone.minVersion() + 1) {
+  void compareWithReplaced(long version, boolean isCopy) throws InterruptedException {
+    if (!isCopy && version <= zone.minVersion() + 1) {
       return;
     }
     try {

@@ -185,7 +185,8 @@ final class ZoneImporter implements AutoCloseable {
           comparison.releaseSlot();
         }
         WriteResult result = reply.join();
-        comparison.compareWithReplaced(result.getVersion());
+        comparison.compareWithReplaced(
+            result.getVersion(), /* isCopy= */ result.zone().generation() != generation);
         return result.getVersion();
       } catch (CompletionException e) {
         WriteException.Reason reason =

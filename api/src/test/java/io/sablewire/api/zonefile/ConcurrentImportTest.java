@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.sablewire.api.write.RetryGuard;
 import io.sablewire.api.write.WriteException;
 import io.sablewire.api.write.WriteFixture;
 import io.sablewire.api.write.ZoneTarget;
@@ -16,6 +17,7 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -37,6 +39,36 @@ class ConcurrentImportTest {
   @Test
   void reportsTheLaterRecordsThatItRemoves() throws Exception {
     assertThat(importBesideEdits(3).rrsets()).isEqualTo(new RRsetCounts(5, 0, 3, 0));
+  }
+
+  @Test
+  void reportsTheOriginalCountsForACopy() throws Exception {
+    try (WriteFixture fixture = new WriteFixture(TestPostgres.openDatabase(1));
+        ZoneImporter importer =
+            new ZoneImporter(
+                fixture.database,
+                fixture.writer,
+                new SpillSpace(directory, 1 << 20),
+                new ImportOptions())) {
+      Zone zone = fixture.createZone("copy.test");
+      fixture.execute(WriteFixture.createEdit(zone, "removed", 1));
+      ZoneTarget target =
+          new ZoneTarget(zone.id(), null)
+              .withGuard(new RetryGuard(RetryGuard.generateRequestId(), RetryGuard.NO_DEADLINE));
+      byte[] file = "$GENERATE 1-5 h$ 60 A 192.0.2.1".getBytes(StandardCharsets.US_ASCII);
+      Callable<ZoneImporter.Result> upload =
+          () ->
+              importer.importZoneFile(
+                  target,
+                  zone.domain(),
+                  new ByteArrayInputStream(file),
+                  new ZoneImporter.Mode(false, false, false));
+
+      ZoneImporter.Result original = upload.call();
+
+      assertThat(original.rrsets()).isEqualTo(new RRsetCounts(5, 0, 1, 0));
+      assertThat(upload.call()).isEqualTo(original);
+    }
   }
 
   @Test
