@@ -184,6 +184,10 @@ final class RequestExecutor {
     }
     if (request instanceof AcceptHistory accept) {
       rows.putAcceptedToken(accept.domain(), accept.edgeVersion().historyToken());
+      // Any of the zones may have had a discarded change, whose version must fail If-Match.
+      for (ZoneRow row : rows.getLiveZones(accept.domain())) {
+        rows.putZone(row.withVersion(result.getVersion()));
+      }
     }
     if (request instanceof EditNames edit) {
       if (edit.editor() instanceof RecordIdEditor editor) {
@@ -324,7 +328,7 @@ final class RequestExecutor {
       throw new WriteException(
           Reason.NOT_FOUND, "Zone %d does not exist".formatted(target.zoneId()));
     }
-    target.checkIfMatch(row.version());
+    target.checkIfMatch(row.version(), rows.getVersion(row.zone().domain()).number());
     return row;
   }
 

@@ -46,8 +46,17 @@ public record ZoneTarget(
     return new ZoneTarget(zoneId, account, ifMatchVersion, isAbandoned, newGuard);
   }
 
-  /** Throws if the zone's last change, {@code zoneVersion}, is after {@code ifMatchVersion}. */
-  public void checkIfMatch(long zoneVersion) {
+  /**
+   * Throws if the zone's last change, {@code zoneVersion}, is after {@code ifMatchVersion}, or if
+   * that is after {@code domainVersion}, as a version is that the database has lost.
+   */
+  public void checkIfMatch(long zoneVersion, long domainVersion) {
+    if (ifMatchVersion != null && ifMatchVersion > domainVersion) {
+      throw new WriteException(
+          WriteException.Reason.PRECONDITION_FAILED,
+          "Version %d does not exist: the domain of zone %d has versions 1 to %d"
+              .formatted(ifMatchVersion, zoneId, domainVersion));
+    }
     if (ifMatchVersion != null && zoneVersion > ifMatchVersion) {
       throw new WriteException(
           WriteException.Reason.PRECONDITION_FAILED,

@@ -17,6 +17,7 @@ import io.sablewire.api.write.WriteRequest.RRsetPatch;
 import io.sablewire.api.write.WriteRequest.Rebuild;
 import io.sablewire.api.write.WriteRequest.SwitchGeneration;
 import io.sablewire.api.write.WriteRequest.UpdateZone;
+import io.sablewire.core.KnownBug;
 import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.Change;
 import io.sablewire.core.model.DnsName;
@@ -255,6 +256,53 @@ class WriteRulesTest {
         .containsExactly("{[2,41)}");
     assertThat(fixture.execute(new AcceptHistory(DnsName.parse("lost.test"), edge)).getVersion())
         .isEqualTo(41);
+  }
+
+  @Test
+  void refusesIfMatchWithAVersionThatTheDatabaseHasLost() throws Exception {
+    Zone zone = fixture.createZone("lost-version.test");
+    fixture.assertRefused(
+        createConditionalRebuild(zone, 2), Reason.PRECONDITION_FAILED, "has versions 1 to 1");
+    fixture.createZone(zone.domain().toString(), "bob", ZoneStatus.PENDING);
+    assertThat(fixture.execute(createConditionalRebuild(zone, 2)).getVersion()).isEqualTo(3);
+  }
+
+  @Test
+  void refusesIfMatchWithADiscardedVersionForEachZoneOfAnAcceptedDomain() throws Exception {
+    Zone owner = fixture.createZone("discarded-version.test");
+    Zone pending = fixture.createZone(owner.domain().toString(), "bob", ZoneStatus.PENDING);
+    fixture.execute(new AcceptHistory(owner.domain(), new DomainVersion(40, 123)));
+
+    for (Zone zone : List.of(owner, pending)) {
+      fixture.assertRefused(
+          createConditionalRebuild(zone, 40), Reason.PRECONDITION_FAILED, "changed at version 41");
+      fixture.execute(createConditionalRebuild(zone, 41));
+    }
+  }
+
+  @Test
+  @KnownBug("ops-5")
+  void refusesIfMatchWithALostVersionWhoseNumberIsReused() throws Exception {
+    Zone zone = fixture.createZone("reused-version.test");
+    long lostVersion = fixture.execute(createEdit(zone, "lost", 1)).getVersion();
+    fixture.queryTexts(
+        zone,
+        """
+        WITH lost AS (DELETE FROM changes WHERE zone_id = ? AND version = 2 RETURNING *),
+          records AS (DELETE FROM rrsets USING lost WHERE generation = zone_id),
+          zone AS (UPDATE zones SET version = 1 FROM lost WHERE id = zone_id)
+        UPDATE domains SET version = 1, history_token = previous_token FROM lost WHERE name = domain
+        RETURNING 1
+        """,
+        zone.id());
+    fixture.execute(createEdit(zone, "other", 1));
+
+    assertThatThrownBy(() -> fixture.execute(createConditionalRebuild(zone, lostVersion)))
+        .hasCauseInstanceOf(WriteException.class);
+  }
+
+  private static Rebuild createConditionalRebuild(Zone zone, long ifMatchVersion) {
+    return new Rebuild(new ZoneTarget(zone.id(), null, ifMatchVersion));
   }
 
   @Test
