@@ -321,6 +321,7 @@ paths:
                 rrsets: {$ref: "#/components/schemas/RRsetPatches"}
                 status: {$ref: "#/components/schemas/ZoneStatus"}
                 settings: {$ref: "#/components/schemas/Settings"}
+                allow_takeover: {$ref: "#/components/schemas/AllowTakeover"}
                 rebuild: {type: boolean}
                 delete: {type: boolean}
       responses:
@@ -383,7 +384,7 @@ paths:
     post:
       operationId: acceptHistory
       summary: Let the database overwrite the edge after a forked history (operator)
-      description: Answers 409 unless the domain is flagged as forked.
+      description: Answers 409 unless the history has forked. The domain need not be flagged yet.
       responses:
         "202": {$ref: "#/components/responses/Version"}
         default: {$ref: "#/components/responses/Problem"}

@@ -165,7 +165,7 @@ public final class ApiCommand implements Callable<Integer> {
         List.of(
             new RRsetRoutes(writer, zones),
             new ZoneRoutes(addDefaults.apply(writer), zones, statusReader, registry),
-            new BuildRoutes(writer, zones, store, statusReader),
+            new BuildRoutes(writer, database, zones, store, statusReader),
             new ForkRoutes(writer, database, store),
             zoneFiles,
             new CloudflareRoutes(addDefaults.apply(writer), database, registry, zoneFiles),

@@ -227,6 +227,7 @@ final class ClientCommandsTest {
     assertThat(edit.path("keys_written").asInt()).isEqualTo(1);
     assertThat(runCommand("explain", "settings", domain, "ns_ttl=5").requireOutput())
         .contains("apex_and_metadata");
+    runCommand("explain", "status", domain, "active", "--allow-takeover").requireOutput();
     assertThat(runJson("zones", "show", domain).path("version").asInt()).isEqualTo(1);
   }
 

@@ -20,6 +20,7 @@ import io.sablewire.core.store.BuildRecord;
 import io.sablewire.core.store.DomainState;
 import io.sablewire.core.store.Failure;
 import io.sablewire.store.StoreClient;
+import io.sablewire.zonedb.ZoneDatabase;
 import io.sablewire.zonedb.query.ZoneQueries;
 import io.sablewire.zonedb.query.ZoneRow;
 import io.vertx.core.http.HttpMethod;
@@ -44,6 +45,7 @@ public final class BuildRoutes implements RouteGroup {
   private record BuildsBody(List<BuildBody> builds) {}
 
   private final ZoneWriter writer;
+  private final ZoneDatabase database;
   private final ZoneQueries zones;
   private final StoreClient store;
   private final StatusReader statusReader;
@@ -52,8 +54,13 @@ public final class BuildRoutes implements RouteGroup {
       new BlockingExecutor("change status", MAX_WAITING_REQUESTS);
 
   public BuildRoutes(
-      ZoneWriter writer, ZoneQueries zones, StoreClient store, StatusReader statusReader) {
+      ZoneWriter writer,
+      ZoneDatabase database,
+      ZoneQueries zones,
+      StoreClient store,
+      StatusReader statusReader) {
     this.writer = writer;
+    this.database = database;
     this.zones = zones;
     this.store = store;
     this.statusReader = statusReader;
@@ -117,7 +124,9 @@ public final class BuildRoutes implements RouteGroup {
     StoreReader.Query query = StoreReader.Query.ofDomains(store.getHeadPosition(), List.of(domain));
     DomainState state = store.read(query).states().getFirst();
     Failure failure = state.failure();
-    if (failure == null || !failure.isFork()) {
+    boolean isFlagged = failure != null && failure.isFork();
+    // Without a write to the domain, only the auditor flags a fork, perhaps hours later.
+    if (!isFlagged && ForkRoutes.findForks(database, List.of(state)).isEmpty()) {
       throw new ApiException(409, "The history of domain=%s has not forked".formatted(domain));
     }
     WriteRequest acceptance = new WriteRequest.AcceptHistory(domain, state.version());

@@ -42,7 +42,7 @@ public record ForkRoutes(ZoneWriter writer, ZoneDatabase database, StoreClient s
     request.parseOptionalBody();
     DnsName cursor = request.getQueryOption("cursor", DnsName::parse);
     List<DomainState> states = store.listStates(store.getHeadPosition(), cursor, PAGE_SIZE);
-    List<DomainState> forks = database.runWithRerouting(() -> selectForks(states));
+    List<DomainState> forks = findForks(database, states);
     CompletableFuture.allOf(
             forks.stream()
                 .map(
@@ -58,8 +58,13 @@ public record ForkRoutes(ZoneWriter writer, ZoneDatabase database, StoreClient s
             states.isEmpty() ? null : states.getLast().domain().toString()));
   }
 
+  /** Returns those {@code states} that have a fork that is not accepted. */
+  static List<DomainState> findForks(ZoneDatabase database, List<DomainState> states) {
+    return database.runWithRerouting(() -> selectForks(database, states));
+  }
+
   /** Only a primary's snapshot that is opened after {@code states} were read can prove a fork. */
-  private List<DomainState> selectForks(List<DomainState> states) {
+  private static List<DomainState> selectForks(ZoneDatabase database, List<DomainState> states) {
     List<DomainState> forks = new ArrayList<>();
     states.stream()
         .collect(Collectors.groupingBy(state -> database.getShard(state.domain())))

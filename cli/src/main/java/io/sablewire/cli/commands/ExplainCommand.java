@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.function.Function;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** The {@code explain} commands. */
@@ -37,8 +38,11 @@ public final class ExplainCommand {
       @Mixin SessionOptions options,
       @Parameters(paramLabel = "ZONE", description = Session.ZONE_DESCRIPTION) String zone,
       @Parameters(paramLabel = "STATUS", description = ZonesCommand.STATUS_DESCRIPTION)
-          String status) {
-    return explainZoneChange(options, zone, Map.of("status", status));
+          String status,
+      @Option(names = "--allow-takeover", description = ZonesCommand.TAKEOVER_DESCRIPTION)
+          boolean allowsTakeover) {
+    return explainZoneChange(
+        options, zone, Map.of("status", status, "allow_takeover", allowsTakeover));
   }
 
   @Command(name = "rebuild", description = "Explains 'zones rebuild'.")

@@ -22,7 +22,7 @@ import picocli.CommandLine.Parameters;
     })
 public final class ZonesCommand {
   static final String STATUS_DESCRIPTION = "pending, active, suspended or moved. Operators only.";
-  private static final String TAKEOVER_DESCRIPTION =
+  static final String TAKEOVER_DESCRIPTION =
       "Confirms an activation at or below another account's active or suspended zone.";
 
   @Command(name = "list", description = "Lists zones.")

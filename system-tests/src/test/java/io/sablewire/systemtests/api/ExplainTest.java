@@ -15,6 +15,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Holds each explanation against the edge keys that the same change then really writes. */
 class ExplainTest {
@@ -79,6 +80,26 @@ class ExplainTest {
     assertThat(deletion.findValuesAsText("action")).containsExactly("delete", "delete_range");
     assertThat(rebuild.get("scope").asText()).isEqualTo("full");
     assertThat(OPERATOR.getVersion(zone)).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "a.b."})
+  void refusesAnUnconfirmedTakeoverAsTheWriteDoes(String prefix) {
+    TestZone owner = OPERATOR.createZone();
+    TestZone zone = OPERATOR.createZone(prefix + owner.name(), "other", "pending");
+    String path = zone.getPath() + "/explain";
+    String activation = "{'status':'active'}";
+    String confirmedActivation = "{'status':'active','allow_takeover':true}";
+
+    assertThat(OPERATOR.send("POST", path, activation).expectStatus(409))
+        .isEqualTo(OPERATOR.send("PATCH", zone.getPath(), activation).expectStatus(409));
+    OPERATOR.send("POST", path, confirmedActivation).expectStatus(200);
+    OPERATOR.send("POST", path, "{'status':'moved'}").expectStatus(200);
+
+    OPERATOR.send("PATCH", zone.getPath(), confirmedActivation).expectStatus(200);
+    OPERATOR.send("POST", path, "{'status':'suspended'}").expectStatus(200);
+    TestZone child = OPERATOR.createZone("child." + zone.name(), "other", "pending");
+    OPERATOR.send("POST", child.getPath() + "/explain", activation).expectStatus(200);
   }
 
   private static TestZone createFilledZone() {

@@ -497,6 +497,18 @@ class BuilderTest {
     }
   }
 
+  @Test
+  void acceptsAForkThatIsNotFlagged() throws SQLException {
+    TestZone zone = fixture.createZone();
+    fixture.waitUntilInSync(zone, fixture.setAddress(zone, "www", OLD_ADDRESS).join());
+    discardChangesAfterCreation(zone);
+    fixture.executeSql(zone, "DELETE FROM rrsets WHERE generation = " + zone.id());
+
+    acceptFork(zone);
+
+    assertThat(fixture.queryAddresses(zone, "www")).isEmpty();
+  }
+
   /** Leaves the history that a physical restore would. */
   private static void discardChangesAfterCreation(TestZone zone) throws SQLException {
     fixture.executeSql(
@@ -511,6 +523,10 @@ class BuilderTest {
 
   private static void acceptFlaggedFork(TestZone zone) {
     awaitCondition().until(() -> fixture.readState(zone).failure() != null);
+    acceptFork(zone);
+  }
+
+  private static void acceptFork(TestZone zone) {
     fixture.waitUntilInSync(
         zone,
         fixture
