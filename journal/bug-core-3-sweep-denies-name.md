@@ -49,3 +49,14 @@ stored value. The test has no cuts for that reason.
 Its random script also saw occluded records after overlapping imports, and 5 of 45,418 answers in which a deleted name matched a new wildcard above an unwritten parent. These are not fixed.
 
 **Replaced.** An [undo log](bug-late-4-unchanged-alias-fails.md) has since replaced the boundary, and ends these cases.
+
+## The remainder: edits beside an import
+
+- **Wildcards.** An edit that added or changed a wildcard was also written into the old zone, so a name that the import had yet to add got records that no version gives it.
+  No earlier version now gets such an edit. It is served for the wildcard's own name and the swept names at once, and is `delayed` until the import is written.
+- **Cuts.** A new cut `a.eu` made `eu` exist in the old zone, which hid `*` from an unwritten `z.eu`. A cut is now `delayed` too if a wildcard is above its parent in any version. Other cuts are right for all names below them, and are served at once.
+- **Another bug**, which the random test found once it edited wildcards. An edit of a name that the sweep had just added saved the import's value as the old one, because only a gap records the addition and a build reads no gaps.
+  The old zone then had the import's wildcard, or a parent that denied unwritten names. Such a value now has a key of its own, which a gap overrides. Reading the gaps was rejected: it takes a range read for each name, and misses unconfirmed batches.
+- **Cost.** The unswept names keep a wildcard's old records until the sweep reaches them. A query of the old zone makes one more read or seek for each swept name or range.
+- **Tests.** `doesNotMatchAnUnwrittenNameWithAWildcardThatAnEditAdded`, `addsNoImportedNameToTheOldZoneWhenItIsEdited` and a new workload of `RandomDelayedZoneTest` failed first. All workloads held for 600 seeds.
+  `servesAnEditOfTheWildcardOnBothSidesOfTheCursor` asserted the wrong behavior, and is replaced by `servesAnEditOfTheWildcardToTheSweptNamesOnly`.

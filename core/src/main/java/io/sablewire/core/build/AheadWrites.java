@@ -34,7 +34,7 @@ import org.xbill.DNS.Type;
  * The undo entries of the names that one batch writes out of key order. Such a name is answered
  * from the stored keys, so the batch also writes its <i>dependencies</i>: its ancestors, their
  * wildcards and, for an edit, its alias target or glue. Earlier versions keep their values, except
- * that they get an edit of a wildcard or a cut.
+ * that they get an edit that adds or changes a cut, which answers alike for all names below it.
  */
 final class AheadWrites {
   private static final int MIN_DEPENDENCY_LIMIT = 4096;
@@ -44,7 +44,18 @@ final class AheadWrites {
   /** Each probe of a packed import is one statement. */
   private static final int MAX_EXISTENCE_PROBES = 64;
 
-  private record Write(boolean hasRecords, @Nullable UndoMarker storedMarker) {}
+  /** {@code hasRecordsInAnyVersion} also covers the versions that the log restores. */
+  private record Write(
+      boolean hasRecords, boolean hasRecordsInAnyVersion, @Nullable UndoMarker storedMarker) {}
+
+  /**
+   * The two ways to log an edit of a cut.
+   *
+   * @param sharedEntries give the cut to all versions
+   * @param delayedEntries keep it from the earlier versions
+   */
+  private record CutEdit(
+      NameKey name, List<Mutation> sharedEntries, List<Mutation> delayedEntries) {}
 
   private final UndoLog log;
   private final UndoKeys keys;
@@ -57,6 +68,7 @@ final class AheadWrites {
   private final Map<NameKey, List<NameKey>> targetsByName = new HashMap<>();
   private final Set<NameKey> targets = new HashSet<>();
   private final Set<NameKey> dependencies = new HashSet<>();
+  private final List<CutEdit> cutEdits = new ArrayList<>();
   private int roundCount;
   private long remainingBytes;
   private boolean lacksDependencies;
@@ -75,8 +87,36 @@ final class AheadWrites {
   /** Lists the keys that {@link #addWrite} reads for {@code name}. */
   List<Bytes> listKeysToRead(NameKey name) {
     List<Bytes> result = new ArrayList<>(List.of(keys.getAddedKey(name), keys.getMarkerKey(name)));
-    log.layers().forEach(each -> result.add(log.getKeys(each).getValueKey(name)));
+    for (UndoLayer each : log.layers()) {
+      result.add(log.getKeys(each).getValueKey(name));
+      if (each.hasPassedName(name)) {
+        result.add(log.getKeys(each).getLateValueKey(name));
+      }
+    }
     return result;
+  }
+
+  /** Returns the value that {@code layer} saved, although a gap may override a late one. */
+  private @Nullable Bytes getSavedValue(UndoLayer layer, NameKey name, StoredValues stored) {
+    Bytes value = stored.getValue(log.getKeys(layer).getValueKey(name));
+    return value == null && layer.hasPassedName(name)
+        ? stored.getValue(log.getKeys(layer).getLateValueKey(name))
+        : value;
+  }
+
+  /** Returns the entry that saves {@code current} before the newest layer replaces it, if any. */
+  private List<Mutation> listSavingEntries(
+      NameKey name, @Nullable Bytes current, StoredValues stored) {
+    UndoLayer layer = log.layers().getLast();
+    if (getSavedValue(layer, name, stored) != null
+        || stored.getValue(keys.getAddedKey(name)) != null) {
+      return List.of();
+    }
+    // The sweep may have added the name, which only its gaps record.
+    return List.of(
+        current != null && layer.hasPassedName(name)
+            ? new Mutation.Put(keys.getLateValueKey(name), current)
+            : createEntry(keys, name, current));
   }
 
   /** Records the diff of {@code name}. Returns false if it is a dependency that does not fit. */
@@ -91,17 +131,29 @@ final class AheadWrites {
       }
     }
     Bytes marker = stored.getValue(keys.getMarkerKey(name));
+    boolean hasRecordsInAnyVersion =
+        expected != null
+            || current != null
+            || log.layers().stream().anyMatch(each -> getSavedValue(each, name, stored) != null);
     writes.put(
-        name, new Write(expected != null, marker == null ? null : UndoMarker.decode(marker)));
+        name,
+        new Write(
+            expected != null,
+            hasRecordsInAnyVersion,
+            marker == null ? null : UndoMarker.decode(marker)));
     targetsByName.put(name, listTargets(name, expected));
     boolean isEdited = plan.editedNames.contains(name);
     boolean isDelayed = isEdited && affectsUnwrittenNames(name, expected, stored);
+    List<Mutation> entries = isChanged ? listSavingEntries(name, current, stored) : List.of();
     if (isEdited && !isDelayed && !listSharedTypes(name, expected).isEmpty()) {
-      log.layers().forEach(each -> writeValue(log.getKeys(each), name, expected));
-    } else if (isChanged
-        && stored.getValue(keys.getValueKey(name)) == null
-        && stored.getValue(keys.getAddedKey(name)) == null) {
-      writeValue(keys, name, current);
+      List<Mutation> sharedEntries =
+          log.layers().stream()
+              .map(each -> createEntry(log.getKeys(each), name, expected))
+              .toList();
+      cutEdits.add(new CutEdit(name, sharedEntries, entries));
+      mutations.addAll(sharedEntries);
+    } else {
+      mutations.addAll(entries);
     }
     if (isEdited) {
       markName(name, isDelayed ? UndoMarker.Kind.DELAYED_EDIT : UndoMarker.Kind.EDIT);
@@ -117,11 +169,10 @@ final class AheadWrites {
     return value == null ? 0 : value.length();
   }
 
-  private void writeValue(UndoKeys layerKeys, NameKey name, @Nullable Bytes value) {
-    mutations.add(
-        value == null
-            ? new Mutation.Put(layerKeys.getAddedKey(name), Bytes.EMPTY)
-            : new Mutation.Put(layerKeys.getValueKey(name), value));
+  private static Mutation createEntry(UndoKeys layerKeys, NameKey name, @Nullable Bytes value) {
+    return value == null
+        ? new Mutation.Put(layerKeys.getAddedKey(name), Bytes.EMPTY)
+        : new Mutation.Put(layerKeys.getValueKey(name), value);
   }
 
   private void markName(NameKey name, UndoMarker.Kind kind) {
@@ -135,26 +186,47 @@ final class AheadWrites {
 
   /**
    * Returns whether {@code expected}, in an earlier version, would take from the unwritten names a
-   * cut or wildcard that answers for them, or give them a wildcard that they never had.
+   * cut or wildcard that answers for them, or give them wildcard records that they never had.
    */
   private boolean affectsUnwrittenNames(
       NameKey name, @Nullable Bytes expected, StoredValues stored) {
+    if (name.isWildcard() && expected != null) {
+      return true;
+    }
     Bytes value = stored.getValue(EdgeKeys.getNameKey(zone.id(), name));
     for (UndoLayer each : log.layers().reversed()) {
-      Bytes previous = stored.getValue(log.getKeys(each).getValueKey(name));
+      Bytes previous = getSavedValue(each, name, stored);
       value = previous == null ? value : previous;
-      boolean isNewWildcard =
-          name.isWildcard()
-              && expected != null
-              && (value == null
-                  ? each.isSplit()
-                  : plan.reimportedNames.contains(name) && !value.equals(expected));
-      if (isNewWildcard
-          || !listSharedTypes(name, expected).containsAll(listSharedTypes(name, value))) {
+      if (!listSharedTypes(name, expected).containsAll(listSharedTypes(name, value))) {
         return true;
       }
     }
     return false;
+  }
+
+  /**
+   * A cut makes its ancestors exist in an earlier version, which would hide a wildcard above them
+   * from their unwritten descendants. Such an edit is delayed, once the wildcards are read.
+   */
+  private void delayCutsBelowWildcards() {
+    Set<Bytes> withdrawnKeys = new HashSet<>();
+    List<Mutation> entries = new ArrayList<>();
+    for (CutEdit edit : cutEdits) {
+      if (!edit.name().isApex() && mayMatchWildcard(edit.name().getParent())) {
+        edit.sharedEntries().forEach(entry -> withdrawnKeys.add(entry.key()));
+        entries.addAll(edit.delayedEntries());
+        markedNames.put(edit.name(), UndoMarker.Kind.DELAYED_EDIT);
+      }
+    }
+    mutations.removeIf(entry -> withdrawnKeys.contains(entry.key()));
+    mutations.addAll(entries);
+  }
+
+  private boolean mayMatchWildcard(NameKey name) {
+    return NameKey.listContextNames(name.bytes()).stream()
+        .filter(NameKey::isWildcard)
+        .map(writes::get)
+        .anyMatch(write -> write == null || write.hasRecordsInAnyVersion());
   }
 
   /** Lists the types at {@code name} that answer for other names. */
@@ -216,6 +288,7 @@ final class AheadWrites {
 
   /** Writes the markers, after the last dependencies. */
   void writeMarkers(ZoneSnapshot snapshot, long maxReadBytes) {
+    delayCutsBelowWildcards();
     markedNames.keySet().retainAll(writes.keySet());
     Map<NameKey, Boolean> existence = new HashMap<>(Map.of(NameKey.APEX, true));
     for (NameKey name : List.copyOf(markedNames.keySet())) {

@@ -31,9 +31,6 @@ final class ZonePlan {
   /** Those of {@link #names} that are not written for a split build, a repair or a setting. */
   final Set<NameKey> editedNames = new HashSet<>();
 
-  /** The edited wildcards whose values are of a later import. */
-  final Set<NameKey> reimportedNames = new HashSet<>();
-
   final List<SweepRange> ranges = new ArrayList<>();
   private ScopeKind kind = ScopeKind.NAMES;
   private long importVersion = Pass.NO_IMPORT;
@@ -68,9 +65,6 @@ final class ZonePlan {
       firstEditVersion = firstEditVersion == 0 ? version : firstEditVersion;
       lastEditVersion = version;
       editedNames.addAll(isDeferred || zone == null ? Set.of() : scope.names());
-    }
-    if (change.kind() == Change.Kind.IMPORT) {
-      editedNames.stream().filter(NameKey::isWildcard).forEach(reimportedNames::add);
     }
     joinScope(
         isDeferred ? BuildScope.of(scope.kind()) : scope,

@@ -12,10 +12,11 @@ import java.nio.ByteBuffer;
  * gap     0x03, zone id, layer id, 0x01, end of a range    -&gt; its start
  * added   0x03, zone id, layer id, 0x02, name key          -&gt; empty
  * marker  0x03, zone id, layer id, 0x03, name key          -&gt; {@link UndoMarker}
+ * late    0x03, zone id, layer id, 0x04, name key          -&gt; its value after the sweep passed it
  * </pre>
  *
- * <p>A name without a value key had no records if it is in a gap or has an added key. A layer's
- * gaps are disjoint.
+ * <p>A name without a value key had no records if it is in a gap or has an added key. Otherwise a
+ * late key has its previous value. A layer's gaps are disjoint.
  */
 public record UndoKeys(long zoneId, long layerId) {
   public static final KeyRange ALL_KEYS = new KeyRange(Bytes.parseHex("03"), Bytes.parseHex("04"));
@@ -25,7 +26,8 @@ public record UndoKeys(long zoneId, long layerId) {
   private static final int GAP_TAG = 1;
   private static final int ADDED_TAG = 2;
   private static final int MARKER_TAG = 3;
-  private static final int END_TAG = 4;
+  private static final int LATE_VALUE_TAG = 4;
+  private static final int END_TAG = 5;
   private static final int PREFIX_BYTES = 18;
 
   /** Returns the keys of all layers of a zone. */
@@ -45,6 +47,15 @@ public record UndoKeys(long zoneId, long layerId) {
 
   public KeyRange getValueRange(KeyRange names) {
     return new KeyRange(encodeKey(VALUE_TAG, names.from()), encodeKey(VALUE_TAG, names.to()));
+  }
+
+  public Bytes getLateValueKey(NameKey name) {
+    return encodeKey(LATE_VALUE_TAG, name.bytes());
+  }
+
+  public KeyRange getLateValueRange(KeyRange names) {
+    return new KeyRange(
+        encodeKey(LATE_VALUE_TAG, names.from()), encodeKey(LATE_VALUE_TAG, names.to()));
   }
 
   public Bytes getGapKey(Bytes end) {

@@ -37,7 +37,9 @@ record UndoReader(DnsSnapshot snapshot, UndoLog log) {
     if (previous != null) {
       return previous;
     }
-    Bytes value = readValue(layerCount + 1, name);
+    Bytes lateValue =
+        layer.hasPassedName(name) ? readKey(log.getKeys(layer).getLateValueKey(name)) : null;
+    Bytes value = lateValue == null ? readValue(layerCount + 1, name) : lateValue;
     return value == null || isAdded(layer, name) ? null : value;
   }
 
@@ -65,10 +67,13 @@ record UndoReader(DnsSnapshot snapshot, UndoLog log) {
       KeyRange gap = findNextAdditions(layer, new KeyRange(from, names.to()));
       KeyRange beforeGap =
           new KeyRange(from, gap == null ? names.to() : Comparators.min(gap.from(), names.to()));
-      Existence existence =
-          beforeGap.contains(from)
-              ? checkExistence(layerCount + 1, beforeGap, remainingGapCount)
-              : Existence.ABSENT;
+      Existence existence = Existence.ABSENT;
+      if (beforeGap.contains(from)) {
+        existence =
+            snapshot.containsKeyInRange(log.getKeys(layer).getLateValueRange(beforeGap))
+                ? Existence.PRESENT
+                : checkExistence(layerCount + 1, beforeGap, remainingGapCount);
+      }
       if (existence != Existence.ABSENT || gap == null || beforeGap.to().equals(names.to())) {
         return existence;
       }

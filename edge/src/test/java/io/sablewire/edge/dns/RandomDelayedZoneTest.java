@@ -51,10 +51,6 @@ final class RandomDelayedZoneTest {
           .distinct()
           .toList();
 
-  /**
-   * An edit of a wildcard, like one of a cut, also applies to the names that an import has yet to
-   * write.
-   */
   private static final List<String> EDITED_NAMES =
       NAMES.stream().filter(name -> !name.startsWith("*")).toList();
 
@@ -63,7 +59,8 @@ final class RandomDelayedZoneTest {
     OVERLAPPING_IMPORTS,
     IMPORTS_AND_REBUILDS,
     SPLIT_BUILD,
-    IMPORTS_AND_EDITS
+    IMPORTS_AND_EDITS,
+    IMPORTS_AND_WILDCARD_OR_CUT_EDITS
   }
 
   private record Version(Change change, Map<String, String> answers) {}
@@ -73,6 +70,7 @@ final class RandomDelayedZoneTest {
   private final List<String> history = new ArrayList<>();
   private Map<String, String> records;
   private boolean hasEditsBesideImport;
+  private boolean editsCuts;
   private Random random;
   private DelayedZone zone;
 
@@ -84,7 +82,10 @@ final class RandomDelayedZoneTest {
       versions.clear();
       servedIndexes.clear();
       history.clear();
-      hasEditsBesideImport = workload == Workload.IMPORTS_AND_EDITS;
+      editsCuts = workload != Workload.IMPORTS_AND_EDITS;
+      hasEditsBesideImport =
+          workload == Workload.IMPORTS_AND_EDITS
+              || workload == Workload.IMPORTS_AND_WILDCARD_OR_CUT_EDITS;
       records = new TreeMap<>();
       zone = new DelayedZone(generateZone());
       recordVersion(zone.domain.getLastChange());
@@ -121,6 +122,8 @@ final class RandomDelayedZoneTest {
       zone.domain.requestRebuild(zone.zoneId);
     } else if (workload == Workload.IMPORTS_AND_EDITS && random.nextInt(4) > 0) {
       commitEdit(EDITED_NAMES.get(random.nextInt(EDITED_NAMES.size())));
+    } else if (workload == Workload.IMPORTS_AND_WILDCARD_OR_CUT_EDITS && random.nextInt(4) > 0) {
+      commitEdit(NAMES.get(random.nextInt(NAMES.size())));
     } else {
       recordVersion(zone.commitImport(generateZone()));
     }
@@ -133,7 +136,7 @@ final class RandomDelayedZoneTest {
   }
 
   private void commitEdit(String name) {
-    String text = random.nextBoolean() ? name : generateRecord(name, !hasEditsBesideImport);
+    String text = random.nextBoolean() ? name : generateRecord(name, editsCuts);
     history.add("edit " + text);
     records.compute(name, (_, _) -> text.equals(name) ? null : text);
     recordVersion(zone.commitEdit(text));

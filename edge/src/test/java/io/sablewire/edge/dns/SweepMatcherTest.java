@@ -80,13 +80,14 @@ final class SweepMatcherTest {
   }
 
   @Test
-  void servesAnEditOfTheWildcardOnBothSidesOfTheCursor() {
+  void servesAnEditOfTheWildcardToTheSweptNamesOnly() {
     DelayedZone zone = new DelayedZone("*:TXT:old");
-    zone.importZone("*:TXT:new");
+    zone.importZone("*:TXT:new www:TXT:host");
     zone.applyBatches(3);
-    assertThat(zone.domain.isVisible(zone.editNames("*:TXT:edit"))).isTrue();
-    zone.completeBuild(
-        () -> assertThat(List.of(zone.queryName("a"), zone.queryName("x"))).containsOnly("edit"));
+    assertThat(zone.domain.isVisible(zone.editNames("*:TXT:edit"))).isFalse();
+    assertThat(Stream.of("*", "a", "www", "x").map(zone::queryName))
+        .containsExactly("edit", "edit", "old", "old");
+    assertThat(collectAnswers(zone, "x")).isEqualTo("old,edit");
   }
 
   @ParameterizedTest
@@ -301,13 +302,43 @@ final class SweepMatcherTest {
     assertThat(zone.queryName("www")).isEqualTo("old");
   }
 
-  @Test
-  @KnownBug("core-3")
-  void doesNotMatchAnUnwrittenNameWithAWildcardThatAnEditAdded() {
-    DelayedZone zone = new DelayedZone("a:TXT:old");
-    zone.importZone("www:TXT:new");
-    zone.editNames("*:TXT:any");
-    assertThat(collectAnswers(zone, "www")).isEqualTo("NXDOMAIN,new");
+  @ParameterizedTest
+  @CsvSource({
+    "a:TXT:old, *:TXT:any, 'NXDOMAIN,new'",
+    "*:TXT:old, *:TXT:edit, 'old,new'",
+    "*:TXT:old, *.eu:TXT:edit, 'old,new'",
+    "*:TXT:old, a.eu:NS:edit, 'old,new'"
+  })
+  void doesNotMatchAnUnwrittenNameWithAWildcardThatAnEditAdded(
+      String oldZone, String edit, String expected) {
+    DelayedZone zone = new DelayedZone(oldZone);
+    zone.importZone("www.eu:TXT:new");
+    assertThat(zone.domain.isVisible(zone.editNames(edit))).isFalse();
+    assertThat(collectAnswers(zone, "www.eu")).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"*:TXT:old, a.eu, old", "a:TXT:old, *, NXDOMAIN"})
+  void addsNoImportedNameToTheOldZoneWhenItIsEdited(String oldZone, String name, String expected) {
+    for (String edit : List.of(name, name + ":TXT:edit")) {
+      DelayedZone zone = new DelayedZone(oldZone);
+      zone.importZone(
+          "%s %s:TXT:new b.eu:TXT:new c.eu:TXT:new z.eu:TXT:new".formatted(oldZone, name));
+      while (!zone.queryName("b.eu").equals("new")) {
+        zone.applyBatches(1);
+      }
+      zone.editNames(edit);
+      assertThat(collectAnswers(zone, "z.eu")).isEqualTo(expected + ",new");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"*:TXT:old, eu", "a:TXT:old, b.eu"})
+  void servesANewCutAtOnceIfItHidesNoWildcard(String oldZone, String cut) {
+    DelayedZone zone = new DelayedZone(oldZone);
+    zone.importZone(oldZone + " www.b.eu:TXT:new");
+    assertThat(zone.domain.isVisible(zone.editNames(cut + ":NS:edit"))).isTrue();
+    assertThat(collectAnswers(zone, "www.b.eu")).isEqualTo("edit");
   }
 
   @ParameterizedTest
