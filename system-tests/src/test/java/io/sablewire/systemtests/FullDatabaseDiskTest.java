@@ -11,12 +11,36 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.api.function.ThrowingConsumer;
 
 /** Uses the test network only for its private mount namespace. */
 @ExtendWith(InTestNetwork.class)
 class FullDatabaseDiskTest {
   @Test
-  void replacesPrimaryWhoseDiskFillsWhileAStandbyRestarts() throws Exception {
+  void replacesPrimaryWhoseDiskFillsWhileAStandbyRestarts() throws Throwable {
+    runOnSmallDisks(
+        cluster -> {
+          fillDiskDuringRestart(cluster);
+          try (EditLoad load = new EditLoad(cluster.readFile())) {
+            load.assertSavedEditsVisible();
+          }
+        });
+  }
+
+  /** Under load the primary can crash before the standby is back, which also replaces it. */
+  @Test
+  void keepsSavedEditsWhenTheDiskFillsUnderLoad() throws Throwable {
+    runOnSmallDisks(
+        cluster -> {
+          try (EditLoad load = new EditLoad(cluster.readFile())) {
+            fillDiskDuringRestart(cluster);
+            load.waitForMoreSavedEdits();
+            load.assertSavedEditsVisible();
+          }
+        });
+  }
+
+  private static void runOnSmallDisks(ThrowingConsumer<TestCluster> scenario) throws Throwable {
     try (TestCluster cluster = TestCluster.create()) {
       List<String> mountPoints = new ArrayList<>();
       try {
@@ -26,7 +50,7 @@ class FullDatabaseDiskTest {
           mountPoints.add(path.toString());
         }
         cluster.startAll("--small", "--standbys=2");
-        fillDiskDuringRestart(cluster);
+        scenario.accept(cluster);
       } finally {
         for (String path : mountPoints) {
           runProgram("umount", "--lazy", path).requireOutput();
@@ -35,7 +59,6 @@ class FullDatabaseDiskTest {
     }
   }
 
-  /** Under load the primary could crash before the standby is back, which also replaces it. */
   private static void fillDiskDuringRestart(TestCluster cluster) throws Exception {
     TestShard shard = new TestShard(cluster);
     String primary = shard.waitForReplicatedPrimary();
@@ -46,9 +69,6 @@ class FullDatabaseDiskTest {
     cluster.startNodeWithoutWaiting(standby);
 
     shard.waitForState(state -> !state.primary().node().equals(primary));
-    try (EditLoad load = new EditLoad(cluster.readFile())) {
-      load.assertSavedEditsVisible();
-    }
   }
 
   private static CommandResult runProgram(String... command) throws Exception {

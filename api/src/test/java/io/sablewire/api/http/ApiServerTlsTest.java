@@ -102,6 +102,27 @@ class ApiServerTlsTest {
   }
 
   @Test
+  void servesNewConnectionsThroughTheLimiterDuringAndAfterALag() {
+    AtomicLong stepNanos = new AtomicLong(Duration.ofSeconds(1).toNanos());
+    AtomicLong nowNanos = new AtomicLong();
+    Ticker ticker = createTicker(() -> nowNanos.addAndGet(stepNanos.get()));
+    Vertx vertx = Vertx.vertx();
+    try {
+      OverloadPolicy policy = new OverloadPolicy(ticker, new PrometheusRegistry());
+      int port = startServer(vertx, policy::shouldRefuseConnection);
+      // With a slow read, the limiter paces these connections but must refuse none.
+      for (int index = 0; index < 24; index++) {
+        if (index == 12) {
+          stepNanos.set(Duration.ofMillis(1).toNanos());
+        }
+        assertThat(readStatusCode(createTlsClient(vertx), port)).isEqualTo(200);
+      }
+    } finally {
+      vertx.close().await();
+    }
+  }
+
+  @Test
   void servesANewClientBeforeMostConnectionsWhoseClientsHaveLeft() throws Exception {
     assertThat(countHandshakesBeforeNewClient(1000)).isLessThan(100);
   }

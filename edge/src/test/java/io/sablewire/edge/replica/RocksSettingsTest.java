@@ -1,7 +1,6 @@
 package io.sablewire.edge.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.common.io.MoreFiles;
 import io.sablewire.runtime.ThreadPriority;
@@ -18,16 +17,18 @@ import org.junit.jupiter.api.io.TempDir;
 
 class RocksSettingsTest {
   static final String SCHED_IDLE = "5";
+  private static final String SCHED_OTHER = "0";
 
   /** In /proc/PID/stat, counted from the field after the thread's name. */
   private static final int POLICY_INDEX = 38;
 
   @Test
   void runsOnlyCompactionThreadsAsIdle(@TempDir Path directory) throws IOException {
-    assumeTrue(canRaisePriority(), "needs CAP_SYS_NICE or RLIMIT_NICE");
+    // Without CAP_SYS_NICE or RLIMIT_NICE, the process could not undo SCHED_IDLE.
+    String expectedPolicy = canRaisePriority() ? SCHED_IDLE : SCHED_OTHER;
     try (Replica _ =
         new Replica(directory.resolve("replica"), new RocksSettings(1L << 30, 1 << 20, true))) {
-      assertThat(listPolicies("rocksdb:low")).containsOnly(SCHED_IDLE);
+      assertThat(listPolicies("rocksdb:low")).containsOnly(expectedPolicy);
       assertThat(listPolicies("rocksdb:high")).isNotEmpty().doesNotContain(SCHED_IDLE);
     }
   }

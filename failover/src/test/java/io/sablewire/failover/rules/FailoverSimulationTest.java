@@ -27,9 +27,12 @@ class FailoverSimulationTest {
 
   @Test
   void losesNoSavedCommitAfterEtcdRollbacksAndOperatorMistakes() {
-    LongStream.range(0, RUN_COUNT)
-        .parallel()
-        .forEach(seed -> new ShardSimulation(seed, Defect.NONE, true).runScenario());
+    long promotionCount =
+        LongStream.range(0, RUN_COUNT)
+            .parallel()
+            .map(seed -> new ShardSimulation(seed, Defect.NONE, true).runScenario())
+            .sum();
+    assertThat(promotionCount).isGreaterThan(2 * RUN_COUNT);
   }
 
   @KnownBug("etcd-rollback-with-forgotten-record")
