@@ -38,8 +38,6 @@ of a split build until it ends. [cost-of-fixes.md](cost-of-fixes.md) has the mea
 
 **Open.**
 
-- An edit that adds or changes a wildcard or cut applies at once to the old zone too, and so to the names that the import has yet to add. Delaying it would break the promise
-  that edits are served at once. A split build beside a sweep has no layer of its own, and a batch probes the existence of at most 64 names.
-  Beyond that it probes only their ancestors, if those fit: on a real cluster, 3,000 deleted names had matched the wildcard above their unwritten parent.
+- Edits of wildcards and cuts, many deletions and a split build beside a sweep gave wrong answers. See [core-3](bug-core-3-sweep-denies-name.md) for their later fixes.
 - Without a base (after an activation between overlapping imports, or more than eight of them), an alias chain across two imports gets SERVFAIL. So does an
   absent name in a split build that outlasts a sweep, and an edited name whose answer follows a DNAME within the zone.

@@ -2,6 +2,7 @@ package io.sablewire.core.build;
 
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import io.sablewire.core.keys.EdgeKeys;
 import io.sablewire.core.keys.KeyRange;
@@ -41,8 +42,8 @@ final class AheadWrites {
   private static final int MAX_DEPENDENCIES_PER_NAME = 8;
   private static final int MAX_DEPENDENCY_ROUNDS = 8;
 
-  /** Each probe of a packed import is one statement. */
-  private static final int MAX_EXISTENCE_PROBES = 64;
+  /** The first names of their subtrees must fit one read. */
+  private static final int MAX_PROBES_PER_READ = 256;
 
   /** {@code hasRecordsInAnyVersion} also covers the versions that the log restores. */
   private record Write(
@@ -142,7 +143,10 @@ final class AheadWrites {
             hasRecordsInAnyVersion,
             marker == null ? null : UndoMarker.decode(marker)));
     targetsByName.put(name, listTargets(name, expected));
-    boolean isEdited = plan.editedNames.contains(name);
+    // The changes of a split build are in sync when it ends, even if an import's layer remains.
+    boolean isEdited =
+        plan.editedNames.contains(name)
+            || (!log.layers().getLast().isSplit() && plan.backlogNames.contains(name));
     boolean isDelayed = isEdited && affectsUnwrittenNames(name, expected, stored);
     List<Mutation> entries = isChanged ? listSavingEntries(name, current, stored) : List.of();
     if (isEdited && !isDelayed && !listSharedTypes(name, expected).isEmpty()) {
@@ -178,10 +182,12 @@ final class AheadWrites {
   private void markName(NameKey name, UndoMarker.Kind kind) {
     if (markedNames.putIfAbsent(name, kind) == null && !lacksDependencies) {
       dependencies.addAll(NameKey.listContextNames(name.bytes()));
-      lacksDependencies =
-          dependencies.size()
-              > MIN_DEPENDENCY_LIMIT + MAX_DEPENDENCIES_PER_NAME * plan.names.size();
+      lacksDependencies = dependencies.size() > getDependencyLimit();
     }
+  }
+
+  private int getDependencyLimit() {
+    return MIN_DEPENDENCY_LIMIT + MAX_DEPENDENCIES_PER_NAME * plan.names.size();
   }
 
   /**
@@ -291,11 +297,14 @@ final class AheadWrites {
     delayCutsBelowWildcards();
     markedNames.keySet().retainAll(writes.keySet());
     Map<NameKey, Boolean> existence = new HashMap<>(Map.of(NameKey.APEX, true));
+    Set<NameKey> visited = new HashSet<>(Set.of(NameKey.APEX));
     for (NameKey name : List.copyOf(markedNames.keySet())) {
-      // An ancestor without records exists through the name, which an earlier version may lack.
-      for (NameKey ancestor = name;
-          getWrite(name).hasRecords() && existence.put(ancestor, true) == null;
-          ancestor = ancestor.getParent()) {
+      NameKey existing = name;
+      while (getWrite(name).hasRecords() && existence.put(existing, true) == null) {
+        existing = existing.getParent();
+      }
+      // An ancestor without records may exist only through the name, before or after this write.
+      for (NameKey ancestor = name; visited.add(ancestor); ancestor = ancestor.getParent()) {
         if (writes.containsKey(ancestor) && !getWrite(ancestor).hasRecords()) {
           markedNames.putIfAbsent(ancestor, UndoMarker.Kind.DEPENDENCY);
         }
@@ -310,6 +319,9 @@ final class AheadWrites {
                   ? stored == null ? kind : stored.kind()
                   : lacksDependencies ? UndoMarker.Kind.DELAYED_EDIT : kind;
           UndoMarker marker = createMarker(newKind, name, existence);
+          if (newKind == UndoMarker.Kind.EDIT && !marker.isComplete()) {
+            marker = createMarker(UndoMarker.Kind.DELAYED_EDIT, name, existence);
+          }
           if (!marker.equals(stored)) {
             mutations.add(new Mutation.Put(keys.getMarkerKey(name), marker.encode()));
           }
@@ -322,37 +334,32 @@ final class AheadWrites {
 
   private void probeExistence(
       ZoneSnapshot snapshot, long maxReadBytes, Map<NameKey, Boolean> existence) {
-    Set<NameKey> unknown = listUnknownNames(existence, true);
-    // Many deleted names usually share their ancestors, which decide whether a wildcard matches.
-    if (unknown.size() > MAX_EXISTENCE_PROBES) {
-      unknown = listUnknownNames(existence, false);
-    }
-    List<NameKey> names = unknown.size() > MAX_EXISTENCE_PROBES ? List.of() : List.copyOf(unknown);
-    List<ZoneSnapshot.RangeQuery> queries =
-        Lists.transform(
-            names,
-            name -> new ZoneSnapshot.RangeQuery(zone.generation(), KeyRange.ofSubtree(name), 1));
-    List<ZoneSnapshot.Page> pages =
-        names.isEmpty() ? List.of() : snapshot.readRanges(queries, maxReadBytes);
-    for (int i = 0; i < pages.size(); i++) {
-      ZoneSnapshot.Page page = pages.get(i);
-      if (!page.names().isEmpty() || page.next().equals(queries.get(i).range().to())) {
-        existence.put(names.get(i), !page.names().isEmpty());
+    for (List<NameKey> names :
+        Iterables.partition(listUnknownNames(existence), MAX_PROBES_PER_READ)) {
+      List<ZoneSnapshot.RangeQuery> queries =
+          names.stream()
+              .map(
+                  name ->
+                      new ZoneSnapshot.RangeQuery(zone.generation(), KeyRange.ofSubtree(name), 1))
+              .toList();
+      List<ZoneSnapshot.Page> pages = snapshot.readRanges(queries, maxReadBytes);
+      for (int i = 0; i < pages.size(); i++) {
+        ZoneSnapshot.Page page = pages.get(i);
+        if (!page.names().isEmpty() || page.next().equals(queries.get(i).range().to())) {
+          existence.put(names.get(i), !page.names().isEmpty());
+        }
       }
     }
   }
 
-  /** Stops listing above {@link #MAX_EXISTENCE_PROBES}. */
-  private Set<NameKey> listUnknownNames(
-      Map<NameKey, Boolean> existence, boolean includesMarkedNames) {
+  /** Stops listing above {@link #getDependencyLimit}. */
+  private Set<NameKey> listUnknownNames(Map<NameKey, Boolean> existence) {
     Set<NameKey> unknown = new TreeSet<>();
     for (NameKey marked : markedNames.keySet()) {
       for (NameKey name = marked;
-          !existence.containsKey(name) && unknown.size() <= MAX_EXISTENCE_PROBES;
+          !existence.containsKey(name) && unknown.size() <= getDependencyLimit();
           name = name.getParent()) {
-        if (includesMarkedNames || !name.equals(marked)) {
-          unknown.add(name);
-        }
+        unknown.add(name);
         unknown.add(name.getParent().resolve(NameKey.WILDCARD));
       }
     }

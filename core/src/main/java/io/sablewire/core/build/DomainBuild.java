@@ -105,7 +105,7 @@ final class DomainBuild {
       mutations.addAll(zone.computeMutations(stored));
       UndoBuild undo = zone.getUndo();
       if (activation != null && activation.zoneId() == zone.getZoneId()) {
-        undo.discardBase();
+        undo.discardVersionsBefore(activation.version());
       }
       mutations.addAll(undo.getMutations());
       undoLogs.compute(zone.getZoneId(), (_, _) -> undo.getLog());
@@ -128,7 +128,9 @@ final class DomainBuild {
             row.version(),
             batchIds.getAsLong(),
             state.sequence() + 1,
-            EdgeKeys.FORMAT_VERSION,
+            activation != null && activation.retainedZoneId() != 0
+                ? DomainState.RETENTION_FORMAT_VERSION
+                : EdgeKeys.FORMAT_VERSION,
             listBuiltZoneIds(),
             sweeps,
             activation,

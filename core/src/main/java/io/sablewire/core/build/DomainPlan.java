@@ -2,7 +2,6 @@ package io.sablewire.core.build;
 
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Sets;
-import io.sablewire.core.keys.EdgeKeys;
 import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.Change;
 import io.sablewire.core.model.NameKey;
@@ -78,7 +77,7 @@ final class DomainPlan {
       return false;
     } else if (chain == ChangeHistory.Chain.HAS_GAP) {
       rebuildAllZones("changes are no longer retained");
-    } else if (state.keyFormatVersion() != EdgeKeys.FORMAT_VERSION) {
+    } else if (!state.hasCurrentKeyFormat()) {
       rebuildAllZones("the key format changed");
     }
     if (splitBuild != null) {
@@ -210,6 +209,7 @@ final class DomainPlan {
                   doneNames, Math.min(change.names().size(), doneNames + stepKeys - nameCount));
       getZonePlan(change.zoneId())
           .widenScope(new BuildScope(ScopeKind.NAMES, Set.copyOf(names)), "backlog");
+      getZonePlan(change.zoneId()).backlogNames.addAll(names);
       nameCount += Math.max(1, names.size());
       doneNames += names.size();
       if (doneNames == change.names().size()) {

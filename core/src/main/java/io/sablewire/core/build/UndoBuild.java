@@ -68,7 +68,9 @@ final class UndoBuild {
   }
 
   private void removeOldestLayer() {
-    mutations.add(new Mutation.DeleteRange(getKeys(layers.removeFirst()).getLayerRange()));
+    KeyRange range = getKeys(layers.removeFirst()).getLayerRange();
+    mutations.removeIf(mutation -> range.contains(mutation.key()));
+    mutations.add(new Mutation.DeleteRange(range));
   }
 
   /** Ends the log, because the stored keys are one version or are deleted. */
@@ -94,9 +96,12 @@ final class UndoBuild {
     return state.findUndoLog(zoneId).filter(UndoLog::hasKeys).isPresent();
   }
 
-  /** Records that the zone is not served before the pending imports are written. */
-  void discardBase() {
+  /** Records that the zone is not served before its imports through {@code version} are written. */
+  void discardVersionsBefore(long version) {
     hasBase = false;
+    while (layers.size() > 1 && layers.get(1).firstVersion() <= version) {
+      removeOldestLayer();
+    }
   }
 
   /** Extends the newest layer over a range that starts at its end. */

@@ -31,6 +31,9 @@ final class ZonePlan {
   /** Those of {@link #names} that are not written for a split build, a repair or a setting. */
   final Set<NameKey> editedNames = new HashSet<>();
 
+  /** Those of {@link #names} that are written for a split build. */
+  final Set<NameKey> backlogNames = new HashSet<>();
+
   final List<SweepRange> ranges = new ArrayList<>();
   private ScopeKind kind = ScopeKind.NAMES;
   private long importVersion = Pass.NO_IMPORT;

@@ -43,6 +43,11 @@ public record UndoMarker(Kind kind, int encloserLength, boolean hasWildcard, boo
             .array());
   }
 
+  /** Returns whether the marker tells the closest encloser of its name. */
+  public boolean isComplete() {
+    return isNameProbed && encloserLength != UNKNOWN_LENGTH;
+  }
+
   /**
    * Returns whether {@code name} exists, or nothing if the marker of {@code markedName} does not
    * tell.

@@ -30,6 +30,12 @@ public record DomainState(
     @Nullable SplitBuild splitBuild,
     @Nullable Failure failure,
     List<UndoLog> undoLogs) {
+  /**
+   * The {@code keyFormatVersion} while a zone is retained. A builder that knows no retention drops
+   * it from the state, and the unknown format makes it rebuild the zone's skipped changes.
+   */
+  public static final int RETENTION_FORMAT_VERSION = 0x10000 | EdgeKeys.FORMAT_VERSION;
+
   public DomainState {
     builtZoneIds = List.copyOf(builtZoneIds);
     sweeps = List.copyOf(sweeps);
@@ -75,6 +81,11 @@ public record DomainState(
         null,
         null,
         null);
+  }
+
+  public boolean hasCurrentKeyFormat() {
+    return keyFormatVersion == EdgeKeys.FORMAT_VERSION
+        || (keyFormatVersion == RETENTION_FORMAT_VERSION && retainedZoneId() != 0);
   }
 
   /** Returns whether the owner of the domain's partition must continue work without an event. */

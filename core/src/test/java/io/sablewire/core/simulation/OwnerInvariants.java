@@ -8,6 +8,8 @@ import io.sablewire.core.keys.KeyRange;
 import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.Change;
 import io.sablewire.core.model.NameKey;
+import io.sablewire.core.plan.BuildPlanner;
+import io.sablewire.core.plan.ScopeKind;
 import io.sablewire.core.store.BuildState;
 import io.sablewire.core.store.DomainState;
 import java.util.List;
@@ -18,6 +20,9 @@ import java.util.Set;
 
 /** Checks the domain key after a batch that leaves a sweep or a split build open. */
 final class OwnerInvariants {
+  private static final Set<Change.Kind> RECORD_CHANGE_KINDS =
+      Set.of(Change.Kind.IMPORT, Change.Kind.EDIT_RECORDS, Change.Kind.UNKNOWN);
+
   private final ModelStore.Image before;
   private final DomainState state;
   private final NavigableMap<Bytes, Bytes> keys;
@@ -76,6 +81,14 @@ final class OwnerInvariants {
               || hasNoReplacedName(owner.zoneId(), handovers.getFirst()),
           "CompleteOwner",
           "%s",
+          state);
+      check(
+          !isActive(owner)
+              || owner.equals(previouslyServed)
+              || state.findSweep(owner.zoneId()).isEmpty()
+              || holdsAllImports(owner),
+          "CompleteOwner",
+          "an import before the activation is delayed in %s",
           state);
       return;
     }
@@ -185,6 +198,27 @@ final class OwnerInvariants {
           handover.change);
     }
     check(served == null, "RightOwner", "%s never owned %s", served, state);
+  }
+
+  /**
+   * Returns whether no change of {@code owner} that may change any record is delayed and precedes
+   * its first activation.
+   */
+  private boolean holdsAllImports(DomainValue owner) {
+    for (DomainImage old : image.listHistory()) {
+      Change change = old.change;
+      if (change != null
+          && change.zoneId() == owner.zoneId()
+          && RECORD_CHANGE_KINDS.contains(change.kind())
+          && BuildPlanner.TARGETED.classifyChange(change).kind() == ScopeKind.FULL
+          && state.getProgress(change) == BuildState.DELAYED) {
+        return false;
+      }
+      if (owner.equals(findOwner(old))) {
+        break;
+      }
+    }
+    return true;
   }
 
   /** Returns whether each name is of the activation's version or later, or was changed by hand. */

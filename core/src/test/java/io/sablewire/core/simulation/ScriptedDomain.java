@@ -34,6 +34,7 @@ import io.sablewire.core.store.BatchGuard;
 import io.sablewire.core.store.DomainState;
 import io.sablewire.core.store.EdgeBatch;
 import io.sablewire.core.store.Mutation;
+import io.sablewire.core.store.PendingActivation;
 import io.sablewire.core.store.Sweep;
 import java.util.ArrayList;
 import java.util.List;
@@ -243,7 +244,10 @@ public final class ScriptedDomain {
     return batch.state();
   }
 
-  /** Applies a batch of a builder that has no undo logs, which drops them from the state. */
+  /**
+   * Applies a batch of a builder that has no undo logs, which drops all later fields from the
+   * state.
+   */
   public void dropUndoLogs(boolean deletesKeys) {
     DomainState state = getState();
     DomainState next =
@@ -255,7 +259,9 @@ public final class ScriptedDomain {
             state.keyFormatVersion(),
             state.builtZoneIds(),
             Lists.transform(state.sweeps(), ScriptedDomain::clearLoggedFlag),
-            state.activation(),
+            state.activation() == null
+                ? null
+                : new PendingActivation(state.withheldZoneId(), 0, 0, 0, false),
             state.splitBuild(),
             state.failure());
     List<Mutation> mutations =

@@ -1,6 +1,7 @@
 package io.sablewire.edge.dns;
 
 import io.sablewire.core.keys.KeyRange;
+import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.DnsName;
 import io.sablewire.core.store.DomainState;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +29,9 @@ public interface DnsSnapshot extends AutoCloseable {
 
   /** Like {@link #findLowerBound}, for the keys of {@code range}. */
   byte @Nullable [] findLowerBoundInRange(KeyRange range);
+
+  /** Returns the first edge key of {@code range}. Many tombstones or newer keys make this slow. */
+  @Nullable Bytes findFirstKeyInRange(KeyRange range);
 
   /**
    * Returns the applied version of a domain, or 0 if it has no state.

@@ -7,6 +7,7 @@ import io.sablewire.core.store.UndoLayer;
 import io.sablewire.edge.dns.ZoneReader.Match;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.xbill.DNS.Type;
 
 /**
  * A delayed zone after the first {@code layerCount} layers of its undo log. The base is complete.
@@ -50,7 +51,65 @@ record LayerVersion(ZoneReader zone, UndoReader reader, int layerCount) implemen
       return new ZoneReader.Unknown();
     }
     LayerView view = new LayerView(reader, layerCount, null, true);
-    return zone.matchInView(new MarkedView(view, name, marker), name, queryType);
+    Match match = zone.matchInView(new MarkedView(view, name, marker), name, queryType);
+    return marker.isComplete() || !dependsOnAbsence(name, match) ? match : new ZoneReader.Unknown();
+  }
+
+  /** Returns whether {@code match} depends on which names exist, beside the name and its cuts. */
+  boolean dependsOnAbsence(NameKey name, Match match) {
+    return !ZoneReader.isOcclusion(name, match) && !hasRecords(name);
+  }
+
+  /** The sweep only adds to what a layer knows, but edits and limits can take from it. */
+  @Override
+  public boolean allowsFallback(NameKey name, int queryType, List<NameKey> aliases) {
+    UndoLayer layer = findLayer();
+    if (layer == null) {
+      return true;
+    }
+    UndoMarker marker = reader.readMarker(layer, name);
+    if (marker != null && !marker.isComplete()) {
+      return false;
+    }
+    if (layer.containsName(name)) {
+      LayerView view = new LayerView(reader, layerCount, layer, true);
+      LayerView alternative = new LayerView(reader, layerCount, layer, false);
+      var _ = zone.matchInView(view, name, queryType);
+      var _ = zone.matchInView(alternative, name, queryType);
+      if (view.hasExceededLimit || alternative.hasExceededLimit) {
+        return false;
+      }
+    }
+    // Older versions follow an edit of the queried name too.
+    return aliases.isEmpty()
+        || isEditedInOrAfterLayer(aliases.getFirst())
+        || aliases.stream()
+            .noneMatch(alias -> isEditedInOrAfterLayer(alias) || isBelowRemovedCut(layer, alias));
+  }
+
+  /**
+   * Returns whether the removal of a cut above {@code name} may have replaced an answer of this
+   * layer. The previous version keeps a cut that both had.
+   */
+  private boolean isBelowRemovedCut(UndoLayer layer, NameKey name) {
+    LayerView previous = new LayerView(reader, layerCount - 1, null, true);
+    if (ZoneReader.isOcclusion(name, zone.matchInView(previous, name, Type.A))) {
+      return false;
+    }
+    return NameKey.listContextNames(name.bytes()).stream()
+        .filter(name::isWithin)
+        .map(context -> reader.readMarker(layer, context))
+        .anyMatch(marker -> marker != null && marker.kind() == UndoMarker.Kind.DELAYED_EDIT);
+  }
+
+  private boolean isEditedInOrAfterLayer(NameKey name) {
+    return new LayerVersion(zone, reader, layerCount - 1).isEditedLater(name);
+  }
+
+  boolean hasCompleteMarker(NameKey name) {
+    UndoLayer layer = findLayer();
+    UndoMarker marker = layer == null ? null : reader.readMarker(layer, name);
+    return marker != null && marker.isComplete();
   }
 
   private Match matchKnownNames(NameKey name, int queryType, @Nullable UndoLayer layer) {

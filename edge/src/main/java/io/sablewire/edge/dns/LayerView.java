@@ -21,6 +21,9 @@ final class LayerView implements NameView {
   boolean hasAssumedExistence;
   boolean hasReadUnknownValue;
 
+  /** Whether a limit left an existence unknown, which the layer may have known before. */
+  boolean hasExceededLimit;
+
   /**
    * @param layer the names that are known; null if all are
    * @param assumesExistence the result of {@link #nameExists} where it is unknown
@@ -54,18 +57,25 @@ final class LayerView implements NameView {
       // not.
       hasReadUnknownValue |= name.isWildcard();
       hasAssumedExistence = true;
+      hasExceededLimit |= marker != null;
     }
     return marked.orElse(assumesExistence);
   }
 
   private Existence checkExistence(KeyRange subtree) {
     List<KeyRange> knownRanges = layer == null ? List.of(subtree) : layer.intersectRange(subtree);
-    if (knownRanges.contains(subtree)) {
-      return reader.checkExistence(layerCount, subtree);
+    boolean isComplete = knownRanges.contains(subtree);
+    for (KeyRange range : knownRanges) {
+      Existence existence =
+          isComplete
+              ? reader.checkExistence(layerCount, range)
+              : reader.findName(layerCount, range);
+      hasExceededLimit |= existence == Existence.UNKNOWN;
+      if (isComplete || existence == Existence.PRESENT) {
+        return existence;
+      }
     }
-    return knownRanges.stream().anyMatch(range -> reader.findsName(layerCount, range))
-        ? Existence.PRESENT
-        : Existence.UNKNOWN;
+    return Existence.UNKNOWN;
   }
 
   @Override

@@ -20,8 +20,7 @@ record MixedVersion(ZoneReader zone, Proof proof) implements ZoneVersion {
     Match match = zone.matchInView(zone, name, queryType);
     boolean isKnown =
         !zone.readRRsets(name).isEmpty()
-            || match instanceof ZoneReader.Redirection
-            || (match instanceof ZoneReader.Delegation cut && !cut.owner().equals(name))
+            || ZoneReader.isOcclusion(name, match)
             || proof.confirmsMatch(name, aliases, match);
     return isKnown ? match : new ZoneReader.Unknown();
   }

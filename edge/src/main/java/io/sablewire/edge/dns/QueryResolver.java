@@ -31,6 +31,9 @@ final class QueryResolver {
   private final WireName queryName;
   private final int queryType;
   private final Response response = new Response();
+  // The last name that was matched, and the chain that leads to it.
+  private WireName lastName;
+  private final List<DnsName> aliases = new ArrayList<>();
 
   /** {@code value} is null if the store lacks the domain's build. */
   private record Owner(DnsName domain, @Nullable DomainValue value) {}
@@ -46,6 +49,7 @@ final class QueryResolver {
     this.version = version;
     this.queryName = queryName;
     this.queryType = queryType;
+    lastName = queryName;
   }
 
   static Response resolveQuestion(DnsSnapshot snapshot, Query.Question question) {
@@ -61,13 +65,14 @@ final class QueryResolver {
     int type = question.type();
     List<ZoneVersion> versions = zone.listVersions(type);
     for (ZoneVersion version : versions.subList(0, versions.size() - 1)) {
-      Response response = new QueryResolver(snapshot, zone, version, name, type).followAliases();
+      QueryResolver resolver = new QueryResolver(snapshot, zone, version, name, type);
+      Response response = resolver.followAliases();
       // An alias switches to a version at one time for all types.
-      Response followed =
-          type == Type.CNAME || type == Type.ANY
-              ? new QueryResolver(snapshot, zone, version, name, Type.A).followAliases()
-              : response;
-      if (response.rcode != Rcode.SERVFAIL && followed.rcode != Rcode.SERVFAIL) {
+      if (response.rcode != Rcode.SERVFAIL && (type == Type.CNAME || type == Type.ANY)) {
+        resolver = new QueryResolver(snapshot, zone, version, name, Type.A);
+        var _ = resolver.followAliases();
+      }
+      if (!resolver.needsOlderVersion()) {
         return response;
       }
     }
@@ -99,10 +104,10 @@ final class QueryResolver {
 
   private Response followAliases() {
     response.isAuthoritative = true;
-    List<DnsName> aliases = new ArrayList<>();
     WireName name = queryName;
     while (true) {
-      byte[] target = answerName(name, aliases);
+      lastName = name;
+      byte[] target = answerName(name);
       if (target == null || queryType == Type.CNAME || queryType == Type.ANY) {
         return response;
       }
@@ -116,6 +121,15 @@ final class QueryResolver {
     }
   }
 
+  private boolean needsOlderVersion() {
+    DnsName domain = zone.getDomain();
+    return response.rcode == Rcode.SERVFAIL
+        && version.allowsFallback(
+            domain.relativize(lastName.name()),
+            queryType,
+            Lists.transform(aliases, domain::relativize));
+  }
+
   /** A name below the apex may belong to a hosted child zone, which this zone cannot speak for. */
   private boolean isAnsweredByZone(DnsName name) {
     Owner owner = name.isWithin(zone.getDomain()) ? selectOwner(snapshot, name, queryType) : null;
@@ -123,7 +137,7 @@ final class QueryResolver {
   }
 
   /** Adds the records for {@code name} and returns its target if it is an alias. */
-  private byte @Nullable [] answerName(WireName name, List<DnsName> aliases) {
+  private byte @Nullable [] answerName(WireName name) {
     DnsName domain = zone.getDomain();
     switch (version.matchName(
         domain.relativize(name.name()), queryType, Lists.transform(aliases, domain::relativize))) {

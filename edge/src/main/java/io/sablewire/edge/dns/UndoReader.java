@@ -86,19 +86,19 @@ record UndoReader(DnsSnapshot snapshot, UndoLog log) {
   }
 
   /** Like {@link #checkExistence}, but skips only a few deleted keys, and may miss a name. */
-  boolean findsName(int layerCount, KeyRange names) {
+  Existence findName(int layerCount, KeyRange names) {
     if (layerCount < log.layers().size()) {
-      return checkExistence(layerCount, names) == Existence.PRESENT;
+      return checkExistence(layerCount, names);
     }
     byte[] key = snapshot.findLowerBoundInRange(EdgeKeys.getNameRange(log.zoneId(), names));
-    return key != null && snapshot.getValue(key) != null;
+    return key != null && snapshot.getValue(key) != null ? Existence.PRESENT : Existence.ABSENT;
   }
 
   /** Returns the first gap or added name that may be in {@code names}. */
   private @Nullable KeyRange findNextAdditions(UndoLayer layer, KeyRange names) {
     KeyRange gap = findNextGap(layer, names.from());
-    byte[] key = snapshot.findLowerBoundInRange(log.getKeys(layer).getAddedRange(names));
-    Bytes name = key == null ? null : UndoKeys.decodeSuffix(Bytes.wrap(key));
+    Bytes key = snapshot.findFirstKeyInRange(log.getKeys(layer).getAddedRange(names));
+    Bytes name = key == null ? null : UndoKeys.decodeSuffix(key);
     return name == null || (gap != null && gap.from().compareTo(name) <= 0)
         ? gap
         : new KeyRange(name, name.getSuccessor());
@@ -107,10 +107,10 @@ record UndoReader(DnsSnapshot snapshot, UndoLog log) {
   /** Returns the first gap that ends after {@code name}. */
   private @Nullable KeyRange findNextGap(UndoLayer layer, Bytes name) {
     KeyRange gap = null;
-    byte[] key = snapshot.findLowerBoundInRange(log.getKeys(layer).getGapRangeAfter(name));
+    Bytes key = snapshot.findFirstKeyInRange(log.getKeys(layer).getGapRangeAfter(name));
     if (key != null) {
-      Bytes start = requireNonNull(readKey(Bytes.wrap(key)));
-      gap = new KeyRange(start, UndoKeys.decodeSuffix(Bytes.wrap(key)));
+      Bytes start = requireNonNull(readKey(key));
+      gap = new KeyRange(start, UndoKeys.decodeSuffix(key));
     }
     return layer.gapStart() != null
             && name.compareTo(layer.end()) < 0

@@ -76,6 +76,12 @@ final class ZoneReader implements NameView {
     return null;
   }
 
+  /** Returns whether {@code match} is of a cut or DNAME above {@code name}. */
+  static boolean isOcclusion(NameKey name, Match match) {
+    return match instanceof Redirection
+        || (match instanceof Delegation cut && !cut.owner().equals(name));
+  }
+
   DnsName getDomain() {
     return domain;
   }
@@ -114,10 +120,15 @@ final class ZoneReader implements NameView {
     }
     UndoReader reader = new UndoReader(snapshot, log);
     List<ZoneVersion> versions = new ArrayList<>();
-    for (int layerCount = log.layers().size(); layerCount > 0; layerCount--) {
-      versions.add(new LayerVersion(this, reader, layerCount));
-    }
     LayerVersion base = new LayerVersion(this, reader, 0);
+    boolean isSplit = state != null && state.isSplit(zoneId);
+    for (int layerCount = log.layers().size(); layerCount > 0; layerCount--) {
+      LayerVersion version = new LayerVersion(this, reader, layerCount);
+      versions.add(
+          isSplit && !log.layers().get(layerCount - 1).isSplit()
+              ? new SplitLayerVersion(version, base)
+              : version);
+    }
     versions.add(
         log.hasBase() && !hasUnloggedWrites
             ? base

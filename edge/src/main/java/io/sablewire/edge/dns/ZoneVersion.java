@@ -10,6 +10,16 @@ interface ZoneVersion {
   /** {@code aliases} are the names of the chain that leads to {@code name}. */
   Match matchName(NameKey name, int queryType, List<NameKey> aliases);
 
+  /**
+   * After this version has failed to answer, returns false if it may have answered before, so that
+   * an older version would move the answer back.
+   *
+   * @param aliases the names of the chain that leads to {@code name}, at which the answer failed
+   */
+  default boolean allowsFallback(NameKey name, int queryType, List<NameKey> aliases) {
+    return true;
+  }
+
   /** Returns the RRsets of {@code server}, which the NS RRset at {@code cut} names. */
   List<RRset> readGlue(NameKey cut, NameKey server);
 

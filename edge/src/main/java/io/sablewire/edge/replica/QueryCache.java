@@ -162,6 +162,14 @@ record QueryCache(ValueCache values, DomainFilter domains, TombstoneRuns tombsto
     }
 
     @Override
+    public @Nullable Bytes findFirstKeyInRange(KeyRange range) {
+      ReplicaSnapshot.SeekResult first =
+          snapshot.seekFirstKey(
+              range, isBounded ? ReplicaSnapshot.SHORT_SEEK_LIMIT : Long.MAX_VALUE);
+      return first.hasKey() ? first.key() : null;
+    }
+
+    @Override
     public long getDomainVersion(byte[] domainKey) {
       byte[] version =
           values.getValue(

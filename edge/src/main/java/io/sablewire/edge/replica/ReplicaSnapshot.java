@@ -139,6 +139,11 @@ public final class ReplicaSnapshot implements DnsSnapshot {
         : first.isComplete() ? null : range.from().array();
   }
 
+  @Override
+  public @Nullable Bytes findFirstKeyInRange(KeyRange range) {
+    return seekFirstKey(range, Long.MAX_VALUE).key();
+  }
+
   /** Skips at most {@code limit} tombstones and hidden values. */
   SeekResult seekFirstKey(KeyRange range, long limit) {
     return seekKey(range, limit, iterator -> iterator.seek(range.from().array()));

@@ -149,9 +149,15 @@ final class MemoryDnsStore implements DnsStore, DnsSnapshot {
 
   @Override
   public byte[] findLowerBoundInRange(KeyRange range) {
+    Bytes key = isLowerBoundExact ? findFirstKeyInRange(range) : range.from();
+    return key == null ? null : key.array();
+  }
+
+  @Override
+  public Bytes findFirstKeyInRange(KeyRange range) {
     seekCount++;
     Bytes key = keys.ceilingKey(range.from());
-    return key != null && range.contains(key) ? key.array() : null;
+    return key != null && range.contains(key) ? key : null;
   }
 
   private byte[] findFirstKey(byte[] prefix) {

@@ -2,6 +2,7 @@ package io.sablewire.edge.dns;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Splitter;
 import com.google.common.collect.Maps;
 import io.sablewire.core.build.SweepRange;
 import io.sablewire.core.model.Change;
@@ -9,9 +10,11 @@ import io.sablewire.core.store.BuildState;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -24,7 +27,7 @@ import org.xbill.DNS.Type;
  * no older than its previous answer's, or than a change that is in sync.
  */
 final class RandomDelayedZoneTest {
-  private static final int SEED_COUNT = Integer.getInteger("zones.seeds", 60);
+  private static final int SEED_COUNT = Integer.getInteger("zones.seeds", 200);
   private static final List<String> NAMES =
       List.of(
           "*",
@@ -68,6 +71,8 @@ final class RandomDelayedZoneTest {
   private final List<Version> versions = new ArrayList<>();
   private final Map<String, Integer> servedIndexes = new HashMap<>();
   private final List<String> history = new ArrayList<>();
+  private final Set<String> editedLabels = new HashSet<>();
+  private final Set<String> editedCutLabels = new HashSet<>();
   private Map<String, String> records;
   private boolean hasEditsBesideImport;
   private boolean editsCuts;
@@ -82,6 +87,8 @@ final class RandomDelayedZoneTest {
       versions.clear();
       servedIndexes.clear();
       history.clear();
+      editedLabels.clear();
+      editedCutLabels.clear();
       editsCuts = workload != Workload.IMPORTS_AND_EDITS;
       hasEditsBesideImport =
           workload == Workload.IMPORTS_AND_EDITS
@@ -138,6 +145,11 @@ final class RandomDelayedZoneTest {
   private void commitEdit(String name) {
     String text = random.nextBoolean() ? name : generateRecord(name, editsCuts);
     history.add("edit " + text);
+    editedLabels.add(Splitter.on('.').splitToList(name).getFirst());
+    if (text.contains(":NS:") || text.contains(":DNAME:")) {
+      editedCutLabels.add(
+          Splitter.onPattern("[:.]").splitToList(text.substring(name.length())).get(2));
+    }
     records.compute(name, (_, _) -> text.equals(name) ? null : text);
     recordVersion(zone.commitEdit(text));
   }
@@ -188,9 +200,9 @@ final class RandomDelayedZoneTest {
     }
     answers.forEach(
         (name, answer) -> {
-          // An edit beside an import applies to its name in the old zone's alias chains too.
+          // An edit beside an import applies to its name or cut in the old zone's alias chains too.
           if (hasEditsBesideImport
-              && answer.contains(" ")
+              && followsAliasToEditedName(answer)
               && !history.toString().contains("edit " + name + ":")) {
             return;
           }
@@ -213,6 +225,13 @@ final class RandomDelayedZoneTest {
               .isNotNegative();
           servedIndexes.put(name, index);
         });
+  }
+
+  /** {@code answer} has only the first label of each alias target, so only that is compared. */
+  private boolean followsAliasToEditedName(String answer) {
+    List<String> labels = Splitter.on(' ').splitToList(answer);
+    return labels.subList(0, labels.size() - 1).stream().anyMatch(editedLabels::contains)
+        || labels.stream().skip(1).anyMatch(editedCutLabels::contains);
   }
 
   /** The last RRset of an alias chain may be of a later version, as its own name's answer is. */

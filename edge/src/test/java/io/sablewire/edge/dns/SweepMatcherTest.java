@@ -3,8 +3,10 @@ package io.sablewire.edge.dns;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sablewire.core.KnownBug;
+import io.sablewire.core.keys.EdgeKeys;
 import io.sablewire.core.keys.UndoKeys;
 import io.sablewire.core.model.Change;
+import io.sablewire.core.model.DnsName;
 import io.sablewire.core.model.NameRecords;
 import io.sablewire.core.model.ZoneStatus;
 import io.sablewire.core.store.UndoLog;
@@ -324,9 +326,7 @@ final class SweepMatcherTest {
       DelayedZone zone = new DelayedZone(oldZone);
       zone.importZone(
           "%s %s:TXT:new b.eu:TXT:new c.eu:TXT:new z.eu:TXT:new".formatted(oldZone, name));
-      while (!zone.queryName("b.eu").equals("new")) {
-        zone.applyBatches(1);
-      }
+      sweepUntilAnswer(zone, "b.eu", "new");
       zone.editNames(edit);
       assertThat(collectAnswers(zone, "z.eu")).isEqualTo(expected + ",new");
     }
@@ -417,6 +417,174 @@ final class SweepMatcherTest {
       zone.domain.advanceSweep(zone.zoneId);
     }
     assertThat(zone.domain.getStoredKeys().keySet()).noneMatch(UndoKeys.ALL_KEYS::contains);
+  }
+
+  @Test
+  void keepsADeletedNameAbsentWhenAnEditDeletesItsLastSweptSibling() {
+    DelayedZone zone = new DelayedZone("*:TXT:any a.b:TXT:a b.b:TXT:old x.b:TXT:x z.b:TXT:z");
+    zone.importZone("*:TXT:any a.b:TXT:a x.b:TXT:x z.b:TXT:z");
+    sweepUntilAnswer(zone, "b.b", "NXDOMAIN");
+    zone.editNames("a.b");
+    assertThat(collectAnswers(zone, "b.b")).isEqualTo("NXDOMAIN");
+  }
+
+  @Test
+  void servesAnAliasThatASplitBuildWritesBesideASweep() {
+    DelayedZone zone = new DelayedZone("a:TXT:old");
+    zone.importZone("a:TXT:new z:TXT:target");
+    sweepUntilAnswer(zone, "a", "new");
+    zone.commitEdit("a:CNAME:z");
+    zone.domain.editNames(zone.zoneId, 30, 4);
+    assertThat(zone.domain.applyBatch().splitBuild()).isNotNull();
+    assertThat(collectAnswers(zone, "a")).isEqualTo("z target");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          a:TXT:old   | a:CNAME:b b:TXT:new d:DNAME:z.d0 x.z:TXT:x | a | b new | b:CNAME:x.d
+          a.b:TXT:old | b:NS:new a.b:CNAME:z z:TXT:x               | a.b | new | b
+          """)
+  void doesNotReturnToTheOldZoneWhenAnEditLeadsToAnUnwrittenName(
+      String oldZone, String newZone, String name, String newAnswer, String edit) {
+    DelayedZone zone = new DelayedZone(oldZone);
+    zone.importZone(newZone);
+    sweepUntilAnswer(zone, name, newAnswer);
+    zone.editNames(edit);
+    assertThat(collectAnswers(zone, name)).matches("SERVFAIL,[^,]* x");
+  }
+
+  @Test
+  void doesNotReturnToTheOldZoneWhenEditsAddMoreNamesThanAQuerySkips() {
+    DelayedZone zone = new DelayedZone("*:TXT:old x.b:TXT:host", 1000);
+    zone.importZone("*:TXT:new");
+    sweepUntilAnswer(zone, "x.b", "new");
+    zone.importZone("*:TXT:new");
+    zone.editNames(
+        IntStream.range(0, 40)
+            .mapToObj("n%d.b:TXT:edit"::formatted)
+            .collect(Collectors.joining(" ")));
+    assertThat(collectAnswers(zone, "x.b")).isIn("SERVFAIL,NXDOMAIN", "new,NXDOMAIN");
+  }
+
+  @Test
+  void probesEachOfManyDeletedNames() {
+    DelayedZone zone = new DelayedZone("*:TXT:any", 10_000);
+    zone.importZone("*:TXT:any a.x7:TXT:new z.y7:TXT:new");
+    Change deletion =
+        zone.editNames(
+            IntStream.range(0, 300)
+                .mapToObj(index -> "x" + index + " a.y" + index)
+                .collect(Collectors.joining(" ")));
+    assertThat(zone.domain.isVisible(deletion)).isTrue();
+    zone.completeBuild(
+        () ->
+            assertThat(Stream.of("x7", "x8", "a.y7", "a.y8").map(zone::queryName))
+                .containsExactly("NOERROR", "any", "NXDOMAIN", "any"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"*:TXT:old, *, old", "a:TXT:old, *:TXT:any, NXDOMAIN", "*:TXT:old, a.b:TXT:a, old"})
+  void appliesNoLaterEditToANameOfASplitBuildBesideASweep(
+      String oldZone, String edit, String oldAnswer) {
+    DelayedZone zone = new DelayedZone(oldZone);
+    zone.importZone(oldZone);
+    zone.applyBatches(5);
+    zone.domain.editNames(zone.zoneId, 30, 4);
+    zone.editNames("z.b:TXT:new");
+    zone.editNames(edit);
+    assertThat(collectAnswers(zone, "z.b")).isIn(oldAnswer + ",new", "SERVFAIL,new");
+  }
+
+  @Test
+  void keepsAnUnchangedWildcardDuringASplitBuildBesideASweep() {
+    DelayedZone zone = new DelayedZone("*:TXT:any a:CNAME:b");
+    zone.importZone("*:TXT:any a:CNAME:b");
+    zone.applyBatches(5);
+    zone.domain.editNames(zone.zoneId, 30, 4);
+    zone.domain.applyBatch();
+    zone.completeBuild(
+        () ->
+            assertThat(Stream.of("a", "b", "z").map(zone::queryName))
+                .containsExactly("b any", "any", "any"));
+  }
+
+  @Test
+  @KnownBug("core-3")
+  void matchesNoNameInAHalfWrittenSplitBuild() {
+    DelayedZone zone = new DelayedZone("*:TXT:any a.x:TXT:a");
+    zone.commitEdit(
+        IntStream.range(0, 30)
+            .mapToObj("n%d:TXT:edit"::formatted)
+            .collect(Collectors.joining(" ", "a.x ", " z.x:TXT:z")));
+    zone.domain.applyBatch();
+    while (zone.domain
+        .getStoredKeys()
+        .containsKey(EdgeKeys.getNameKey(zone.zoneId, DnsName.parse("a.x").key()))) {
+      zone.domain.applyBatch();
+    }
+    zone.importZone("*:TXT:any z.x:TXT:z");
+    assertThat(collectAnswers(zone, "b.x")).doesNotContain("any");
+  }
+
+  @Test
+  void servesNoImportThatAnotherReplacedBeforeTheActivation() {
+    DelayedZone zone = new DelayedZone("a:TXT:former");
+    long successor = zone.domain.createZone(ZoneStatus.PENDING);
+    importIntoZone(zone, successor, "a:TXT:replaced b:TXT:b c:TXT:c", 4);
+    importIntoZone(zone, successor, "a:CNAME:c b:TXT:b c:TXT:c", 0);
+    zone.domain.setStatus(successor, ZoneStatus.ACTIVE);
+    while (zone.domain.getState().findSweep(successor).orElseThrow().isInFirstPass()) {
+      zone.domain.advanceSweep(successor, 1);
+    }
+    zone.domain.advanceSweep(successor, 2);
+    importIntoZone(zone, successor, "a:CNAME:c b:TXT:b c:TXT:c", 0);
+    while (zone.domain.getState().hasOpenWork()) {
+      zone.domain.advanceSweep(successor, 1);
+      assertThat(zone.queryName("a")).isIn("former", "c c");
+    }
+  }
+
+  private static void importIntoZone(DelayedZone zone, long zoneId, String text, int sweptCount) {
+    zone.domain.importRecords(zoneId, DelayedZone.parseNames(text).toArray(NameRecords[]::new));
+    zone.domain.applyBatch();
+    for (int i = 0; i < sweptCount; i++) {
+      zone.domain.advanceSweep(zoneId, 1);
+    }
+  }
+
+  @Test
+  void buildsTheEditsOfARetainedZoneAfterAnOlderBuilderDroppedItsRetention() {
+    DelayedZone zone = new DelayedZone("a:TXT:old");
+    long successor = zone.domain.createZone(ZoneStatus.PENDING);
+    zone.domain.importRecords(successor);
+    zone.domain.setStatus(successor, ZoneStatus.ACTIVE);
+    zone.domain.applyBatch();
+    zone.editNames("a:TXT:edit");
+    assertThat(zone.domain.getState().retainedZoneId()).isEqualTo(zone.zoneId);
+    zone.domain.dropUndoLogs(true);
+    while (zone.domain.getState().hasOpenWork()) {
+      zone.domain.advanceSweep(zone.domain.getState().sweeps().getFirst().zoneId());
+    }
+    assertThat(zone.domain.getStoredKeys()).isEqualTo(zone.domain.getExpectedKeys());
+  }
+
+  @Test
+  void readsTheUndoLogDespiteSeeksThatStopAtTheirLimit() {
+    DelayedZone zone = new DelayedZone("*:TXT:old");
+    zone.importZone("a:TXT:new www:TXT:new");
+    zone.applyBatches(3);
+    MemoryDnsStore store = zone.copyStore();
+    store.isLowerBoundExact = false;
+    assertThat(DelayedZone.queryName(store, "www", Type.TXT)).isEqualTo("old");
+  }
+
+  private static void sweepUntilAnswer(DelayedZone zone, String name, String expected) {
+    while (!zone.queryName(name).equals(expected)) {
+      zone.applyBatches(1);
+    }
   }
 
   /** Completes the build, and lists the answers that {@code name} gets until then. */

@@ -93,6 +93,21 @@ final class TombstoneRunsTest {
     }
   }
 
+  @Test
+  void findsTheFirstKeyBehindTheWritesOfALaterCommit() {
+    int keyCount = 2 * (int) ReplicaSnapshot.SHORT_SEEK_LIMIT;
+    KeyRange range = EdgeKeys.getZoneRange(1);
+    applyMutations(List.of(new Mutation.Put(createKey(1, keyCount), Bytes.EMPTY)));
+    try (DnsSnapshot view = store.openQuerySnapshot();
+        DnsSnapshot boundedView = store.openBoundedSnapshot()) {
+      applyMutations(createPuts(1, keyCount, 1));
+      assertThat(view.findLowerBoundInRange(range)).isEqualTo(range.from().array());
+      assertThat(view.findFirstKeyInRange(range)).isEqualTo(createKey(1, keyCount));
+      assertThatThrownBy(() -> boundedView.findFirstKeyInRange(range))
+          .isInstanceOf(SlowReadException.class);
+    }
+  }
+
   private Bytes scanPage(KeyRange range) {
     try (ReplicaSnapshot snapshot = store.openSnapshot()) {
       return PageScan.scanPage(snapshot, range, (_, _) -> true);

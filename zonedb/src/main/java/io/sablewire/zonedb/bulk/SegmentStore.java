@@ -23,7 +23,9 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -268,10 +270,15 @@ public final class SegmentStore {
     List<RangeQuery> rowQueries = new ArrayList<>(queries);
     Map<Integer, Page> packedPages = new HashMap<>();
     long remainingBytes = Math.max(1, maxBytes);
+    NavigableMap<Bytes, SegmentRow> firstSegments = findFirstSegments(queries, remainingBytes);
     for (int i = 0; i < queries.size(); i++) {
       RangeQuery query = queries.get(i);
       if (isPacked(query.generation())) {
-        Page page = readRange(query, remainingBytes);
+        Page page =
+            firstSegments == null || remainingBytes <= 0
+                ? null
+                : readFirstName(query.range(), firstSegments);
+        page = page == null ? readRange(query, remainingBytes) : page;
         remainingBytes -= page.names().stream().mapToLong(NameRecords::getRdataBytes).sum();
         packedPages.put(i, page);
         KeyRange covered = new KeyRange(query.range().from(), page.next());
@@ -281,6 +288,52 @@ public final class SegmentStore {
     List<Page> pages = new ArrayList<>(rowReader.apply(rowQueries));
     packedPages.forEach((index, page) -> pages.set(index, mergePages(page, pages.get(index))));
     return pages;
+  }
+
+  /**
+   * Reads the first segment of each range in one statement, by last key. Returns null unless all
+   * {@code queries} ask for the first name of a range of one packed generation.
+   */
+  private @Nullable NavigableMap<Bytes, SegmentRow> findFirstSegments(
+      List<RangeQuery> queries, long maxBytes) throws SQLException {
+    if (queries.size() < 2 || queries.size() > MAX_NAMES_PER_QUERY) {
+      return null;
+    }
+    long generation = queries.getFirst().generation();
+    if (!isPacked(generation)
+        || queries.stream()
+            .anyMatch(query -> query.generation() != generation || query.maxRows() != 1)) {
+      return null;
+    }
+    NavigableMap<Bytes, SegmentRow> segments = new TreeMap<>();
+    querySegments(
+            FIND_SEGMENTS,
+            maxBytes,
+            toByteArrays(queries, query -> query.range().from().array()),
+            generation)
+        .forEach(segment -> segments.put(segment.lastKey(), segment));
+    return segments;
+  }
+
+  /** Returns null if the first segment of {@code range} does not tell its first packed name. */
+  private static @Nullable Page readFirstName(
+      KeyRange range, NavigableMap<Bytes, SegmentRow> segments) {
+    Map.Entry<Bytes, SegmentRow> first = segments.ceilingEntry(range.from());
+    if (first == null) {
+      return new Page(List.of(), range.to());
+    }
+    if (first.getValue().names() == null) {
+      return null;
+    }
+    for (NameRecords records : first.getValue().decodeNames()) {
+      Bytes name = records.name().bytes();
+      if (name.compareTo(range.from()) >= 0) {
+        return range.contains(name)
+            ? new Page(List.of(records), name.getSuccessor())
+            : new Page(List.of(), range.to());
+      }
+    }
+    return null;
   }
 
   /** Reads the packed names at the start of a range. Progresses if {@code maxBytes} is positive. */

@@ -76,6 +76,7 @@ class GenerationStorageTest {
               .isEqualTo(List.copyOf(model.subMap(range.from(), range.to()).values()));
         }
         List<NameKey> names = createNames(600);
+        checkFirstNames(snapshot, generation, names.subList(0, 256));
         assertThat(snapshot.readNames(List.of(new NameQuery(generation, names)), 1 << 30))
             .containsExactly(
                 names.stream()
@@ -221,6 +222,21 @@ class GenerationStorageTest {
       from = page.next();
     }
     return names;
+  }
+
+  private void checkFirstNames(ZoneSnapshot snapshot, long generation, List<NameKey> names) {
+    List<RangeQuery> queries =
+        names.stream()
+            .map(name -> new RangeQuery(generation, KeyRange.ofSubtree(name), 1))
+            .toList();
+    List<Page> pages = snapshot.readRanges(queries, 4 << 20);
+    for (int i = 0; i < queries.size(); i++) {
+      KeyRange range = queries.get(i).range();
+      Page page = pages.get(i);
+      assertThat(page.names())
+          .isEqualTo(List.copyOf(model.subMap(range.from(), page.next()).values()));
+      assertThat(page.names().isEmpty() ? page.next() : range.to()).isEqualTo(range.to());
+    }
   }
 
   private NameKey createName() {

@@ -1,0 +1,16 @@
+# An edit moved a swept name's answer back to the old zone
+
+- **Found by** an independent test (model-run), with no fault. A node served a name from an import, and after an edit served its records from before that import. It came with the [undo log](bug-late-4-unchanged-alias-fails.md).
+- **Cause.** A query falls back to an older version if the newer one lacks something that it reads. That assumed that a layer's knowledge only grows. Four things took from it:
+
+| Trigger | Fix |
+| --- | --- |
+| An edit deleted the only swept name below a parent, whose existence then was unknown | The ancestors of deleted names get markers too |
+| A split build wrote an alias without its target | Beside an import, its names are written as edits |
+| An edit led a served alias through a DNAME, or removed the cut above an alias, whose target was unwritten | SERVFAIL instead of the fallback (`allowsFallback`) |
+| Edits added more names than a query skips | The same |
+
+- **Failed.** Refusing the fallback below every edited wildcard or removed cut gave needless SERVFAILs in `RandomDelayedZoneTest`. An edited wildcard brings its targets, and a cut that the previous version has still answers.
+- **Cost.** The SERVFAILs last until the sweep has written the target, or the parent's subtree.
+- **Not covered, by reading.** If an import changes a cut's name servers and an edit then removes the cut, an alias below it with an unwritten target gets the referral from before the import.
+- **Tests.** In `SweepMatcherTest`, `keepsADeletedNameAbsentWhenAnEditDeletesItsLastSweptSibling`, `servesAnAliasThatASplitBuildWritesBesideASweep` and both `doesNotReturnToTheOldZone` tests failed first.
