@@ -121,6 +121,27 @@ class DataLossRecoveryTest {
   }
 
   @Test
+  void skipsTheVersionsThatALostShardHadSavedButNoBuilderHadBuilt() throws Exception {
+    String zoneId = createZone("a.test");
+    setAddress(zoneId, "www.a.test", "192.0.2.1");
+    String idleZoneId = createZone("idle.test");
+    long idleVersion = setAddress(idleZoneId, "www.idle.test", "192.0.2.1");
+    cluster.runSablewire("backup", directory + "/backup").requireOutput();
+    cluster.killNode("builder-1");
+    long lostVersion =
+        api.editRRsets(zoneId, List.of(RRsetEdit.replace("www.a.test", "A", 60, "192.0.2.2")))
+            .join();
+    cluster.killNode("api-1");
+    emptyFirstShard();
+
+    restoreAndStartNodes("--shard=0");
+
+    assertThat(setAddress(zoneId, "new.a.test", "192.0.2.3")).isEqualTo(lostVersion + 3);
+    assertThat(getChangeStatusCode(zoneId, lostVersion)).isEqualTo(410);
+    assertThat(api.getZone(idleZoneId).join().get("version").asLong()).isEqualTo(idleVersion);
+  }
+
+  @Test
   void refusesToRestoreShard0WithoutAShardThatWasAddedAfterTheBackup() throws Exception {
     String zoneId = createZone("a.test");
     setAddress(zoneId, "www.a.test", "192.0.2.1");

@@ -2,6 +2,7 @@ package io.sablewire.cli.backup;
 
 import com.google.common.collect.Sets;
 import io.sablewire.api.auth.RevocationLog;
+import io.sablewire.changelog.PendingEventReader;
 import io.sablewire.cli.backup.BackupDirectory.Manifest;
 import io.sablewire.core.model.DnsName;
 import io.sablewire.core.store.DomainState;
@@ -25,10 +26,13 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Collectors;
+import org.apache.kafka.common.KafkaException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -49,6 +53,8 @@ import picocli.CommandLine.Spec;
     })
 public final class RestoreCommand implements Callable<Integer> {
   private static final int STATE_PAGE_SIZE = 4096;
+  private static final int MAX_LOG_READ_ATTEMPTS = 3;
+  private static final Duration LOG_RETRY_DELAY = Duration.ofSeconds(3);
 
   @Spec CommandSpec spec;
   @Mixin DeploymentOptions deployment;
@@ -190,7 +196,18 @@ public final class RestoreCommand implements Callable<Integer> {
     DumpTools tools = DeploymentOptions.locateTools();
     ParallelTasks.runAll(
         restores, restore -> restore.stageDumps(manifest.shards(), tools, backupDirectory));
-    stageEdgeVersions(restores, store);
+    List<ShardRestore> emptyShards = new ArrayList<>();
+    for (ShardRestore restore : restores) {
+      if (!restore.hasData()) {
+        emptyShards.add(restore);
+      }
+    }
+    // The log is first: the edge store covers each event that builders have committed by then.
+    boolean isLogRead = emptyShards.isEmpty() || stageLoggedVersions(emptyShards);
+    stageEdgeVersions(restores, emptyShards, store);
+    if (!isLogRead) {
+      ParallelTasks.runAll(emptyShards, ShardRestore::assumeUnbuiltVersions);
+    }
     if (store.hasRestartedLog()) {
       Duration backupAge = Duration.between(Instant.parse(manifest.createdAt()), Instant.now());
       ParallelTasks.runAll(restores, restore -> restore.assumeLostVersions(backupAge));
@@ -235,12 +252,33 @@ public final class RestoreCommand implements Callable<Integer> {
     return RevocationKeys.hasCommonOrigin(accounts.readRevocations(), manifest.revocations());
   }
 
-  private void stageEdgeVersions(List<ShardRestore> restores, StoreClient store)
-      throws SQLException, ExecutionException, InterruptedException {
-    boolean hasData = false;
-    for (ShardRestore restore : restores) {
-      hasData |= restore.hasData();
+  /** Returns false if the change log is unreadable, which must not prevent a restore. */
+  private boolean stageLoggedVersions(List<ShardRestore> emptyShards)
+      throws SQLException, InterruptedException {
+    for (int attempt = 1; attempt <= MAX_LOG_READ_ATTEMPTS; attempt++) {
+      try (PendingEventReader events = new PendingEventReader(deployment.createKafkaOptions())) {
+        for (Map<DnsName, Long> versions = events.readNextVersions();
+            !versions.isEmpty();
+            versions = events.readNextVersions()) {
+          for (ShardRestore restore : emptyShards) {
+            restore.stageUnbuiltVersions(versions);
+          }
+        }
+        return true;
+      } catch (KafkaException e) {
+        getOutput().printf("Cannot read the change log in attempt=%d: %s%n", attempt, e);
+        Thread.sleep(LOG_RETRY_DELAY);
+      }
     }
+    getOutput()
+        .println("The versions of the empty shards skip 10^8, to exceed those in the change log");
+    return false;
+  }
+
+  private void stageEdgeVersions(
+      List<ShardRestore> restores, List<ShardRestore> emptyShards, StoreClient store)
+      throws SQLException, ExecutionException, InterruptedException {
+    boolean hasData = emptyShards.size() < restores.size();
     DnsName lastDomain = null;
     while (true) {
       List<DomainState> page =
@@ -252,6 +290,14 @@ public final class RestoreCommand implements Callable<Integer> {
         page.forEach(RestoreCommand::refuseFork);
       }
       ParallelTasks.runAll(restores, restore -> restore.stageEdgeVersions(page));
+      // Builders commit the events of a failed domain without building them.
+      Map<DnsName, Long> failedVersions =
+          page.stream()
+              .filter(state -> state.failure() != null)
+              .collect(Collectors.toMap(DomainState::domain, _ -> Long.MAX_VALUE));
+      for (ShardRestore restore : emptyShards) {
+        restore.stageUnbuiltVersions(failedVersions);
+      }
       lastDomain = page.getLast().domain();
     }
   }

@@ -4,7 +4,8 @@ import io.sablewire.zonedb.Autovacuums;
 
 /**
  * The statements of a {@link ShardRestore}. The temporary tables {@code staged_*} hold the backup's
- * rows, and {@code edge_versions} the version of each domain in the edge store.
+ * rows, {@code edge_versions} the version of each domain in the edge store, and {@code
+ * unbuilt_versions} upper bounds of the versions that a lost shard may have saved beyond those.
  */
 final class RestoreSql {
   private static final String LOCKED_TABLES =
@@ -47,7 +48,8 @@ final class RestoreSql {
    * A domain keeps the backup's version if neither the shard nor the edge has another. Otherwise it
    * skips a number above all of them. That gap makes a builder compare every name and discard
    * earlier scans, from whichever version the edge has reached by then. A split build needs the gap
-   * too, because its changes are lost.
+   * too, because its changes are lost. An unbuilt version counts up to 10^8 above the others,
+   * because it may be unknown or forged.
    */
   static final String SELECT_DOMAINS =
       """
@@ -58,7 +60,9 @@ final class RestoreSql {
         CASE WHEN keeps_version THEN staged_token
           ELSE hashtextextended(gen_random_uuid()::text, 0) | 1 END AS history_token
       FROM (
-        SELECT name, partition, greatest(staged.version, live.version, edge.version) AS max_version,
+        SELECT name, partition,
+          greatest(known_version, least(coalesce(unbuilt.version, 0), known_version + 100000000)) AS max_version,
+          coalesce(unbuilt.version > coalesce(staged.version, 0), false) AS has_unbuilt_version,
           coalesce(staged.version, 0) AS staged_version, has_split_build,
           coalesce(staged.undone_versions, '{}') AS staged_undone_versions,
           coalesce(staged.history_token, 0) AS staged_token,
@@ -66,12 +70,15 @@ final class RestoreSql {
           coalesce(edge.history_token, 0) AS edge_token
         FROM staged_domains AS staged
         FULL JOIN domains AS live USING (name, partition)
-        FULL JOIN edge_versions AS edge USING (name, partition)) AS known
+        FULL JOIN edge_versions AS edge USING (name, partition)
+        FULL JOIN (SELECT name, partition, max(version) AS version FROM unbuilt_versions
+          GROUP BY name, partition) AS unbuilt USING (name, partition),
+        greatest(staged.version, live.version, edge.version, 0) AS known_version) AS known
       LEFT JOIN altered_domains AS altered USING (name),
       LATERAL (SELECT live_token = 0 AND edge_token IN (0, staged_token)
-        AND has_split_build IS NOT TRUE) AS rule(keeps_version)
+        AND has_split_build IS NOT TRUE AND NOT has_unbuilt_version) AS rule(keeps_version)
       WHERE partition = ANY ((SELECT get_owned_partitions())::int[]) AND (live_token <> staged_token
-        OR edge_token NOT IN (0, staged_token) OR altered.name IS NOT NULL);
+        OR edge_token NOT IN (0, staged_token) OR altered.name IS NOT NULL OR has_unbuilt_version);
       ANALYZE restored_domains
       """;
 
@@ -86,6 +93,12 @@ final class RestoreSql {
       SELECT name, partition, version + least(1000000000 + 100 * ?::bigint, 2000000000), ~history_token | 1 FROM staged_domains AS staged
       WHERE NOT EXISTS (SELECT FROM edge_versions WHERE name = staged.name)
         AND NOT EXISTS (SELECT FROM domains WHERE name = staged.name)
+      """;
+
+  static final String ASSUME_UNBUILT_VERSIONS =
+      """
+      INSERT INTO unbuilt_versions SELECT name, partition, 9223372036854775807
+      FROM (SELECT name, partition FROM staged_domains UNION SELECT name, partition FROM edge_versions) AS known
       """;
 
   /** Not TRUNCATE, after which a builder's older snapshot would see empty tables. */

@@ -1,6 +1,7 @@
 package io.sablewire.zonedb.backup;
 
 import com.google.common.annotations.VisibleForTesting;
+import io.sablewire.core.model.DnsName;
 import io.sablewire.core.model.Partitions;
 import io.sablewire.core.store.DomainState;
 import io.sablewire.runtime.Backoff;
@@ -21,6 +22,7 @@ import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 
@@ -117,6 +119,29 @@ public final class ShardRestore implements AutoCloseable {
     executeSql(RestoreSql.OMIT_LIVE_SIGNED_UPDATES);
     executeSql(
         "CREATE TEMPORARY TABLE edge_versions (LIKE domains INCLUDING DEFAULTS, has_split_build boolean)");
+    executeSql(
+        "CREATE TEMPORARY TABLE unbuilt_versions (name text COLLATE \"C\", partition smallint, version bigint)");
+  }
+
+  /**
+   * Records versions that the lost shard has saved, and that the edge store may lack. {@link
+   * Long#MAX_VALUE} stands for an unknown one.
+   */
+  public void stageUnbuiltVersions(Map<DnsName, Long> versions) throws SQLException {
+    Set<Integer> owned = Set.copyOf(partitions);
+    List<Map.Entry<DnsName, Long>> rows =
+        versions.entrySet().stream()
+            .filter(row -> owned.contains(Partitions.getPartition(row.getKey())))
+            .toList();
+    if (!rows.isEmpty()) {
+      new Pipeline()
+          .addCommand(
+              "INSERT INTO unbuilt_versions SELECT * FROM unnest(?::text[], ?::int[], ?::bigint[])",
+              Pipeline.toTexts(rows, Map.Entry::getKey),
+              Pipeline.toInts(rows, row -> Partitions.getPartition(row.getKey())),
+              Pipeline.toLongs(rows, Map.Entry::getValue))
+          .execute(connection);
+    }
   }
 
   /** Records the versions of those {@code states} that belong to this shard. */
@@ -140,6 +165,11 @@ public final class ShardRestore implements AutoCloseable {
         .execute(connection);
   }
 
+  /** Call it if the change log cannot be read: each domain may have had unbuilt versions. */
+  public void assumeUnbuiltVersions() throws SQLException {
+    executeSql(RestoreSql.ASSUME_UNBUILT_VERSIONS);
+  }
+
   /** Call it if the edge store has lost its log: the domains that it lacks skip far ahead. */
   public void assumeLostVersions(Duration backupAge) throws SQLException {
     new Pipeline()
@@ -154,7 +184,7 @@ public final class ShardRestore implements AutoCloseable {
    * @param addsCredentials whether credentials that the shard lacks return, unless they are revoked
    */
   public long replaceDomains(boolean addsCredentials) throws SQLException {
-    executeSql("ANALYZE edge_versions, staged_changes");
+    executeSql("ANALYZE edge_versions, unbuilt_versions, staged_changes");
     String changeColumns = String.join(", ", readTable("changes").columns());
     blockWriters();
     if (!readStablePartitions().equals(partitions)) {

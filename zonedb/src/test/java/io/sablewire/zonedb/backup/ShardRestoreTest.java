@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import io.sablewire.core.model.DnsName;
 import io.sablewire.zonedb.Pipeline;
 import io.sablewire.zonedb.TestPostgres;
 import io.sablewire.zonedb.ZoneDatabase;
@@ -15,12 +16,14 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The database's side of a backup and a restore, with one shard and the domain {@code a.}. */
@@ -165,6 +168,33 @@ class ShardRestoreTest {
     int writeCount = 20;
     assertThat(restoreWithoutEdgeLog(Duration.ofMinutes(2)))
         .isGreaterThan(restoreWithoutEdgeLog(Duration.ofMinutes(1)) + writeCount);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 1", "5, 7", "9223372036854775807, 100000003"})
+  void raisesVersionsAboveUnbuiltOnes(long unbuiltVersion, int expectedVersion) throws Exception {
+    try (ZoneDatabase empty = TestPostgres.openDatabase(1);
+        ShardRestore restore = new ShardRestore(empty.getShard(0))) {
+      restore.stageDumps(List.of(dump), tools, directory);
+      restore.executeSql(
+          "INSERT INTO unbuilt_versions VALUES ('a.', 0, 1), ('a.', 0, %d)"
+              .formatted(unbuiltVersion));
+      restore.stageUnbuiltVersions(Map.of(DnsName.parse("created-later."), 2L));
+      restore.replaceDomains(true);
+      assertThat(queryNumbers(empty, "SELECT version FROM domains ORDER BY name"))
+          .containsExactly(expectedVersion, 4);
+    }
+  }
+
+  @Test
+  void skipsVersionsIfTheChangeLogIsUnreadable() throws Exception {
+    try (ZoneDatabase empty = TestPostgres.openDatabase(1);
+        ShardRestore restore = new ShardRestore(empty.getShard(0))) {
+      restore.stageDumps(List.of(dump), tools, directory);
+      restore.assumeUnbuiltVersions();
+      restore.replaceDomains(true);
+      assertThat(queryNumbers(empty, "SELECT version FROM zones")).containsExactly(100_000_003);
+    }
   }
 
   private int restoreWithoutEdgeLog(Duration backupAge) throws Exception {
