@@ -18,7 +18,9 @@ import io.sablewire.launcher.local.LocalCluster;
 import io.sablewire.launcher.node.NodeContext;
 import io.sablewire.launcher.node.NodeProcess;
 import io.sablewire.launcher.node.PrivateFiles;
+import io.sablewire.runtime.Backoff;
 import java.io.IOException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -226,7 +228,15 @@ public final class TestCluster implements AutoCloseable {
   /** Deletes the data of a node that is not running. */
   public void emptyDataDirectory(String name) throws IOException, InterruptedException {
     cluster.openNode(name).waitForFreePorts();
-    PrivateFiles.deleteRecursively(getDataDirectory(name));
+    // A postmaster that outlives its agent deletes postmaster.pid after it has closed its port.
+    new Backoff(Duration.ofMillis(50), Duration.ofSeconds(1))
+        .runWithRetries(
+            TIMEOUT,
+            FileSystemException.class::isInstance,
+            () -> {
+              PrivateFiles.deleteRecursively(getDataDirectory(name));
+              return true;
+            });
     Files.createDirectory(getDataDirectory(name));
   }
 
