@@ -105,6 +105,7 @@ public final class ApiServer implements AutoCloseable {
         .setHttp2RstFloodMaxRstFramePerWindow(4 * MAX_STREAMS_PER_CONNECTION)
         .setHttp2ConnectionWindowSize(CONNECTION_WINDOW_BYTES)
         .setHttp2ClearTextEnabled(false)
+        .setUseSemicolonAsQueryParamDelimiter(false)
         .setAcceptBacklog(ACCEPT_BACKLOG)
         .setMaxChunkSize(MAX_CHUNK_BYTES)
         .setIdleTimeout((int) IDLE_TIMEOUT.toSeconds());

@@ -509,6 +509,17 @@ class CloudflareRecordsTest {
   }
 
   @Test
+  void keepsASemicolonInAFilterValue() throws Exception {
+    for (String content : List.of("v=DMARC1", "v=DMARC1;")) {
+      fetchJson(
+          "POST", recordsPath, "{'name':'_dmarc','type':'TXT','content':'%s'}".formatted(content));
+    }
+    assertThat(
+            fetchJson("GET", recordsPath + "?content=v%3DDMARC1;", "").findValuesAsText("content"))
+        .containsExactly("v=DMARC1;");
+  }
+
+  @Test
   void acceptsEmptyParametersThatNeedNoValue() throws Exception {
     String id = createAddress("www", "192.0.2.1", 60);
     assertThat(
