@@ -2,6 +2,7 @@ package io.sablewire.api.explain;
 
 import com.google.common.collect.Maps;
 import io.sablewire.api.http.ApiException;
+import io.sablewire.api.write.WriteRequest;
 import io.sablewire.api.write.WriteResult;
 import io.sablewire.core.build.ZoneSnapshot;
 import io.sablewire.core.compile.Compiler;
@@ -11,34 +12,42 @@ import io.sablewire.core.model.Change;
 import io.sablewire.core.model.DnsName;
 import io.sablewire.core.model.NameKey;
 import io.sablewire.core.model.NameRecords;
+import io.sablewire.core.model.RRset;
 import io.sablewire.core.model.Zone;
 import io.sablewire.core.model.ZoneTraits;
 import io.sablewire.core.plan.BuildPlanner;
 import io.sablewire.core.plan.ScopeKind;
 import io.sablewire.zonedb.snapshot.PostgresSnapshot;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SortedSet;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Compiles the keys in a dry run's scope before and after it. The edge store equals the compiled
- * database, so their difference is what the builder would write for this change alone.
+ * database, so their difference is what the builder would write for this change alone. Other writes
+ * may be saved between the dry run and the snapshot, so the change is applied again to the latter.
  */
 public final class ChangeExplainer {
   private static final String UNCHANGED = "unchanged";
   private static final long MAX_READ_BYTES = 64L << 20;
 
   private final PostgresSnapshot snapshot;
+  private final WriteRequest write;
   private final WriteResult dryRun;
   private final ZoneSnapshot.DomainRow domain;
   private final Zone oldZone;
+  private final Zone newZone;
   private final List<Explanation.Key> keys = new ArrayList<>();
 
-  private ChangeExplainer(PostgresSnapshot snapshot, WriteResult dryRun) {
+  private ChangeExplainer(PostgresSnapshot snapshot, WriteRequest write, WriteResult dryRun) {
+    this.write = write;
     this.snapshot = snapshot;
     this.dryRun = dryRun;
     domain = snapshot.readDomain(dryRun.change().domain());
@@ -46,11 +55,23 @@ public final class ChangeExplainer {
         domain
             .findZone(dryRun.zone().id())
             .orElseThrow(() -> new ApiException(404, "The zone was deleted during the request"));
+    Change change = dryRun.change();
+    newZone =
+        new Zone(
+            oldZone.id(),
+            oldZone.domain(),
+            change.kind() == Change.Kind.UPDATE_STATUS ? dryRun.zone().status() : oldZone.status(),
+            // Not the request's patch, which lacks the deployment's defaults.
+            oldZone
+                .settings()
+                .applyPatch(dryRun.zone().settings().createUndoPatch(change.settingNames())),
+            oldZone.generation());
   }
 
   /** Blocks on {@code snapshot}. */
-  public static Explanation explainChange(PostgresSnapshot snapshot, WriteResult dryRun) {
-    return new ChangeExplainer(snapshot, dryRun).createExplanation();
+  public static Explanation explainChange(
+      PostgresSnapshot snapshot, WriteRequest write, WriteResult dryRun) {
+    return new ChangeExplainer(snapshot, write, dryRun).createExplanation();
   }
 
   private Explanation createExplanation() {
@@ -61,10 +82,12 @@ public final class ChangeExplainer {
       keys.add(
           new Explanation.Key("zone", domain.domain().toString(), "delete_range", start, null));
     } else {
+      Map<NameKey, NameRecords> stored = readNames(scope);
+      Map<NameKey, NameRecords> edited = applyPatches(stored);
       if (scope.includes(ScopeKind.NAMES_AND_METADATA)) {
-        addMetadataKey();
+        addMetadataKey(edited.values());
       }
-      addNameKeys(scope);
+      addNameKeys(stored, edited);
     }
     return new Explanation(
         scope,
@@ -77,8 +100,8 @@ public final class ChangeExplainer {
   private void addDomainKey(ScopeKind scope) {
     List<Zone> newZones = new ArrayList<>(domain.zones());
     newZones.remove(oldZone);
-    if (scope != ScopeKind.PURGE && dryRun.zone().status().isOwner()) {
-      newZones = List.of(dryRun.zone());
+    if (scope != ScopeKind.PURGE && newZone.status().isOwner()) {
+      newZones = List.of(newZone);
     }
     addKey(
         "domain",
@@ -88,11 +111,11 @@ public final class ChangeExplainer {
         Compiler.compileDomain(newZones));
   }
 
-  private void addMetadataKey() {
+  private void addMetadataKey(Collection<NameRecords> edited) {
     ZoneTraits oldTraits = snapshot.probeTraits(List.of(oldZone.generation())).getFirst();
     ZoneTraits newTraits =
         snapshot.probeTraitsExcluding(oldZone.generation(), dryRun.change().names());
-    for (NameRecords records : dryRun.records()) {
+    for (NameRecords records : edited) {
       newTraits = newTraits.include(records);
     }
     addKey(
@@ -100,10 +123,11 @@ public final class ChangeExplainer {
         domain.domain(),
         EdgeKeys.getMetadataKey(oldZone.id()),
         Compiler.compileMetadata(oldZone, oldTraits),
-        Compiler.compileMetadata(dryRun.zone(), newTraits));
+        Compiler.compileMetadata(newZone, newTraits));
   }
 
-  private void addNameKeys(ScopeKind scope) {
+  /** Returns the names in {@code scope} in key order, those without records included. */
+  private Map<NameKey, NameRecords> readNames(ScopeKind scope) {
     SortedSet<NameKey> names = new TreeSet<>(dryRun.change().names());
     if (scope.includes(ScopeKind.APEX_AND_METADATA)) {
       names.add(NameKey.APEX);
@@ -112,15 +136,39 @@ public final class ChangeExplainer {
     Map<NameKey, NameRecords> stored =
         Maps.uniqueIndex(
             snapshot.readNames(List.of(query), MAX_READ_BYTES).getFirst(), NameRecords::name);
-    Map<NameKey, NameRecords> edited = Maps.uniqueIndex(dryRun.records(), NameRecords::name);
-    for (NameKey name : names) {
-      NameRecords oldRecords = stored.getOrDefault(name, new NameRecords(name, List.of()));
+    return Maps.toMap(names, name -> stored.getOrDefault(name, new NameRecords(name, List.of())));
+  }
+
+  /** Returns the new records of the edited names. */
+  private Map<NameKey, NameRecords> applyPatches(Map<NameKey, NameRecords> stored) {
+    Map<NameKey, Map<Integer, RRset>> drafts = new HashMap<>();
+    if (write instanceof WriteRequest.PatchRRsets edit) {
+      for (WriteRequest.RRsetPatch patch : edit.patches()) {
+        patch.applyTo(
+            drafts.computeIfAbsent(
+                domain.domain().relativize(patch.name()),
+                name ->
+                    new TreeMap<>(
+                        Maps.uniqueIndex(
+                            Objects.requireNonNull(stored.get(name)).rrsets(), RRset::type))));
+      }
+    }
+    Map<NameKey, NameRecords> edited = new HashMap<>();
+    drafts.forEach(
+        (name, rrsets) -> edited.put(name, new NameRecords(name, List.copyOf(rrsets.values()))));
+    edited.values().forEach(records -> records.validate(domain.domain()));
+    return edited;
+  }
+
+  private void addNameKeys(Map<NameKey, NameRecords> stored, Map<NameKey, NameRecords> edited) {
+    for (NameRecords oldRecords : stored.values()) {
+      NameKey name = oldRecords.name();
       addKey(
           "name",
           domain.domain().resolve(name),
           EdgeKeys.getNameKey(oldZone.id(), name),
           Compiler.compileOwner(oldZone, oldRecords),
-          Compiler.compileOwner(dryRun.zone(), edited.getOrDefault(name, oldRecords)));
+          Compiler.compileOwner(newZone, edited.getOrDefault(name, oldRecords)));
     }
   }
 

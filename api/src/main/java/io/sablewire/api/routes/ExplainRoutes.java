@@ -56,7 +56,7 @@ public final class ExplainRoutes implements RouteGroup {
       checkTakeover(dryRun.change().domain(), dryRun.account());
     }
     try (PostgresSnapshot snapshot = zones.openSnapshot(dryRun.change().domain())) {
-      return ApiResponse.ok(ChangeExplainer.explainChange(snapshot, dryRun));
+      return ApiResponse.ok(ChangeExplainer.explainChange(snapshot, write, dryRun));
     }
   }
 

@@ -7,6 +7,7 @@ import io.sablewire.core.model.DomainVersion;
 import io.sablewire.core.model.RRset;
 import io.sablewire.core.model.ZoneStatus;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
@@ -180,6 +181,15 @@ public sealed interface WriteRequest {
       DnsName name, int type, @Nullable RRset rrset, boolean keepsTtl, boolean keepsRecords) {
     public RRsetPatch(DnsName name, int type, @Nullable RRset rrset) {
       this(name, type, rrset, false, false);
+    }
+
+    /** Modifies {@code rrsetsByType}, the RRsets at {@code name}. */
+    public void applyTo(Map<Integer, RRset> rrsetsByType) {
+      if (rrset == null) {
+        rrsetsByType.remove(type);
+      } else {
+        rrsetsByType.merge(type, rrset, this::mergeRRsets);
+      }
     }
 
     RRset mergeRRsets(RRset stored, RRset given) {
