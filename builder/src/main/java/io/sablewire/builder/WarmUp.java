@@ -46,12 +46,16 @@ record WarmUp(
   private static final Duration MAX_DURATION = Duration.ofSeconds(8);
   private static final Duration IDLE_TIMEOUT = Duration.ofMillis(300);
   private static final int MAX_ROUND_COUNT = 250;
-  private static final int MAX_ROUND_EVENTS = 32;
 
-  void runRounds() throws InterruptedException {
+  static Properties createConsumerProperties(KafkaOptions kafka, String nodeName) {
     Properties properties = kafka.createConsumerProperties(nodeName + "-warm-up");
     properties.put(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "latest");
-    properties.put(ConsumerConfig.MAX_POLL_RECORDS_CONFIG, MAX_ROUND_EVENTS);
+    properties.put(ConsumerConfig.MAX_POLL_RECORDS_CONFIG, RecordPoller.MAX_POLL_RECORDS);
+    return properties;
+  }
+
+  void runRounds() throws InterruptedException {
+    Properties properties = createConsumerProperties(kafka, nodeName);
     try (KafkaOffsetReader offsets = new KafkaOffsetReader(kafka);
         KafkaConsumer<byte[], byte[]> consumer = new KafkaConsumer<>(properties)) {
       if (offsets.readOwners().values().stream().allMatch(nodeName::equals)) {
