@@ -30,8 +30,8 @@ final class BrokerMetrics {
     return readMetric(QUORUM_METRICS, "high-watermark");
   }
 
-  static boolean isQuorumObserver() {
-    return readAttribute(QUORUM_METRICS, "current-state").equals("observer");
+  static String readQuorumState() {
+    return readAttribute(QUORUM_METRICS, "current-state").toString();
   }
 
   private static long readMetric(String name, String attribute) {

@@ -55,6 +55,10 @@ final class ControllerBarrier {
         Files.readString(driver.getMetadataDirectory().resolve("meta.properties"));
   }
 
+  boolean isVoter() {
+    return rank.isVoter();
+  }
+
   /** Removes a confirmation of an earlier start, which an old disk could bring back. */
   static void deleteConfirmation(NodeContext context) throws IOException {
     Files.deleteIfExists(context.resolveFile(CONFIRMATION_FILE));

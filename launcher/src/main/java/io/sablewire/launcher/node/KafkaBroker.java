@@ -48,9 +48,14 @@ public final class KafkaBroker {
       KafkaPatches.ignoreStaleCoordinatorLoads();
       // Of two controllers, every majority has both.
       if (driver.isController() && driver.findControllers().size() == 3) {
-        new ControllerBarrier(driver).waitForPeers();
-        new ProgressWatch(
-                KafkaBroker::readJoinProgress, OBSERVER_TIMEOUT, KafkaBroker::exitWithoutQuorum)
+        ControllerBarrier barrier = new ControllerBarrier(driver);
+        barrier.waitForPeers();
+        JoinProgress progress =
+            new JoinProgress(
+                barrier.isVoter(),
+                BrokerMetrics::readQuorumState,
+                BrokerMetrics::readQuorumHighWatermark);
+        new ProgressWatch(progress, OBSERVER_TIMEOUT, KafkaBroker::exitWithoutQuorum)
             .startThread("observer-watch");
       } else if (driver.isController()) {
         BrokerPair.refuseReplacedMachine(driver);
@@ -75,11 +80,5 @@ public final class KafkaBroker {
         "Exiting: the quorum stopped for timeout={} before this controller joined. Start it again",
         OBSERVER_TIMEOUT);
     Runtime.getRuntime().halt(1);
-  }
-
-  private static long readJoinProgress() {
-    return BrokerMetrics.isQuorumObserver()
-        ? BrokerMetrics.readQuorumHighWatermark()
-        : System.nanoTime();
   }
 }
