@@ -27,12 +27,5 @@
       <groupId>org.checkerframework</groupId>
       <artifactId>checker-qual</artifactId>
     </dependency>
-    <dependency>
-      <groupId>io.sablewire</groupId>
-      <artifactId>sablewire-core</artifactId>
-      <version>${project.version}</version>
-      <type>test-jar</type>
-      <scope>test</scope>
-    </dependency>
   </dependencies>
 </project>

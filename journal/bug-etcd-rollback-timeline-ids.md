@@ -26,10 +26,10 @@ In an upgrade from f822414, an edit was saved after each of ten failovers with o
 
 **Cost.** Each failover has one more update of etcd, and waits for the voter's next poll. In two logs, the promotion followed the election after 41 and 62 ms instead of 12 and 20 ms.
 
-## Open: one disk takes back both etcd and the node's memory
+## Found later: one disk takes back both etcd and the node's memory
 
 The simulation kept `failover-record.json` through every storage fault. If a fault removes it and rolls etcd back, 1 of 10,000 runs loses a commit
-(`losesNoSavedCommitWhenOneDiskTakesBackBothEtcdAndTheRememberedRecord`, an expected failure). One machine's disk is enough:
+(`losesNoSavedCommitWhenOneDiskTakesBackBothEtcdAndTheRememberedRecord`). One machine's disk is enough:
 
 1. A is the primary and C its only voter. B's disk is copied. C's machine is cut off, with its etcd member.
 2. B becomes a voter, C is removed, and commits are saved.
@@ -37,4 +37,4 @@ The simulation kept `failover-record.json` through every storage fault. If a fau
 
 B and C then see exactly what they see if B was down since the copy and A failed when C was cut off. In that case the shard must recover without A, so no rule can have both. Safety would need each
 restarted etcd member to wait for both peers, as [Kafka's controllers do](bug-K2-old-controller-disk.md). A shard would then not survive one lost machine and a restart of another, which
-`MachineReplacementTest` requires of etcd. I did not make that trade.
+`MachineReplacementTest` requires of etcd. I did not make that trade at first. [The fix](bug-etcd-rollback-with-forgotten-record.md) makes it in the agents.

@@ -31,6 +31,7 @@ abstract class AbstractFailoverTest {
   @BeforeEach
   void startLoad() throws Exception {
     shard.waitForReplicatedPrimary();
+    shard.waitUntilEtcdStartTimesAreRecorded();
     load = new EditLoad(cluster.readFile());
   }
 

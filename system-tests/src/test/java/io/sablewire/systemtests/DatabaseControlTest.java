@@ -13,7 +13,9 @@ import io.sablewire.launcher.node.NodeProcess;
 import io.sablewire.launcher.node.PrivateFiles;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** Clients, operators and etcd give the failover agents misleading input. */
@@ -62,6 +64,69 @@ class DatabaseControlTest extends AbstractFailoverTest {
     }
 
     load.waitForMoreSavedEdits();
+  }
+
+  @Test
+  void keepsCommitsWhenOneOldDiskTakesBackEtcdAndADatabaseNode() throws Exception {
+    String primary = shard.waitForPrimary();
+    String restored = shard.listOtherDatabases(primary).getFirst();
+    String lagging = shard.listOtherDatabases(primary).getLast();
+    Path oldDisk = cluster.backUpDatabase(restored);
+    cluster.stopNode(restored);
+    shard.waitForState(state -> !state.standbys().containsKey(restored));
+    Map<Path, String> oldFiles = new HashMap<>();
+    for (String name : List.of("failover-record.json", "etcd-start-times")) {
+      Path file = cluster.getContext(restored).resolveFile(name);
+      oldFiles.put(file, Files.readString(file));
+    }
+
+    try (AutoCloseable _ = shard.freezeNode(lagging)) {
+      StoredRecord oldRecord = shard.updateRecord(null);
+      shard.waitUntilTrue(
+          primary, "SELECT count(pg_terminate_backend(pid)) = 0 FROM pg_stat_replication");
+      cluster.startNode(restored);
+      shard.waitForState(state -> !state.standbys().containsKey(lagging));
+      load.waitForMoreSavedEdits();
+      shard.killNodes(List.of(primary, restored, "coordinator-1"));
+      cluster.replaceDataDirectory(restored, oldDisk);
+      for (Map.Entry<Path, String> file : oldFiles.entrySet()) {
+        Files.writeString(file.getKey(), file.getValue());
+      }
+      shard.updateRecord(_ -> oldRecord);
+      cluster.startNode("coordinator-1");
+    }
+
+    startAndAssertWaiting(restored, primary);
+    assertThat(shard.listPrimaries()).isEmpty();
+  }
+
+  @Test
+  void endsTheWaitOfARestartedStandbyWithTheForceFile() throws Exception {
+    ShardState before = shard.readState();
+    String lost = shard.listOtherDatabases(before.primary().node()).getFirst();
+    String restarted = shard.listOtherDatabases(before.primary().node()).getLast();
+    shard.killNodes(List.of(lost, restarted, "coordinator-1"));
+    cluster.startNode("coordinator-1");
+    startAndAssertWaiting(restarted, lost);
+
+    Path file = Files.createFile(cluster.getContext(restarted).resolveFile("force-promotion"));
+
+    load.waitForMoreSavedEdits();
+    await().atMost(TIMEOUT).until(() -> !Files.exists(file));
+    assertThat(shard.readState().primary()).isEqualTo(before.primary());
+  }
+
+  private void startAndAssertWaiting(String node, String awaitedNode) throws Exception {
+    int logLength = cluster.readLog(node).length();
+    String message = "Waiting for nodes=[" + awaitedNode + "]";
+    cluster.startNodeWithoutWaiting(node);
+    String log =
+        await()
+            .atMost(TIMEOUT)
+            .until(
+                () -> cluster.readLog(node).substring(logLength),
+                text -> text.contains(message) || text.contains("Caught up"));
+    assertThat(log).doesNotContain("Caught up");
   }
 
   @Test

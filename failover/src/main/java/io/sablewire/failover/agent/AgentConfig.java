@@ -4,6 +4,7 @@ import com.google.common.net.HostAndPort;
 import io.sablewire.failover.rules.StoredRecord.Claim;
 import io.sablewire.runtime.JdbcAddresses;
 import io.sablewire.runtime.Timeouts;
+import java.net.URI;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -47,6 +48,18 @@ public record AgentConfig(
     // A name can return to a former host, so the host alone does not show which is the later one.
     return host.equals(HostAndPort.fromString(address).getHost())
         || (formerHosts.contains(host) && formerHosts.size() >= claim.generation());
+  }
+
+  /** Returns the URL of this machine's etcd member, or null unless it has exactly one. */
+  @Nullable String findLocalStoreUrl() {
+    String host = HostAndPort.fromString(address).getHost();
+    List<String> localUrls =
+        storeUrls.stream()
+            .filter(
+                url ->
+                    host.equals(HostAndPort.fromString(URI.create(url).getAuthority()).getHost()))
+            .toList();
+    return localUrls.size() == 1 ? localUrls.getFirst() : null;
   }
 
   String findProgram(String name) {

@@ -2,7 +2,6 @@ package io.sablewire.failover.agent;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.net.HostAndPort;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.sablewire.failover.rules.Action;
 import io.sablewire.failover.rules.Action.Command;
@@ -17,17 +16,18 @@ import io.sablewire.failover.rules.Run;
 import io.sablewire.failover.rules.ShardState;
 import io.sablewire.failover.rules.StoredRecord;
 import io.sablewire.failover.rules.StoredRecord.Claim;
+import io.sablewire.failover.rules.StoredRecord.Restart;
 import io.sablewire.runtime.Backoff;
 import io.sablewire.runtime.Timeouts;
 import io.sablewire.runtime.UsageException;
 import java.io.IOException;
-import java.net.URI;
 import java.net.http.HttpClient;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -59,6 +59,8 @@ public final class FailoverAgent {
   private final DataDirectory data;
   private final ForceFile forceFile;
   private final RememberedRecord remembered;
+  private final StoreContinuity continuity;
+  private final String agentId = UUID.randomUUID().toString();
   private final AwakeClock clock = new AwakeClock();
   private final DiskProbe disk;
   private final List<DiskReserve> reserves;
@@ -73,6 +75,10 @@ public final class FailoverAgent {
   private int startupFailureCount;
   private boolean hasRewrittenRecord;
   private boolean hasHeldName;
+
+  /** Whether the remembered record is known to include all that this node has ever acted on. */
+  private boolean hasCaughtUp;
+
   private long lastChangeNanos = System.nanoTime();
   private String lastMessage = "";
   private volatile boolean isStopping;
@@ -84,6 +90,7 @@ public final class FailoverAgent {
     data = new DataDirectory(config, id -> store.getRecord().mayLackCommitsOf(id));
     forceFile = new ForceFile(config.directory().resolve(FORCE_PROMOTION_FILE), clock);
     remembered = new RememberedRecord(config.directory());
+    continuity = new StoreContinuity(config, storeClient, events::release);
     disk = new DiskProbe(data.getPath().resolveSibling("disk-probe"), clock);
     // The data directory may be a link to another file system.
     reserves =
@@ -103,6 +110,7 @@ public final class FailoverAgent {
       startThread("writeback", () -> new TableWriteback(data.getPath()).runWriteback());
       startThread("etcd-leadership", this::keepStoreLeaderOffDegradedDisk);
       startThread("etcd-comparison", members::removeDivergedMembers);
+      startThread("etcd-continuity", continuity::runChecks);
       runSteps();
       if (backup != null) {
         backup.abortCopy();
@@ -134,7 +142,10 @@ public final class FailoverAgent {
         boolean isStoreReachable = isRecordCurrent || refreshRecord();
         isRecordCurrent = false;
         ShardState state = store.getState();
-        Observation local = observeNode(state, isStoreReachable);
+        Observation local = observeNode(state, isStoreReachable && hasCaughtUp);
+        if (isStoreReachable && exchangeConfirmations(local.request().isForce())) {
+          continue;
+        }
         Action action = FailoverRules.decideAction(store.getRecord(), local);
         // Each attempt makes the source write a checkpoint.
         if (action instanceof Action.Copy && (disk.isFull() || clock.read() < nextCopyNanos)) {
@@ -209,7 +220,7 @@ public final class FailoverAgent {
     StoredRecord known = remembered.getRecord();
     if (!store.getRecord().descendsFrom(known)) {
       LOG.warn("etcd has lost updates: it has record={} after record={}", store.getRecord(), known);
-      store.updateRecord(store.getRecord().repairRollback(config.node(), known));
+      store.updateRecord(store.getRecord().repairRollback(hasCaughtUp ? config.node() : agentId, known));
       if (!store.getRecord().descendsFrom(known)) {
         throw new IOException("Another node changed the record during its repair");
       }
@@ -221,6 +232,55 @@ public final class FailoverAgent {
       reserves.forEach(DiskReserve::releaseIfFull);
       remembered.saveRecord(store.getRecord());
     }
+  }
+
+  /**
+   * One old disk can take back both an etcd member and the remembered record. A starting agent
+   * therefore acts on no record until etcd's members prove to have kept running, or both peers have
+   * confirmed the record. Returns whether the step must be repeated.
+   *
+   * @param isForced whether the force file exists, which stands in for the absent nodes
+   */
+  private boolean exchangeConfirmations(boolean isForced) throws IOException, InterruptedException {
+    StoredRecord record = store.getRecord();
+    StoredRecord next = record;
+    Restart restart = record.findRestart(config.node(), agentId);
+    if (!hasCaughtUp) {
+      StoreContinuity.Result result = continuity.requestCheck();
+      if (result == StoreContinuity.Result.CONTINUOUS
+          || (restart != null && restart.awaitedNodes().isEmpty())) {
+        LOG.info("Caught up with the shard's record: etcdContinuity={}", result);
+        hasCaughtUp = true;
+        continuity.startRecording();
+        forceFile.restartStartupTimeout();
+        return true;
+      }
+      if (result == StoreContinuity.Result.UNPROVEN || isForced) {
+        next = record.announceRestart(config.node(), agentId, config.shardNodes());
+      }
+    }
+    next = next.confirmRestarts(List.of(config.node()));
+    if (isForced && !next.equals(next.confirmRestarts(config.shardNodes()))) {
+      LOG.warn(
+          "The file {} ends the wait of restarts={}",
+          FORCE_PROMOTION_FILE,
+          next.ancestry().restarts());
+      next = next.confirmRestarts(config.shardNodes());
+      forceFile.restartStartupTimeout();
+    }
+    if (!next.equals(record)) {
+      store.updateRecord(next);
+      rememberRecord();
+      return true;
+    }
+    if (!hasCaughtUp && restart != null) {
+      logOnce(
+          ("Waiting for nodes=%s to confirm the shard's record, because etcd may have restarted with"
+                  + " an old disk. Start or replace them. To continue without the commits that only"
+                  + " they may have, create file=%s")
+              .formatted(restart.awaitedNodes(), config.directory().resolve(FORCE_PROMOTION_FILE)));
+    }
+    return false;
   }
 
   /** A primary that was cut off from etcd and from the forced node may have kept saving. */
@@ -425,18 +485,12 @@ public final class FailoverAgent {
 
   /** An etcd leader on this machine's degraded disk would slow down every step of the election. */
   private void keepStoreLeaderOffDegradedDisk() {
-    String host = HostAndPort.fromString(config.address()).getHost();
-    List<String> localUrls =
-        config.storeUrls().stream()
-            .filter(
-                url ->
-                    host.equals(HostAndPort.fromString(URI.create(url).getAuthority()).getHost()))
-            .toList();
-    while (localUrls.size() == 1) {
+    String localUrl = config.findLocalStoreUrl();
+    while (localUrl != null) {
       try {
         Thread.sleep(MAX_POLL_INTERVAL);
         if (disk.isDegraded()) {
-          store.transferLeadership(localUrls.getFirst());
+          store.transferLeadership(localUrl);
         }
       } catch (IOException e) {
         LOG.warn("Cannot transfer etcd's leadership: {}", e.toString());

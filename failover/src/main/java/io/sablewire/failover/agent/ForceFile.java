@@ -18,7 +18,7 @@ final class ForceFile {
 
   private final Path path;
   private final AwakeClock clock;
-  private final long startNanos;
+  private long startNanos;
   private boolean isAccepted;
   private long acceptNanos;
   private boolean wasSeen;
@@ -51,6 +51,11 @@ final class ForceFile {
   boolean mayPostdateAnswer(PrimaryHealth health) {
     return (health == PrimaryHealth.HEALTHY || health == PrimaryHealth.DEGRADED)
         && !clock.hasElapsed(firstSeenNanos, PrimaryProbe.LATE_TIMEOUT.multipliedBy(2));
+  }
+
+  /** Called when this node or a peer is first allowed to start its server. */
+  void restartStartupTimeout() {
+    startNanos = clock.read();
   }
 
   void acceptRequest() {

@@ -45,19 +45,25 @@ public final class FailoverRules {
 
   /**
    * Returns the node's next action. A promotion waits until a second node has remembered it, so
-   * that no election reserves its timeline id again after a rollback of etcd.
+   * that no election reserves its timeline id again after a rollback of etcd. Until then the
+   * electing node also writes no history file, from which a lost record could be recreated.
    */
   public static Action decideAction(StoredRecord record, Observation local) {
     Action action = decideAction(record.state(), local);
-    if (!record.awaitsAcknowledgement()) {
-      return action;
+    String elector = record.findUnconfirmedElector();
+    boolean isElector = local.node().equals(elector);
+    boolean isPrimary = record.state().isPrimaryNode(local.node());
+    boolean isUpdateAwaited =
+        (elector != null && !isElector) || (record.awaitsAcknowledgement() && !isPrimary);
+    if (isUpdateAwaited && !(action instanceof Update) && local.isStoreReachable()) {
+      return new Update(record.state());
     }
-    if (record.state().isPrimaryNode(local.node())) {
-      return action == PROMOTE ? WAIT : action;
-    }
-    return action instanceof Update || !local.isStoreReachable()
-        ? action
-        : new Update(record.state());
+    // A start with a request keeps the local history.
+    boolean writesHistory =
+        action instanceof Stream || (action == START && local.request() == Request.NONE);
+    return (isElector && writesHistory) || (action == PROMOTE && record.awaitsAcknowledgement())
+        ? WAIT
+        : action;
   }
 
   /** Consecutive updates are merged into one. */

@@ -200,6 +200,28 @@ class FailoverRulesTest {
   }
 
   @Test
+  void writesNoHistoryOfAnElectionThatNoOtherNodeHasSeen() {
+    StoredRecord claimed = StoredRecord.ABSENT.applyClaim("a", "").applyClaim("b", "");
+    StoredRecord elected = claimed.applyUpdate("b", STATE);
+    Observation stopped = createRequest(new Observation.Stopped(), Request.NONE);
+    Observation fenced =
+        createObservation(
+            new Observation.Fenced(OWN, true, Map.of(), new Position(1, 100)),
+            false,
+            false,
+            PrimaryHealth.UNKNOWN);
+    StoredRecord repeated = elected.applyUpdate("b", STATE);
+
+    assertThat(FailoverRules.decideAction(repeated, stopped)).isEqualTo(Command.WAIT);
+    assertThat(FailoverRules.decideAction(repeated, fenced)).isEqualTo(Command.WAIT);
+    assertThat(FailoverRules.decideAction(repeated, createPrimaryObservation(true, true)))
+        .isEqualTo(new Update(STATE));
+    StoredRecord confirmed = repeated.applyUpdate("a", STATE);
+    assertThat(FailoverRules.decideAction(confirmed, stopped)).isEqualTo(Command.START);
+    assertThat(FailoverRules.decideAction(confirmed, fenced)).isEqualTo(new Action.Stream(PRIMARY));
+  }
+
+  @Test
   void recreatesTheRecordFromTheHistoryOfTwoNodesIfAThirdHasTheSameId() {
     History abandoned = History.INITIAL.fork(HISTORY.findNewest().id(), new Position(1, 50));
     ShardState state = ShardState.ABSENT.withOffer("a", abandoned).withOffer("c", HISTORY);

@@ -2,7 +2,6 @@ package io.sablewire.failover.rules;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sablewire.core.KnownBug;
 import io.sablewire.failover.rules.ShardSimulation.Defect;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -30,25 +29,22 @@ class FailoverSimulationTest {
     long promotionCount =
         LongStream.range(0, RUN_COUNT)
             .parallel()
-            .map(seed -> new ShardSimulation(seed, Defect.NONE, true).runScenario())
+            .map(seed -> new ShardSimulation(seed, Defect.NONE, true, false).runScenario())
             .sum();
     assertThat(promotionCount).isGreaterThan(2 * RUN_COUNT);
   }
 
-  @KnownBug("etcd-rollback-with-forgotten-record")
   @Test
   void losesNoSavedCommitWhenOneDiskTakesBackBothEtcdAndTheRememberedRecord() {
-    assertThat(
-            LongStream.range(0, 200_000)
-                .filter(seed -> isUnsafe(seed, Defect.RECORD_LOST_WITH_DISK))
-                .findFirst())
-        .isEmpty();
+    // These lost a commit through a reused update count or an unconfirmed history file.
+    LongStream rareSeeds = LongStream.of(22_611, 29_103, 38_957, 43_292, 73_062, 81_201, 126_372);
+    LongStream.concat(rareSeeds, LongStream.range(0, RUN_COUNT))
+        .parallel()
+        .forEach(seed -> new ShardSimulation(seed, Defect.NONE, true, true).runScenario());
   }
 
   @ParameterizedTest
-  @EnumSource(
-      mode = EnumSource.Mode.EXCLUDE,
-      names = {"NONE", "RECORD_LOST_WITH_DISK"})
+  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "NONE")
   void detectsViolatedAssumption(Defect defect) {
     assertThat(LongStream.range(0, 200_000).filter(seed -> isUnsafe(seed, defect)).findFirst())
         .isPresent();

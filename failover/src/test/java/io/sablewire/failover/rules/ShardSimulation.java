@@ -4,10 +4,12 @@ import io.sablewire.failover.rules.Action.Command;
 import io.sablewire.failover.rules.Observation.PrimaryHealth;
 import io.sablewire.failover.rules.Observation.Request;
 import io.sablewire.failover.rules.Observation.Slot;
+import io.sablewire.failover.rules.SimulatedNode.AgentFiles;
 import io.sablewire.failover.rules.SimulatedNode.Commit;
 import io.sablewire.failover.rules.SimulatedNode.Disk;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -20,6 +22,7 @@ import java.util.TreeMap;
  */
 final class ShardSimulation {
   private static final int MAX_RECOVERY_STEPS = 30_000;
+  private static final List<String> NODE_NAMES = List.of("a", "b", "c");
 
   /** Breaks one assumption of the rules, which the simulation must then detect. */
   enum Defect {
@@ -35,13 +38,13 @@ final class ShardSimulation {
     RECORD_NOT_REMEMBERED,
     BOOTSTRAP_FORCES_PROMOTION,
     PRIMARY_READS_UNCONFIRMED,
-    /** One machine's disk has a node's data, its remembered record and an etcd member's data. */
-    RECORD_LOST_WITH_DISK
+    RESTART_UNCONFIRMED
   }
 
   private final long seed;
   private final Defect defect;
   private final boolean hasControlFaults;
+  private final boolean hasSharedDisks;
   private final List<StoredRecord> oldRecords = new ArrayList<>();
   private final SplittableRandom random;
   private final List<SimulatedNode> nodes =
@@ -52,9 +55,11 @@ final class ShardSimulation {
   private StoredRecord.Ancestry ancestry = StoredRecord.ABSENT.ancestry();
   private long revision;
   private int counter;
+  private int storeStartCount;
   private List<Commit> savedCommits = List.of();
   private SimulatedNode faultyNode;
   private SimulatedNode lostNode;
+  private SimulatedNode pausedNode;
   private double timeoutErrorRate;
 
   ShardSimulation(long seed, Defect defect) {
@@ -63,11 +68,16 @@ final class ShardSimulation {
         defect,
         defect == Defect.RECORD_NOT_REMEMBERED
             || defect == Defect.BOOTSTRAP_FORCES_PROMOTION
-            || defect == Defect.RECORD_LOST_WITH_DISK);
+            || defect == Defect.RESTART_UNCONFIRMED,
+        defect == Defect.RESTART_UNCONFIRMED);
   }
 
-  /** {@code hasControlFaults} adds rollbacks of etcd, and mistaken force files and bootstraps. */
-  ShardSimulation(long seed, Defect defect, boolean hasControlFaults) {
+  /**
+   * @param hasControlFaults adds rollbacks of etcd, and mistaken force files and bootstraps
+   * @param hasSharedDisks whether an old or empty disk also takes back the agent's files and etcd
+   */
+  ShardSimulation(long seed, Defect defect, boolean hasControlFaults, boolean hasSharedDisks) {
+    this.hasSharedDisks = hasSharedDisks;
     this.hasControlFaults = hasControlFaults;
     this.seed = seed;
     this.defect = defect;
@@ -87,6 +97,9 @@ final class ShardSimulation {
     recoverShard();
     for (int phase = random.nextInt(1, 30); phase > 0; phase--) {
       runFaultPhase();
+      if (hasSharedDisks && drawChance(0.2)) {
+        runOldMachineDiskPhase();
+      }
     }
     // A machine that is no member may stay away for good.
     SimulatedNode candidate = selectNode();
@@ -122,6 +135,57 @@ final class ShardSimulation {
       }
       checkSafety();
     }
+  }
+
+  /**
+   * Random faults rarely produce this sequence: one node is paused while the others continue, and
+   * then runs with one of them that is back at the start, as is etcd.
+   */
+  private void runOldMachineDiskPhase() {
+    List<SimulatedNode> shuffled = new ArrayList<>(nodes);
+    Collections.shuffle(shuffled, random);
+    SimulatedNode restored = shuffled.get(1);
+    StoredRecord oldRecord = new StoredRecord(state, ancestry);
+    Disk oldDisk = restored.createCrashImage();
+    Request oldRequest = restored.request;
+    AgentFiles oldFiles = new AgentFiles(restored.remembered, restored.recordedStoreStartCount);
+    runWithoutNode(shuffled.getFirst());
+    if (faultyNode == null || faultyNode == restored) {
+      faultyNode = restored;
+      crashNode(restored);
+      restored.disk = oldDisk;
+      restored.request = oldRequest;
+      restoreAgentFiles(restored, oldFiles);
+      storeRecord(oldRecord);
+      storeStartCount++;
+      logEvent("restore", restored.name, oldDisk, oldRecord);
+      if (random.nextBoolean()) {
+        crashNode(shuffled.getLast());
+      }
+      runWithoutNode(shuffled.getLast());
+    }
+  }
+
+  private void runWithoutNode(SimulatedNode paused) {
+    timeoutErrorRate = 0;
+    pausedNode = paused;
+    logEvent("pause", paused.name);
+    for (int step = random.nextInt(800); step > 0; step--) {
+      SimulatedNode node = selectNode();
+      if (node != paused && drawChance(0.05)) {
+        writeCommit(node);
+      } else if (node != paused) {
+        runStep(node, random.nextBoolean());
+      }
+      checkSafety();
+    }
+    pausedNode = null;
+  }
+
+  private static void restoreAgentFiles(SimulatedNode node, AgentFiles files) {
+    node.pendingAction = null;
+    node.remembered = files.remembered();
+    node.recordedStoreStartCount = files.recordedStoreStartCount();
   }
 
   private void recoverShard() {
@@ -174,11 +238,17 @@ final class ShardSimulation {
       case 1, 2 -> crashNode(node);
       case 3 -> stopServer(node);
       case 4 -> node.stopServer(false);
-      case 5 -> node.oldDisks.add(node.createCrashImage());
+      case 5 -> {
+        node.oldDisks.add(node.createCrashImage());
+        node.oldAgentFiles.add(new AgentFiles(node.remembered, node.recordedStoreStartCount));
+      }
       case 10, 11 -> rollBackRecord();
       case 12 -> {
         // The request never becomes due, because a promotion at any loss may lose commits.
-        node.request = node.request == Request.NONE ? Request.FORCE_NEW : node.request;
+        // With shared disks, so may the end of a restarted node's wait.
+        if (!hasSharedDisks && node.request == Request.NONE) {
+          node.request = Request.FORCE_NEW;
+        }
       }
       case 13 -> {
         if (faultyNode == null || faultyNode == node) {
@@ -203,6 +273,7 @@ final class ShardSimulation {
     int count = Math.min(oldRecords.size(), random.nextBoolean() ? 4 : 40);
     StoredRecord old = oldRecords.get(oldRecords.size() - 1 - random.nextInt(count));
     storeRecord(old);
+    storeStartCount++;
     logEvent("rollback", old);
   }
 
@@ -216,13 +287,37 @@ final class ShardSimulation {
   private void readRecord(SimulatedNode node) {
     StoredRecord record = new StoredRecord(state, ancestry);
     if (defect != Defect.RECORD_NOT_REMEMBERED && !record.descendsFrom(node.remembered)) {
-      record = record.repairRollback(node.name, node.remembered);
+      record = record.repairRollback(node.hasCaughtUp ? node.name : node.agentId, node.remembered);
       storeRecord(record);
       logEvent("repair", node.name, record);
     }
     node.remembered = record;
-    node.readState = state;
-    node.readRevision = revision;
+    if (!exchangeConfirmations(node, record)) {
+      node.readState = state;
+      node.readRevision = revision;
+    }
+  }
+
+  /** Returns whether the node has changed the record. */
+  private boolean exchangeConfirmations(SimulatedNode node, StoredRecord record) {
+    StoredRecord.Restart restart = record.findRestart(node.name, node.agentId);
+    node.hasCaughtUp |=
+        defect == Defect.RESTART_UNCONFIRMED
+            || node.recordedStoreStartCount == storeStartCount
+            || (restart != null && restart.awaitedNodes().isEmpty());
+    StoredRecord next = record;
+    if (node.hasCaughtUp) {
+      node.recordedStoreStartCount = storeStartCount;
+    } else {
+      next = record.announceRestart(node.name, node.agentId, NODE_NAMES);
+    }
+    next = next.confirmRestarts(node.request.isForce() ? NODE_NAMES : List.of(node.name));
+    if (next.equals(record)) {
+      return false;
+    }
+    storeRecord(next);
+    logEvent("confirm", node.name, next.ancestry());
+    return true;
   }
 
   private void damageDisk(SimulatedNode node) {
@@ -245,10 +340,9 @@ final class ShardSimulation {
     } else {
       node.disk = Disk.EMPTY;
     }
-    if (defect == Defect.RECORD_LOST_WITH_DISK && kind != 0) {
+    if (hasSharedDisks && kind != 0) {
       crashNode(node);
-      node.pendingAction = null;
-      node.remembered = StoredRecord.ABSENT;
+      restoreAgentFiles(node, node.oldAgentFiles.get(random.nextInt(node.oldAgentFiles.size())));
       rollBackRecord();
     }
   }
@@ -281,6 +375,8 @@ final class ShardSimulation {
       // A starting agent rewrites the record, which voids its predecessor's update.
       revision++;
       node.isAgentRunning = true;
+      node.agentId = node.name + counter++;
+      node.hasCaughtUp = false;
       node.readState = null;
       node.pendingAction = null;
     } else if (node.pendingAction != null) {
@@ -325,7 +421,7 @@ final class ShardSimulation {
     if (defect == Defect.COPY_SOURCE_UNCHECKED) {
       source = nodes.get(node.copy.source().node().charAt(0) - 'a');
     }
-    if (source == null || source.run == null) {
+    if (source == null || source.run == null || source == pausedNode) {
       node.stopServer(false);
     } else if (node.copiedDisk == null) {
       int lsn = source.replayedLsn - (source.isPrimary() ? 0 : random.nextInt(2));
@@ -344,7 +440,7 @@ final class ShardSimulation {
   private Observation observeNode(SimulatedNode node) {
     SimulatedNode primary = findNode(node.readState.primary());
     PrimaryHealth health =
-        primary == null
+        primary == null || primary == pausedNode
             ? PrimaryHealth.FAILED
             : primary.isPromotionComplete ? PrimaryHealth.HEALTHY : PrimaryHealth.UNKNOWN;
     if (drawChance(timeoutErrorRate)) {
@@ -358,7 +454,7 @@ final class ShardSimulation {
         node.request,
         node.disk.history(),
         health,
-        !drawChance(timeoutErrorRate / 4),
+        !drawChance(timeoutErrorRate / 4) && node.hasCaughtUp,
         hasControlFaults && random.nextBoolean() ? node.readState.primary() : null,
         hasControlFaults && random.nextBoolean());
   }
@@ -382,7 +478,9 @@ final class ShardSimulation {
                 .filter(other -> findSource(other) == node && other.run.id().equals(id))
                 .findFirst()
                 .orElse(null);
-        boolean isDown = nodes.stream().noneMatch(n -> n.run != null && n.run.id().equals(id));
+        boolean isDown =
+            nodes.stream()
+                .noneMatch(n -> n != pausedNode && n.run != null && n.run.id().equals(id));
         slots.put(
             id,
             new Slot(
@@ -514,6 +612,8 @@ final class ShardSimulation {
   private SimulatedNode findSource(SimulatedNode node) {
     SimulatedNode source = findNode(node.source);
     return source != null
+            && source != pausedNode
+            && node != pausedNode
             && (source.slots.contains(node.run.id()) || defect == Defect.STREAMS_WITHOUT_SLOT)
         ? source
         : null;

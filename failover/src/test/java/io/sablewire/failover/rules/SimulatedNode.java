@@ -29,7 +29,12 @@ final class SimulatedNode {
     }
   }
 
+  /** The agent's files. */
+  record AgentFiles(StoredRecord remembered, int recordedStoreStartCount) {}
+
   final String name;
+  final List<AgentFiles> oldAgentFiles =
+      new ArrayList<>(List.of(new AgentFiles(StoredRecord.ABSENT, -1)));
   final List<Disk> oldDisks = new ArrayList<>();
   final Set<String> slots = new TreeSet<>();
   final Set<String> droppedSlots = new TreeSet<>();
@@ -52,6 +57,12 @@ final class SimulatedNode {
 
   // The agent, which reads, decides and acts in three steps.
   boolean isAgentRunning = true;
+  String agentId;
+  boolean hasCaughtUp;
+
+  /** The number of etcd's restarts when the agent last recorded it, or -1. */
+  int recordedStoreStartCount = -1;
+
   ShardState readState;
   long readRevision;
   Action pendingAction;
@@ -59,6 +70,7 @@ final class SimulatedNode {
 
   SimulatedNode(String name) {
     this.name = name;
+    agentId = name + "-first";
   }
 
   void removeBootstrapMark() {

@@ -4,10 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sablewire.failover.rules.History.Position;
 import io.sablewire.failover.rules.ShardState.Standby;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
-/** The reversion of a forced promotion, which the simulation leaves out. */
+/** What the simulation leaves out: reverted promotions, and agents of the previous release. */
 class StoredRecordTest {
   private static final Run PRIMARY = new Run("a", "", "1");
   private static final Run VOTER = new Run("b", "", "2");
@@ -55,6 +56,17 @@ class StoredRecordTest {
 
     assertThat(forced.revertForcedPromotion("a", KNOWN).orElseThrow().state().primary())
         .isEqualTo(PRIMARY);
+  }
+
+  @Test
+  void awaitsNoConfirmationFromAnAgentOfThePreviousRelease() {
+    List<String> nodes = List.of("a", "b", "c");
+
+    assertThat(KNOWN.applyClaim("b", "").announceRestart("a", "1", nodes).findRestart("a", "1"))
+        .isEqualTo(new StoredRecord.Restart("1", List.of("b")));
+    // A record that etcd has lost has no claims either.
+    assertThat(StoredRecord.ABSENT.announceRestart("a", "1", nodes).findRestart("a", "1"))
+        .isEqualTo(new StoredRecord.Restart("1", List.of("b", "c")));
   }
 
   private static StoredRecord forcePromotion(int timelineId) {

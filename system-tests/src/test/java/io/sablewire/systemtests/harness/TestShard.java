@@ -18,7 +18,10 @@ import io.sablewire.launcher.node.JsonFiles;
 import io.sablewire.launcher.node.NodeProcess;
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.net.URI;
 import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -158,8 +161,7 @@ public record TestShard(TestCluster cluster) {
 
   /** Replaces the record with its ancestry, or only reads it if {@code change} is null. */
   public StoredRecord updateRecord(UnaryOperator<StoredRecord> change) throws Exception {
-    Path file = cluster.getContext(DATABASES.getFirst()).resolveFile(AgentProgram.CONFIG_FILE);
-    AgentConfig config = JsonFiles.read(file, AgentConfig.class);
+    AgentConfig config = readAgentConfig();
     try (HttpClient client = AgentProgram.createStoreClient(config)) {
       ShardStore store = new ShardStore(client, config.storeUrls(), config.storeKey());
       await()
@@ -176,6 +178,36 @@ public record TestShard(TestCluster cluster) {
                 return next == null || next.equals(store.getRecord());
               });
       return store.getRecord();
+    }
+  }
+
+  private AgentConfig readAgentConfig() throws Exception {
+    Path file = cluster.getContext(DATABASES.getFirst()).resolveFile(AgentProgram.CONFIG_FILE);
+    return JsonFiles.read(file, AgentConfig.class);
+  }
+
+  /** Until then, an agent that restarts after an etcd member waits for both of its peers. */
+  public void waitUntilEtcdStartTimesAreRecorded() throws Exception {
+    AgentConfig config = readAgentConfig();
+    try (HttpClient client = AgentProgram.createStoreClient(config)) {
+      for (String url : config.storeUrls()) {
+        HttpRequest request = HttpRequest.newBuilder(URI.create(url + "/metrics")).build();
+        await()
+            .atMost(TIMEOUT)
+            .pollDelay(Duration.ZERO)
+            .ignoreExceptions()
+            .untilAsserted(
+                () -> {
+                  String metrics = client.send(request, BodyHandlers.ofString()).body();
+                  String startTime = metrics.split("\nprocess_start_time_seconds ", 2)[1];
+                  for (String node : DATABASES) {
+                    assertThat(
+                            Files.readAllLines(
+                                cluster.getContext(node).resolveFile("etcd-start-times")))
+                        .contains(url + " " + startTime.lines().findFirst().orElseThrow());
+                  }
+                });
+      }
     }
   }
 
