@@ -11,11 +11,13 @@ import io.sablewire.failover.rules.StoredRecord;
 import io.sablewire.launcher.node.Commands;
 import io.sablewire.launcher.node.NodeProcess;
 import io.sablewire.launcher.node.PrivateFiles;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 /** Clients, operators and etcd give the failover agents misleading input. */
@@ -161,6 +163,45 @@ class DatabaseControlTest extends AbstractFailoverTest {
         .isDirectoryContaining(
             path ->
                 path.toString().contains("data.kept-") && Files.exists(path.resolve("replaced")));
+  }
+
+  @Test
+  void endsARestartedLoggingCollectorThatOutlivesItsAgent() throws Exception {
+    String standby = shard.listOtherDatabases(shard.waitForPrimary()).getFirst();
+    ProcessHandle postmaster =
+        ProcessHandle.of(shard.findPid(standby, "startup"))
+            .flatMap(ProcessHandle::parent)
+            .orElseThrow();
+    ProcessHandle first = findCollector(postmaster).orElseThrow();
+    cluster.pauseNode(standby);
+    first.destroyForcibly();
+    ProcessHandle restarted =
+        await()
+            .atMost(TIMEOUT)
+            .until(() -> findCollector(postmaster).orElse(first), found -> !found.equals(first));
+    try {
+      cluster.killNode(standby);
+      await().atMost(TIMEOUT).until(() -> readProcessTitle(postmaster).isEmpty());
+
+      cluster.stopNode(standby);
+
+      await().atMost(TIMEOUT).until(() -> readProcessTitle(restarted).isEmpty());
+    } finally {
+      restarted.destroyForcibly();
+    }
+  }
+
+  private static Optional<ProcessHandle> findCollector(ProcessHandle postmaster) {
+    return postmaster.children().filter(child -> readProcessTitle(child).contains(": logger")).findAny();
+  }
+
+  /** Returns an empty string once the process has exited, also before it is reaped. */
+  private static String readProcessTitle(ProcessHandle process) {
+    try {
+      return Files.readString(Path.of("/proc/" + process.pid() + "/cmdline"));
+    } catch (IOException _) {
+      return "";
+    }
   }
 
   @Test

@@ -88,6 +88,27 @@ public record DatabaseDriver(NodeContext context) implements RoleDriver {
         .toList()
         .forEach(ProcessHandle::destroyForcibly);
     ConnectionGate.releaseReceiver(context.getDirectory());
+    ProcessHandle.allProcesses()
+        .filter(this::isOrphanedCollector)
+        .forEach(ProcessHandle::destroyForcibly);
+  }
+
+  /** A restarted logging collector writes to its own input, and so never reaches the end of it. */
+  private boolean isOrphanedCollector(ProcessHandle process) {
+    Path entry = Path.of("/proc", Long.toString(process.pid()));
+    try {
+      return Files.readSymbolicLink(entry.resolve("cwd"))
+              .equals(context.getDataDirectory().toRealPath())
+          && Files.readString(entry.resolve("cmdline"))
+              .startsWith("postgres: " + context.node().name() + ": logger")
+          && process.parent().filter(DatabaseDriver::isPostgres).isEmpty();
+    } catch (IOException _) {
+      return false; // The process has ended, or belongs to another user.
+    }
+  }
+
+  private static boolean isPostgres(ProcessHandle process) {
+    return process.info().command().orElse("").contains("/bin/postgres");
   }
 
   private static String readCommandLine(ProcessHandle process) {
