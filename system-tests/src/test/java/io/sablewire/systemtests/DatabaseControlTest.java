@@ -192,7 +192,10 @@ class DatabaseControlTest extends AbstractFailoverTest {
   }
 
   private static Optional<ProcessHandle> findCollector(ProcessHandle postmaster) {
-    return postmaster.children().filter(child -> readProcessTitle(child).contains(": logger")).findAny();
+    return postmaster
+        .children()
+        .filter(child -> readProcessTitle(child).contains(": logger"))
+        .findAny();
   }
 
   /** Returns an empty string once the process has exited, also before it is reaped. */

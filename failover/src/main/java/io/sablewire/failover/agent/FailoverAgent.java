@@ -218,9 +218,16 @@ public final class FailoverAgent {
   /** Precedes every action on a record, so that this node notices if etcd later loses it. */
   private void rememberRecord() throws IOException, InterruptedException {
     StoredRecord known = remembered.getRecord();
+    Claim claim = store.getRecord().findClaim(config.node());
+    Claim ownClaim = known.findClaim(config.node());
+    if (claim != null && ownClaim != null && claim.generation() > ownClaim.generation()) {
+      // A replaced machine would repair a new deployment's record with the previous one's.
+      refuseReplacedMachine(claim, ownClaim);
+    }
     if (!store.getRecord().descendsFrom(known)) {
       LOG.warn("etcd has lost updates: it has record={} after record={}", store.getRecord(), known);
-      store.updateRecord(store.getRecord().repairRollback(hasCaughtUp ? config.node() : agentId, known));
+      store.updateRecord(
+          store.getRecord().repairRollback(hasCaughtUp ? config.node() : agentId, known));
       if (!store.getRecord().descendsFrom(known)) {
         throw new IOException("Another node changed the record during its repair");
       }
@@ -304,17 +311,23 @@ public final class FailoverAgent {
     if (claim != null && claim.address().equals(config.address())) {
       return;
     }
-    Claim ownClaim = known.findClaim(config.node());
-    if (claim != null
+    if (claim != null) {
+      refuseReplacedMachine(claim, known.findClaim(config.node()));
+    }
+    StoredRecord claimed =
+        store.getRecord().applyClaim(config.node(), config.address(), config.formerHosts().size());
+    store.updateRecord(claimed);
+    if (!store.getRecord().equals(claimed)) {
+      throw new IOException("Another node changed the record before this one claimed its name");
+    }
+  }
+
+  private void refuseReplacedMachine(Claim claim, @Nullable Claim ownClaim) {
+    if (!claim.address().equals(config.address())
         && !claim.equals(ownClaim)
         && (hasHeldName || data.hasUsedData() || !config.succeedsClaim(claim))) {
       throw new UsageException(
           "node=%s was replaced by the machine with address=%s", config.node(), claim.address());
-    }
-    StoredRecord claimed = store.getRecord().applyClaim(config.node(), config.address());
-    store.updateRecord(claimed);
-    if (!store.getRecord().equals(claimed)) {
-      throw new IOException("Another node changed the record before this one claimed its name");
     }
   }
 

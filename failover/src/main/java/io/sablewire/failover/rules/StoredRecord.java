@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
 /** A shard's state with its ancestry, from which a node can tell that etcd has lost updates. */
 public record StoredRecord(ShardState state, Ancestry ancestry) {
   public static final StoredRecord ABSENT =
-      new StoredRecord(ShardState.ABSENT, new Ancestry(Map.of(), 0, 0, Map.of(), null, Map.of(), null));
+      new StoredRecord(
+          ShardState.ABSENT, new Ancestry(Map.of(), 0, 0, Map.of(), null, Map.of(), null));
 
   /**
    * Values that only grow. etcd's revision cannot replace them: it is reused after a rollback.
@@ -63,10 +64,16 @@ public record StoredRecord(ShardState state, Ancestry ancestry) {
     return ancestry.claims.get(node);
   }
 
-  /** Returns the record after the machine at {@code address} has taken the name {@code node}. */
-  public StoredRecord applyClaim(String node, String address) {
+  /**
+   * Returns the record after the machine at {@code address} has taken the name {@code node}.
+   *
+   * @param formerHostCount the number of its predecessors, which a new record has no claims of
+   */
+  public StoredRecord applyClaim(String node, String address, int formerHostCount) {
     Map<String, Claim> claims = new HashMap<>(ancestry.claims);
-    claims.compute(node, (_, old) -> new Claim(address, old == null ? 1 : old.generation + 1));
+    Claim old = claims.get(node);
+    claims.put(
+        node, new Claim(address, Math.max(formerHostCount, old == null ? 0 : old.generation) + 1));
     return new StoredRecord(
             state,
             new Ancestry(
@@ -75,7 +82,8 @@ public record StoredRecord(ShardState state, Ancestry ancestry) {
                 ancestry.precedingTimelineId,
                 claims,
                 ancestry.acknowledgedRunId,
-                ancestry.restarts, ancestry.elector))
+                ancestry.restarts,
+                ancestry.elector))
         .applyUpdate(node, state);
   }
 
@@ -122,7 +130,8 @@ public record StoredRecord(ShardState state, Ancestry ancestry) {
             ancestry.precedingTimelineId,
             ancestry.claims,
             ancestry.acknowledgedRunId,
-            restarts, ancestry.elector));
+            restarts,
+            ancestry.elector));
   }
 
   /** Returns the record after {@code node} has replaced the state with {@code next}. */
@@ -144,7 +153,10 @@ public record StoredRecord(ShardState state, Ancestry ancestry) {
   }
 
   private StoredRecord replaceState(
-      ShardState next, Map<String, Long> counts, @Nullable String acknowledgedId, @Nullable Elector elector) {
+      ShardState next,
+      Map<String, Long> counts,
+      @Nullable String acknowledgedId,
+      @Nullable Elector elector) {
     boolean isForced =
         next.lastTimelineId() > state.lastTimelineId()
             && next.primary() != null
@@ -155,7 +167,13 @@ public record StoredRecord(ShardState state, Ancestry ancestry) {
     return new StoredRecord(
         next,
         new Ancestry(
-            counts, forcedId, precedingId, ancestry.claims, acknowledgedId, ancestry.restarts, elector));
+            counts,
+            forcedId,
+            precedingId,
+            ancestry.claims,
+            acknowledgedId,
+            ancestry.restarts,
+            elector));
   }
 
   /**
@@ -243,7 +261,8 @@ public record StoredRecord(ShardState state, Ancestry ancestry) {
             remembered.ancestry.precedingTimelineId,
             ancestry.claims,
             ancestry.acknowledgedRunId,
-            ancestry.restarts, ancestry.elector);
+            ancestry.restarts,
+            ancestry.elector);
     return Optional.of(new StoredRecord(state, reverted).applyUpdate(node, next));
   }
 
@@ -275,7 +294,8 @@ public record StoredRecord(ShardState state, Ancestry ancestry) {
                 later.precedingTimelineId,
                 claims,
                 ancestry.acknowledgedRunId,
-                ancestry.restarts, ancestry.elector))
+                ancestry.restarts,
+                ancestry.elector))
         .replaceState(next, counts, ancestry.acknowledgedRunId, elector);
   }
 

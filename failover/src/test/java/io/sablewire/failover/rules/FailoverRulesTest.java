@@ -185,7 +185,7 @@ class FailoverRulesTest {
     ShardState state =
         new ShardState(HISTORY, 2, OWN, Map.of(), false, Map.of(), Map.of())
             .withStandby("c", new Standby(PEER, true, false));
-    StoredRecord elected = StoredRecord.ABSENT.applyClaim("c", "").applyUpdate("b", state);
+    StoredRecord elected = StoredRecord.ABSENT.applyClaim("c", "", 0).applyUpdate("b", state);
     Observation local =
         createRequest(
             new Observation.Fenced(OWN, true, Map.of(), new Position(1, 100)), Request.NONE);
@@ -201,7 +201,7 @@ class FailoverRulesTest {
 
   @Test
   void writesNoHistoryOfAnElectionThatNoOtherNodeHasSeen() {
-    StoredRecord claimed = StoredRecord.ABSENT.applyClaim("a", "").applyClaim("b", "");
+    StoredRecord claimed = StoredRecord.ABSENT.applyClaim("a", "", 0).applyClaim("b", "", 0);
     StoredRecord elected = claimed.applyUpdate("b", STATE);
     Observation stopped = createRequest(new Observation.Stopped(), Request.NONE);
     Observation fenced =

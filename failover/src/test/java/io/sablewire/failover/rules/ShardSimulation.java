@@ -87,7 +87,7 @@ final class ShardSimulation {
   /** Returns the number of promotions. Throws {@link AssertionError} on a violation. */
   int runScenario() {
     for (SimulatedNode node : nodes) {
-      ancestry = new StoredRecord(state, ancestry).applyClaim(node.name, "").ancestry();
+      ancestry = new StoredRecord(state, ancestry).applyClaim(node.name, "", 0).ancestry();
     }
     boolean isBootstrap = random.nextBoolean();
     nodes.getFirst().request = isBootstrap ? Request.BOOTSTRAP : Request.NONE;

@@ -62,7 +62,7 @@ class StoredRecordTest {
   void awaitsNoConfirmationFromAnAgentOfThePreviousRelease() {
     List<String> nodes = List.of("a", "b", "c");
 
-    assertThat(KNOWN.applyClaim("b", "").announceRestart("a", "1", nodes).findRestart("a", "1"))
+    assertThat(KNOWN.applyClaim("b", "", 0).announceRestart("a", "1", nodes).findRestart("a", "1"))
         .isEqualTo(new StoredRecord.Restart("1", List.of("b")));
     // A record that etcd has lost has no claims either.
     assertThat(StoredRecord.ABSENT.announceRestart("a", "1", nodes).findRestart("a", "1"))
