@@ -37,3 +37,20 @@ Only the headline scenario ran. Steal was at most 1.4 cores in every run.
 | Rewrite, s | 24, 25, 21 | 52, 46, 41 |
 
 A rewrite of every record takes about twice as long, as expected of the [undo log](bug-late-4-unchanged-alias-fails.md), which writes each old value too.
+
+## At f240b68, other scenarios
+
+The commands are those of [Performance](../docs/performance.md). The first run of `f822414` had a steal of 1.8 to 5.7 cores, and every other run at most 0.5.
+
+| Measure | `f822414` | `f240b68` |
+| --- | --- | --- |
+| 920 changes/s: p50, ms | 17.4, 14.3, 15.3 | 17.7, 17.5, 15.8 |
+| Its p99, ms | 151, 20.2, 22.5 | 25.8, 25.1, 24.6 |
+| Its cores | 8.5, 7.3, 7.8 | 8.6, 8.4, 7.6 |
+| Of those, the database's | 2.3, 2.0, 2.2 | 2.8, 2.7, 2.4 |
+| p99 beside 32 importers, ms | 703, 231, 168 | 252, 636, 226 |
+| p50 at 20,000 changes/s, ms | 79, 73, 65 | 83, 100, 75 |
+| Its p99, ms | 137, 125, 112 | 161, 332, 128 |
+| Import of 10M records until visible, s | 27.8, 22.2, 22.0 | 24.7, 27.5, 26.0 |
+| Rebuild in which nothing differs, s | 7.0, 5.0, 5.4 | 4.6, 5.6, 5.6 |
+| Rewrite, s | 14.2, 11.9, 11.5 | 21.0, 23.4, 22.6 |
