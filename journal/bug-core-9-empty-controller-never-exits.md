@@ -6,4 +6,5 @@
   but `observer` for progress, and Kafka calls a controller without a leader `unattached`, whether it is a voter or not.
 - **Fix.** `JoinProgress` remembers whether the controller has been a voter, from its disk at the start and then from its states.
 - **Test.** `JoinProgressTest`, whose three cases of a stalled `unattached` controller failed with the former rule.
+- **Rerun.** The staged fault, which had saved nothing for 200 s, recovered alone after 79 s.
 - **Cost.** None beyond the 60 s that this double fault always took.
