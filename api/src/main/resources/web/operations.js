@@ -289,6 +289,9 @@ function showView(isSignedIn, errorText) {
 /** @type {(errorText: string) => void} */
 function signOut(errorText) {
   sessionStorage.removeItem(TOKEN_KEY);
+  for (const element of document.querySelectorAll("#dashboard :is(div, dl, p)[id]")) {
+    element.replaceChildren();
+  }
   showView(false, errorText);
 }
 
@@ -297,13 +300,16 @@ async function refreshCluster() {
   try {
     /** @type {Cluster} */
     const cluster = await fetchJson("/v1/cluster");
+    if (sessionStorage.getItem(TOKEN_KEY) === null) {
+      return;
+    }
     renderStages(cluster.stages);
     renderPropagation(cluster);
     renderBuildMix(cluster.builds_by_scope);
     renderPartitions(cluster.partitions);
     renderEdges(cluster.edges);
     getElement("update-time").textContent = `Updated ${new Date().toLocaleTimeString()}`;
-    showView(sessionStorage.getItem(TOKEN_KEY) !== null, "");
+    showView(true, "");
   } catch (error) {
     if (error instanceof AuthenticationError) {
       signOut(error.message);

@@ -104,6 +104,16 @@ class OperationsPageTest {
   }
 
   @Test
+  void removesTheFiguresAtSignOut() {
+    submitText("token", operator.token());
+    waitForText("edges", "edge-1");
+
+    browser.findElement(By.id("sign-out")).click();
+
+    assertThat(browser.findElement(By.id("edges")).getDomProperty("textContent")).isEmpty();
+  }
+
+  @Test
   void showsLiveFiguresAndFailures() throws Exception {
     TestZone zone = operator.createZone("<img/src=x>.test", "shop", "active");
     operator.waitUntilInSync(
