@@ -18,3 +18,7 @@ Every 500 ms each API node compares each shard's map with the merged one, and ma
 `PartitionMoverTest.redirectsProductsFromASourceThatWentBackUntilTheTargetGoesBackToo` failed without the marks. Each API node makes four more small reads a second on each shard.
 
 A server cannot tell by itself that it has gone back, so it accepts such writes until an API node reaches it: `refusesProductsOnASourceThatWentBackBeforeAnyNodeHasReadIt` is expected to fail.
+
+No rule on the shard alone can close that window without refusing correct writes. The copy that went back has the same bytes as the shard had before the move, so it must treat a product's write as
+that shard would after an ordinary restart. Only another shard or an API node knows the difference. Any fix therefore makes products wait for one of those after every start, which is the second option above.
+Going back is an operator's act, and its procedure says to stop products first.

@@ -12,3 +12,7 @@ The current code treats that error as transient, so it answers 503 and repeats a
 | Keep the new columns in other tables | A second insert for writes, only for the sake of old programs |
 
 Neither was built. `keepsThePreparedStatementsOfThePreviousReleaseValid` is expected to fail.
+
+The released programs cannot be changed, and PostgreSQL refuses their prepared `SELECT *` whenever the table has gained a column. Views with the old columns cannot stand in, because those programs also select `ctid`.
+That leaves only the second option: moving the columns that the upgrade adds, such as those of `changes`, `domains` and `record_ids`, into other tables. It would rewrite the write path, moves and restores
+for a fault that loses no data and gives no wrong answer, as a 500 already means an unknown outcome.

@@ -10,3 +10,11 @@
 - **Cost.** Above 1,000 writes a second on a node, those without a key compete for row locks, as in the first row of [write-forwarding.md](write-forwarding.md). Not measured again.
   The client commands, the benchmarks and the checker send keys.
 - **What remains.** A client that sends a key, gives up without a retry and writes again can still be overtaken in this way. Its retry would have been answered once, before its next write. `ForwardingTest` has an expected failure for it.
+
+## A later attempt for writes with a key
+
+Forwarding only writes that also have a `Sablewire-Deadline` was built, and reverted. The case without a deadline then passed, but the same case with one failed: it only moves the fault.
+It would also end forwarding for the client commands, the benchmarks and the checker, which send no deadline.
+
+The owner decides under the domain's lock, and only the sender knows of the disconnect. So an exact fix either forwards nothing or asks the sender under that lock, as rejected above.
+Neither protects this client from a request that the network delays. It is safe only if it retries with its key, or waits for its deadline.
