@@ -8,3 +8,5 @@
 - **Tests.** `DataLossRecoveryTest.skipsTheVersionsThatALostShardHadSavedButNoBuilderHadBuilt` failed without the fix. `ShardRestoreTest.raisesVersionsAboveUnbuiltOnes` and `skipsVersionsIfTheChangeLogIsUnreadable` test the SQL. No test restores a `failed` domain.
 - **Cost.** The restore reads the builders' backlog once. Not measured.
 - **What remains.** If Kafka is lost too, nothing records the unbuilt versions of a domain that the edge store still has.
+
+The tester's script holds (one run).

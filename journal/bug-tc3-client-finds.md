@@ -25,7 +25,7 @@ Cloudflare's `DELETE` requests still ignore their body, because its clients may 
 | tc3-6 | A rollback kept a later comment and TTL 1 | It removed only the successors of retained rows, and a record that was never listed has none | It also removes the rows written since its point | `CloudflareRecordsTest.dropsALaterCommentOfARecordThatHadNoIdAtTheRollbackPoint`, which failed without the fix |
 | Lead | An import dropped `cf_tags` silently | Zone files carry no attributes | A warning | A row of `MisreadRecordsTest.warnsOnTheLine`, which failed without it |
 
-**Cost of tc3-6.** A rollback scans the zone's record ids, and removes at most 50,000 such rows so that it still meets its deadline. Beyond that, a later comment can survive as before. Not measured.
+**Cost of tc3-6.** A rollback scans the zone's record ids, and removes at most 50,000 such rows so that it still meets its deadline. Beyond that, a later comment could survive, until [ops-9](bug-ops-9-rollback-with-many-record-ids.md).
 
 The test also saw inexact import counts in 61 of 798 replies, under retries and concurrent writes. They were not classified: the documents define the counts as a comparison
 during the import, and a copy's as one with the zone's current state.

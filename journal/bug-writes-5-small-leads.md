@@ -16,4 +16,4 @@ Only the idle connections were shown on a real node: 4,419 unauthenticated TLS c
 has no channel, event loop or abort, and its `close` waits for unsent bytes. A public timer takes at least 1 ms, so four of them would add 4 ms to each write without a key.
 The three therefore stay.
 
-**Not changed.** `explain` shows an activation that the write would refuse as a takeover: its body has no `allow_takeover`, so a refusal would make that change impossible to explain.
+**Not changed.** `explain` shows an activation that the write would refuse as a takeover: its body has no `allow_takeover`, so a refusal would make that change impossible to explain. It was [fixed later](bug-ops-3-explain-omits-takeover.md).

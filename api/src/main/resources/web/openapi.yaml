@@ -254,6 +254,9 @@ paths:
               required: [version]
               properties:
                 version: {$ref: "#/components/schemas/Version", description: That of a rollback point}
+                skip_record_ids:
+                  type: boolean
+                  description: Restores the records without their Cloudflare ids, comments and tags.
       responses:
         "200": {$ref: "#/components/responses/Zone"}
         default: {$ref: "#/components/responses/Problem"}

@@ -2,6 +2,7 @@ package io.sablewire.api.routes;
 
 import io.sablewire.api.http.ApiRequest;
 import io.sablewire.api.http.ApiResponse;
+import io.sablewire.api.http.JsonInput;
 import io.sablewire.api.http.RouteGroup;
 import io.sablewire.api.http.Routes;
 import io.sablewire.api.write.WriteRequest;
@@ -68,9 +69,11 @@ public final class RollbackRoutes implements RouteGroup {
 
   private ApiResponse rollBackZone(ApiRequest request) throws SQLException {
     ZoneRow row = ZoneAccess.readZoneOrTombstone(zones, request);
-    long version = request.parseBody("version").getMember("version").getNonNegativeLong();
+    JsonInput body = request.parseBody("version", "skip_record_ids");
+    long version = body.getMember("version").getNonNegativeLong();
+    boolean skipsRecordIds = body.isMemberTrue("skip_record_ids");
     ZoneTarget target = request.getZoneTarget();
-    WriteRequest write = new WriteRequest.RollBack(target, version);
+    WriteRequest write = new WriteRequest.RollBack(target, version, skipsRecordIds);
     // The copy of a saved request needs no permission to create a zone.
     if (row.isDeleted()) {
       if (!zones.isRequestSaved(target.zoneId(), target.guard().requestId())) {
@@ -78,7 +81,11 @@ public final class RollbackRoutes implements RouteGroup {
       }
       write =
           new WriteRequest.RestoreZone(
-              target, row.zone().domain(), version, request.getPrincipal().isOperator());
+              target,
+              row.zone().domain(),
+              version,
+              request.getPrincipal().isOperator(),
+              skipsRecordIds);
     }
     return ApiResponse.ok(ZoneBody.from(writer.submit(write).join()));
   }

@@ -411,9 +411,9 @@ final class BatchCommitter {
                       switching.target().zoneId(), switching.editLimit().comparedVersion()));
         }
       } else if (write.request instanceof RollBack rollback) {
-        locks.rollbackPoints().add(new ZoneVersion(rollback.target().zoneId(), rollback.version()));
+        addPoint(locks, rollback.target(), rollback.version(), rollback.skipsRecordIds());
       } else if (write.request instanceof RestoreZone restore) {
-        locks.rollbackPoints().add(new ZoneVersion(restore.target().zoneId(), restore.version()));
+        addPoint(locks, restore.target(), restore.version(), restore.skipsRecordIds());
         locks.domains().add(restore.domain());
       } else if (write.request instanceof EditNames edit
           && edit.editor() instanceof SingleUseEditor editor) {
@@ -432,6 +432,15 @@ final class BatchCommitter {
       }
     }
     return locks;
+  }
+
+  private static void addPoint(
+      LockRequest locks, ZoneTarget target, long version, boolean skipsRecordIds) {
+    ZoneVersion point = new ZoneVersion(target.zoneId(), version);
+    locks.rollbackPoints().add(point);
+    if (!skipsRecordIds) {
+      locks.countedPoints().add(point);
+    }
   }
 
   private static boolean isSkipped(Slice slice, WorkingSet rows) {

@@ -33,6 +33,7 @@ import io.sablewire.core.model.RRset;
 import io.sablewire.core.model.Zone;
 import io.sablewire.core.model.ZoneSettings;
 import io.sablewire.core.model.ZoneStatus;
+import io.sablewire.zonedb.recordid.RetainedRecordIds;
 import io.sablewire.zonedb.write.NameAddress;
 import io.sablewire.zonedb.write.RequestId;
 import io.sablewire.zonedb.write.SignedUpdates;
@@ -149,7 +150,13 @@ final class RequestExecutor {
         checkEditLimit(row.zone(), switching.editLimit());
         yield updateZone(row, Kind.IMPORT, row.zone().status(), switching.settings());
       }
-      case RollBack rollback -> rollBack(getZone(rollback), getPoint(rollback, rollback.version()));
+      case RollBack rollback -> {
+        WriteResult result = rollBack(getZone(rollback), getPoint(rollback, rollback.version()));
+        if (!rollback.skipsRecordIds()) {
+          checkRecordIdCount(rollback.target().zoneId(), rollback.version());
+        }
+        yield result;
+      }
       case RestoreZone _ -> throw new IllegalArgumentException("RestoreZone has no dry run");
       case DeleteZone delete -> createResult(getZone(delete).toTombstone(), Kind.DELETE_ZONE);
       case Rebuild rebuild -> createResult(getZone(rebuild), Kind.REBUILD);
@@ -203,6 +210,9 @@ final class RequestExecutor {
     }
     if (request instanceof RollBack rollback) {
       rows.attachRollbackPoint(getPoint(rollback, rollback.version()));
+      if (rollback.skipsRecordIds()) {
+        rows.skipRecordIds(change.zoneId());
+      }
     }
     storeResult(result, request instanceof RollBack rollback ? rollback.version() : 0);
   }
@@ -270,6 +280,15 @@ final class RequestExecutor {
     return point;
   }
 
+  private void checkRecordIdCount(long zoneId, long version) {
+    if (rows.getRecordIdCount(zoneId, version) > RetainedRecordIds.MAX_ROLLBACK_ROW_COUNT) {
+      throw new WriteException(
+          Reason.CONFLICT,
+          "The rollback to version=%d would rewrite more than %d Cloudflare record ids; nothing was changed. To restore the records but not their ids, comments and tags, repeat it with \"skip_record_ids\": true (--skip-record-ids)"
+              .formatted(version, RetainedRecordIds.MAX_ROLLBACK_ROW_COUNT));
+    }
+  }
+
   private WriteResult rollBack(ZoneRow row, WorkingSet.RollbackPoint point) {
     return updateZone(
         row.withGeneration(point.generation(), point.rrsetCount()),
@@ -298,6 +317,11 @@ final class RequestExecutor {
             && zone.status().isOwner()
             && findHiddenOwner(zone, deleted.account()) == null;
 
+    if (request.skipsRecordIds()) {
+      rows.skipRecordIds(creation.zone().id());
+    } else {
+      checkRecordIdCount(zone.id(), request.version());
+    }
     storeResult(creation, 0);
     rows.attachRollbackPoint(point);
     rows.moveRecordIds(zone.id(), creation.zone().id());

@@ -156,17 +156,35 @@ public sealed interface WriteRequest {
    */
   record EditLimit(long comparedVersion, long maxRRsetCount) {}
 
-  /** Makes the zone's rollback point of {@code version} its live generation. */
-  record RollBack(ZoneTarget target, long version) implements ZoneWrite {}
+  /**
+   * Makes the zone's rollback point of {@code version} its live generation.
+   *
+   * @param skipsRecordIds whether ids, comments and tags are not restored
+   */
+  record RollBack(ZoneTarget target, long version, boolean skipsRecordIds) implements ZoneWrite {
+    public RollBack(ZoneTarget target, long version) {
+      this(target, version, false);
+    }
+  }
 
   /**
    * Creates a successor of the deleted zone {@code target} from its rollback point of {@code
    * version}.
    *
    * @param restoresStatus whether a former owner becomes one again, unless that is a takeover
+   * @param skipsRecordIds whether ids, comments and tags stay with the deleted zone
    */
-  record RestoreZone(ZoneTarget target, DnsName domain, long version, boolean restoresStatus)
-      implements ZoneWrite {}
+  record RestoreZone(
+      ZoneTarget target,
+      DnsName domain,
+      long version,
+      boolean restoresStatus,
+      boolean skipsRecordIds)
+      implements ZoneWrite {
+    public RestoreZone(ZoneTarget target, DnsName domain, long version, boolean restoresStatus) {
+      this(target, domain, version, restoresStatus, false);
+    }
+  }
 
   /** Replaces or deletes whole RRsets. Each name and type may appear once. */
   record PatchRRsets(ZoneTarget target, List<RRsetPatch> patches) implements ZoneWrite {}

@@ -25,6 +25,7 @@ import io.sablewire.api.write.ZoneTarget;
 import io.sablewire.api.write.ZoneWriter;
 import io.sablewire.api.zonefile.ImportOptions;
 import io.sablewire.api.zonefile.ZoneFileRoutes;
+import io.sablewire.core.KnownBug;
 import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.RRset;
 import io.sablewire.core.model.Zone;
@@ -39,6 +40,7 @@ import io.sablewire.zonedb.query.AccountStore;
 import io.sablewire.zonedb.query.Credential;
 import io.sablewire.zonedb.query.TokenScope;
 import io.sablewire.zonedb.query.ZoneQueries;
+import io.sablewire.zonedb.recordid.RetainedRecordIds;
 import io.vertx.core.http.HttpServerOptions;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -601,6 +603,87 @@ class CloudflareRecordsTest {
             "{'data':{'service':'_sip','proto':'_udp'}}");
     assertThat(reply.at("/result/name").asText())
         .isEqualTo(record.get("name").asText().replace("_tcp", "_udp"));
+  }
+
+  @Test
+  void restoresADeletedZoneWithTooManyRecordIdsOnlyWithoutThem() throws Exception {
+    String id = createAddress("a", "192.0.2.1", 60);
+    insertIdRows(RetainedRecordIds.MAX_ROLLBACK_ROW_COUNT, 0);
+
+    long successorId = rollBackWithoutRecordIds(deleteZone(zone.id()));
+
+    recordsPath = "/client/v4/zones/%032x/dns_records".formatted(successorId);
+    assertThat(listMembers("content")).containsExactly("192.0.2.1");
+    assertThat(fixture.queryTexts(zone, "SELECT zone_id FROM record_ids WHERE id = ?", id))
+        .containsExactly(Long.toString(zone.id()));
+  }
+
+  @Test
+  void undoesAnImportWithTooManyRecordIdsOnlyWithoutThem() throws Exception {
+    String id = createAddress("a", "192.0.2.1", 60);
+    long version = importZone("a 60 A 192.0.2.1\n");
+    fetchJson("DELETE", recordsPath + "/" + id, "");
+    insertIdRows(RetainedRecordIds.MAX_ROLLBACK_ROW_COUNT, version);
+
+    rollBackWithoutRecordIds(version);
+
+    assertThat(listNativeRecords()).containsExactly("192.0.2.1");
+    assertThat(
+            fixture.queryTexts(
+                zone, "SELECT id FROM retained_record_ids WHERE generation = ?", zone.generation()))
+        .isEmpty();
+  }
+
+  @Test
+  void dropsMoreThan50000LaterCommentsInARollback() throws Exception {
+    long version = importZone("; empty\n");
+    insertIdRows(50_001, version);
+
+    rollBack(nativePath, version);
+
+    assertThat(fixture.queryTexts(zone, "SELECT id FROM record_ids WHERE zone_id = ?", zone.id()))
+        .isEmpty();
+  }
+
+  /** While a restoration rewrites every id, it must refuse those of a large zone. */
+  @Test
+  @KnownBug("ops-9")
+  void restoresADeletedZoneWithoutRewritingItsRecordIds() throws Exception {
+    String id = createAddress("a", "192.0.2.1", 60);
+    String findTransaction = "SELECT xmin FROM record_ids WHERE id = ?";
+    List<String> transactionIds = fixture.queryTexts(zone, findTransaction, id);
+
+    rollBack(nativePath, deleteZone(zone.id()));
+
+    assertThat(fixture.queryTexts(zone, findTransaction, id)).isEqualTo(transactionIds);
+  }
+
+  /** Expects a refusal first. Returns the id of the resulting zone. */
+  private long rollBackWithoutRecordIds(long version) throws Exception {
+    String path = nativePath + "/rollback";
+    HttpResponse<String> refusal =
+        sendRequest("POST", path, "{'version':%d}".formatted(version)).join();
+    assertThat(refusal.statusCode()).isEqualTo(409);
+    assertThat(refusal.body()).contains("--skip-record-ids");
+    return fetchJson("POST", path, "{'version':%d,'skip_record_ids':true}".formatted(version))
+        .get("id")
+        .asLong();
+  }
+
+  private void insertIdRows(int rowCount, long writtenVersion) throws Exception {
+    for (int start = 0; start < rowCount; start += 20_000) {
+      fixture.queryTexts(
+          zone,
+          """
+          INSERT INTO record_ids (zone_id, type, name_key, rdata_hash, id, attributes, written_version)
+          SELECT ?, 1, int4send(n), '', concat_ws('-', ?::bigint, n), '', ? FROM generate_series(?::int, ?::int) AS n
+          """,
+          zone.id(),
+          zone.id(),
+          writtenVersion,
+          start,
+          Math.min(start + 20_000, rowCount) - 1);
+    }
   }
 
   private void waitForLockWaiters(int count) {

@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** Undoes imports and zone deletions. */
@@ -69,6 +70,11 @@ final class RollbackCommands {
         description = "The version of the import or deletion. Default: the newest.")
     private @Nullable Long version;
 
+    @Option(
+        names = "--skip-record-ids",
+        description = "Restores the records without their Cloudflare ids, comments and tags.")
+    private boolean skipsRecordIds;
+
     @Override
     public Integer call() {
       return options.runSession(this::rollBackZone);
@@ -95,8 +101,12 @@ final class RollbackCommands {
       }
       JsonNode point = points.getFirst();
       String path = ApiClient.getZonePath(point.path("zone_id").asText()) + "/rollback";
-      JsonNode zone =
-          session.fetchJson(new ApiRequest("POST", path, Map.of("version", point.path("version"))));
+      // API nodes of earlier releases refuse the second member.
+      Map<String, ?> body =
+          skipsRecordIds
+              ? Map.of("version", point.path("version"), "skip_record_ids", true)
+              : Map.of("version", point.path("version"));
+      JsonNode zone = session.fetchJson(new ApiRequest("POST", path, body));
       if (zone.path("status").asText().equals("pending")) {
         session.errors().println("The zone is pending; it is served once an operator activates it");
       }

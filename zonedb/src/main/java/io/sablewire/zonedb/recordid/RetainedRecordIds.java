@@ -8,6 +8,9 @@ import io.sablewire.zonedb.Pipeline;
  * {@code record_ids} until a write removes or replaces them.
  */
 public final class RetainedRecordIds {
+  /** Keeps a rollback, which rewrites the rows under its domain's lock, within its deadline. */
+  public static final int MAX_ROLLBACK_ROW_COUNT = 300_000;
+
   /** Finds the rows that have the key of a retained row, or to which its id has moved. */
   private static final String REMOVE_SUCCESSORS =
       formatRestorationRemoval(
@@ -21,15 +24,12 @@ public final class RetainedRecordIds {
             WHERE old.generation = ?))
           """);
 
-  /**
-   * Finds the rows that are newer than a point, whose records may have had no row then. The limit
-   * keeps a rollback within its deadline.
-   */
+  /** Finds the rows that are newer than a point, whose records may have had no row then. */
   private static final String REMOVE_LATER_ROWS =
       formatRestorationRemoval(
           """
           DELETE FROM record_ids WHERE ctid = ANY (ARRAY(
-            SELECT ctid FROM record_ids WHERE zone_id = ? AND written_version >= ? LIMIT 50000))
+            SELECT ctid FROM record_ids WHERE zone_id = ? AND written_version >= ?))
           """);
 
   private static final String RESTORE_ROWS =
@@ -71,6 +71,11 @@ public final class RetainedRecordIds {
   /** Takes the domain and the zone's id as parameters: a restored zone has no row yet. */
   private static String formatRestorationRemoval(String deletion) {
     return formatRemoval(deletion, "SELECT ?::text, ?::bigint");
+  }
+
+  /** Replaces {@link #addRestoration}. A later point of this generation must not get these rows. */
+  public static void addDeletion(Pipeline pipeline, Zone zone) {
+    pipeline.addCommand("DELETE FROM retained_record_ids WHERE generation = ?", zone.generation());
   }
 
   /**

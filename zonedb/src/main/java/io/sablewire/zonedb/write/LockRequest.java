@@ -18,6 +18,7 @@ import java.util.UUID;
  *     allocates one zone id
  * @param generations importing generations to lock
  * @param rollbackPoints rollback points to lock
+ * @param countedPoints those of {@code rollbackPoints} whose record ids are counted
  * @param comparedVersions versions after which the edited RRsets are counted
  * @param signedUpdateIds ids to look for in {@link SignedUpdates}
  * @param requestIds ids to look for among the saved changes
@@ -31,6 +32,7 @@ public record LockRequest(
     List<DnsName> domains,
     Set<Long> generations,
     Set<ZoneVersion> rollbackPoints,
+    Set<ZoneVersion> countedPoints,
     Set<ZoneVersion> comparedVersions,
     Set<UUID> signedUpdateIds,
     Set<UUID> requestIds,
@@ -48,6 +50,7 @@ public record LockRequest(
         new HashSet<>(),
         new HashSet<>(),
         new ArrayList<>(),
+        new HashSet<>(),
         new HashSet<>(),
         new HashSet<>(),
         new HashSet<>(),

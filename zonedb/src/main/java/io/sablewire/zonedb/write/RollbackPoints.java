@@ -5,6 +5,7 @@ import static io.sablewire.zonedb.Pipeline.toTexts;
 
 import io.sablewire.core.model.Change;
 import io.sablewire.zonedb.Pipeline;
+import io.sablewire.zonedb.recordid.RetainedRecordIds;
 import io.sablewire.zonedb.write.WorkingSet.RetainedGeneration;
 import java.util.List;
 
@@ -49,6 +50,20 @@ final class RollbackPoints {
       FOR UPDATE
       """;
 
+  /** Counts, up to a limit, the rows that the use of a point moves, removes or restores. */
+  private static final String COUNT_RECORD_IDS =
+      """
+      SELECT count(*) FROM zones JOIN detached_generations AS point
+          ON (point.domain, point.zone_id) = (zones.domain, zones.id),
+        LATERAL (
+          SELECT FROM retained_record_ids WHERE generation = point.generation
+          UNION ALL
+          SELECT FROM record_ids
+          WHERE zone_id = zones.id AND (zones.deleted OR written_version >= point.replaced_version)
+          LIMIT ?) AS rewritten
+      WHERE zones.id = ? AND replaced_version = ? AND replaced_at IS NOT NULL
+      """;
+
   private static final String MOVE_POINTS =
       """
       UPDATE detached_generations SET zone_id = ?
@@ -79,11 +94,22 @@ final class RollbackPoints {
         point.version());
   }
 
+  static void addIdCount(Pipeline pipeline, LockRequest.ZoneVersion point, WorkingSet rows) {
+    pipeline.addQuery(
+        COUNT_RECORD_IDS,
+        row -> rows.recordIdCounts.put(point, row.getLong(1)),
+        RetainedRecordIds.MAX_ROLLBACK_ROW_COUNT + 1,
+        point.zoneId(),
+        point.version());
+  }
+
   /** A deleted zone's other points, record ids, comments and tags follow it into its successor. */
-  static void addZoneMove(Pipeline pipeline, long deletedZoneId, long successorId) {
-    pipeline
-        .addCommand(MOVE_POINTS, successorId, deletedZoneId, deletedZoneId)
-        .addCommand(MOVE_RECORD_IDS, deletedZoneId, successorId);
+  static void addZoneMove(
+      Pipeline pipeline, long deletedZoneId, long successorId, boolean skipsRecordIds) {
+    pipeline.addCommand(MOVE_POINTS, successorId, deletedZoneId, deletedZoneId);
+    if (!skipsRecordIds) {
+      pipeline.addCommand(MOVE_RECORD_IDS, deletedZoneId, successorId);
+    }
   }
 
   static void addRetention(Pipeline pipeline, List<RetainedGeneration> points) {

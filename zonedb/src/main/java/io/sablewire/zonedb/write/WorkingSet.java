@@ -66,6 +66,7 @@ public final class WorkingSet {
   final Map<UUID, SavedRequest> savedRequests = new HashMap<>();
   final Map<LockRequest.ZoneVersion, RollbackPoint> rollbackPoints = new HashMap<>();
   final Map<LockRequest.ZoneVersion, Long> editCounts = new HashMap<>();
+  final Map<LockRequest.ZoneVersion, Long> recordIdCounts = new HashMap<>();
   final Map<UUID, SignedUpdates.Outcome> updateOutcomes = new HashMap<>();
   final Set<DnsName> exclusiveOwnerLocks = new HashSet<>();
   final Set<DnsName> sharedOwnerLocks = new HashSet<>();
@@ -87,6 +88,7 @@ public final class WorkingSet {
   final List<Long> attachedGenerations = new ArrayList<>();
   final List<SignedUpdates.Signature> savedUpdates = new ArrayList<>();
   final Map<Long, Long> successorIdsByZoneId = new HashMap<>();
+  final Set<Long> zoneIdsWithSkippedRecordIds = new HashSet<>();
   final Map<Long, Long> zoneIdsByRetiredGeneration = new LinkedHashMap<>();
   final List<RetainedGeneration> retainedGenerations = new ArrayList<>();
 
@@ -191,6 +193,18 @@ public final class WorkingSet {
   /** Returns one of {@link LockRequest#rollbackPoints}, if it exists. */
   public @Nullable RollbackPoint findRollbackPoint(long zoneId, long version) {
     return rollbackPoints.get(new LockRequest.ZoneVersion(zoneId, version));
+  }
+
+  /**
+   * Returns how many record ids one of {@link LockRequest#countedPoints} rewrites; 0 for others.
+   */
+  public long getRecordIdCount(long zoneId, long version) {
+    return recordIdCounts.getOrDefault(new LockRequest.ZoneVersion(zoneId, version), 0L);
+  }
+
+  /** Makes the rollback that results in the zone {@code zoneId} restore no record ids. */
+  public void skipRecordIds(long zoneId) {
+    zoneIdsWithSkippedRecordIds.add(zoneId);
   }
 
   /** Makes the generation of {@code point} live, which consumes the point. */

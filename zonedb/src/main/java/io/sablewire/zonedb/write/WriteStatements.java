@@ -332,15 +332,24 @@ final class WriteStatements {
           toLongs(rows.zoneIdsByRetiredGeneration.values(), zoneId -> zoneId));
     }
     rows.successorIdsByZoneId.forEach(
-        (zoneId, successorId) -> RollbackPoints.addZoneMove(pipeline, zoneId, successorId));
+        (zoneId, successorId) ->
+            RollbackPoints.addZoneMove(
+                pipeline,
+                zoneId,
+                successorId,
+                rows.zoneIdsWithSkippedRecordIds.contains(successorId)));
     if (!rows.retainedGenerations.isEmpty()) {
       RollbackPoints.addRetention(pipeline, rows.retainedGenerations);
     }
     for (WorkingSet.RetainedGeneration point : rows.retainedGenerations) {
       if (point.undoneVersion() != 0) {
         Zone zone = requireNonNull(rows.findZone(point.change().zoneId())).zone();
-        RetainedRecordIds.addRestoration(
-            pipeline, zone, point.undoneVersion(), point.change().version().number());
+        if (rows.zoneIdsWithSkippedRecordIds.contains(zone.id())) {
+          RetainedRecordIds.addDeletion(pipeline, zone);
+        } else {
+          RetainedRecordIds.addRestoration(
+              pipeline, zone, point.undoneVersion(), point.change().version().number());
+        }
       }
     }
   }

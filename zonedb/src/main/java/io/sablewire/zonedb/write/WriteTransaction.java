@@ -191,6 +191,7 @@ public final class WriteTransaction implements AutoCloseable {
           toLongs(request.generations(), generation -> generation));
     }
     request.rollbackPoints().forEach(point -> RollbackPoints.addLock(pipeline, point, rows));
+    request.countedPoints().forEach(point -> RollbackPoints.addIdCount(pipeline, point, rows));
     request
         .comparedVersions()
         .forEach(compared -> EditCountQuery.addStatement(pipeline, compared, rows));
