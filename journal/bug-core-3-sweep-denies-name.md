@@ -64,7 +64,7 @@ Its random script also saw occluded records after overlapping imports, and 5 of 
 ## The remainder: many deletions, and a split build beside a sweep
 
 - **Many deletions.** A batch probed the existence of at most 64 names, because each probe of a packed import was a statement, and the node guessed the rest. 256 probes now share two statements, so a batch probes all its names and their ancestors.
-  If a probe exceeds a limit (4,096 names and 8 for each edited one, or 4 MiB for 256), the name gets SERVFAIL until it is swept, and the edit is `delayed`.
+  If a probe exceeds a limit (65,536 names or 8 for each edited one, or 4 MiB for 256), the name gets SERVFAIL until it is swept, and the edit is `delayed`.
 - **A split build beside a sweep** has no layer, so a swept name that it had yet to add could match a later wildcard, or be denied. While it is open, an answer that depends on an absent name must have its own marker or equal the old zone's (`SplitLayerVersion`).
   Otherwise it gets SERVFAIL. SERVFAIL for all such answers was rejected, because it takes an unchanged wildcard out of DNS.
 - **Cost.** During such a split build, the swept names that the import deleted, or whose wildcard it changed, get SERVFAIL. A batch that deletes many names of a `delayed` zone reads about twice as much from the database.

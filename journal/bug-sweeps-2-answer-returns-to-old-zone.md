@@ -6,7 +6,7 @@
 | Trigger | Fix |
 | --- | --- |
 | An edit deleted the only swept name below a parent, whose existence then was unknown | The ancestors of deleted names get markers too |
-| A split build wrote an alias without its target | Beside an import, its names are written as edits |
+| A split build wrote an alias without its target | Beside an import, its names bring their targets |
 | An edit led a served alias through a DNAME, or removed the cut above an alias, whose target was unwritten | SERVFAIL instead of the fallback (`allowsFallback`) |
 | Edits added more names than a query skips | The same |
 
@@ -14,3 +14,10 @@
 - **Cost.** The SERVFAILs last until the sweep has written the target, or the parent's subtree.
 - **Not covered, by reading.** If an import changes a cut's name servers and an edit then removes the cut, an alias below it with an unwritten target gets the referral from before the import.
 - **Tests.** In `SweepMatcherTest`, `keepsADeletedNameAbsentWhenAnEditDeletesItsLastSweptSibling`, `servesAnAliasThatASplitBuildWritesBesideASweep` and both `doesNotReturnToTheOldZone` tests failed first.
+
+**Two regressions** of this fix, found by an independent test (model-run). Each has a test in `SweepMatcherTest` that failed first.
+
+| Find | Change |
+| --- | --- |
+| All names of a split build were written as edits. If a later import had deleted one, its old alias lost its address | Only a name with records whose change is not older than the layer is an edit |
+| An edit of the apex and 500 deep names exceeded the limit of dependencies, and its `delayed` marker was taken for a removed cut. Every swept alias with an unswept target got SERVFAIL | A removed cut has its own kind of marker |

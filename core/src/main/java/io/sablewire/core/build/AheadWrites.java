@@ -42,6 +42,8 @@ final class AheadWrites {
   private static final int MAX_DEPENDENCIES_PER_NAME = 8;
   private static final int MAX_DEPENDENCY_ROUNDS = 8;
 
+  private static final int MIN_PROBE_LIMIT = 65_536;
+
   /** The first names of their subtrees must fit one read. */
   private static final int MAX_PROBES_PER_READ = 256;
 
@@ -143,10 +145,17 @@ final class AheadWrites {
             hasRecordsInAnyVersion,
             marker == null ? null : UndoMarker.decode(marker)));
     targetsByName.put(name, listTargets(name, expected));
-    // The changes of a split build are in sync when it ends, even if an import's layer remains.
+    UndoLayer layer = log.layers().getLast();
+    Long backlogVersion = layer.isSplit() ? null : plan.backlogVersions.get(name);
+    // An import that follows the change may have deleted the name, which its old aliases need.
     boolean isEdited =
         plan.editedNames.contains(name)
-            || (!log.layers().getLast().isSplit() && plan.backlogNames.contains(name));
+            || (backlogVersion != null
+                && backlogVersion >= layer.firstVersion()
+                && expected != null);
+    if (backlogVersion != null && isChanged) {
+      targets.add(name);
+    }
     boolean isDelayed = isEdited && affectsUnwrittenNames(name, expected, stored);
     List<Mutation> entries = isChanged ? listSavingEntries(name, current, stored) : List.of();
     if (isEdited && !isDelayed && !listSharedTypes(name, expected).isEmpty()) {
@@ -160,7 +169,9 @@ final class AheadWrites {
       mutations.addAll(entries);
     }
     if (isEdited) {
-      markName(name, isDelayed ? UndoMarker.Kind.DELAYED_EDIT : UndoMarker.Kind.EDIT);
+      UndoMarker.Kind delayedKind =
+          name.isWildcard() ? UndoMarker.Kind.DELAYED_EDIT : UndoMarker.Kind.CUT_REMOVAL;
+      markName(name, isDelayed ? delayedKind : UndoMarker.Kind.EDIT);
       targets.add(name);
     } else if ((isChanged && (plan.names.contains(name) || expected != null))
         || (openingNames.contains(name) && !name.isApex())) {
@@ -317,7 +328,7 @@ final class AheadWrites {
           UndoMarker.Kind newKind =
               kind == UndoMarker.Kind.DEPENDENCY
                   ? stored == null ? kind : stored.kind()
-                  : lacksDependencies ? UndoMarker.Kind.DELAYED_EDIT : kind;
+                  : lacksDependencies && !kind.isDelayed() ? UndoMarker.Kind.DELAYED_EDIT : kind;
           UndoMarker marker = createMarker(newKind, name, existence);
           if (newKind == UndoMarker.Kind.EDIT && !marker.isComplete()) {
             marker = createMarker(UndoMarker.Kind.DELAYED_EDIT, name, existence);
@@ -352,12 +363,13 @@ final class AheadWrites {
     }
   }
 
-  /** Stops listing above {@link #getDependencyLimit}. */
+  /** Stops listing at a limit, which leaves some markers incomplete. */
   private Set<NameKey> listUnknownNames(Map<NameKey, Boolean> existence) {
     Set<NameKey> unknown = new TreeSet<>();
+    int limit = Math.max(MIN_PROBE_LIMIT, getDependencyLimit());
     for (NameKey marked : markedNames.keySet()) {
       for (NameKey name = marked;
-          !existence.containsKey(name) && unknown.size() <= getDependencyLimit();
+          !existence.containsKey(name) && unknown.size() <= limit;
           name = name.getParent()) {
         unknown.add(name);
         unknown.add(name.getParent().resolve(NameKey.WILDCARD));

@@ -209,7 +209,9 @@ final class DomainPlan {
                   doneNames, Math.min(change.names().size(), doneNames + stepKeys - nameCount));
       getZonePlan(change.zoneId())
           .widenScope(new BuildScope(ScopeKind.NAMES, Set.copyOf(names)), "backlog");
-      getZonePlan(change.zoneId()).backlogNames.addAll(names);
+      for (NameKey name : names) {
+        getZonePlan(change.zoneId()).backlogVersions.put(name, change.version().number());
+      }
       nameCount += Math.max(1, names.size());
       doneNames += names.size();
       if (doneNames == change.names().size()) {

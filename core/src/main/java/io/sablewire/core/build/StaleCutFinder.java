@@ -147,7 +147,7 @@ public record StaleCutFinder(
           readKeys(change.domain(), List.copyOf(markers.keySet()), stored.position())
               .values()
               .entrySet()) {
-        if (UndoMarker.decode(marker.getValue()).kind() == UndoMarker.Kind.DELAYED_EDIT) {
+        if (UndoMarker.decode(marker.getValue()).kind().isDelayed()) {
           return true;
         }
         names.remove(markers.get(marker.getKey()));

@@ -12,8 +12,10 @@ import io.sablewire.core.store.Mutation;
 import io.sablewire.core.store.Pass;
 import io.sablewire.core.store.SplitBuild;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Set;
@@ -31,8 +33,8 @@ final class ZonePlan {
   /** Those of {@link #names} that are not written for a split build, a repair or a setting. */
   final Set<NameKey> editedNames = new HashSet<>();
 
-  /** Those of {@link #names} that are written for a split build. */
-  final Set<NameKey> backlogNames = new HashSet<>();
+  /** Those of {@link #names} that are written for a split build, with their changes' versions. */
+  final Map<NameKey, Long> backlogVersions = new HashMap<>();
 
   final List<SweepRange> ranges = new ArrayList<>();
   private ScopeKind kind = ScopeKind.NAMES;

@@ -23,7 +23,13 @@ public record UndoMarker(Kind kind, int encloserLength, boolean hasWildcard, boo
     DEPENDENCY,
     EDIT,
     /** An edit that reaches other names only with the sweep or the split build. */
-    DELAYED_EDIT
+    DELAYED_EDIT,
+    /** A delayed edit that removes a cut. */
+    CUT_REMOVAL;
+
+    public boolean isDelayed() {
+      return this == DELAYED_EDIT || this == CUT_REMOVAL;
+    }
   }
 
   public static UndoMarker decode(Bytes value) {

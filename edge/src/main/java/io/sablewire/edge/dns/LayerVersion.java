@@ -6,6 +6,8 @@ import io.sablewire.core.model.RRset;
 import io.sablewire.core.store.UndoLayer;
 import io.sablewire.edge.dns.ZoneReader.Match;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.xbill.DNS.Type;
 
@@ -51,7 +53,11 @@ record LayerVersion(ZoneReader zone, UndoReader reader, int layerCount) implemen
       return new ZoneReader.Unknown();
     }
     LayerView view = new LayerView(reader, layerCount, null, true);
-    Match match = zone.matchInView(new MarkedView(view, name, marker), name, queryType);
+    Match match =
+        zone.matchInView(
+            new MarkedView(view, name, marker, other -> reader.readMarker(layer, other)),
+            name,
+            queryType);
     return marker.isComplete() || !dependsOnAbsence(name, match) ? match : new ZoneReader.Unknown();
   }
 
@@ -99,7 +105,7 @@ record LayerVersion(ZoneReader zone, UndoReader reader, int layerCount) implemen
     return NameKey.listContextNames(name.bytes()).stream()
         .filter(name::isWithin)
         .map(context -> reader.readMarker(layer, context))
-        .anyMatch(marker -> marker != null && marker.kind() == UndoMarker.Kind.DELAYED_EDIT);
+        .anyMatch(marker -> marker != null && marker.kind() == UndoMarker.Kind.CUT_REMOVAL);
   }
 
   private boolean isEditedInOrAfterLayer(NameKey name) {
@@ -123,9 +129,25 @@ record LayerVersion(ZoneReader zone, UndoReader reader, int layerCount) implemen
     return isKnown ? match : new ZoneReader.Unknown();
   }
 
-  /** Takes the existence of {@code markedName} and its ancestors from its marker. */
-  private record MarkedView(NameView view, NameKey markedName, UndoMarker marker)
+  /**
+   * Takes the existence of {@code markedName}, its ancestors and their wildcards from its marker.
+   * Their own {@code markers} go first, because a later edit renews only those above its names.
+   */
+  private record MarkedView(
+      NameView view,
+      NameKey markedName,
+      UndoMarker marker,
+      Function<NameKey, @Nullable UndoMarker> markers)
       implements NameView {
+    private Optional<Boolean> findExistence(NameKey name) {
+      if (!view.readRRsets(name).isEmpty()) {
+        return Optional.of(true);
+      }
+      return Optional.ofNullable(markers.apply(name))
+          .flatMap(own -> own.findExistence(name, name))
+          .or(() -> marker.findExistence(markedName, name));
+    }
+
     @Override
     public List<RRset> readRRsets(NameKey name) {
       return view.readRRsets(name);
@@ -133,12 +155,12 @@ record LayerVersion(ZoneReader zone, UndoReader reader, int layerCount) implemen
 
     @Override
     public boolean nameExists(NameKey name) {
-      return marker.findExistence(markedName, name).orElseGet(() -> view.nameExists(name));
+      return findExistence(name).orElseGet(() -> view.nameExists(name));
     }
 
     @Override
     public boolean overridesName(NameKey name) {
-      return marker.findExistence(markedName, name).orElse(false) || view.overridesName(name);
+      return findExistence(name).orElse(false) || view.overridesName(name);
     }
   }
 

@@ -469,6 +469,43 @@ final class SweepMatcherTest {
     assertThat(collectAnswers(zone, "x.b")).isIn("SERVFAIL,NXDOMAIN", "new,NXDOMAIN");
   }
 
+  @ParameterizedTest
+  @CsvSource({"z:TXT:z, NXDOMAIN", "*:TXT:any, any"})
+  void doesNotMatchADeletedNameWithAWildcardThatALaterEditDeleted(String other, String expected) {
+    DelayedZone zone = new DelayedZone(other + " *.z:TXT:old a.z:TXT:host");
+    zone.importZone(other + " *.z:TXT:old a.z:TXT:host");
+    zone.editNames("a.z");
+    assertThat(zone.queryName("a.z")).isEqualTo("old");
+    zone.editNames("*.z");
+    assertThat(collectAnswers(zone, "a.z")).isEqualTo(expected);
+  }
+
+  @Test
+  void keepsTheOldTargetOfAnAliasThatASplitBuildEditedBeforeAnImport() {
+    DelayedZone zone = new DelayedZone("blue:TXT:old www:CNAME:blue");
+    zone.domain.editNames(zone.zoneId, 30, 4);
+    zone.commitEdit("blue:TXT:edit");
+    zone.domain.applyBatch();
+    zone.importZone("green:TXT:new www:CNAME:green");
+    assertThat(collectAnswers(zone, "www")).isEqualTo("blue old,green new");
+  }
+
+  @Test
+  void answersBesideAnEditWithMoreDependenciesThanABatchWrites() {
+    DelayedZone zone = new DelayedZone("a:CNAME:z z:TXT:old", 10_000);
+    zone.importZone("a:CNAME:z z:TXT:new");
+    zone.applyBatches(3);
+    String prefix = "a.".repeat(19);
+    zone.editNames(
+        IntStream.range(0, 200)
+            .mapToObj(index -> prefix + "x" + index)
+            .collect(Collectors.joining(" ", ".:TXT:edit ", "")));
+    assertThat(zone.queryName("a")).isEqualTo("z old");
+    assertThat(IntStream.range(0, 200).mapToObj(index -> zone.queryName(prefix + "x" + index)))
+        .containsOnly("NXDOMAIN");
+    assertThat(collectAnswers(zone, "a")).isEqualTo("z old,z new");
+  }
+
   @Test
   void probesEachOfManyDeletedNames() {
     DelayedZone zone = new DelayedZone("*:TXT:any", 10_000);
