@@ -72,6 +72,7 @@ final class AheadWrites {
   private final Set<NameKey> targets = new HashSet<>();
   private final Set<NameKey> dependencies = new HashSet<>();
   private final List<CutEdit> cutEdits = new ArrayList<>();
+  private final Set<NameKey> cutNames = new HashSet<>();
   private int roundCount;
   private long remainingBytes;
   private boolean lacksDependencies;
@@ -145,6 +146,9 @@ final class AheadWrites {
             hasRecordsInAnyVersion,
             marker == null ? null : UndoMarker.decode(marker)));
     targetsByName.put(name, listTargets(name, expected));
+    if (expected != null && !NameValue.listCuts(name, expected).isEmpty()) {
+      cutNames.add(name);
+    }
     UndoLayer layer = log.layers().getLast();
     Long backlogVersion = layer.isSplit() ? null : plan.backlogVersions.get(name);
     // An import that follows the change may have deleted the name, which its old aliases need.
@@ -153,10 +157,14 @@ final class AheadWrites {
             || (backlogVersion != null
                 && backlogVersion >= layer.firstVersion()
                 && expected != null);
-    if (backlogVersion != null && isChanged) {
+    // A name with a marker is served from this layer, so its new targets must be too.
+    if ((backlogVersion != null || marker != null) && isChanged) {
       targets.add(name);
     }
-    boolean isDelayed = isEdited && affectsUnwrittenNames(name, expected, stored);
+    boolean isDelayed =
+        isEdited
+            && (affectsUnwrittenNames(name, expected, stored)
+                || removesServedCut(name, expected, current));
     List<Mutation> entries = isChanged ? listSavingEntries(name, current, stored) : List.of();
     if (isEdited && !isDelayed && !listSharedTypes(name, expected).isEmpty()) {
       List<Mutation> sharedEntries =
@@ -178,6 +186,15 @@ final class AheadWrites {
       markName(name, UndoMarker.Kind.DEPENDENCY);
     }
     return true;
+  }
+
+  /** Also holds for a further edit of a name whose cut this layer has served and then removed. */
+  private boolean removesServedCut(
+      NameKey name, @Nullable Bytes expected, @Nullable Bytes current) {
+    UndoMarker marker = getWrite(name).storedMarker();
+    List<Integer> types = listSharedTypes(name, expected);
+    return !types.containsAll(listSharedTypes(name, current))
+        || (types.isEmpty() && marker != null && marker.kind() == UndoMarker.Kind.CUT_REMOVAL);
   }
 
   private static int getLength(@Nullable Bytes value) {
@@ -223,13 +240,15 @@ final class AheadWrites {
 
   /**
    * A cut makes its ancestors exist in an earlier version, which would hide a wildcard above them
-   * from their unwritten descendants. Such an edit is delayed, once the wildcards are read.
+   * from their unwritten descendants. Such an edit is delayed, once the wildcards are read. So is
+   * one of a cut that another cut occludes.
    */
   private void delayCutsBelowWildcards() {
     Set<Bytes> withdrawnKeys = new HashSet<>();
     List<Mutation> entries = new ArrayList<>();
     for (CutEdit edit : cutEdits) {
-      if (!edit.name().isApex() && mayMatchWildcard(edit.name().getParent())) {
+      if (!edit.name().isApex()
+          && (mayMatchWildcard(edit.name().getParent()) || isOccluded(edit.name()))) {
         edit.sharedEntries().forEach(entry -> withdrawnKeys.add(entry.key()));
         entries.addAll(edit.delayedEntries());
         markedNames.put(edit.name(), UndoMarker.Kind.DELAYED_EDIT);
@@ -237,6 +256,12 @@ final class AheadWrites {
     }
     mutations.removeIf(entry -> withdrawnKeys.contains(entry.key()));
     mutations.addAll(entries);
+  }
+
+  private boolean isOccluded(NameKey name) {
+    return NameKey.listContextNames(name.bytes()).stream()
+        .filter(name::isWithin)
+        .anyMatch(cutNames::contains);
   }
 
   private boolean mayMatchWildcard(NameKey name) {

@@ -8,6 +8,7 @@ import io.sablewire.edge.dns.ZoneReader.Match;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.xbill.DNS.Type;
 
@@ -86,11 +87,28 @@ record LayerVersion(ZoneReader zone, UndoReader reader, int layerCount) implemen
         return false;
       }
     }
-    // Older versions follow an edit of the queried name too.
-    return aliases.isEmpty()
-        || isEditedInOrAfterLayer(aliases.getFirst())
-        || aliases.stream()
-            .noneMatch(alias -> isEditedInOrAfterLayer(alias) || isBelowRemovedCut(layer, alias));
+    for (int index = 0; index < aliases.size(); index++) {
+      if (isBelowRemovedCut(layer, aliases.get(index))
+          && !isEditedInOrAfterLayer(aliases.getFirst())) {
+        return false;
+      }
+      if (isEditedInOrAfterLayer(aliases.get(index))) {
+        // Older versions follow the edit too, if they have the aliases that lead to it.
+        return aliases.subList(0, index).stream()
+            .allMatch(alias -> isSameInOlderVersions(alias, queryType));
+      }
+    }
+    return true;
+  }
+
+  private boolean isSameInOlderVersions(NameKey name, int queryType) {
+    return IntStream.rangeClosed(0, layerCount)
+            .mapToObj(
+                count ->
+                    zone.matchInView(new LayerView(reader, count, null, true), name, queryType))
+            .distinct()
+            .count()
+        == 1;
   }
 
   /**

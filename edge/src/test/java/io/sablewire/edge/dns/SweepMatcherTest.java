@@ -7,6 +7,7 @@ import io.sablewire.core.keys.EdgeKeys;
 import io.sablewire.core.keys.UndoKeys;
 import io.sablewire.core.model.Change;
 import io.sablewire.core.model.DnsName;
+import io.sablewire.core.model.NameKey;
 import io.sablewire.core.model.NameRecords;
 import io.sablewire.core.model.ZoneStatus;
 import io.sablewire.core.store.UndoLog;
@@ -446,6 +447,7 @@ final class SweepMatcherTest {
           """
           a:TXT:old   | a:CNAME:b b:TXT:new d:DNAME:z.d0 x.z:TXT:x | a | b new | b:CNAME:x.d
           a.b:TXT:old | b:NS:new a.b:CNAME:z z:TXT:x               | a.b | new | b
+          b:TXT:old a.b:TXT:old | b:NS:new a.b:CNAME:z z:TXT:x     | a.b | new | b
           """)
   void doesNotReturnToTheOldZoneWhenAnEditLeadsToAnUnwrittenName(
       String oldZone, String newZone, String name, String newAnswer, String edit) {
@@ -504,6 +506,49 @@ final class SweepMatcherTest {
     assertThat(IntStream.range(0, 200).mapToObj(index -> zone.queryName(prefix + "x" + index)))
         .containsOnly("NXDOMAIN");
     assertThat(collectAnswers(zone, "a")).isEqualTo("z old,z new");
+  }
+
+  @Test
+  void followsAnUnchangedAliasToAnEditWhoseTargetIsUnwritten() {
+    String text = "a:CNAME:b b:TXT:old d:DNAME:z.d0 x.z:TXT:x";
+    DelayedZone zone = new DelayedZone(text);
+    zone.importZone(text);
+    zone.applyBatches(4);
+    zone.editNames("b:CNAME:x.d");
+    assertThat(collectAnswers(zone, "a")).isEqualTo("b x z x x");
+  }
+
+  @Test
+  void servesNoEditedCutBelowAnImportedCut() {
+    DelayedZone zone = new DelayedZone("a:TXT:old");
+    zone.importZone("b:NS:new");
+    zone.editNames("a.b:NS:occluded");
+    assertThat(collectAnswers(zone, "z.a.b")).isEqualTo("NXDOMAIN,new");
+  }
+
+  @Test
+  void keepsANameThatASplitBuildServesWhenItBecomesAnAlias() {
+    DelayedZone zone = new DelayedZone("z:TXT:z");
+    zone.commitEdit("a.b:TXT:a");
+    zone.domain.editNames(zone.zoneId, 30, 4);
+    sweepUntilAnswer(zone, "b", "NOERROR");
+    zone.commitEdit("b:CNAME:z");
+    zone.domain.editNames(zone.zoneId, 30, 4);
+    assertThat(collectAnswers(zone, "b")).isEqualTo("NOERROR,z z");
+  }
+
+  @Test
+  @KnownBug("sweeps-1")
+  void deniesNoNameOfAnImportThatAnOlderBuilderStoredAsARebuild() {
+    DelayedZone zone = new DelayedZone("*:TXT:old");
+    zone.domain.requestRebuild(zone.zoneId);
+    zone.domain.applyBatch();
+    zone.domain.dropUndoLogs(true);
+    zone.applyBatches(1);
+    // The import's sweep has deleted the wildcard, and has yet to add www.
+    MemoryDnsStore store = zone.copyStore();
+    store.keys.remove(EdgeKeys.getNameKey(zone.zoneId, NameKey.WILDCARD));
+    assertThat(DelayedZone.queryName(store, "www", Type.TXT)).isNotEqualTo("NXDOMAIN");
   }
 
   @Test
