@@ -12,3 +12,6 @@
 - **Orphaned keys** (a lead from a review, confirmed by the test). The keys of a dropped log stayed on disk. They are never read. The batch that ends a sweep without the flag now deletes the zone's undo keys.
   If an old builder ends it, they stay until the zone's next large import.
 - **Tests.** `SweepMatcherTest`: `deniesNoNameInASweepWithoutAnUndoLog`, `takesNoBaseFromASweepWithoutAnUndoLog` and `deletesTheKeysOfAnUndoLogThatAnOlderBuilderDropped` failed without the fix. Two more tests cover the answers that must not fail.
+- **Edits** of such a sweep write no markers. A deleted name or an alias to an absent name that the cursor has not passed gets SERVFAIL until then, although the edit is `in_sync` (an independent test, model-run).
+- **Open** (the same test). `f822414` stores a second import of a zone whose activation waits like a requested rebuild. In its second pass the node takes the keys for one version, and denied a name of both imports for 2 s.
+  Nothing in the state tells the two apart. Treating every old rebuild as an import would fail the wildcards of zones that do not change, so it was not built. `deniesNoNameOfAnImportThatAnOlderBuilderStoredAsARebuild` is an expected failure.

@@ -21,3 +21,14 @@
 | --- | --- |
 | All names of a split build were written as edits. If a later import had deleted one, its old alias lost its address | Only a name with records whose change is not older than the layer is an edit |
 | An edit of the apex and 500 deep names exceeded the limit of dependencies, and its `delayed` marker was taken for a removed cut. Every swept alias with an unswept target got SERVFAIL | A removed cut has its own kind of marker |
+| An unchanged alias to an edit whose target was unwritten got SERVFAIL (a third regression) | The fallback is allowed if all older versions have the aliases that lead to the edit |
+
+**Gaps** that the same test and a random one on a real cluster found, each with a test that failed first:
+
+| Find | Change |
+| --- | --- |
+| The removal of an imported cut was not marked if the old zone had other records there | The stored value is compared too, and the marker stays |
+| In a split build, a served name became an alias, and fell back to NXDOMAIN | A changed name that has a marker brings its targets |
+| An edited cut was served although the import adds a cut or DNAME above it | Such an edit is `delayed` |
+
+**Not changed.** An old referral carries the glue of a later edit of its server's name. That is the rule for edited names: each is old or new, and none is served older than before.

@@ -15,7 +15,7 @@ For tests that were added after the release, it read their later commits, except
 | `FailoverSimulationTest`, the series with etcd rollbacks | It may end early when an operator is needed, and had no minimum of promotions | It has the minimum of the first series. It passed |
 
 **The failure of `CompleteOwner`.** A pending zone gets two overlapping imports, its activation, and a third import during the second pass. At the switch the stored keys are right, but the undo log still has the layer of
-the first import. In 28 of 600 random cases, run in one process with the real builder and resolver, DNS answered with records of that import, which were replaced before the activation.
+the first import. In 28 of 600 random cases, run in one process with the real builder and resolver, DNS answered with records of that import, which were replaced before the activation. It is [fixed](bug-sweeps-4-replaced-import-after-activation.md).
 The check of `f822414` also failed for the sweeps of creations and unknown settings. An activation [no longer waits for those](bug-builder-9-former-owner-edits.md), so the restored check covers only changes of records.
 
 ## A documented change of contract
