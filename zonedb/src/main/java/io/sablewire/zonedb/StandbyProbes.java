@@ -15,6 +15,8 @@ final class StandbyProbes {
   /** The outcome of a probe that has failed or has found an unsafe setting. */
   static final long NO_POSITION = -1;
 
+  private static final Duration REPEAT_INTERVAL = Duration.ofMillis(2);
+
   interface Target {
     /** Returns the flushed WAL position in a probe that starts after this call. */
     CompletableFuture<Long> requestProbe();
@@ -51,6 +53,7 @@ final class StandbyProbes {
         } else if (position >= commitPosition) {
           return;
         } else {
+          awaitAny(List.of(allProbes), System.nanoTime() + REPEAT_INTERVAL.toNanos());
           probes.put(standby, standby.requestProbe());
         }
       }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -39,6 +40,16 @@ class StandbyProbesTest {
         new FakeServer(100L), List.of(new FakeServer(), near), Duration.ofDays(1));
 
     assertThat(near.positions).containsExactly(101L);
+  }
+
+  @Test
+  void pausesBetweenTheProbesOfAStandbyThatStaysBehind() {
+    FakeServer behind = new FakeServer(Collections.nCopies(500, 99L).toArray(Long[]::new));
+
+    StandbyProbes.awaitProbes(
+        new FakeServer(100L), List.of(new FakeServer(), behind), Duration.ofMillis(200));
+
+    assertThat(behind.positions).hasSizeGreaterThan(390);
   }
 
   @ParameterizedTest
