@@ -25,10 +25,13 @@ answered a request with its process's random id, or the operator has created `fo
 | etcd's term instead of its start times | A deposed leader keeps its term if the old disk acknowledges it |
 
 **Tests.** Random faults lost a commit in only 1 of 50,000 runs, so the simulation now also aims at the sequence. Without the wait (`RESTART_UNCONFIRMED`), 509 of 3,000 runs lose one. With
-the fix, none of 300,000 does, and all recover. `FailoverRulesTest` covers the elector. `DatabaseControlTest` stages the sequence and the force file.
+the fix, none of 500,000 does, and all recover. `FailoverRulesTest` covers the elector. `DatabaseControlTest` stages the sequence and the force file.
 
 On the real programs, the staged fault lost none of 21 edits. With the primary away, the force file ended the wait, and an edit was saved 31 s later by an ordinary election (load average near 140).
 In a rolling upgrade from `f822414`, edits were saved after six kills of a database node with an etcd member, and after a kill of all six.
+
+**The operator's way out.** At first the log line named `force-promotion`. An independent test (model-run) followed it on a lagging standby, beside a crashed primary and an absent third node. The
+standby was forced, and 10 of 10 saved edits were gone, although no disk was old. The line now names `disk-is-current`, which only ends the wait, and is deleted at each start.
 
 **Costs.**
 

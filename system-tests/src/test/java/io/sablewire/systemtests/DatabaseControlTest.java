@@ -19,6 +19,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Clients, operators and etcd give the failover agents misleading input. */
 class DatabaseControlTest extends AbstractFailoverTest {
@@ -102,16 +104,19 @@ class DatabaseControlTest extends AbstractFailoverTest {
     assertThat(shard.listPrimaries()).isEmpty();
   }
 
-  @Test
-  void endsTheWaitOfARestartedStandbyWithTheForceFile() throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"disk-is-current", "force-promotion"})
+  void endsTheWaitOfARestartedStandbyWithAFile(String fileName) throws Exception {
     ShardState before = shard.readState();
     String lost = shard.listOtherDatabases(before.primary().node()).getFirst();
     String restarted = shard.listOtherDatabases(before.primary().node()).getLast();
     shard.killNodes(List.of(lost, restarted, "coordinator-1"));
     cluster.startNode("coordinator-1");
+    // A confirmation from before the start does not count.
+    Files.createFile(cluster.getContext(restarted).resolveFile("disk-is-current"));
     startAndAssertWaiting(restarted, lost);
 
-    Path file = Files.createFile(cluster.getContext(restarted).resolveFile("force-promotion"));
+    Path file = Files.createFile(cluster.getContext(restarted).resolveFile(fileName));
 
     load.waitForMoreSavedEdits();
     await().atMost(TIMEOUT).until(() -> !Files.exists(file));

@@ -22,6 +22,7 @@ import io.sablewire.runtime.Timeouts;
 import io.sablewire.runtime.UsageException;
 import java.io.IOException;
 import java.net.http.HttpClient;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -58,6 +59,10 @@ public final class FailoverAgent {
   private final MemberComparison members;
   private final DataDirectory data;
   private final ForceFile forceFile;
+
+  /** The operator's statement that this node's disk is no old copy. It never forces a promotion. */
+  private final Path diskConfirmationFile;
+
   private final RememberedRecord remembered;
   private final StoreContinuity continuity;
   private final String agentId = UUID.randomUUID().toString();
@@ -89,6 +94,9 @@ public final class FailoverAgent {
     members = new MemberComparison(storeClient, config.storeUrls());
     data = new DataDirectory(config, id -> store.getRecord().mayLackCommitsOf(id));
     forceFile = new ForceFile(config.directory().resolve(FORCE_PROMOTION_FILE), clock);
+    diskConfirmationFile = config.directory().resolve("disk-is-current");
+    // An old disk could bring back the confirmation of an earlier start.
+    Files.deleteIfExists(diskConfirmationFile);
     remembered = new RememberedRecord(config.directory());
     continuity = new StoreContinuity(config, storeClient, events::release);
     disk = new DiskProbe(data.getPath().resolveSibling("disk-probe"), clock);
@@ -244,7 +252,7 @@ public final class FailoverAgent {
   /**
    * One old disk can take back both an etcd member and the remembered record. A starting agent
    * therefore acts on no record until etcd's members prove to have kept running, or both peers have
-   * confirmed the record. Returns whether the step must be repeated.
+   * confirmed the record, or the operator its disk. Returns whether the step must be repeated.
    *
    * @param isForced whether the force file exists, which stands in for the absent nodes
    */
@@ -254,9 +262,14 @@ public final class FailoverAgent {
     Restart restart = record.findRestart(config.node(), agentId);
     if (!hasCaughtUp) {
       StoreContinuity.Result result = continuity.requestCheck();
-      if (result == StoreContinuity.Result.CONTINUOUS
+      boolean isDiskConfirmed = Files.deleteIfExists(diskConfirmationFile);
+      if (isDiskConfirmed
+          || result == StoreContinuity.Result.CONTINUOUS
           || (restart != null && restart.awaitedNodes().isEmpty())) {
-        LOG.info("Caught up with the shard's record: etcdContinuity={}", result);
+        LOG.info(
+            "Caught up with the shard's record: etcdContinuity={} isDiskConfirmed={}",
+            result,
+            isDiskConfirmed);
         hasCaughtUp = true;
         continuity.startRecording();
         forceFile.restartStartupTimeout();
@@ -282,10 +295,9 @@ public final class FailoverAgent {
     }
     if (!hasCaughtUp && restart != null) {
       logOnce(
-          ("Waiting for nodes=%s to confirm the shard's record, because etcd may have restarted with"
-                  + " an old disk. Start or replace them. To continue without the commits that only"
-                  + " they may have, create file=%s")
-              .formatted(restart.awaitedNodes(), config.directory().resolve(FORCE_PROMOTION_FILE)));
+          ("Waiting for nodes=%s to confirm the shard's record, because this disk could be an old copy."
+                  + " Start or replace them. If it certainly is none, create file=%s")
+              .formatted(restart.awaitedNodes(), diskConfirmationFile));
     }
     return false;
   }
