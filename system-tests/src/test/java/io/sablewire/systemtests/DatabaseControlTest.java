@@ -87,7 +87,9 @@ class DatabaseControlTest extends AbstractFailoverTest {
     try (AutoCloseable _ = shard.freezeNode(lagging)) {
       StoredRecord oldRecord = shard.updateRecord(null);
       shard.waitUntilTrue(
-          primary, "SELECT count(pg_terminate_backend(pid)) = 0 FROM pg_stat_replication");
+          primary,
+          "SELECT count(pg_terminate_backend(pid)) = 0 FROM pg_stat_replication WHERE application_name = '%s'"
+              .formatted(lagging));
       cluster.startNode(restored);
       shard.waitForState(state -> !state.standbys().containsKey(lagging));
       load.waitForMoreSavedEdits();
