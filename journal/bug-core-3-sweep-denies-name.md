@@ -72,3 +72,6 @@ Its random script also saw occluded records after overlapping imports, and 5 of 
 - **Open.** If an import begins during a split build, the older version is the half-written one once the split build ends. An absent name that the import has not reached can then match a wildcard that no version gives it.
   Two fixes were worked through on paper, and not built. Keeping the split build's layer would serve the old records of its aliases after their changes are `in_sync`. Discarding the base would fail or mix alias chains across the cursor for the whole import.
   `matchesNoNameInAHalfWrittenSplitBuild` is an expected failure.
+- **Open too.** A split build beside a sweep still gives some wrong answers, for example from a marker that a waiting change has outdated. A random test on a real cluster (model-run, one run each, about 290,000 answers, tiny batch limits) counted,
+  before and after these fixes: 571 and 76 answers that moved back, 282 and 87 of no version, 199 and 5 that mixed versions, and 199 and 4,572 SERVFAILs. Not all causes were found.
+  An exact answer needs a layer for the split build. `matchesNoParentOfAnUnwrittenNameOfASplitBuildBesideASweep` is an expected failure.

@@ -29,6 +29,7 @@
 | --- | --- |
 | The removal of an imported cut was not marked if the old zone had other records there | The stored value is compared too, and the marker stays |
 | In a split build, a served name became an alias, and fell back to NXDOMAIN | A changed name that has a marker brings its targets |
+| A wildcard was edited into an alias through a DNAME, and its swept names fell back | SERVFAIL until the target is written |
 | An edited cut was served although the import adds a cut or DNAME above it | Such an edit is `delayed` |
 
 **Not changed.** An old referral carries the glue of a later edit of its server's name. That is the rule for edited names: each is old or new, and none is served older than before.

@@ -88,7 +88,8 @@ record LayerVersion(ZoneReader zone, UndoReader reader, int layerCount) implemen
       }
     }
     for (int index = 0; index < aliases.size(); index++) {
-      if (isBelowRemovedCut(layer, aliases.get(index))
+      if ((isBelowRemovedCut(layer, aliases.get(index))
+              || matchesEditedWildcard(layer, aliases.get(index)))
           && !isEditedInOrAfterLayer(aliases.getFirst())) {
         return false;
       }
@@ -99,6 +100,18 @@ record LayerVersion(ZoneReader zone, UndoReader reader, int layerCount) implemen
       }
     }
     return true;
+  }
+
+  /** Returns whether {@code alias} has its target from a wildcard that older versions lack. */
+  private boolean matchesEditedWildcard(UndoLayer layer, NameKey alias) {
+    for (NameKey name = alias; !name.isApex() && !hasRecords(name); name = name.getParent()) {
+      NameKey wildcard = name.getParent().resolve(NameKey.WILDCARD);
+      if (hasRecords(wildcard)) {
+        UndoMarker marker = reader.readMarker(layer, wildcard);
+        return marker != null && marker.kind().isDelayed();
+      }
+    }
+    return false;
   }
 
   private boolean isSameInOlderVersions(NameKey name, int queryType) {

@@ -447,6 +447,7 @@ final class SweepMatcherTest {
           """
           a:TXT:old   | a:CNAME:b b:TXT:new d:DNAME:z.d0 x.z:TXT:x | a | b new | b:CNAME:x.d
           a.b:TXT:old | b:NS:new a.b:CNAME:z z:TXT:x               | a.b | new | b
+          *:TXT:old   | *:TXT:new d:DNAME:z.d0 x.z:TXT:x           | b | new | *:CNAME:x.d
           b:TXT:old a.b:TXT:old | b:NS:new a.b:CNAME:z z:TXT:x     | a.b | new | b
           """)
   void doesNotReturnToTheOldZoneWhenAnEditLeadsToAnUnwrittenName(
@@ -549,6 +550,18 @@ final class SweepMatcherTest {
     MemoryDnsStore store = zone.copyStore();
     store.keys.remove(EdgeKeys.getNameKey(zone.zoneId, NameKey.WILDCARD));
     assertThat(DelayedZone.queryName(store, "www", Type.TXT)).isNotEqualTo("NXDOMAIN");
+  }
+
+  @Test
+  @KnownBug("core-3")
+  void matchesNoParentOfAnUnwrittenNameOfASplitBuildBesideASweep() {
+    DelayedZone zone = new DelayedZone("x:TXT:old");
+    zone.importZone("x:TXT:old");
+    zone.editNames("x");
+    zone.domain.editNames(zone.zoneId, 30, 4);
+    zone.editNames("z.x:TXT:new");
+    zone.editNames("*:TXT:any");
+    assertThat(collectAnswers(zone, "x")).doesNotContain("any");
   }
 
   @Test
