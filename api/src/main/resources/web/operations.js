@@ -289,7 +289,8 @@ function showView(isSignedIn, errorText) {
 /** @type {(errorText: string) => void} */
 function signOut(errorText) {
   sessionStorage.removeItem(TOKEN_KEY);
-  for (const element of document.querySelectorAll("#dashboard :is(div, dl, p)[id]")) {
+  const figures = document.querySelectorAll("#update-time, #dashboard :is(div, dl, p)[id]");
+  for (const element of figures) {
     element.replaceChildren();
   }
   showView(false, errorText);
@@ -338,8 +339,14 @@ async function refreshPeriodically(refresh) {
 
 getElement("sign-in").addEventListener("submit", (event) => {
   event.preventDefault();
-  sessionStorage.setItem(TOKEN_KEY, getInput("token").value.trim());
+  const token = getInput("token").value.trim();
   getInput("token").value = "";
+  // The browser would refuse the header, which looks like a network error.
+  if (/[^ -~]/.test(token)) {
+    signOut("A token has only ASCII characters.");
+    return;
+  }
+  sessionStorage.setItem(TOKEN_KEY, token);
   for (const refresh of REFRESHERS) {
     refresh();
   }

@@ -94,6 +94,8 @@ class OperationsPageTest {
 
   @Test
   void showsNoDataWithoutOperatorToken() {
+    submitText("token", "wrong€");
+    waitForText("error", "only ASCII");
     submitText("token", "wrong-token");
     waitForText("error", "unknown, expired or revoked");
     submitText("token", operator.createCustomer("customer").token());
