@@ -59,7 +59,8 @@ Its random script also saw occluded records after overlapping imports, and 5 of 
   The old zone then had the import's wildcard, or a parent that denied unwritten names. Such a value now has a key of its own, which a gap overrides. Reading the gaps was rejected: it takes a range read for each name, and misses unconfirmed batches.
 - **Cost.** The unswept names keep a wildcard's old records until the sweep reaches them. A query of the old zone makes one more read or seek for each swept name or range.
 - **Tests.** `doesNotMatchAnUnwrittenNameWithAWildcardThatAnEditAdded`, `addsNoImportedNameToTheOldZoneWhenItIsEdited` and a new workload of `RandomDelayedZoneTest` failed first. All workloads held for 600 seeds.
-  `servesAnEditOfTheWildcardOnBothSidesOfTheCursor` asserted the wrong behavior, and is replaced by `servesAnEditOfTheWildcardToTheSweptNamesOnly`.
+  `servesAnEditOfTheWildcardOnBothSidesOfTheCursor` is now an expected failure: the promise that edits do not wait for a sweep stands, and this fix breaks it for wildcards to avoid a wrong answer.
+  `servesAnEditOfTheWildcardToTheSweptNamesOnly` checks what is served instead.
 
 ## The remainder: many deletions, and a split build beside a sweep
 

@@ -66,4 +66,13 @@ Each failed with one line of its fix undone, and passed with it.
 ## Not reviewed
 
 `AcceptLimiterTest`, `BuilderTest`, `MissingDomainTest`, `PurgeEvidenceTest`, `ReplayedPrefixTest`, `ScriptedDomain`, `StoredRecordTest` and most rewrites of `SweepMatcherTest` were not read commit by commit.
-Neither were the commits after `539d37d6`.
+
+## After 539d37d6
+
+Two further reviews (model-run) read the changed tests of the API, the restore and failover, and found them as strict, with these exceptions.
+
+| Test | Verdict |
+| --- | --- |
+| `AbstractFailoverTest` | The same assertions. Its set-up waits until etcd's start times are recorded, so it omits the 3 s in which a restarting agent needs both peers |
+| The former expected failure of `FailoverSimulationTest` | It aims at the fault and also requires recovery. It runs 10,007 seeds instead of up to 200,000, and has no mistaken force file, which beside an old disk can lose commits |
+| `SweepMatcherTest.servesAnEditOfTheWildcardOnBothSidesOfTheCursor` | Unchanged, and now [an expected failure](bug-core-3-sweep-denies-name.md) |

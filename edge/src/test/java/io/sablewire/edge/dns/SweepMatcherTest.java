@@ -82,6 +82,18 @@ final class SweepMatcherTest {
     assertThat(collectAnswers(zone, "www")).isEqualTo("NXDOMAIN");
   }
 
+  /** That needs to know whether the import has each unswept name. */
+  @Test
+  @KnownBug("core-3")
+  void servesAnEditOfTheWildcardOnBothSidesOfTheCursor() {
+    DelayedZone zone = new DelayedZone("*:TXT:old");
+    zone.importZone("*:TXT:new");
+    zone.applyBatches(3);
+    assertThat(zone.domain.isVisible(zone.editNames("*:TXT:edit"))).isTrue();
+    zone.completeBuild(
+        () -> assertThat(List.of(zone.queryName("a"), zone.queryName("x"))).containsOnly("edit"));
+  }
+
   @Test
   void servesAnEditOfTheWildcardToTheSweptNamesOnly() {
     DelayedZone zone = new DelayedZone("*:TXT:old");
