@@ -8,6 +8,7 @@ import io.sablewire.edge.dns.ZoneReader.Match;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.xbill.DNS.Type;
@@ -89,7 +90,8 @@ record LayerVersion(ZoneReader zone, UndoReader reader, int layerCount) implemen
     }
     for (int index = 0; index < aliases.size(); index++) {
       if ((isBelowRemovedCut(layer, aliases.get(index))
-              || matchesEditedWildcard(layer, aliases.get(index)))
+              || matchesEditedWildcard(layer, aliases.get(index))
+              || isBelowDelayedCut(layer, aliases.get(index)))
           && !isEditedInOrAfterLayer(aliases.getFirst())) {
         return false;
       }
@@ -114,6 +116,13 @@ record LayerVersion(ZoneReader zone, UndoReader reader, int layerCount) implemen
     return false;
   }
 
+  /** Returns whether {@code alias} may have its target from a DNAME that older versions lack. */
+  private boolean isBelowDelayedCut(UndoLayer layer, NameKey alias) {
+    LayerView view = new LayerView(reader, layerCount, layer, true);
+    return ZoneReader.isOcclusion(alias, zone.matchInView(view, alias, Type.A))
+        && hasMarkerAtOrAbove(layer, alias, UndoMarker.Kind::isDelayed);
+  }
+
   private boolean isSameInOlderVersions(NameKey name, int queryType) {
     return IntStream.rangeClosed(0, layerCount)
             .mapToObj(
@@ -133,10 +142,15 @@ record LayerVersion(ZoneReader zone, UndoReader reader, int layerCount) implemen
     if (ZoneReader.isOcclusion(name, zone.matchInView(previous, name, Type.A))) {
       return false;
     }
+    return hasMarkerAtOrAbove(layer, name, kind -> kind == UndoMarker.Kind.CUT_REMOVAL);
+  }
+
+  private boolean hasMarkerAtOrAbove(
+      UndoLayer layer, NameKey name, Predicate<UndoMarker.Kind> kinds) {
     return NameKey.listContextNames(name.bytes()).stream()
         .filter(name::isWithin)
         .map(context -> reader.readMarker(layer, context))
-        .anyMatch(marker -> marker != null && marker.kind() == UndoMarker.Kind.CUT_REMOVAL);
+        .anyMatch(marker -> marker != null && kinds.test(marker.kind()));
   }
 
   private boolean isEditedInOrAfterLayer(NameKey name) {

@@ -460,6 +460,7 @@ final class SweepMatcherTest {
           a:TXT:old   | a:CNAME:b b:TXT:new d:DNAME:z.d0 x.z:TXT:x | a | b new | b:CNAME:x.d
           a.b:TXT:old | b:NS:new a.b:CNAME:z z:TXT:x               | a.b | new | b
           *:TXT:old   | *:TXT:new d:DNAME:z.d0 x.z:TXT:x           | b | new | *:CNAME:x.d
+          *:TXT:old   | *:TXT:new c:TXT:c x.z:TXT:x                | x.a.b | new | a.b:DNAME:z.d0
           b:TXT:old a.b:TXT:old | b:NS:new a.b:CNAME:z z:TXT:x     | a.b | new | b
           """)
   void doesNotReturnToTheOldZoneWhenAnEditLeadsToAnUnwrittenName(
