@@ -54,3 +54,20 @@ The commands are those of [Performance](../docs/performance.md). The first run o
 | Import of 10M records until visible, s | 27.8, 22.2, 22.0 | 24.7, 27.5, 26.0 |
 | Rebuild in which nothing differs, s | 7.0, 5.0, 5.4 | 4.6, 5.6, 5.6 |
 | Rewrite, s | 14.2, 11.9, 11.5 | 21.0, 23.4, 22.6 |
+
+## At e4b2be2, the end of the fixes
+
+The headline scenario again. Steal was at most 0.2 cores in every run.
+
+| Measure | `f822414` | `e4b2be2` |
+| --- | --- | --- |
+| Headline p99, ms | 48, 37, 45 | 62, 60, 50 |
+| p50 of the giant's edits, ms | 23, 21, 23 | 30, 31, 30 |
+| p50 of its neighbors' edits, ms | 18, 17, 18 | 21, 22, 21 |
+| p99 of the burst, ms | 97, 70, 91 | 177, 146, 109 |
+| Upload of 6M records, s | 8.1, 4.8, 5.1 | 10.2, 9.6, 9.0 |
+| Rewrite, s | 23, 22, 23 | 42, 43, 41 |
+| Cores of all nodes | 12.6, 12.9, 13.5 | 14.9, 14.9, 14.6 |
+
+The largest costs in availability are that a [controller](bug-K2-old-controller-disk.md) or a [database machine](bug-etcd-rollback-with-forgotten-record.md) that restarts while another is down waits for it,
+and that a delayed zone answers [SERVFAIL](bug-core-3-sweep-denies-name.md) where it cannot prove an answer.
