@@ -45,7 +45,16 @@ for `c195475` with 3M records on a machine that other work shared, where the p99
 ## After the last fixes
 
 `d4e03ba` alternated with each earlier version under the same command, on a fresh machine for each series. `verify` was clean in all twelve runs.
-[Performance](../docs/performance.md#headline) has their p99, rewrite time and steal. The other figures:
+In each series, two versions alternated on one machine:
+
+| Series | Version | Headline p99, ms | p99 during the upload, ms | Rewrite, s | Steal |
+| --- | --- | --- | --- | --- | --- |
+| 1 | `d4e03ba` | 40, 42, 46 | 33, 45, 38 | 23, 24, 23 | 0.0, 0.2, 0.0 |
+| 1 | Release 0.1.0, `b055e2c` | 82, 61, 50 | 51, 41, 41 | 15, 12, 13 | 1.1, 0.0, 0.1 |
+| 2 | `d4e03ba` | 44, 43, 74 | 39, 33, 55 | 24, 23, 30 | 0.1, 0.0, 2.5 |
+| 2 | The baseline, `8c13c8a` | 122, 500, 372 | 217, 60, 57 | 34, 19, 21 | Not reported |
+
+The other figures:
 
 | Series | Commit | p99.9, ms | Edits to the giant, p50, ms | The burst's p99, ms | Upload, s |
 | --- | --- | --- | --- | --- | --- |
