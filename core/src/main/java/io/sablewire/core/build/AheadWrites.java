@@ -153,7 +153,8 @@ final class AheadWrites {
     Long backlogVersion = layer.isSplit() ? null : plan.backlogVersions.get(name);
     // An import that follows the change may have deleted the name, which its old aliases need.
     boolean isEdited =
-        plan.editedNames.contains(name)
+        (plan.editedNames.contains(name)
+                && (expected != null || !plan.overwrittenNames.contains(name)))
             || (backlogVersion != null
                 && backlogVersion >= layer.firstVersion()
                 && expected != null);

@@ -33,6 +33,9 @@ final class ZonePlan {
   /** Those of {@link #names} that are not written for a split build, a repair or a setting. */
   final Set<NameKey> editedNames = new HashSet<>();
 
+  /** Those of {@link #editedNames} whose last edit precedes an import of this build. */
+  final Set<NameKey> overwrittenNames = new HashSet<>();
+
   /** Those of {@link #names} that are written for a split build, with their changes' versions. */
   final Map<NameKey, Long> backlogVersions = new HashMap<>();
 
@@ -66,7 +69,11 @@ final class ZonePlan {
     if (change.kind() != Change.Kind.UPDATE_STATUS || !change.settingNames().isEmpty()) {
       lastContentVersion = version;
     }
+    if (change.kind() == Change.Kind.IMPORT && scope.kind() == ScopeKind.FULL) {
+      overwrittenNames.addAll(editedNames);
+    }
     if (!scope.names().isEmpty()) {
+      overwrittenNames.removeAll(scope.names());
       firstEditVersion = firstEditVersion == 0 ? version : firstEditVersion;
       lastEditVersion = version;
       editedNames.addAll(isDeferred || zone == null ? Set.of() : scope.names());

@@ -91,6 +91,8 @@ record LayerVersion(ZoneReader zone, UndoReader reader, int layerCount) implemen
     for (int index = 0; index < aliases.size(); index++) {
       if ((isBelowRemovedCut(layer, aliases.get(index))
               || matchesEditedWildcard(layer, aliases.get(index))
+              || (matchesExposedWildcard(aliases.get(index))
+                  && aliases.stream().anyMatch(alias -> isOccluded(layer, alias)))
               || isBelowDelayedCut(layer, aliases.get(index)))
           && !isEditedInOrAfterLayer(aliases.getFirst())) {
         return false;
@@ -118,9 +120,20 @@ record LayerVersion(ZoneReader zone, UndoReader reader, int layerCount) implemen
 
   /** Returns whether {@code alias} may have its target from a DNAME that older versions lack. */
   private boolean isBelowDelayedCut(UndoLayer layer, NameKey alias) {
+    return isOccluded(layer, alias) && hasMarkerAtOrAbove(layer, alias, UndoMarker.Kind::isDelayed);
+  }
+
+  private boolean isOccluded(UndoLayer layer, NameKey name) {
     LayerView view = new LayerView(reader, layerCount, layer, true);
-    return ZoneReader.isOcclusion(alias, zone.matchInView(view, alias, Type.A))
-        && hasMarkerAtOrAbove(layer, alias, UndoMarker.Kind::isDelayed);
+    return ZoneReader.isOcclusion(name, zone.matchInView(view, name, Type.A));
+  }
+
+  /** Returns whether an edit has deleted a name that kept {@code alias} from a higher wildcard. */
+  private boolean matchesExposedWildcard(NameKey alias) {
+    return !hasRecords(alias)
+        && NameKey.listContextNames(alias.bytes()).stream()
+            .anyMatch(
+                name -> !name.equals(alias) && !hasRecords(name) && isEditedInOrAfterLayer(name));
   }
 
   private boolean isSameInOlderVersions(NameKey name, int queryType) {

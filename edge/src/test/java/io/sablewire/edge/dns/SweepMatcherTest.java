@@ -460,6 +460,8 @@ final class SweepMatcherTest {
           a:TXT:old   | a:CNAME:b b:TXT:new d:DNAME:z.d0 x.z:TXT:x | a | b new | b:CNAME:x.d
           a.b:TXT:old | b:NS:new a.b:CNAME:z z:TXT:x               | a.b | new | b
           *:TXT:old   | *:TXT:new d:DNAME:z.d0 x.z:TXT:x           | b | new | *:CNAME:x.d
+          *.b:TXT:old | *.b:TXT:new *:CNAME:x.d d:DNAME:z.d0 x.z:TXT:x | x.b | new | *.b
+          x.b:TXT:old | b:TXT:b *:CNAME:x.d d:DNAME:z.d0 x.z:TXT:x | x.b | NXDOMAIN | b
           *:TXT:old   | *:TXT:new c:TXT:c x.z:TXT:x                | x.a.b | new | a.b:DNAME:z.d0
           b:TXT:old a.b:TXT:old | b:NS:new a.b:CNAME:z z:TXT:x     | a.b | new | b
           """)
@@ -470,6 +472,21 @@ final class SweepMatcherTest {
     sweepUntilAnswer(zone, name, newAnswer);
     zone.editNames(edit);
     assertThat(collectAnswers(zone, name)).matches("SERVFAIL,[^,]* x");
+  }
+
+  @Test
+  @KnownBug("core-11")
+  void doesNotReturnToTheOldReferralWhenAnEditRemovesAChangedCut() {
+    doesNotReturnToTheOldZoneWhenAnEditLeadsToAnUnwrittenName(
+        "b:NS:old", "b:NS:new a.b:CNAME:z z:TXT:x", "a.b", "new", "b");
+  }
+
+  @Test
+  void keepsTheOldTargetOfAnAliasIfItsEditIsBuiltWithTheImportThatDeletesIt() {
+    DelayedZone zone = new DelayedZone("blue:TXT:old www:CNAME:blue");
+    zone.commitEdit("blue:TXT:edit");
+    zone.importZone("green:TXT:new www:CNAME:green");
+    assertThat(collectAnswers(zone, "www")).isEqualTo("blue old,green new");
   }
 
   @Test
