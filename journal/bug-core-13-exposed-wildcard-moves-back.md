@@ -6,3 +6,5 @@
 - **Failed attempt.** Without the condition on the DNAME, `RandomDelayedZoneTest` got SERVFAIL for chains that have an answer.
 - **Cost.** SERVFAIL for those names until the target is swept.
 - **Test.** Two cases of `SweepMatcherTest.doesNotReturnToTheOldZoneWhenAnEditLeadsToAnUnwrittenName` got the old answer without the fix.
+- **Open.** The review of this fix (model-run) exposed the wildcard by deleting the last name below the parent. The parent's marker is then no edit, so the rule misses it. No fix was tried.
+  `doesNotReturnToTheOldZoneWhenADeletedSiblingExposesAWildcard` is an expected failure. That review also saw SERVFAIL after an unchanged wildcard alias through a DNAME was saved again, a cost of the fallback rule.

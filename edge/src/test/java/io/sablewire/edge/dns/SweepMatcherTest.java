@@ -482,6 +482,13 @@ final class SweepMatcherTest {
   }
 
   @Test
+  @KnownBug("core-13")
+  void doesNotReturnToTheOldZoneWhenADeletedSiblingExposesAWildcard() {
+    doesNotReturnToTheOldZoneWhenAnEditLeadsToAnUnwrittenName(
+        "x.b:TXT:old", "a.b:TXT:a *:CNAME:x.d d:DNAME:z.d0 x.z:TXT:x", "x.b", "NXDOMAIN", "a.b");
+  }
+
+  @Test
   void keepsTheOldTargetOfAnAliasIfItsEditIsBuiltWithTheImportThatDeletesIt() {
     DelayedZone zone = new DelayedZone("blue:TXT:old www:CNAME:blue");
     zone.commitEdit("blue:TXT:edit");
