@@ -10,7 +10,7 @@ All ran on one machine of 32 cores. The independent scripts were written and run
 | `sablewire check`, with nothing else running | `4581986` | [No violation](../docs/guarantees.md#results) |
 | `bin/sablewire demo` in a fresh clone | `4581986` | Passed |
 
-`4581986` differs from `e4b2be2` only in two rules for delayed zones.
+`4581986` differs from `e4b2be2` only in two rules for delayed zones. The 18 shorter reproducers of the builders held on it too.
 
 ## Restaged reproducers
 
