@@ -189,6 +189,10 @@ paths:
           in: query
           description: Validates the file and counts the changes, but saves nothing.
           schema: {type: boolean}
+        - name: allow_lossy
+          in: query
+          description: Accepts records that cannot be served as the file means them, which otherwise answer 422.
+          schema: {type: boolean}
         - name: allow_mass_deletion
           in: query
           description: Confirms an import that removes most RRsets, which otherwise answers 409.

@@ -44,11 +44,8 @@ record CloudflareImport(ZoneWriter writer, ZoneFileRoutes zoneFiles) {
   ApiResponse importRecords(ApiRequest request, Zone zone) throws Exception {
     byte[] file = readFile(request);
     ZoneFileRoutes.ParsedFile parsed =
-        zoneFiles.parseCloudflareFile(
-            request.getPrincipal(), zone.domain(), file, MAX_RECORD_COUNT);
-    if (parsed.hasProxiedRecords()) {
-      throw createProxyError();
-    }
+        zoneFiles.parseCloudflareFile(request, zone.domain(), file, MAX_RECORD_COUNT);
+
     Map<DnsName, List<RRset>> additions = new HashMap<>();
     int rdataBytes = 0;
     for (NameRecords records : parsed.names()) {
@@ -91,11 +88,6 @@ record CloudflareImport(ZoneWriter writer, ZoneFileRoutes zoneFiles) {
     return addedCount;
   }
 
-  private static ApiException createProxyError() {
-    return new ApiException(
-        400, "Proxying is not supported; remove proxied=true and the file's cf-proxied:true tags");
-  }
-
   private static byte[] readFile(ApiRequest request) throws IOException {
     FullHttpRequest form =
         new DefaultFullHttpRequest(
@@ -129,7 +121,7 @@ record CloudflareImport(ZoneWriter writer, ZoneFileRoutes zoneFiles) {
       }
       if (decoder.getBodyHttpData("proxied") instanceof HttpData proxied
           && !proxied.getString().matches("(?i)false|")) {
-        throw createProxyError();
+        throw new ApiException(400, "Proxying is not supported; remove proxied=true");
       }
       return file.get();
     } finally {

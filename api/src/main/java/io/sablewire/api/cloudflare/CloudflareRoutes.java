@@ -54,8 +54,8 @@ public final class CloudflareRoutes implements RouteGroup, Dialect {
     routes.addBlocking(
         HttpMethod.POST,
         RECORDS_PATH + "/import",
-        request ->
-            importer.importRecords(request, CloudflareZones.readZone(zones, request).zone()));
+        request -> importer.importRecords(request, CloudflareZones.readZone(zones, request).zone()),
+        "allow_lossy");
     recordOperations.registerRoutes(routes);
     zoneOperations.registerRoutes(routes);
     routes.addBlocking(

@@ -33,6 +33,7 @@ final class ImportReport {
 
   private final DnsName domain;
   private final boolean importsApex;
+  private final boolean allowsLossy;
   private final Map<WarningCause, TreeMap<Long, String>> warningsByCause =
       new EnumMap<>(WarningCause.class);
   private final List<SkippedRecord> skipped = new ArrayList<>();
@@ -43,8 +44,13 @@ final class ImportReport {
   private long firstOutOfZoneLine = Long.MAX_VALUE;
 
   ImportReport(DnsName domain, boolean importsApex) {
+    this(domain, importsApex, /* allowsLossy= */ false);
+  }
+
+  ImportReport(DnsName domain, boolean importsApex, boolean allowsLossy) {
     this.domain = domain;
     this.importsApex = importsApex;
+    this.allowsLossy = allowsLossy;
   }
 
   /** Returns whether the RRset is a setting or belongs in the parent zone, and is not stored. */
@@ -60,8 +66,17 @@ final class ImportReport {
     return isCloudflareFile;
   }
 
-  /** Keeps one warning of {@code cause} for each of its lowest lines. */
+  /**
+   * Keeps one warning of {@code cause} for each of its lowest lines. A lossy cause is an error,
+   * unless the import allows it.
+   */
   synchronized void addWarning(WarningCause cause, long line, Supplier<String> message) {
+    if (cause.isLossy() && !allowsLossy) {
+      throw new ZoneFileException(
+          line,
+          message.get()
+              + ". Correct the line, or accept this with ?allow_lossy=true (--allow-lossy)");
+    }
     TreeMap<Long, String> warningsByLine =
         warningsByCause.computeIfAbsent(cause, _ -> new TreeMap<>());
     warningCount++;
@@ -159,10 +174,6 @@ final class ImportReport {
 
   synchronized List<SkippedRecord> getSkippedRecords() {
     return List.copyOf(skipped);
-  }
-
-  synchronized boolean hasWarning(WarningCause cause) {
-    return warningsByCause.containsKey(cause);
   }
 
   synchronized long getWarningCount() {

@@ -13,5 +13,10 @@ enum WarningCause {
   UNPORTABLE_DATA,
   PROXIED,
   CLOUDFLARE_TAGS,
-  ROUTING_POLICY
+  ROUTING_POLICY;
+
+  /** Returns whether the zone would answer differently from what the file's author meant. */
+  boolean isLossy() {
+    return this == PROXIED || this == ROUTING_POLICY;
+  }
 }

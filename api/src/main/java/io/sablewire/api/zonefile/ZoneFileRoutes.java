@@ -2,7 +2,6 @@ package io.sablewire.api.zonefile;
 
 import com.google.common.primitives.Bytes;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
-import io.sablewire.api.auth.Principal;
 import io.sablewire.api.http.ApiException;
 import io.sablewire.api.http.ApiRequest;
 import io.sablewire.api.http.ApiResponse;
@@ -46,8 +45,7 @@ public final class ZoneFileRoutes implements RouteGroup {
       Math.clamp(Runtime.getRuntime().maxMemory() >> 27, 4, 16);
 
   /** A parsed file. {@code notes} are its warnings and the reasons for skipped records. */
-  public record ParsedFile(
-      List<NameRecords> names, long recordCount, List<String> notes, boolean hasProxiedRecords) {}
+  public record ParsedFile(List<NameRecords> names, long recordCount, List<String> notes) {}
 
   private final ZoneQueries zones;
   private final ZoneImporter importer;
@@ -96,7 +94,13 @@ public final class ZoneFileRoutes implements RouteGroup {
   @Override
   public void registerRoutes(Routes routes) {
     routes.addStreaming(
-        HttpMethod.PUT, PATH, this::importZoneFile, "apex", "dry_run", "allow_mass_deletion");
+        HttpMethod.PUT,
+        PATH,
+        this::importZoneFile,
+        "apex",
+        "dry_run",
+        "allow_mass_deletion",
+        "allow_lossy");
     routes.addStreaming(
         HttpMethod.GET,
         PATH,
@@ -116,7 +120,8 @@ public final class ZoneFileRoutes implements RouteGroup {
         new ZoneImporter.Mode(
             Boolean.TRUE.equals(request.getQueryParameter("apex", ZoneFileRoutes::parseApexMode)),
             isParameterTrue(request, "dry_run"),
-            isParameterTrue(request, "allow_mass_deletion"));
+            isParameterTrue(request, "allow_mass_deletion"),
+            isParameterTrue(request, "allow_lossy"));
     ZoneTarget target = request.getZoneTarget();
     boolean isForm =
         context
@@ -184,9 +189,11 @@ public final class ZoneFileRoutes implements RouteGroup {
 
   /** Parses a file into memory, without its apex SOA and NS. It changes no zone. */
   public ParsedFile parseCloudflareFile(
-      Principal principal, DnsName domain, byte[] file, int maxRecordCount) throws Exception {
+      ApiRequest request, DnsName domain, byte[] file, int maxRecordCount) throws Exception {
+    boolean allowsLossy = isParameterTrue(request, "allow_lossy");
     return importSlots.runTransfer(
-        principal, () -> importer.parseCloudflareFile(domain, file, maxRecordCount));
+        request.getPrincipal(),
+        () -> importer.parseCloudflareFile(domain, file, maxRecordCount, allowsLossy));
   }
 
   /** Streams the zone that {@code zoneReader} returns as the response of a streaming handler. */

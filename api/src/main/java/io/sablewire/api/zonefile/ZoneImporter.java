@@ -53,7 +53,8 @@ final class ZoneImporter implements AutoCloseable {
   private static final int MAX_PARSED_RDATA_BYTES = 8 << 20;
 
   /** The query parameters of an import. */
-  record Mode(boolean importsApex, boolean isDryRun, boolean allowsMassDeletion) {}
+  record Mode(
+      boolean importsApex, boolean isDryRun, boolean allowsMassDeletion, boolean allowsLossy) {}
 
   /**
    * The response to an import. {@code recordCount} counts distinct records, except skipped ones.
@@ -98,7 +99,7 @@ final class ZoneImporter implements AutoCloseable {
       ZoneTarget target, DnsName domain, InputStream input, Mode mode, TransferSlots.Slot slot)
       throws IOException, SQLException, InterruptedException {
     long startNanos = System.nanoTime();
-    ImportReport report = new ImportReport(domain, mode.importsApex());
+    ImportReport report = new ImportReport(domain, mode.importsApex(), mode.allowsLossy());
     try (SpillFile spillFile = new SpillFile(space)) {
       CRC32C checksum = new CRC32C();
       sorter.sortRecords(
@@ -242,9 +243,10 @@ final class ZoneImporter implements AutoCloseable {
             .formatted(counts.removed(), counts.countPrevious(), domain, counts.added()));
   }
 
-  ZoneFileRoutes.ParsedFile parseCloudflareFile(DnsName domain, byte[] file, int maxRecordCount)
+  ZoneFileRoutes.ParsedFile parseCloudflareFile(
+      DnsName domain, byte[] file, int maxRecordCount, boolean allowsLossy)
       throws IOException, InterruptedException {
-    ImportReport report = new ImportReport(domain, false);
+    ImportReport report = new ImportReport(domain, false, allowsLossy);
     report.markCloudflareFile();
     try (SpillFile spillFile = new SpillFile(space)) {
       sorter.sortRecords(domain, new ByteArrayInputStream(file), report, spillFile);
@@ -272,8 +274,7 @@ final class ZoneImporter implements AutoCloseable {
           .getWarnings()
           .forEach(
               warning -> notes.add("Line %d: %s".formatted(warning.line(), warning.message())));
-      return new ZoneFileRoutes.ParsedFile(
-          names, assembler.getRecordCount(), notes, report.hasWarning(WarningCause.PROXIED));
+      return new ZoneFileRoutes.ParsedFile(names, assembler.getRecordCount(), notes);
     }
   }
 

@@ -62,7 +62,7 @@ class ConcurrentImportTest {
                   target,
                   zone.domain(),
                   new ByteArrayInputStream(file),
-                  new ZoneImporter.Mode(false, false, false));
+                  new ZoneImporter.Mode(false, false, false, false));
 
       ZoneImporter.Result original = upload.call();
 
@@ -158,7 +158,7 @@ class ConcurrentImportTest {
           new ZoneTarget(zone.id(), null),
           zone.domain(),
           new ByteArrayInputStream(file),
-          new ZoneImporter.Mode(false, false, false),
+          new ZoneImporter.Mode(false, false, false, false),
           slot);
     }
   }

@@ -271,7 +271,7 @@ class LargeZoneTest {
         target,
         zone.domain(),
         new ByteArrayInputStream(text.getBytes(US_ASCII)),
-        new ZoneImporter.Mode(false, false, true));
+        new ZoneImporter.Mode(false, false, true, false));
   }
 
   private static List<NameRecords> readNames(ZoneSpool spool) {

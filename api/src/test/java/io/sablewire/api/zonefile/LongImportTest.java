@@ -57,7 +57,7 @@ class LongImportTest {
                         new ZoneTarget(zone.id(), null),
                         DOMAIN,
                         new ByteArrayInputStream("www 60 A 192.0.2.1".getBytes(US_ASCII)),
-                        new ZoneImporter.Mode(false, false, false)))
+                        new ZoneImporter.Mode(false, false, false, false)))
             .hasCause(endOfTest);
       }
     }

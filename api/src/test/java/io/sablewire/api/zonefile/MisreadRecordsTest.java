@@ -44,13 +44,29 @@ class MisreadRecordsTest {
           a 60 A 192.0.2.1 ; AWS routing="WEIGHTED" | a 60 A 192.0.2.1                       | routing policy
           """)
   void warnsOnTheLine(String text, String expectedRecord, String expectedCause) throws Exception {
-    ParsedZone zone = parseFile(text, 4096);
+    ParsedZone zone =
+        ParsedZone.parseLossy("example.com", text.replace('~', '\n').getBytes(UTF_8), 4096);
 
     assertThat(zone.formatRecords()).containsExactly(expectedRecord);
     assertThat(zone.report().getWarnings()).hasSize(1);
     ImportReport.Warning warning = zone.report().getWarnings().getFirst();
     assertThat(warning.line()).isEqualTo(text.split("~", -1).length);
     assertThat(warning.message()).contains(expectedCause);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          a 60 A 192.0.2.1 ; cf_tags=cf-proxied:true | proxied
+          a 60 A 192.0.2.1 ; AWS routing="FAILOVER"  | routing policy
+          """)
+  void refusesLossyRecordByDefault(String text, String expectedCause) {
+    assertThatThrownBy(() -> parseFile("z 60 A 192.0.2.9~" + text, 4096))
+        .hasMessageStartingWith("Zone file line 2: ")
+        .hasMessageContainingAll(expectedCause, "?allow_lossy=true");
   }
 
   @ParameterizedTest

@@ -36,7 +36,7 @@ class OverloadedImportTest {
                 new ZoneTarget(zone.id(), null),
                 zone.domain(),
                 new ByteArrayInputStream("www 60 A 192.0.2.1".getBytes(US_ASCII)),
-                new ZoneImporter.Mode(false, false, false));
+                new ZoneImporter.Mode(false, false, false, false));
 
         assertThat(result.version()).isEqualTo(2);
         assertThat(attemptCount).hasValue(3);

@@ -26,7 +26,17 @@ record ParsedZone(DnsName domain, List<NameRecords> names, long recordCount, Imp
   static ParsedZone parse(String origin, byte[] text, int chunkBytes, boolean importsApex)
       throws Exception {
     DnsName domain = DnsName.parse(origin);
-    ImportReport report = new ImportReport(domain, importsApex);
+    return parse(domain, text, chunkBytes, new ImportReport(domain, importsApex));
+  }
+
+  /** Parses as an import with {@code ?allow_lossy=true} does. */
+  static ParsedZone parseLossy(String origin, byte[] text, int chunkBytes) throws Exception {
+    DnsName domain = DnsName.parse(origin);
+    return parse(domain, text, chunkBytes, new ImportReport(domain, false, true));
+  }
+
+  private static ParsedZone parse(DnsName domain, byte[] text, int chunkBytes, ImportReport report)
+      throws Exception {
     Path directory = Path.of(System.getProperty("java.io.tmpdir"));
     try (ZoneFileSorter sorter = new ZoneFileSorter(3, chunkBytes);
         SpillFile spillFile = new SpillFile(new SpillSpace(directory, 1 << 30))) {

@@ -32,7 +32,6 @@ class PublicZoneFilesTest {
           cli53/big.txt,                              example.com, 109
           cli53/uppercase.txt,                        example.com, 10
           cli53/wildcard.txt,                         example.com, 1
-          cli53/weighted.txt,                         example.com, 2
           cpanel/example.db,                          example.com, 16
           octodns-bind/unit.tests.tst,                unit.tests,  37
           dnsjava/zonefileEx1,                        example.com, 8
@@ -68,6 +67,7 @@ class PublicZoneFilesTest {
       textBlock =
           """
           cli53/alias.txt,                            2,  Unknown record type or class 'AWS'
+          cli53/weighted.txt,                         1,  routing policy
           cli53/replace1.txt,                         14, Unknown record type or class 'AWS'
           cli53/replace2.txt,                         14, Unknown record type or class 'AWS'
           cloudflare-templates/clickfunnels.txt,      12, a CNAME cannot coexist

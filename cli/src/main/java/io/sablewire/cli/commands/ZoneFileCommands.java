@@ -67,6 +67,12 @@ final class ZoneFileCommands {
         description = "Confirms an import that removes more than half of the zone's RRsets.")
     private boolean allowsMassDeletion;
 
+    @Option(
+        names = "--allow-lossy",
+        description =
+            "Imports records that cannot be served as the file means them, with a warning for each.")
+    private boolean allowsLossy;
+
     @Override
     public Integer call() {
       return options.runSession(this::importFile);
@@ -80,6 +86,7 @@ final class ZoneFileCommands {
               .addField("apex", importsApex ? "import" : null)
               .addField("dry_run", isDryRun ? "true" : null)
               .addField("allow_mass_deletion", allowsMassDeletion ? "true" : null)
+              .addField("allow_lossy", allowsLossy ? "true" : null)
               .toMap();
       JsonNode reply;
       try (ProgressBar progressBar = session.progressBar()) {
