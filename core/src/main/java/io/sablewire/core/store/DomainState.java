@@ -129,6 +129,11 @@ public record DomainState(
     return findSweep(zoneId).isPresent() || isSplit(zoneId);
   }
 
+  /** Returns whether the zone's keys are of no version, so that none of them may be served. */
+  public boolean isIncomplete(long zoneId) {
+    return isSplit(zoneId) || findSweep(zoneId).filter(Sweep::hasImport).isPresent();
+  }
+
   public Optional<UndoLog> findUndoLog(long zoneId) {
     return undoLogs.stream().filter(log -> log.zoneId() == zoneId).findAny();
   }
