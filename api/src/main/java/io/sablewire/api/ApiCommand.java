@@ -35,6 +35,7 @@ import io.sablewire.runtime.AddressConverter;
 import io.sablewire.runtime.KafkaOptions;
 import io.sablewire.runtime.Node;
 import io.sablewire.runtime.NodeOptions;
+import io.sablewire.runtime.SecretCipher;
 import io.sablewire.runtime.TokenHash;
 import io.sablewire.runtime.dns.DnsServer;
 import io.sablewire.runtime.dns.DnsServerLimits;
@@ -110,6 +111,7 @@ public final class ApiCommand implements Callable<Integer> {
     HttpServerOptions serverOptions = node.createHttpServerOptions("--listen", listenAddress);
     UnaryOperator<ZoneWriter> addDefaults = defaultSettings.createDecorator();
     TokenHash operatorTokenHash = nodeOptions.getOperatorTokenHash();
+    SecretCipher cipher = nodeOptions.readSecretCipher();
     StoreClient store = node.closeOnShutdown(storeOptions.createClient(nodeOptions));
     ZoneDatabase database = node.closeOnShutdown(databaseOptions.open("api"));
     database.migrateSchema(new DeploymentHistory(kafkaOptions, store)::hasSavedChanges);
@@ -121,7 +123,8 @@ public final class ApiCommand implements Callable<Integer> {
             node.startThread(
                 "source-fence-" + shard.getIndex(),
                 new FormerSourceFence(database, shard)::runChecks));
-    AccountStore accounts = new AccountStore(database);
+    AccountStore accounts = new AccountStore(database, cipher);
+    node.startThread("secret-encryption", accounts.getTsigSecrets()::runEncryption);
     RevocationLog revocations = new RevocationLog(kafkaOptions);
     node.startThread("revocations", revocations::followLog);
     node.addReadinessCheck("revocations_loaded", revocations::isLoaded);

@@ -40,6 +40,12 @@ public final class NodeOptions {
       description = "File that holds the token for store RPC and replication.")
   @Nullable Path clusterTokenFile;
 
+  @Option(
+      names = SecretCipher.FLAG,
+      paramLabel = "FILE",
+      description = "File of the keys that encrypt stored secrets. Required on API nodes.")
+  @Nullable Path encryptionKeyFile;
+
   @Option(names = "--tls-certificate", paramLabel = "FILE", description = "PEM certificate chain.")
   @Nullable Path tlsCertificate;
 
@@ -71,6 +77,10 @@ public final class NodeOptions {
 
   public Token readClusterToken() {
     return Token.read("--cluster-token-file", clusterTokenFile);
+  }
+
+  public SecretCipher readSecretCipher() {
+    return SecretCipher.readKeyFile(encryptionKeyFile);
   }
 
   /** Returns the TLS files, if any. With them, all listeners and store connections use TLS. */

@@ -3,6 +3,7 @@ package io.sablewire.api.http;
 import com.google.common.base.Throwables;
 import io.sablewire.api.write.WriteException;
 import io.sablewire.core.model.InvalidInputException;
+import io.sablewire.runtime.EncryptionKeyException;
 import io.sablewire.runtime.Problems;
 import io.sablewire.store.StoreUnavailableException;
 import io.sablewire.zonedb.ConnectionShares;
@@ -40,6 +41,7 @@ public final class ProblemResponses {
             case SQLException e when SqlErrors.isSchemaMissing(e) ->
                 new ApiException(
                     503, "A database shard has no schema and must be restored; retry later");
+            case EncryptionKeyException e -> new ApiException(503, String.valueOf(e.getMessage()));
             case StoreUnavailableException _ ->
                 new ApiException(503, "No root edge node is available; retry later");
             default -> null;

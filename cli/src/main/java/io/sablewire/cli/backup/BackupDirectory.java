@@ -35,7 +35,7 @@ record BackupDirectory(Path path) {
     }
   }
 
-  /** Creates the directory with mode 0700, because the dumps hold TSIG keys. */
+  /** Creates the directory with mode 0700, because the dumps hold all zones and credentials. */
   void createEmpty() throws IOException {
     Files.createDirectories(path);
     try (Stream<Path> entries = Files.list(path)) {

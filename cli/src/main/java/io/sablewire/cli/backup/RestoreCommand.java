@@ -18,6 +18,7 @@ import io.sablewire.zonedb.backup.ShardRestore;
 import io.sablewire.zonedb.move.PartitionMover;
 import io.sablewire.zonedb.query.AccountStore;
 import io.sablewire.zonedb.query.RevocationKeys;
+import io.sablewire.zonedb.query.TsigSecrets;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -214,6 +215,8 @@ public final class RestoreCommand implements Callable<Integer> {
     }
     boolean knowsRevocations = mergeRevocations(new AccountStore(database), manifest);
 
+    TsigSecrets tsigSecrets = new AccountStore(database).getTsigSecrets();
+    Set<String> previousKeyIds = tsigSecrets.readKeyIds();
     getOutput().println("Replacing the domains that differ; writes wait meanwhile");
     LongAdder domainCount = new LongAdder();
     ParallelTasks.runAll(
@@ -221,6 +224,14 @@ public final class RestoreCommand implements Callable<Integer> {
         restore -> domainCount.add(restore.replaceDomains(knowsRevocations || trustsCredentials)));
     new AccountStore(database).addZoneAccounts(database.getShards());
     getOutput().printf("The database is restored: %d domains differed%n", domainCount.sum());
+    Set<String> addedKeyIds = Sets.difference(tsigSecrets.readKeyIds(), previousKeyIds);
+    if (!addedKeyIds.isEmpty()) {
+      getOutput()
+          .printf(
+              "The restored TSIG keys are encrypted under key_ids=%s, and work only on API nodes that have those keys."
+                  + " If the backup is of another deployment, append its secrets/encryption-key to this one's; see docs/deployment.md%n",
+              addedKeyIds);
+    }
     long withheldCount = restores.stream().mapToLong(ShardRestore::getWithheldPointCount).sum();
     if (withheldCount > 0) {
       getOutput()

@@ -3,6 +3,7 @@ package io.sablewire.launcher.deploy;
 import io.sablewire.launcher.local.ClusterFile;
 import io.sablewire.launcher.local.ClusterFiles;
 import io.sablewire.launcher.node.ClusterLayout;
+import io.sablewire.launcher.node.EncryptionKeyFile;
 import io.sablewire.launcher.node.FormerHosts;
 import io.sablewire.launcher.node.JsonFiles;
 import io.sablewire.launcher.node.NodeContext;
@@ -70,6 +71,8 @@ final class GenerateCommand implements Callable<Integer> {
     Path secrets = directory.resolve(ClusterFiles.SECRETS_DIRECTORY);
     PortAssignments ports = readPorts(directory);
     ClusterLayout layout = createLayout(directory, ports);
+    EncryptionKeyFile.distributeKeys(
+        secrets, layout.nodes(), node -> resolveNodeDirectory(layout, node));
     Secret.generateMissing(secrets);
     recordReplacement(directory);
     JsonFiles.write(directory.resolve(ClusterLayout.FILE_NAME), layout);

@@ -1,11 +1,13 @@
 package io.sablewire.launcher.local;
 
 import io.sablewire.launcher.node.ClusterLayout;
+import io.sablewire.launcher.node.EncryptionKeyFile;
 import io.sablewire.launcher.node.JsonFiles;
 import io.sablewire.launcher.node.NodeContext;
 import io.sablewire.launcher.node.NodeGroup;
 import io.sablewire.launcher.node.NodeProcess;
 import io.sablewire.launcher.node.PrivateFiles;
+import io.sablewire.launcher.node.Role;
 import io.sablewire.launcher.node.Secret;
 import io.sablewire.launcher.node.TlsCredentials;
 import io.sablewire.runtime.UsageException;
@@ -73,7 +75,12 @@ public final class LocalCluster {
 
   /** Starts a node unless it is running, and records its pid in cluster.json. */
   public void launchNode(String name) throws Exception {
-    openNode(name).start(false);
+    NodeProcess process = openNode(name);
+    if (process.context().node().role() == Role.API) {
+      // After an upgrade, a node may be restarted before the first 'local up'.
+      distributeEncryptionKeys(ClusterLayout.read(directory));
+    }
+    process.start(false);
     writeClusterFile();
   }
 
@@ -105,6 +112,7 @@ public final class LocalCluster {
       }
     }
     Path secrets = directory.resolve(ClusterFiles.SECRETS_DIRECTORY);
+    distributeEncryptionKeys(layout);
     Secret.generateMissing(secrets);
     TlsCredentials credentials = layout.tls() ? new TlsCredentials(secrets) : null;
     NodeGroup.create(layout, layout.nodes(), directory)
@@ -119,6 +127,18 @@ public final class LocalCluster {
               }
             });
     JsonFiles.write(layoutFile, layout);
+  }
+
+  private void distributeEncryptionKeys(ClusterLayout layout) throws Exception {
+    PrivateFiles.callWithLock(
+        directory.resolve("cluster.lock"),
+        () -> {
+          EncryptionKeyFile.distributeKeys(
+              directory.resolve(ClusterFiles.SECRETS_DIRECTORY),
+              layout.nodes(),
+              node -> new NodeContext(layout, node, directory).getDirectory());
+          return true;
+        });
   }
 
   private void startNodes(NodeGroup nodes) throws Exception {

@@ -54,6 +54,9 @@ record ApplicationDriver(NodeContext context) implements RoleDriver {
     if (Files.exists(appendTokenFile)) {
       flags.put("append-token-file", appendTokenFile);
     }
+    if (EncryptionKeyFile.isNeededBy(node)) {
+      flags.put("encryption-key-file", context.resolveFile(EncryptionKeyFile.FILE_NAME));
+    }
     if (layout.tls()) {
       flags.put("tls-certificate", context.resolveFile(NodeContext.IDENTITY_FILE));
       flags.put("tls-private-key", context.resolveFile(NodeContext.IDENTITY_FILE));

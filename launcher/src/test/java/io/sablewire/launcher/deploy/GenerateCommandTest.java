@@ -8,6 +8,7 @@ import io.sablewire.launcher.node.ClusterLayout;
 import io.sablewire.launcher.node.NodeProcess;
 import io.sablewire.launcher.node.NodeSpec;
 import io.sablewire.launcher.node.Role;
+import io.sablewire.runtime.SecretCipher;
 import io.sablewire.runtime.UsageException;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -52,6 +53,27 @@ class GenerateCommandTest {
     assertThat(ClusterLayout.read(output).clusterId()).isEqualTo(clusterId);
     assertThat(output.resolve("hosts/c/nodes/edge-2/cluster-token")).hasContent(token);
     assertThat(output.resolve("hosts/c/nodes/edge-2/ca.pem")).hasContent(certificate);
+  }
+
+  @Test
+  void neverReplacesTheEncryptionKey() throws IOException {
+    runGenerate(HOSTS, "--allow-insecure");
+    Path source = output.resolve("secrets/encryption-key");
+    Path copy = output.resolve("hosts/a/nodes/api-1/encryption-key");
+    String key = Files.readString(source);
+
+    Files.delete(source);
+    assertThat(runGenerate(HOSTS, "--allow-insecure")).isEqualTo(2);
+    assertThat(source).doesNotExist();
+    String otherKey = SecretCipher.generateKeyFile();
+    Files.writeString(source, otherKey);
+    assertThat(runGenerate(HOSTS, "--allow-insecure")).isEqualTo(2);
+    assertThat(copy).hasContent(key);
+
+    Files.writeString(source, otherKey + key);
+    assertThat(runGenerate(HOSTS, "--allow-insecure")).isZero();
+    assertThat(copy).hasContent(otherKey + key);
+    assertThat(output.resolve("hosts/a/nodes/edge-1/encryption-key")).doesNotExist();
   }
 
   @Test

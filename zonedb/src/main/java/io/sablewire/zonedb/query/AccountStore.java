@@ -2,6 +2,7 @@ package io.sablewire.zonedb.query;
 
 import com.google.common.collect.ImmutableSet;
 import io.sablewire.core.model.Bytes;
+import io.sablewire.runtime.SecretCipher;
 import io.sablewire.zonedb.Pipeline;
 import io.sablewire.zonedb.Shard;
 import io.sablewire.zonedb.ZoneDatabase;
@@ -19,11 +20,23 @@ import java.util.stream.IntStream;
 /** Accounts and their credentials, on shard 0. Methods block. */
 public final class AccountStore {
   // A separate pool, so that slow zone queries cannot delay authentication.
-  private final Statements statements = Statements.create("accounts", 4);
+  // TsigSecrets identifies earlier releases by their name for it, "accounts".
+  private final Statements statements = Statements.create("credentials", 4);
   private final Shard shard;
+  private final TsigSecrets tsigSecrets;
 
+  /** Creates a store that can neither add a TSIG key nor find an encrypted one. */
   public AccountStore(ZoneDatabase database) {
+    this(database, SecretCipher.WITHOUT_KEYS);
+  }
+
+  public AccountStore(ZoneDatabase database, SecretCipher cipher) {
     shard = database.getShards().getFirst();
+    tsigSecrets = new TsigSecrets(statements, shard, cipher);
+  }
+
+  public TsigSecrets getTsigSecrets() {
+    return tsigSecrets;
   }
 
   /** Returns the secret with which API nodes authenticate to each other. */
@@ -64,18 +77,24 @@ public final class AccountStore {
 
   /** Stores {@code credential} and creates its account if necessary. */
   public void addCredential(Credential credential) throws SQLException {
+    boolean isTsigKey = credential.kind() == Credential.Kind.TSIG_KEY;
+    String encryptionKeyId = isTsigKey ? tsigSecrets.requireKeys() : "";
     createAccount(credential.account());
     writeRows(
         """
-        INSERT INTO credentials (id, account, kind, secret, description, created_at,
+        INSERT INTO credentials (id, account, kind, secret, encryption_key_id, description, created_at,
           read_only, zone_ids, expires_at)
-        VALUES (?, ?, ?, ?, ?, ?, ?, ?::bigint[], nullif(?::text, '')::timestamptz) RETURNING id
+        VALUES (?, ?, ?, ?, nullif(?::text, ''), ?, ?, ?, ?::bigint[], nullif(?::text, '')::timestamptz)
+        RETURNING id
         """,
         row -> row.getString(1),
         credential.id(),
         credential.account(),
         credential.kind().name(),
-        credential.secret().array(),
+        isTsigKey
+            ? tsigSecrets.encryptSecret(credential.account(), credential.id(), credential.secret())
+            : credential.secret().array(),
+        encryptionKeyId,
         credential.description(),
         Timestamp.from(credential.createdAt()),
         credential.scope().isReadOnly(),
@@ -134,9 +153,10 @@ public final class AccountStore {
     return findRow(sql, AccountStore::readCredential, tokenHash.array());
   }
 
+  /** Returns the key with its decrypted secret. The other methods return the stored bytes. */
   public Optional<Credential> findTsigKey(String id) throws SQLException {
     String sql = "SELECT * FROM credentials WHERE id = ? AND kind = 'TSIG_KEY'";
-    return findRow(sql, AccountStore::readCredential, id);
+    return findRow(sql, row -> readCredential(row, tsigSecrets.decryptSecret(row)), id);
   }
 
   /** Like {@link #readRows}, and fails afterward if a server setting can lose the commit. */
@@ -161,12 +181,16 @@ public final class AccountStore {
   }
 
   private static Credential readCredential(ResultSet row) throws SQLException {
+    return readCredential(row, Bytes.wrap(row.getBytes("secret")));
+  }
+
+  private static Credential readCredential(ResultSet row, Bytes secret) throws SQLException {
     Timestamp expiresAt = row.getTimestamp("expires_at");
     return new Credential(
         row.getString("id"),
         row.getString("account"),
         Credential.Kind.valueOf(row.getString("kind")),
-        Bytes.wrap(row.getBytes("secret")),
+        secret,
         row.getString("description"),
         row.getTimestamp("created_at").toInstant(),
         new TokenScope(
