@@ -1,0 +1,109 @@
+package io.sablewire.zonedb.job;
+
+import io.sablewire.core.model.DnsName;
+import io.sablewire.core.model.DomainVersion;
+import io.sablewire.core.model.Partitions;
+import io.sablewire.zonedb.Pipeline;
+import io.sablewire.zonedb.PrimaryConnection;
+import io.sablewire.zonedb.SessionProfile;
+import io.sablewire.zonedb.Shard;
+import io.sablewire.zonedb.ZoneDatabase;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/** The builders' view of the import jobs that wait for an image. Thread-safe; methods block. */
+public final class StagingStore {
+  private static final SessionProfile PROFILE =
+      SessionProfile.createIndexed("staging", 2, Duration.ofSeconds(15), Map.of());
+
+  private static final String LIST_JOBS =
+      """
+      SELECT id, domain, zone_id, generation, start_version, start_token, is_staged FROM import_jobs
+      WHERE ended_at IS NULL AND needs_image
+        AND zone_id & 255 = ANY ((SELECT get_owned_partitions())::int[])
+      """;
+
+  private static final String UPDATE_JOB =
+      """
+      UPDATE import_jobs SET progress = ?, is_staged = is_staged OR ?, builder_active_at = now()
+      WHERE id = ? AND ended_at IS NULL RETURNING id
+      """;
+
+  /**
+   * An open job whose generation is complete. From now on, a row of the generation changes only at
+   * a name that a change of the zone after {@code startVersion} lists.
+   *
+   * @param generation for a rollback, one that was live before and may be staged by a later job
+   */
+  public record StagingJob(
+      long id,
+      DnsName domain,
+      long zoneId,
+      long generation,
+      DomainVersion startVersion,
+      boolean isStaged) {}
+
+  private final ZoneDatabase database;
+
+  public StagingStore(ZoneDatabase database) {
+    this.database = database;
+  }
+
+  /**
+   * Lists the jobs of the partitions that {@code shard} has. An empty result is not confirmed by a
+   * standby, so that an idle poll writes no WAL.
+   */
+  public List<StagingJob> listJobs(Shard shard) throws SQLException {
+    try (PrimaryConnection connection = shard.getUnconfirmedConnection(PROFILE)) {
+      List<StagingJob> jobs =
+          Pipeline.queryRows(
+              connection,
+              LIST_JOBS,
+              row ->
+                  new StagingJob(
+                      row.getLong("id"),
+                      DnsName.parse(row.getString("domain")),
+                      row.getLong("zone_id"),
+                      row.getLong("generation"),
+                      new DomainVersion(row.getLong("start_version"), row.getLong("start_token")),
+                      row.getBoolean("is_staged")));
+      if (!jobs.isEmpty()) {
+        connection.confirmReads();
+      }
+      return jobs;
+    }
+  }
+
+  /**
+   * Stores {@code fraction}, from 0 to 1, as a heartbeat. Without heartbeats the job commits before
+   * it is staged. Returns false if the job has ended.
+   */
+  public boolean recordProgress(StagingJob job, double fraction) throws SQLException {
+    return updateJob(job, Math.clamp(fraction, 0, 1), false);
+  }
+
+  /** Lets the job commit. Returns false if it has ended. */
+  public boolean markStaged(StagingJob job) throws SQLException {
+    return updateJob(job, 1, true);
+  }
+
+  private boolean updateJob(StagingJob job, double fraction, boolean isStaged) throws SQLException {
+    return database.runWithRerouting(
+        () -> {
+          Shard shard = database.getShard(job.zoneId());
+          List<Long> ids = new ArrayList<>();
+          try (Connection connection = shard.getUnconfirmedConnection(PROFILE)) {
+            new Pipeline()
+                .addFence(shard, IntStream.of(Partitions.getPartition(job.zoneId())))
+                .addQuery(UPDATE_JOB, row -> ids.add(row.getLong(1)), fraction, isStaged, job.id())
+                .execute(connection);
+          }
+          return !ids.isEmpty();
+        });
+  }
+}
