@@ -673,6 +673,8 @@ components:
         soa_retry: {$ref: "#/components/schemas/Seconds"}
         soa_expire: {$ref: "#/components/schemas/Seconds"}
         soa_minimum: {$ref: "#/components/schemas/Seconds"}
+        soa_serial: {type: [integer, "null"], minimum: 0, maximum: 4294967295}
+        notify_targets: {type: [array, "null"], maxItems: 16, items: {type: string}}
         description: {type: [string, "null"], maxLength: 1024}
     Zone:
       type: object

@@ -80,7 +80,8 @@ public final class TestBatches {
                             34,
                             Bytes.parseHex("0d"),
                             Bytes.parseHex("0f"),
-                            Bytes.parseHex("0e"))))));
+                            Bytes.parseHex("0e"))))),
+            4_000_000_000L);
     return new EdgeBatch(
         0,
         state,

@@ -27,19 +27,25 @@ public final class Rows {
     return new LogHead(row.getLong(1), row.getLong(2), row.getInt(3));
   }
 
-  /** Reads {@code id, domain, status, settings, generation}. */
+  /** Reads {@code id, domain, status, settings, generation, version, serial_offset}. */
   public static Zone readZone(ResultSet row) throws SQLException {
-    return readZone(row, DnsName.parse(row.getString("domain")));
+    return readZone(row, DnsName.parse(row.getString("domain")), readSerial(row));
+  }
+
+  /** Reads a zone's {@code version, serial_offset}. */
+  public static long readSerial(ResultSet row) throws SQLException {
+    return row.getLong("version") + row.getLong("serial_offset");
   }
 
   /** Reads {@code id, status, settings, generation}. */
-  public static Zone readZone(ResultSet row, DnsName domain) throws SQLException {
+  public static Zone readZone(ResultSet row, DnsName domain, long serial) throws SQLException {
     return new Zone(
         row.getLong("id"),
         domain,
         ZoneStatus.parse(row.getString("status")),
         ZoneSettings.parse(row.getString("settings")),
-        row.getLong("generation"));
+        row.getLong("generation"),
+        serial);
   }
 
   /** Reads {@code version, history_token}. */

@@ -8,12 +8,14 @@ import org.xbill.DNS.Type;
 
 /** The apex RRsets that come from settings, as an edge node at one version serves them. */
 record ApexRecords(RRset soa, RRset nameservers) {
-  static ApexRecords from(Zone zone, long version) {
+  static ApexRecords from(Zone zone) {
     ApexSettings settings = ApexSettings.from(zone.settings());
     RRset soa = settings.soa();
     return new ApexRecords(
         new RRset(
-            Type.SOA, soa.ttl(), List.of(ApexSettings.withSerial(soa.rdata().getFirst(), version))),
+            Type.SOA,
+            soa.ttl(),
+            List.of(ApexSettings.withSerial(soa.rdata().getFirst(), zone.serial()))),
         settings.nameservers());
   }
 }

@@ -73,7 +73,7 @@ final class DynamicUpdate implements SingleUseEditor {
         name -> {
           Map<Integer, RRset> rrsets = Objects.requireNonNull(rrsetsByName.get(name));
           if (name.equals(domain)) {
-            ApexRecords apex = ApexRecords.from(zone, domainVersion);
+            ApexRecords apex = ApexRecords.from(zone);
             rrsets = new HashMap<>(rrsets);
             rrsets.put(Type.SOA, apex.soa());
             rrsets.put(Type.NS, apex.nameservers());

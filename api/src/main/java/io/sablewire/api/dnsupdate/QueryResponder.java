@@ -85,7 +85,7 @@ final class QueryResponder {
     Record question = query.getQuestion();
     // RFC 1995 section 2: the SOA alone tells an IXFR client to retry over TCP.
     int type = question.getType() == Type.IXFR ? Type.SOA : question.getType();
-    ApexRecords apex = ApexRecords.from(view.zone(), view.version());
+    ApexRecords apex = ApexRecords.from(view.zone());
     List<RRset> rrsets = new ArrayList<>(view.readName(name).rrsets());
     if (name.isApex()) {
       rrsets.addAll(List.of(apex.soa(), apex.nameservers()));

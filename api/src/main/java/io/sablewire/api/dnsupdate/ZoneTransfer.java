@@ -43,7 +43,7 @@ final class ZoneTransfer {
   /** Blocks until the socket has accepted the last message. */
   void sendZone(ZoneSpool spool) {
     DnsName domain = spool.getZone().domain();
-    ApexRecords apex = ApexRecords.from(spool.getZone(), spool.getVersion());
+    ApexRecords apex = ApexRecords.from(spool.getZone());
     addRRset(domain, apex.soa());
     addRRset(domain, apex.nameservers());
     spool.forEachName(

@@ -57,15 +57,12 @@ public final class ChangeExplainer {
             .orElseThrow(() -> new ApiException(404, "The zone was deleted during the request"));
     Change change = dryRun.change();
     newZone =
-        new Zone(
-            oldZone.id(),
-            oldZone.domain(),
+        oldZone.withState(
             change.kind() == Change.Kind.UPDATE_STATUS ? dryRun.zone().status() : oldZone.status(),
             // Not the request's patch, which lacks the deployment's defaults.
             oldZone
                 .settings()
-                .applyPatch(dryRun.zone().settings().createUndoPatch(change.settingNames())),
-            oldZone.generation());
+                .applyPatch(dryRun.zone().settings().createUndoPatch(change.settingNames())));
   }
 
   /** Blocks on {@code snapshot}. */

@@ -44,7 +44,7 @@ import java.util.function.Supplier;
  * enums that it holds, needs a new {@link #PATH}: nodes of different versions then do not connect.
  */
 final class ForwardCodec {
-  static final String PATH = "/v1/forwarded-writes/3";
+  static final String PATH = "/v1/forwarded-writes/4";
 
   private static final int MAX_PATCH_COUNT = 16;
   private static final int MAX_RDATA_BYTES = 4096;
@@ -166,7 +166,8 @@ final class ForwardCodec {
       ZoneRow row = requireNonNull(result.row());
       writeText(output, row.zone().status().toString());
       writeText(output, row.zone().settings().toString());
-      writeText(output.writeLong(row.zone().generation()), row.account());
+      writeText(
+          output.writeLong(row.zone().generation()).writeLong(row.zone().serial()), row.account());
       output.writeLong(row.version()).writeLong(row.importedRRsetCount());
       output.writeBoolean(row.isDeleted());
     }
@@ -192,6 +193,7 @@ final class ForwardCodec {
             change.domain(),
             ZoneStatus.parse(readText(input)),
             ZoneSettings.parse(readText(input)),
+            input.readLong(),
             input.readLong());
     ZoneRow row =
         new ZoneRow(zone, readText(input), input.readLong(), input.readLong(), input.readBoolean());

@@ -193,7 +193,7 @@ final class RequestExecutor {
       rows.putAcceptedToken(accept.domain(), accept.edgeVersion().historyToken());
       // Any of the zones may have had a discarded change, whose version must fail If-Match.
       for (ZoneRow row : rows.getLiveZones(accept.domain())) {
-        rows.putZone(row.withVersion(result.getVersion()));
+        rows.putZone(row.skipToVersion(result.getVersion()));
       }
     }
     if (request instanceof EditNames edit) {
@@ -323,6 +323,8 @@ final class RequestExecutor {
       checkRecordIdCount(zone.id(), request.version());
     }
     storeResult(creation, 0);
+    // The deleted zone's secondaries must take the restored one as newer.
+    rows.putZone(requireNonNull(creation.row()).withSerial(zone.serial()));
     rows.attachRollbackPoint(point);
     rows.moveRecordIds(zone.id(), creation.zone().id());
     List<Change> precedingChanges = Lists.newArrayList(creation.change());
@@ -367,7 +369,7 @@ final class RequestExecutor {
     }
     long id = rows.allocateZoneId(request.domain());
     ZoneSettings settings = ZoneSettings.DEFAULTS.applyPatch(request.settings());
-    Zone zone = new Zone(id, request.domain(), request.status(), settings, id);
+    Zone zone = new Zone(id, request.domain(), request.status(), settings, id, 0);
     return createResult(new ZoneRow(zone, request.account(), 0, 0, false), Kind.CREATE_ZONE);
   }
 
@@ -377,7 +379,7 @@ final class RequestExecutor {
     ZoneRow row =
         rows.getLiveZones(request.domain()).stream()
             .max(Comparator.comparing(candidate -> candidate.zone().status().isOwner()))
-            .map(candidate -> candidate.withVersion(number))
+            .map(candidate -> candidate.skipToVersion(number))
             .orElse(null);
     Change change =
         new Change(
@@ -514,7 +516,9 @@ final class RequestExecutor {
             List.copyOf(types),
             settings,
             kind == Kind.CREATE_ZONE || kind == Kind.UPDATE_STATUS ? row.zone().status() : null);
-    return new WriteResult(change, row.withVersion(change.version().number()), names);
+    long serial = SerialPolicy.computeSerial(rows, row.zone(), change);
+    return new WriteResult(
+        change, row.withVersion(change.version().number()).withSerial(serial), names);
   }
 
   /** Token 0 is reserved for version 0. */

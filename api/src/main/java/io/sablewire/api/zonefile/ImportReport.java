@@ -149,13 +149,13 @@ final class ImportReport {
   }
 
   private static ObjectNode convertSoa(int ttl, String text) {
-    // The third field is the serial, which is always the domain's version.
     String[] fields = text.split(" ", -1);
     return JsonNodeFactory.instance
         .objectNode()
         .put(Setting.SOA_TTL.toString(), ttl)
         .put(Setting.SOA_MNAME.toString(), fields[0])
         .put(Setting.SOA_RNAME.toString(), fields[1])
+        .put(Setting.SOA_SERIAL.toString(), Long.parseLong(fields[2]))
         .put(Setting.SOA_REFRESH.toString(), Long.parseLong(fields[3]))
         .put(Setting.SOA_RETRY.toString(), Long.parseLong(fields[4]))
         .put(Setting.SOA_EXPIRE.toString(), Long.parseLong(fields[5]))

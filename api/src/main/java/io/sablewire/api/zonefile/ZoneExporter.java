@@ -20,7 +20,7 @@ final class ZoneExporter {
   static void writeZone(ZoneSpool spool, Consumer<byte[]> output) {
     DnsName domain = spool.getZone().domain();
     ApexSettings apex = ApexSettings.from(spool.getZone().settings());
-    Bytes soa = ApexSettings.withSerial(apex.soa().rdata().getFirst(), spool.getVersion());
+    Bytes soa = ApexSettings.withSerial(apex.soa().rdata().getFirst(), spool.getZone().serial());
     StringBuilder text = new StringBuilder("$ORIGIN ").append(domain).append('\n');
     appendRRset(text, domain.toString(), new RRset(Type.SOA, apex.soa().ttl(), List.of(soa)));
     appendRRset(text, domain.toString(), apex.nameservers());

@@ -21,6 +21,7 @@ import io.sablewire.zonedb.TestPostgres;
 import java.sql.Connection;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.AfterAll;
@@ -168,7 +169,8 @@ class ProductInterfaceTest {
       values.add(TextNode.valueOf(name.toString()));
     }
     Zone zone = fixture.createZone("formats.test");
-    for (Setting setting : Setting.values()) {
+    for (Setting setting :
+        EnumSet.complementOf(EnumSet.of(Setting.SOA_SERIAL, Setting.NOTIFY_TARGETS))) {
       List<String> accepted =
           fixture.queryTexts(
               zone,

@@ -108,7 +108,7 @@ class ZoneFileParserTest {
             """
             {"ns_ttl":50,"nameservers":["ns1.example.com."],"soa_ttl":50,\
             "soa_mname":"ns1.example.com.","soa_rname":"first\\\\.last.example.com.",\
-            "soa_refresh":7200,"soa_retry":180,"soa_expire":2419200,"soa_minimum":50}""");
+            "soa_serial":1,"soa_refresh":7200,"soa_retry":180,"soa_expire":2419200,"soa_minimum":50}""");
   }
 
   @Test

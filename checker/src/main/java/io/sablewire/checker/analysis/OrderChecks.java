@@ -1,5 +1,6 @@
 package io.sablewire.checker.analysis;
 
+import com.google.common.collect.Range;
 import io.sablewire.checker.history.Event.DnsRead;
 import io.sablewire.checker.history.Event.EdgeRead;
 import io.sablewire.checker.history.Event.KeyRead;
@@ -34,6 +35,7 @@ final class OrderChecks {
   private final Map<String, Watermark> nodeVersions = new HashMap<>();
   private final Map<List<String>, Watermark> nameVersions = new HashMap<>();
   private final Map<String, Watermark> claimedNameVersions = new HashMap<>();
+  private final Map<Long, Long> maxDnsVersions = new HashMap<>();
   private final Watermark claimedZoneVersions = new Watermark();
 
   OrderChecks(DomainEvents events, DomainModel model) {
@@ -46,11 +48,37 @@ final class OrderChecks {
     List<EdgeRead> reads =
         events
             .selectEvents(EdgeRead.class)
+            .map(this::resolveSerial)
             .sorted(Comparator.comparingLong(EdgeRead::start))
             .toList();
     checkSyncClaims(reads);
     reads.forEach(this::checkRead);
     checkSequences();
+  }
+
+  /** Replaces a serial by the lowest version that serves it, or by one that does not exist. */
+  private EdgeRead resolveSerial(EdgeRead read) {
+    if (!(read instanceof DnsRead dns) || dns.version() < 0) {
+      return read;
+    }
+    Range<Long> versions =
+        model.findSerialVersions(dns.version()).orElse(Range.singleton(model.getLastVersion() + 1));
+    maxDnsVersions.put(versions.lowerEndpoint(), versions.upperEndpoint());
+    return new DnsRead(
+        dns.domain(),
+        dns.node(),
+        dns.start(),
+        dns.end(),
+        versions.lowerEndpoint(),
+        dns.name(),
+        dns.answer());
+  }
+
+  /** Returns the highest version that the node may have had. Other zones do not move a serial. */
+  private long getMaxVersion(EdgeRead read) {
+    return read instanceof DnsRead
+        ? maxDnsVersions.getOrDefault(read.version(), read.version())
+        : read.version();
   }
 
   private void checkRead(EdgeRead read) {
@@ -61,7 +89,7 @@ final class OrderChecks {
     }
     Watermark served = nodeVersions.computeIfAbsent(read.node(), _ -> new Watermark());
     long minVersion = served.getValueBefore(read.start());
-    if (read.version() >= 0 && read.version() < minVersion) {
+    if (read.version() >= 0 && getMaxVersion(read) < minVersion) {
       reportRegression(read, minVersion);
     }
     served.recordValue(read.end(), read.version());
@@ -133,8 +161,8 @@ final class OrderChecks {
       NavigableMap<Long, Long> lowest =
           lowestVersions.computeIfAbsent(read.node(), _ -> new TreeMap<>());
       if (read.version() >= 0
-          && (lowest.isEmpty() || read.version() <= lowest.sequencedValues().getFirst())) {
-        lowest.putIfAbsent(read.start(), read.version());
+          && (lowest.isEmpty() || getMaxVersion(read) <= lowest.sequencedValues().getFirst())) {
+        lowest.putIfAbsent(read.start(), getMaxVersion(read));
       }
     }
     for (SyncClaim claim : events.selectEvents(SyncClaim.class).toList()) {

@@ -71,7 +71,10 @@ public sealed interface Event {
   record OwnerRead(String domain, String node, long start, long end, long version, long zoneId)
       implements EdgeRead {}
 
-  /** A TXT query, or an SOA query if {@code name} is empty. The answer's serial is zeroed. */
+  /**
+   * A TXT query, or an SOA query if {@code name} is empty. The answer's serial is in {@code
+   * version}, and zeroed in {@code answer}.
+   */
   record DnsRead(
       String domain, String node, long start, long end, long version, String name, String answer)
       implements EdgeRead {}

@@ -1,5 +1,6 @@
 package io.sablewire.checker.model;
 
+import com.google.common.collect.Range;
 import io.sablewire.checker.history.Event.Write;
 import io.sablewire.checker.history.Operation.CreateZone;
 import io.sablewire.checker.history.Operation.DeleteZone;
@@ -34,6 +35,7 @@ public final class DomainModel {
   private final String domain;
   private final List<Write> writes = new ArrayList<>();
   private final Map<Long, ZoneTimeline> zones = new HashMap<>();
+  private final SerialTimeline serials = new SerialTimeline();
   private boolean isOversized;
 
   public DomainModel(String domain) {
@@ -70,6 +72,32 @@ public final class DomainModel {
       case DeleteZone delete -> getZone(delete.zoneId()).deleteZone(version);
     }
     writes.add(write);
+    long ownerId = 0;
+    for (Map.Entry<Long, ZoneTimeline> zone : zones.entrySet()) {
+      if (zone.getValue().existsAt(version)
+          && ZoneState.isOwnerStatus(zone.getValue().getStatus(version))) {
+        ownerId = zone.getKey();
+      }
+    }
+    serials.addVersion(version, getZoneId(write), ownerId);
+  }
+
+  private static long getZoneId(Write write) {
+    return switch (write.operation()) {
+      case CreateZone _ -> write.createdZoneId();
+      case EditRecords edit -> edit.zoneId();
+      case UpdateSettings update -> update.zoneId();
+      case UpdateStatus update -> update.zoneId();
+      case ImportZone upload -> upload.zoneId();
+      case RollBackZone rollback -> rollback.zoneId();
+      case RebuildZone rebuild -> rebuild.zoneId();
+      case DeleteZone delete -> delete.zoneId();
+    };
+  }
+
+  /** Returns the versions that serve {@code serial}, all of which give the same answers. */
+  public Optional<Range<Long>> findSerialVersions(long serial) {
+    return serials.findVersions(serial);
   }
 
   public long getLastVersion() {

@@ -45,11 +45,12 @@ final class SettingArguments {
       return NullNode.getInstance();
     }
     return switch (setting.getFormat()) {
-      case SECONDS -> Objects.<Object>requireNonNullElse(Longs.tryParse(text), text);
+      case SECONDS, SERIAL -> Objects.<Object>requireNonNullElse(Longs.tryParse(text), text);
       case BOOLEAN ->
           Map.<String, Object>of("true", true, "false", false)
               .getOrDefault(Ascii.toLowerCase(text), text);
       case NAME_LIST -> Splitter.on(',').trimResults().splitToList(text);
+      case ADDRESS_LIST -> Splitter.on(',').trimResults().omitEmptyStrings().splitToList(text);
       case NAME, TEXT -> text;
     };
   }

@@ -64,7 +64,8 @@ final class DomainBuild {
             state.activation(),
             state.splitBuild(),
             failure,
-            state.undoLogs());
+            state.undoLogs(),
+            state.serial());
     return new BuildOutcome.Built(new EdgeBatch(state.batchId(), failed, List.of(), List.of()), 0);
   }
 
@@ -136,11 +137,22 @@ final class DomainBuild {
             activation,
             plan.getSplitBuild(),
             failure,
-            List.copyOf(undoLogs.values()));
+            List.copyOf(undoLogs.values()),
+            selectSerial());
     // StoredValues searches unconfirmed batches by key. The sort is stable, so later writes win.
     mutations.sort(Comparator.comparing(Mutation::key));
     return new BuildOutcome.Built(
         new EdgeBatch(state.batchId(), next, mutations, records), rowsRead);
+  }
+
+  /** Returns the owner's serial. While there is no owner, or it is withheld, the serial stays. */
+  private long selectSerial() {
+    for (Zone zone : row.zones()) {
+      if (zone.status().isOwner() && activation == null) {
+        return zone.serial();
+      }
+    }
+    return state.serial();
   }
 
   private List<Sweep> listSweeps() {

@@ -45,10 +45,10 @@ public record ApexSettings(RRset nameservers, RRset soa, int negativeTtl) {
         Math.min(soaTtl, minimum));
   }
 
-  /** Returns {@code soaRdata} with the serial of the domain version {@code version}. */
-  public static Bytes withSerial(Bytes soaRdata, long version) {
+  /** Returns {@code soaRdata} with {@code serial}. */
+  public static Bytes withSerial(Bytes soaRdata, long serial) {
     byte[] rdata = soaRdata.array().clone();
-    ByteBuffer.wrap(rdata).putInt(rdata.length - SOA_NUMBER_BYTES, (int) version);
+    ByteBuffer.wrap(rdata).putInt(rdata.length - SOA_NUMBER_BYTES, (int) serial);
     return Bytes.wrap(rdata);
   }
 

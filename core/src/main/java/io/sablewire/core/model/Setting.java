@@ -5,6 +5,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.google.common.base.Ascii;
+import com.google.common.net.HostAndPort;
+import com.google.common.net.InetAddresses;
+import com.google.common.net.InternetDomainName;
 import java.util.Optional;
 
 /** Declares each zone setting once, with the compiler input that it belongs to. */
@@ -21,9 +24,12 @@ public enum Setting {
   SOA_RETRY(Input.APEX, Format.SECONDS, "3600"),
   SOA_EXPIRE(Input.APEX, Format.SECONDS, "1209600"),
   SOA_MINIMUM(Input.APEX, Format.SECONDS, "300"),
+  SOA_SERIAL(Input.NONE, Format.SERIAL, "0"),
+  NOTIFY_TARGETS(Input.NONE, Format.ADDRESS_LIST, "[]"),
   DESCRIPTION(Input.NONE, Format.TEXT, "\"\"");
 
   public static final int MAX_NAMESERVERS = 32;
+  public static final int MAX_ADDRESSES = 16;
   public static final int MAX_TEXT_LENGTH = 1024;
 
   /** The compiler input that can read a setting. The planner derives the scope from it. */
@@ -36,9 +42,11 @@ public enum Setting {
   /** The JSON values that a setting accepts. */
   public enum Format {
     SECONDS("an integer from 0 to 2147483647"),
+    SERIAL("an integer from 0 to " + Serials.MAX_SERIAL),
     BOOLEAN("true or false"),
     NAME("a DNS name"),
     NAME_LIST("an array of 1 to " + MAX_NAMESERVERS + " DNS names"),
+    ADDRESS_LIST("an array of at most " + MAX_ADDRESSES + " strings HOST:PORT"),
     TEXT(
         "a string of at most "
             + MAX_TEXT_LENGTH
@@ -83,6 +91,10 @@ public enum Setting {
         switch (format) {
           case SECONDS ->
               value.isIntegralNumber() && value.canConvertToInt() && value.intValue() >= 0;
+          case SERIAL ->
+              value.isIntegralNumber()
+                  && value.canConvertToLong()
+                  && value.longValue() == Serials.wrapNumber(value.longValue());
           case BOOLEAN -> value.isBoolean();
           case NAME -> value.isTextual();
           case NAME_LIST ->
@@ -90,6 +102,10 @@ public enum Setting {
                   && !value.isEmpty()
                   && value.size() <= MAX_NAMESERVERS
                   && value.valueStream().allMatch(JsonNode::isTextual);
+          case ADDRESS_LIST ->
+              value.isArray()
+                  && value.size() <= MAX_ADDRESSES
+                  && value.valueStream().allMatch(Setting::isHostAndPort);
           case TEXT ->
               value.isTextual()
                   && value.textValue().codePoints().count() <= MAX_TEXT_LENGTH
@@ -102,13 +118,24 @@ public enum Setting {
               .formatted(this, Ascii.truncate(value.toString(), 100, "..."), format.description));
     }
     return switch (format) {
-      case SECONDS, BOOLEAN, TEXT -> value;
+      case SECONDS, SERIAL, BOOLEAN, ADDRESS_LIST, TEXT -> value;
       case NAME -> normalizeName(value);
       case NAME_LIST ->
           JsonNodeFactory.instance
               .arrayNode()
               .addAll(value.valueStream().map(this::normalizeName).distinct().toList());
     };
+  }
+
+  private static boolean isHostAndPort(JsonNode value) {
+    try {
+      HostAndPort address = HostAndPort.fromString(value.asText()).requireBracketsForIPv6();
+      return address.getPortOrDefault(0) != 0
+          && (InetAddresses.isInetAddress(address.getHost())
+              || InternetDomainName.isValid(address.getHost()));
+    } catch (IllegalArgumentException _) {
+      return false;
+    }
   }
 
   private JsonNode normalizeName(JsonNode value) {

@@ -4,6 +4,7 @@ import io.sablewire.core.keys.EdgeKeys;
 import io.sablewire.core.model.Change;
 import io.sablewire.core.model.DnsName;
 import io.sablewire.core.model.DomainVersion;
+import io.sablewire.core.model.Serials;
 import io.sablewire.core.plan.BuildPlanner;
 import io.sablewire.core.plan.ScopeKind;
 import java.util.List;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param batchId the unique id of the last accepted batch; 0 before the first
  * @param sequence the number of accepted batches
  * @param builtZoneIds the zones that have keys, ascending
+ * @param serial the SOA serial of the zone that the domain key serves, or served last
  */
 public record DomainState(
     DnsName domain,
@@ -29,7 +31,8 @@ public record DomainState(
     @Nullable PendingActivation activation,
     @Nullable SplitBuild splitBuild,
     @Nullable Failure failure,
-    List<UndoLog> undoLogs) {
+    List<UndoLog> undoLogs,
+    long serial) {
   /**
    * The {@code keyFormatVersion} while a zone is retained. A builder that knows no retention drops
    * it from the state, and the unknown format makes it rebuild the zone's skipped changes.
@@ -40,9 +43,10 @@ public record DomainState(
     builtZoneIds = List.copyOf(builtZoneIds);
     sweeps = List.copyOf(sweeps);
     undoLogs = List.copyOf(undoLogs);
+    serial = Serials.wrapNumber(serial);
   }
 
-  /** Creates a state without undo logs. */
+  /** Creates a state without undo logs, whose serial is its version. */
   public DomainState(
       DnsName domain,
       DomainVersion version,
@@ -65,7 +69,8 @@ public record DomainState(
         activation,
         splitBuild,
         failure,
-        List.of());
+        List.of(),
+        version.number());
   }
 
   /** Returns the state of a domain that has no accepted batch. */

@@ -205,7 +205,8 @@ final class HistoryGenerator {
     settings.put(
         name,
         switch (setting.getFormat()) {
-          case SECONDS -> number * 200;
+          case SECONDS, SERIAL -> number * 200;
+          case ADDRESS_LIST -> List.of("n" + number + ".example:53");
           case BOOLEAN -> number != 0;
           case NAME, TEXT -> "n" + number + ".example.";
           case NAME_LIST -> List.of("n" + number + ".example.", "m.example.");

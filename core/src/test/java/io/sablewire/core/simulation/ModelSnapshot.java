@@ -85,7 +85,13 @@ final class ModelSnapshot implements ZoneSnapshot {
 
   private static Zone toZone(DomainImage image, ZoneImage zone) {
     ZoneSettings settings = ZoneSettings.DEFAULTS.applyPatch(MAPPER.valueToTree(zone.settings()));
-    return new Zone(zone.id(), image.domain, zone.status(), settings, zone.generation());
+    return new Zone(
+        zone.id(),
+        image.domain,
+        zone.status(),
+        settings,
+        zone.generation(),
+        image.version.number());
   }
 
   @Override

@@ -34,11 +34,11 @@ public interface DnsSnapshot extends AutoCloseable {
   @Nullable Bytes findFirstKeyInRange(KeyRange range);
 
   /**
-   * Returns the applied version of a domain, or 0 if it has no state.
+   * Returns the SOA serial of the zone that a domain serves, or 0 if it has no state.
    *
    * @param domainKey the domain's key, as built by {@code EdgeKeys}
    */
-  long getDomainVersion(byte[] domainKey);
+  long getSerial(byte[] domainKey);
 
   /** Returns whether a domain whose {@code domainKey} is absent may have a saved, active zone. */
   boolean isOwnerUnknown(byte[] domainKey);

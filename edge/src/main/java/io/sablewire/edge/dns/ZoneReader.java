@@ -90,10 +90,10 @@ final class ZoneReader implements NameView {
     return metadata;
   }
 
-  /** Returns the SOA for a negative answer, with the applied domain version as its serial. */
+  /** Returns the SOA for a negative answer. */
   RRset readSoa() {
-    long version = snapshot.getDomainVersion(EdgeKeys.getDomainKey(domain).array());
-    Bytes rdata = ApexSettings.withSerial(metadata.soaRdata(), version);
+    long serial = snapshot.getSerial(EdgeKeys.getDomainKey(domain).array());
+    Bytes rdata = ApexSettings.withSerial(metadata.soaRdata(), serial);
     return new RRset(Type.SOA, metadata.negativeTtl(), List.of(rdata));
   }
 

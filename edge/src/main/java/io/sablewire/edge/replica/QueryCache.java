@@ -170,13 +170,13 @@ record QueryCache(ValueCache values, DomainFilter domains, TombstoneRuns tombsto
     }
 
     @Override
-    public long getDomainVersion(byte[] domainKey) {
-      byte[] version =
+    public long getSerial(byte[] domainKey) {
+      byte[] serial =
           values.getValue(
               ReplicaKeys.getStateKey(EdgeKeys.decodeDomain(Bytes.wrap(domainKey))).array(),
               snapshot.getSequenceNumber(),
-              _ -> Longs.toByteArray(snapshot.getDomainVersion(domainKey)));
-      return Longs.fromByteArray(requireNonNull(version));
+              _ -> Longs.toByteArray(snapshot.getSerial(domainKey)));
+      return Longs.fromByteArray(requireNonNull(serial));
     }
 
     @Override

@@ -181,8 +181,8 @@ public final class ReplicaSnapshot implements DnsSnapshot {
   }
 
   @Override
-  public long getDomainVersion(byte[] domainKey) {
-    return readState(EdgeKeys.decodeDomain(Bytes.wrap(domainKey))).getVersion();
+  public long getSerial(byte[] domainKey) {
+    return StoreCodec.decodeSerial(readState(EdgeKeys.decodeDomain(Bytes.wrap(domainKey))));
   }
 
   @Override

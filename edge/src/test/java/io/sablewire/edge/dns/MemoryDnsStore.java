@@ -68,7 +68,7 @@ final class MemoryDnsStore implements DnsStore, DnsSnapshot {
       }
     }
     ZoneSettings settings = ZoneSettings.parse(settingsJson).applyPatch(apexSettings);
-    Zone zone = new Zone(++lastZoneId, domain, status, settings, 1);
+    Zone zone = new Zone(++lastZoneId, domain, status, settings, 1, 0);
     ZoneTraits traits = ZoneTraits.NONE;
     for (Map.Entry<NameKey, List<Record>> entry : recordsByName.entrySet()) {
       NameRecords records = new NameRecords(entry.getKey(), groupRecords(entry.getValue()));
@@ -167,7 +167,7 @@ final class MemoryDnsStore implements DnsStore, DnsSnapshot {
   }
 
   @Override
-  public long getDomainVersion(byte[] domainKey) {
+  public long getSerial(byte[] domainKey) {
     getCount++;
     return domainVersions.getOrDefault(Bytes.wrap(domainKey), 0L);
   }

@@ -288,7 +288,7 @@ final class EdgeStoreTest {
       applyBatches(
           createBatch("a.test", 2, List.of(new Mutation.DeleteRange(EdgeKeys.getZoneRange(1)))));
       assertThat(old.getValue(createKey(1, 0).array())).hasSize(8);
-      assertThat(old.getDomainVersion(EdgeKeys.getDomainKey(DOMAIN).array())).isEqualTo(1);
+      assertThat(old.getSerial(EdgeKeys.getDomainKey(DOMAIN).array())).isEqualTo(1);
       assertThat(listKeys()).isEmpty();
     }
   }

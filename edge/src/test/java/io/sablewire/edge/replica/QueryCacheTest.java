@@ -140,8 +140,7 @@ final class QueryCacheTest {
                 .isEqualTo(snapshot.containsKeyWithPrefix(key));
             assertThat(view.getValue(key)).isEqualTo(snapshot.getValue(key));
           }
-          assertThat(view.getDomainVersion(domainKey))
-              .isEqualTo(snapshot.getDomainVersion(domainKey));
+          assertThat(view.getSerial(domainKey)).isEqualTo(snapshot.getSerial(domainKey));
           comparisonCount++;
         }
         if (snapshots.size() > 200) {

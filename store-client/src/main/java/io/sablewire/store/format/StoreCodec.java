@@ -10,6 +10,7 @@ import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.DnsName;
 import io.sablewire.core.model.DomainVersion;
 import io.sablewire.core.model.NameKey;
+import io.sablewire.core.model.Serials;
 import io.sablewire.core.plan.ScopeKind;
 import io.sablewire.core.store.BuildRecord;
 import io.sablewire.core.store.DomainState;
@@ -135,6 +136,9 @@ public final class StoreCodec {
             .setSequence(state.sequence())
             .setKeyFormatVersion(state.keyFormatVersion())
             .addAllBuiltZoneIds(state.builtZoneIds());
+    if (state.serial() != Serials.wrapNumber(state.version().number())) {
+      message.setSerial((int) state.serial());
+    }
     PendingActivation activation = state.activation();
     if (activation != null) {
       message
@@ -191,7 +195,12 @@ public final class StoreCodec {
         state.hasFailure()
             ? new Failure(state.getFailure().getReason(), state.getFailure().getIsFork())
             : null,
-        Lists.transform(state.getUndoLogsList(), StoreCodec::decodeUndoLog));
+        Lists.transform(state.getUndoLogsList(), StoreCodec::decodeUndoLog),
+        decodeSerial(state));
+  }
+
+  public static long decodeSerial(State state) {
+    return Serials.wrapNumber(state.hasSerial() ? state.getSerial() : state.getVersion());
   }
 
   private static OpenSplitBuild.ZoneRange encodeZoneRange(SplitBuild.ZoneRange range) {

@@ -103,7 +103,8 @@ final class FormatTest {
                 Integer.MAX_VALUE,
                 Collections.nCopies(100, new SplitBuild.ZoneRange(-1, -1, -1))),
             new Failure(reason, true),
-            Collections.nCopies(100, undoLog));
+            Collections.nCopies(100, undoLog),
+            -2);
     List<Mutation> puts =
         Collections.nCopies(100, new Mutation.Put(key, Bytes.wrap(new byte[300_000])));
     for (EdgeBatch batch :

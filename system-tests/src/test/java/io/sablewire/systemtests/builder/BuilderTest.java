@@ -95,7 +95,8 @@ class BuilderTest {
     for (Setting setting : Setting.values()) {
       Object value =
           switch (setting.getFormat()) {
-            case SECONDS -> 77;
+            case SECONDS, SERIAL -> 77;
+            case ADDRESS_LIST -> List.of();
             case BOOLEAN -> true;
             case NAME, TEXT -> "changed.example.";
             case NAME_LIST -> List.of("changed.example.");
@@ -103,7 +104,8 @@ class BuilderTest {
       long version =
           fixture.api.updateSettings(zone.id(), Map.of(setting.toString(), value)).join();
       switch (setting.toString()) {
-        case "description" -> assertBuild(zone, version, "names", 0, 0);
+        case "description", "soa_serial", "notify_targets" ->
+            assertBuild(zone, version, "names", 0, 0);
         case "min_ttl", "flatten_cnames" -> assertBuild(zone, version, "names_and_metadata", 0, 1);
         case "nameservers", "ns_ttl" -> assertBuild(zone, version, "apex_and_metadata", 0, 1);
         default -> assertBuild(zone, version, "apex_and_metadata", 0, 2);

@@ -48,7 +48,7 @@ final class DomainDecoder {
       domains.set(index, domain);
     }
     if (row.getString("status") != null) {
-      Zone zone = Rows.readZone(row, domain.domain());
+      Zone zone = Rows.readZone(row, domain.domain(), row.getLong("serial"));
       domain.zones().add(zone);
       importedRowCounts.put(zone.generation(), row.getLong("imported_rrset_count"));
     }

@@ -22,7 +22,8 @@ final class SnapshotSql {
       CROSS JOIN LATERAL (
         SELECT version, history_token, accepted_token FROM domains WHERE name = q.name OFFSET 0) d
       LEFT JOIN LATERAL (
-        SELECT id, status, settings, generation, imported_rrset_count FROM zones
+        SELECT id, status, settings, generation, imported_rrset_count, version + serial_offset AS serial
+        FROM zones
         WHERE domain = q.name AND NOT deleted OFFSET 0) z ON true""";
 
   static final int MAX_DOMAIN_CHANGES = 4096;

@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -73,11 +74,13 @@ public final class WorkingSet {
   final Set<DnsName> domainsWithIntents = new HashSet<>();
   final Map<DnsName, ZoneRow> ownersByAncestor = new HashMap<>();
   final Map<RecordKey, RecordIdentity> identities = new HashMap<>();
+  final Map<DnsName, Long> storedFormerSerials = new HashMap<>();
   long lockEpochMillis;
 
   final List<Change> changes = new ArrayList<>();
   final Map<DomainVersion, RequestId> requestIdsByVersion = new HashMap<>();
   final Map<DnsName, Long> acceptedTokens = new HashMap<>();
+  final Map<DnsName, Long> formerSerials = new HashMap<>();
 
   /** The numbers that a domain's changes skip, as a comma-separated list of SQL ranges. */
   final Map<DnsName, String> skippedVersions = new HashMap<>();
@@ -259,7 +262,22 @@ public final class WorkingSet {
         .findFirst();
   }
 
+  /** Returns the serial of the present or last owner of a domain whose zones were all read. */
+  public OptionalLong findOwnerSerial(DnsName domain) {
+    Long serial = formerSerials.getOrDefault(domain, storedFormerSerials.get(domain));
+    for (ZoneRow row : getLiveZones(domain)) {
+      if (row.isOwner()) {
+        serial = row.zone().serial();
+      }
+    }
+    return serial == null ? OptionalLong.empty() : OptionalLong.of(serial);
+  }
+
   public void putZone(ZoneRow row) {
+    ZoneRow previous = findZone(row.zone().id());
+    if (previous != null && previous.isOwner() && !row.isOwner()) {
+      formerSerials.put(row.zone().domain(), previous.zone().serial());
+    }
     modifiedZones.put(row.zone().id(), row);
     zoneIdsByDomain.put(row.zone().domain(), row.zone().id());
   }

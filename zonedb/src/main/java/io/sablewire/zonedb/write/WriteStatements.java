@@ -39,11 +39,12 @@ final class WriteStatements {
       """
       UPDATE domains SET version = new.version, history_token = new.token,
         accepted_token = coalesce(new.accepted_token::bigint, domains.accepted_token),
+        former_serial = coalesce(new.former_serial::bigint, domains.former_serial),
         undone_versions = coalesce(
           domains.undone_versions + ('{' || new.skipped || '}')::int8multirange, domains.undone_versions)
       FROM (SELECT unnest(?::text[])::tid AS row_id, unnest(?::bigint[]) AS version,
         unnest(?::bigint[]) AS token, unnest(?::text[]) AS accepted_token,
-        unnest(?::text[]) AS skipped) AS new
+        unnest(?::text[]) AS skipped, unnest(?::text[]) AS former_serial) AS new
       WHERE domains.ctid = new.row_id
       """;
 
@@ -67,9 +68,11 @@ final class WriteStatements {
   // IS NOT DISTINCT FROM keeps the planner from using the primary key.
   private static final String UPDATE_ZONES =
       """
-      UPDATE zones SET version = new.version, settings = coalesce(new.settings::jsonb, zones.settings)
+      UPDATE zones SET version = new.version, serial_offset = new.serial_offset,
+        settings = coalesce(new.settings::jsonb, zones.settings)
       FROM (SELECT unnest(?::text[])::tid AS row_id, unnest(?::bigint[]) AS id,
-        unnest(?::bigint[]) AS version, unnest(?::text[]) AS settings) AS new
+        unnest(?::bigint[]) AS version, unnest(?::bigint[]) AS serial_offset,
+        unnest(?::text[]) AS settings) AS new
       WHERE zones.ctid = new.row_id AND zones.id IS NOT DISTINCT FROM new.id
       """;
   private static final String UPDATE_RRSETS =
@@ -84,14 +87,16 @@ final class WriteStatements {
   private static final String UPSERT_ZONES =
       """
       INSERT INTO zones
-        (id, domain, account, status, settings, generation, imported_rrset_count, version, deleted)
-      SELECT id, domain, account, status, settings::jsonb, generation, count, version, deleted = 1
+        (id, domain, account, status, settings, generation, imported_rrset_count, version,
+          serial_offset, deleted)
+      SELECT id, domain, account, status, settings::jsonb, generation, count, version, serial_offset,
+        deleted = 1
       FROM unnest(?::bigint[], ?::text[], ?::text[], ?::text[], ?::text[], ?::bigint[], ?::bigint[],
-        ?::bigint[], ?::int[])
-        AS new(id, domain, account, status, settings, generation, count, version, deleted)
+        ?::bigint[], ?::bigint[], ?::int[])
+        AS new(id, domain, account, status, settings, generation, count, version, serial_offset, deleted)
       ON CONFLICT (id) DO UPDATE SET status = excluded.status, settings = excluded.settings,
         generation = excluded.generation, imported_rrset_count = excluded.imported_rrset_count,
-        version = excluded.version, deleted = excluded.deleted
+        version = excluded.version, serial_offset = excluded.serial_offset, deleted = excluded.deleted
       """;
   private static final String INSERT_RRSETS =
       """
@@ -176,7 +181,8 @@ final class WriteStatements {
         toLongs(domains, domain -> rows.getVersion(domain).number()),
         toLongs(domains, domain -> rows.getVersion(domain).historyToken()),
         toOptionalTexts(domains, domain -> Objects.toString(rows.acceptedTokens.get(domain), null)),
-        toOptionalTexts(domains, rows.skippedVersions::get));
+        toOptionalTexts(domains, rows.skippedVersions::get),
+        toOptionalTexts(domains, domain -> Objects.toString(rows.formerSerials.get(domain), null)));
     List<Optional<RequestId>> requestIds =
         changes.stream()
             .map(change -> Optional.ofNullable(rows.requestIdsByVersion.get(change.version())))
@@ -252,6 +258,7 @@ final class WriteStatements {
           && stored
               .withState(stored.zone().status(), settings)
               .withVersion(row.version())
+              .withSerial(row.zone().serial())
               .equals(row)) {
         updates.add(row);
         newSettings.add(settings.equals(stored.zone().settings()) ? null : settings.toString());
@@ -265,6 +272,7 @@ final class WriteStatements {
         toOptionalTexts(updates, row -> rows.zoneRowIds.get(row.zone().id())),
         toLongs(updates, row -> row.zone().id()),
         toLongs(updates, ZoneRow::version),
+        toLongs(updates, ZoneRow::computeSerialOffset),
         newSettings.toArray(String[]::new));
     if (!upserts.isEmpty()) {
       pipeline.addCommand(
@@ -277,6 +285,7 @@ final class WriteStatements {
           toLongs(upserts, row -> row.zone().generation()),
           toLongs(upserts, ZoneRow::importedRRsetCount),
           toLongs(upserts, ZoneRow::version),
+          toLongs(upserts, ZoneRow::computeSerialOffset),
           toInts(upserts, row -> row.isDeleted() ? 1 : 0));
     }
   }

@@ -73,8 +73,14 @@ public final class WriteTransaction implements AutoCloseable {
   private static final String READ_DOMAIN_ZONES =
       """
       SELECT ctid::text AS row_id, id, domain, account, status, settings, generation,
-        imported_rrset_count, version, deleted
+        imported_rrset_count, version, serial_offset, deleted
       FROM zones WHERE NOT deleted AND domain = ANY (
+        ARRAY(SELECT domain FROM zones WHERE id = ANY (?::bigint[])) || ?::text[])
+      """;
+
+  private static final String READ_FORMER_SERIALS =
+      """
+      SELECT name, former_serial FROM domains WHERE former_serial IS NOT NULL AND name = ANY (
         ARRAY(SELECT domain FROM zones WHERE id = ANY (?::bigint[])) || ?::text[])
       """;
 
@@ -176,8 +182,13 @@ public final class WriteTransaction implements AutoCloseable {
         new ZoneLockQuery(rows, request.zoneIds(), isLarge ? List.of() : request.names());
     zones.addStatement(pipeline);
     if (!request.domains().isEmpty() || !request.statusZoneIds().isEmpty()) {
+      Object zoneIds = toLongs(request.statusZoneIds(), id -> id);
+      pipeline.addQuery(READ_DOMAIN_ZONES, rows::storeZone, zoneIds, names);
       pipeline.addQuery(
-          READ_DOMAIN_ZONES, rows::storeZone, toLongs(request.statusZoneIds(), id -> id), names);
+          READ_FORMER_SERIALS,
+          row -> rows.storedFormerSerials.put(rows.parseDomain(row.getString(1)), row.getLong(2)),
+          zoneIds,
+          names);
     }
     if (!request.generations().isEmpty()) {
       pipeline.addQuery(

@@ -13,25 +13,42 @@ public record ZoneRow(
     Zone zone, String account, long version, long importedRRsetCount, boolean isDeleted) {
   static ZoneRow readRow(ResultSet row, DnsName domain) throws SQLException {
     return new ZoneRow(
-        Rows.readZone(row, domain),
+        Rows.readZone(row, domain, Rows.readSerial(row)),
         row.getString("account"),
         row.getLong("version"),
         row.getLong("imported_rrset_count"),
         row.getBoolean("deleted"));
   }
 
+  boolean isOwner() {
+    return !isDeleted && zone.status().isOwner();
+  }
+
   public ZoneRow withVersion(long newVersion) {
     return new ZoneRow(zone, account, newVersion, importedRRsetCount, isDeleted);
   }
 
+  /** Returns the row after versions that may have changed it, each of which took a serial. */
+  public ZoneRow skipToVersion(long newVersion) {
+    return withVersion(newVersion).withSerial(zone.serial() + newVersion - version);
+  }
+
+  public ZoneRow withSerial(long serial) {
+    return new ZoneRow(zone.withSerial(serial), account, version, importedRRsetCount, isDeleted);
+  }
+
+  /** Returns the column {@code serial_offset}. */
+  long computeSerialOffset() {
+    return zone.serial() - version;
+  }
+
   public ZoneRow withState(ZoneStatus status, ZoneSettings settings) {
-    Zone updated = new Zone(zone.id(), zone.domain(), status, settings, zone.generation());
-    return new ZoneRow(updated, account, version, importedRRsetCount, isDeleted);
+    return new ZoneRow(
+        zone.withState(status, settings), account, version, importedRRsetCount, isDeleted);
   }
 
   public ZoneRow withGeneration(long generation, long rrsetCount) {
-    Zone updated = new Zone(zone.id(), zone.domain(), zone.status(), zone.settings(), generation);
-    return new ZoneRow(updated, account, version, rrsetCount, isDeleted);
+    return new ZoneRow(zone.withGeneration(generation), account, version, rrsetCount, isDeleted);
   }
 
   public ZoneRow toTombstone() {
