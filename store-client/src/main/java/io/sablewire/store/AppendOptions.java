@@ -31,4 +31,9 @@ public final class AppendOptions {
         ? new KafkaLogWriter(kafka, clientId, 1, Duration.ZERO)
         : store.openLogWriter(token);
   }
+
+  /** Returns a builder's uploader, which is usable until {@code store} is closed. */
+  public ImageUploader createUploader(StoreClient store) {
+    return store.createUploader(readToken());
+  }
 }

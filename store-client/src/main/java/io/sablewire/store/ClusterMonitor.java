@@ -5,6 +5,7 @@ import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Sets;
 import com.google.common.net.HostAndPort;
 import io.grpc.Channel;
+import io.grpc.ManagedChannel;
 import io.grpc.StatusRuntimeException;
 import io.sablewire.runtime.Timeouts;
 import io.sablewire.store.proto.StoreGrpc;
@@ -54,7 +55,7 @@ public final class ClusterMonitor implements AutoCloseable {
    */
   private static final int MAX_SITES_PER_SECOND = 100;
 
-  /** For this long after {@link #getLoad}, every heartbeat lists the sites. */
+  /** For this long after {@link #requestAllSites}, every heartbeat lists the sites. */
   private static final Duration LOAD_WATCH_TIME = Duration.ofSeconds(5);
 
   private static final long MAINTENANCE_PERIOD_MILLIS = Timeouts.scaleMillis(100).toMillis();
@@ -367,10 +368,39 @@ public final class ClusterMonitor implements AutoCloseable {
     return reconnectDeadlineNanos.isEmpty() ? position : Math.min(position, confirmedPosition);
   }
 
-  StoreLoad getLoad() {
+  /** Makes every heartbeat list the sites, for {@link #LOAD_WATCH_TIME}. */
+  void requestAllSites() {
     synchronized (lock) {
       loadWatchEndNanos = System.nanoTime() + LOAD_WATCH_TIME.toNanos();
     }
+  }
+
+  ImageReports getImageReports() {
+    synchronized (lock) {
+      return new ImageReports(
+          listSites().stream().filter(ClusterMonitor::isAnswering).toList(),
+          logId,
+          reconnectDeadlineNanos.isEmpty()
+              && watchedRoots.stream().noneMatch(root -> root.isStarting));
+    }
+  }
+
+  /** Opens a channel for bulk bytes, which the caller must shut down. */
+  ManagedChannel openTransferChannel(RootConnection root) {
+    return transport.openTransferChannel(root.address);
+  }
+
+  /** Returns a healthy root that is not in {@code excludedRoots}, if there is one. */
+  Optional<RootConnection> findHealthyRoot(Set<RootConnection> excludedRoots) {
+    synchronized (lock) {
+      return roots.stream()
+          .filter(root -> isHealthy(root) && !excludedRoots.contains(root))
+          .findFirst();
+    }
+  }
+
+  StoreLoad getLoad() {
+    requestAllSites();
     return computeLoad(listSites());
   }
 

@@ -5,10 +5,13 @@ import com.google.common.util.concurrent.ListenableFuture;
 import com.google.common.util.concurrent.MoreExecutors;
 import io.grpc.Deadline;
 import io.grpc.Status;
+import io.sablewire.core.build.MissingImageException;
 import io.sablewire.core.build.ReadLimitException;
 import io.sablewire.store.proto.StoreGrpc;
 import io.sablewire.store.proto.StoreGrpc.StoreFutureStub;
 import java.time.Duration;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -18,7 +21,10 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** One idempotent call, repeated on another root when its root fails, freezes or lags. */
+/**
+ * One idempotent call, repeated on another root when its root fails, freezes, lags or lacks an
+ * image.
+ */
 final class FailoverCall<R> {
   private static final long HEALTH_CHECK_PERIOD_MILLIS = 50;
   private static final long RETRY_DELAY_MILLIS = 25;
@@ -29,6 +35,9 @@ final class FailoverCall<R> {
   private final Deadline deadline;
   private final Function<StoreFutureStub, ListenableFuture<R>> method;
   private final CompletableFuture<R> result = new CompletableFuture<>();
+  // The attempts, which use these fields, run one after another.
+  private final Set<RootConnection> rootsWithoutImage = new HashSet<>();
+  private String missingImageMessage = "";
 
   private FailoverCall(
       ClusterMonitor monitor,
@@ -64,7 +73,14 @@ final class FailoverCall<R> {
   }
 
   private void startAttempt(@Nullable RootConnection failedRoot) {
-    RootConnection root = monitor.selectRoot(failedRoot);
+    RootConnection root =
+        rootsWithoutImage.isEmpty()
+            ? monitor.selectRoot(failedRoot)
+            : monitor.findHealthyRoot(rootsWithoutImage).orElse(null);
+    if (root == null) {
+      result.completeExceptionally(new MissingImageException(missingImageMessage));
+      return;
+    }
     ListenableFuture<R> attempt =
         method.apply(
             StoreGrpc.newFutureStub(isBulk ? root.bulkChannel : root.channel)
@@ -98,6 +114,10 @@ final class FailoverCall<R> {
     Status.Code code = status.getCode();
     if (code == Status.Code.RESOURCE_EXHAUSTED) {
       result.completeExceptionally(new ReadLimitException(StoreClient.MAX_VALUE_BYTES));
+    } else if (code == Status.Code.FAILED_PRECONDITION) {
+      rootsWithoutImage.add(root);
+      missingImageMessage = "No healthy root has the image: " + status.getDescription();
+      TIMER.execute(() -> startAttempt(root));
     } else if (code == Status.Code.UNAUTHENTICATED
         || code == Status.Code.INVALID_ARGUMENT
         || root.channel.isShutdown()

@@ -12,6 +12,7 @@ import io.grpc.Deadline;
 import io.grpc.Status;
 import io.sablewire.core.build.ReadLimitException;
 import io.sablewire.core.build.StoreReader;
+import io.sablewire.core.keys.ImagePointer;
 import io.sablewire.core.keys.KeyValue;
 import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.DnsName;
@@ -83,6 +84,11 @@ public final class StoreClient implements StoreReader, AutoCloseable {
   /** Returns a writer that appends through the roots. Close it before this client. */
   EdgeLogWriter openLogWriter(Token appendToken) {
     return new RemoteLogWriter(monitor, appendToken, APPEND_TIMEOUT);
+  }
+
+  /** {@code appendToken} may be null only if the roots have none. */
+  public ImageUploader createUploader(@Nullable Token appendToken) {
+    return new ImageUploader(monitor, appendToken);
   }
 
   @Override
@@ -206,9 +212,30 @@ public final class StoreClient implements StoreReader, AutoCloseable {
         .thenApply(StoreClient::decodeResult);
   }
 
-  /** Completes once every reachable node serves {@code position}, or after {@code timeout}. */
+  /**
+   * Completes once every reachable node serves {@code position} for every domain, or after {@code
+   * timeout}.
+   */
   public CompletableFuture<SyncStatus> awaitPosition(long position, Duration timeout) {
     return monitor.awaitPosition(position, timeout);
+  }
+
+  /**
+   * Returns, without I/O, which nodes have the file of {@code pointer}, whose batch was accepted at
+   * or before {@code position}. While it is polled, the result is about one heartbeat old for each
+   * level of the tree.
+   */
+  public ImageAvailability getAvailability(ImagePointer pointer, long position) {
+    monitor.requestAllSites();
+    return monitor.getImageReports().getAvailability(pointer, position);
+  }
+
+  /**
+   * Lists, without I/O, live pointers whose file no serving node has. If there are many, it lists
+   * the others once these are replaced.
+   */
+  public List<ImagePointer> listLostImages() {
+    return monitor.getImageReports().listLostImages();
   }
 
   /** Returns the highest position that a root has reported, without I/O. */

@@ -59,6 +59,7 @@ public final class StoreTransport {
   // Separate, so that frames from a parent never wait for handshakes and checkpoint uploads.
   private static final EventLoopGroup CLIENT_LOOPS = createEventLoops("store-client");
   private static final EventLoopGroup SERVER_LOOPS = createEventLoops("store-server");
+  private static final EventLoopGroup TRANSFER_LOOPS = createEventLoops("store-transfer");
 
   // gRPC logs a stack trace for each stream that a lost peer leaves; callers log the failed call.
   // The field keeps the logger, and so its level, from being collected.
@@ -108,6 +109,11 @@ public final class StoreTransport {
   /** Opens a channel that parses its replies in a thread pool, so that they delay no others. */
   public ManagedChannel openBulkChannel(HostAndPort address) {
     return configureChannel(address).build();
+  }
+
+  /** Like {@link #openChannel}, on event loops that carry no frames and no reads. */
+  public ManagedChannel openTransferChannel(HostAndPort address) {
+    return configureChannel(address).eventLoopGroup(TRANSFER_LOOPS).directExecutor().build();
   }
 
   private NettyChannelBuilder configureChannel(HostAndPort address) {

@@ -8,6 +8,7 @@ import com.google.common.util.concurrent.MoreExecutors;
 import io.grpc.Status;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
+import io.sablewire.core.build.MissingImageException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -55,6 +56,9 @@ public final class Calls {
   }
 
   public static Status toStatus(Throwable error) {
+    if (Throwables.getRootCause(error) instanceof MissingImageException missing) {
+      return Status.FAILED_PRECONDITION.withDescription(missing.getMessage());
+    }
     Status status = Status.fromThrowable(error);
     return status.getCode() != Status.Code.UNKNOWN
         ? status

@@ -1,0 +1,47 @@
+package io.sablewire.store;
+
+import io.sablewire.runtime.Token;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Starts uploads of image files to the roots. Thread-safe. */
+public final class ImageUploader {
+  private final ClusterMonitor monitor;
+  private final @Nullable Token appendToken;
+  private volatile @Nullable RootConnection failedRoot;
+
+  ImageUploader(ClusterMonitor monitor, @Nullable Token appendToken) {
+    this.monitor = monitor;
+    this.appendToken = appendToken;
+  }
+
+  /**
+   * Returns an upload that a root has accepted. It avoids the root of the last failed upload, and
+   * then the root that appends.
+   *
+   * @throws StoreUnavailableException if no root accepts it
+   */
+  public ImageUpload startUpload() {
+    List<RootConnection> roots = new ArrayList<>(monitor.listAppendRoots());
+    if (roots.size() > 1) {
+      Collections.rotate(roots, -1);
+      Collections.shuffle(roots.subList(0, roots.size() - 1));
+    }
+    RootConnection avoidedRoot = failedRoot;
+    roots.sort(Comparator.comparing(root -> root.equals(avoidedRoot)));
+    StoreUnavailableException failure =
+        new StoreUnavailableException("Cannot upload an image: no root is reachable", null);
+    for (RootConnection root : roots) {
+      try {
+        return ImageUpload.open(
+            root.address, monitor.openTransferChannel(root), appendToken, () -> failedRoot = root);
+      } catch (StoreUnavailableException e) {
+        failure = e;
+      }
+    }
+    throw failure;
+  }
+}
