@@ -2,6 +2,7 @@ package io.sablewire.edge;
 
 import com.google.common.base.Strings;
 import com.google.common.primitives.Longs;
+import io.sablewire.core.build.MissingImageException;
 import io.sablewire.core.keys.DomainValue;
 import io.sablewire.core.keys.EdgeKeys;
 import io.sablewire.core.keys.KeyRange;
@@ -74,7 +75,10 @@ final class DomainRoutes {
             handler.handleRequest(context, DnsName.parse(context.pathParam("domain")));
           } catch (InvalidInputException e) {
             Problems.sendProblem(context.response(), 400, String.valueOf(e.getMessage()));
-          } catch (NotServingException | ReplicaException | CompletionException e) {
+          } catch (NotServingException
+              | MissingImageException
+              | ReplicaException
+              | CompletionException e) {
             Problems.sendProblem(context.response(), 503, String.valueOf(e.getMessage()));
           } catch (RuntimeException e) {
             context.fail(e);
@@ -86,17 +90,18 @@ final class DomainRoutes {
 
   private void sendDomain(RoutingContext context, DnsName domain) {
     try (ReplicaSnapshot snapshot = store.openAnsweringSnapshot()) {
-      State state = snapshot.readState(domain);
       byte[] owner = snapshot.getValue(EdgeKeys.getDomainKey(domain).array());
-      context.json(
-          new JsonObject()
-              .put(
-                  "zone_id",
-                  owner == null
-                      ? null
-                      : Long.toString(DomainValue.decode(Bytes.wrap(owner)).zoneId()))
-              .put("version", state.getVersion())
-              .put("sequence", state.getSequence()));
+      DomainValue value = owner == null ? null : DomainValue.decode(Bytes.wrap(owner));
+      // The reply has the version that queries get.
+      try (ReplicaSnapshot pinned =
+          value == null || value.isSuspended() ? null : snapshot.openPinnedView(value.zoneId())) {
+        State state = (pinned == null ? snapshot : pinned).readState(domain);
+        context.json(
+            new JsonObject()
+                .put("zone_id", value == null ? null : Long.toString(value.zoneId()))
+                .put("version", state.getVersion())
+                .put("sequence", state.getSequence()));
+      }
     }
   }
 

@@ -8,6 +8,7 @@ import io.sablewire.edge.dns.DnsResponder;
 import io.sablewire.edge.replica.CachedFrameReplay;
 import io.sablewire.edge.replica.EdgeStore;
 import io.sablewire.edge.replica.FrameCache;
+import io.sablewire.edge.replica.ImageMaintenance;
 import io.sablewire.edge.replica.RocksSettings;
 import io.sablewire.edge.replica.StarvationMonitor;
 import io.sablewire.edge.replication.CheckpointInstaller;
@@ -134,6 +135,9 @@ public final class EdgeCommand implements Callable<Integer> {
         "starvation-monitor",
         new StarvationMonitor(store, status::isFarBehind, responder::allowPriority)::runChecks);
     node.startThread("checkpoint-expiry", checkpoints::runExpiry);
+    ImageMaintenance imageMaintenance = new ImageMaintenance(store, status::isLagging);
+    node.startThread("image-cleanup", imageMaintenance::runCleanup);
+    node.startThread("image-scrub", imageMaintenance::runScrub);
     Replicator replicator =
         new Replicator(
             upstream, status, frames, priorityLog, subtree, reportedHeads, installer, metrics);

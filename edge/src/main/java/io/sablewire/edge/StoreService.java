@@ -271,7 +271,7 @@ final class StoreService extends StoreImplBase {
             : StoreClient.MAX_VALUE_BYTES;
     long valueBytes = 0;
     for (ByteString key : request.getKeysList()) {
-      byte[] value = snapshot.getValue(key.toByteArray());
+      byte[] value = snapshot.getValueOrUnknown(key.toByteArray());
       if (value != null) {
         valueBytes += value.length;
         if (valueBytes > maxValueBytes) {

@@ -1,7 +1,6 @@
 package io.sablewire.edge.dns;
 
-import io.sablewire.core.keys.KeyRange;
-import io.sablewire.core.model.Bytes;
+import io.sablewire.core.build.MissingImageException;
 import io.sablewire.core.model.DnsName;
 import io.sablewire.core.store.DomainState;
 import org.jspecify.annotations.Nullable;
@@ -17,21 +16,12 @@ public interface DnsSnapshot extends AutoCloseable {
   /** Returns whether any edge key starts with {@code prefix}. Many tombstones make this slow. */
   boolean containsKeyWithPrefix(byte[] prefix);
 
-  /** Like {@link #containsKeyWithPrefix}, for the keys of {@code range}. */
-  boolean containsKeyInRange(KeyRange range);
-
   /**
    * Returns the first edge key that starts with {@code prefix}, or null if there is none. If
    * finding out would be slow, it returns {@code prefix}, which is also a lower bound of those
    * keys.
    */
   byte @Nullable [] findLowerBound(byte[] prefix);
-
-  /** Like {@link #findLowerBound}, for the keys of {@code range}. */
-  byte @Nullable [] findLowerBoundInRange(KeyRange range);
-
-  /** Returns the first edge key of {@code range}. Many tombstones or newer keys make this slow. */
-  @Nullable Bytes findFirstKeyInRange(KeyRange range);
 
   /**
    * Returns the SOA serial of the zone that a domain serves, or 0 if it has no state.
@@ -44,6 +34,14 @@ public interface DnsSnapshot extends AutoCloseable {
   boolean isOwnerUnknown(byte[] domainKey);
 
   DomainState readDomainState(DnsName domain);
+
+  /**
+   * Returns null if this view can answer from the owner {@code zoneId}. While the node lacks that
+   * zone's image, returns the older view that answers for it, which the caller closes.
+   *
+   * @throws MissingImageException if there is no such view
+   */
+  @Nullable DnsSnapshot openPinnedView(long zoneId);
 
   @Override
   void close();

@@ -2,12 +2,10 @@ package io.sablewire.edge.dns;
 
 import static io.sablewire.edge.dns.ZoneReader.findRRset;
 
-import com.google.common.collect.Lists;
 import io.sablewire.core.keys.DomainValue;
 import io.sablewire.core.keys.EdgeKeys;
 import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.DnsName;
-import io.sablewire.core.model.NameKey;
 import io.sablewire.core.model.RRset;
 import io.sablewire.edge.dns.Response.Entry;
 import java.util.ArrayList;
@@ -27,29 +25,18 @@ final class QueryResolver {
 
   private final DnsSnapshot snapshot;
   private final ZoneReader zone;
-  private final ZoneVersion version;
   private final WireName queryName;
   private final int queryType;
   private final Response response = new Response();
-  // The last name that was matched, and the chain that leads to it.
-  private WireName lastName;
-  private final List<DnsName> aliases = new ArrayList<>();
 
   /** {@code value} is null if the store lacks the domain's build. */
   private record Owner(DnsName domain, @Nullable DomainValue value) {}
 
-  private QueryResolver(
-      DnsSnapshot snapshot,
-      ZoneReader zone,
-      ZoneVersion version,
-      WireName queryName,
-      int queryType) {
+  private QueryResolver(DnsSnapshot snapshot, ZoneReader zone, WireName queryName, int queryType) {
     this.snapshot = snapshot;
     this.zone = zone;
-    this.version = version;
     this.queryName = queryName;
     this.queryType = queryType;
-    lastName = queryName;
   }
 
   static Response resolveQuestion(DnsSnapshot snapshot, Query.Question question) {
@@ -61,22 +48,13 @@ final class QueryResolver {
     if (owner.value() == null) {
       return Response.createError(Rcode.SERVFAIL);
     }
-    ZoneReader zone = new ZoneReader(snapshot, owner.domain(), owner.value().zoneId());
-    int type = question.type();
-    List<ZoneVersion> versions = zone.listVersions(type);
-    for (ZoneVersion version : versions.subList(0, versions.size() - 1)) {
-      QueryResolver resolver = new QueryResolver(snapshot, zone, version, name, type);
-      Response response = resolver.followAliases();
-      // An alias switches to a version at one time for all types.
-      if (response.rcode != Rcode.SERVFAIL && (type == Type.CNAME || type == Type.ANY)) {
-        resolver = new QueryResolver(snapshot, zone, version, name, Type.A);
-        var _ = resolver.followAliases();
-      }
-      if (!resolver.needsOlderVersion()) {
-        return response;
-      }
+    long zoneId = owner.value().zoneId();
+    try (DnsSnapshot pinned = snapshot.openPinnedView(zoneId)) {
+      ZoneReader zone = new ZoneReader(pinned == null ? snapshot : pinned, owner.domain(), zoneId);
+      return zone.isIncomplete()
+          ? Response.createError(Rcode.SERVFAIL)
+          : new QueryResolver(snapshot, zone, name, question.type()).followAliases();
     }
-    return new QueryResolver(snapshot, zone, versions.getLast(), name, type).followAliases();
   }
 
   /** Returns the zone that answers. A hosted parent answers a DS query for an apex. */
@@ -104,9 +82,9 @@ final class QueryResolver {
 
   private Response followAliases() {
     response.isAuthoritative = true;
+    List<DnsName> aliases = new ArrayList<>();
     WireName name = queryName;
     while (true) {
-      lastName = name;
       byte[] target = answerName(name);
       if (target == null || queryType == Type.CNAME || queryType == Type.ANY) {
         return response;
@@ -121,15 +99,6 @@ final class QueryResolver {
     }
   }
 
-  private boolean needsOlderVersion() {
-    DnsName domain = zone.getDomain();
-    return response.rcode == Rcode.SERVFAIL
-        && version.allowsFallback(
-            domain.relativize(lastName.name()),
-            queryType,
-            Lists.transform(aliases, domain::relativize));
-  }
-
   /** A name below the apex may belong to a hosted child zone, which this zone cannot speak for. */
   private boolean isAnsweredByZone(DnsName name) {
     Owner owner = name.isWithin(zone.getDomain()) ? selectOwner(snapshot, name, queryType) : null;
@@ -138,9 +107,7 @@ final class QueryResolver {
 
   /** Adds the records for {@code name} and returns its target if it is an alias. */
   private byte @Nullable [] answerName(WireName name) {
-    DnsName domain = zone.getDomain();
-    switch (version.matchName(
-        domain.relativize(name.name()), queryType, Lists.transform(aliases, domain::relativize))) {
+    switch (zone.matchName(zone.getDomain().relativize(name.name()), queryType)) {
       case ZoneReader.Records records -> {
         RRset requested = selectRRset(records.rrsets());
         RRset cname = findRRset(records.rrsets(), Type.CNAME);
@@ -158,15 +125,8 @@ final class QueryResolver {
       }
       case ZoneReader.Delegation delegation -> addReferral(name, delegation);
       case ZoneReader.Absent _ -> addNegativeAnswer(name, Rcode.NXDOMAIN);
-      case ZoneReader.Unknown _ -> setServerFailure();
     }
     return null;
-  }
-
-  private void setServerFailure() {
-    response.rcode = Rcode.SERVFAIL;
-    response.isAuthoritative = false;
-    response.entries.clear();
   }
 
   /** ANY gets one RRset, which limits amplification (RFC 8482 section 4.1). */
@@ -183,7 +143,7 @@ final class QueryResolver {
     } else if (rrset.type() == Type.NS) {
       // Only the apex answers with NS, and min_ttl does not apply to it.
       entries.add(new Entry(Section.ANSWER, name.wire(), rrset, rrset.ttl(), true));
-      var _ = addGlue(rrset, null);
+      addGlue(rrset, null);
     } else if (zone.getMetadata().flattenCnames()
         && (queryType == Type.A || queryType == Type.AAAA)) {
       int lowestTtl = getServedTtl(rrset);
@@ -237,17 +197,13 @@ final class QueryResolver {
     response.isAuthoritative = !response.entries.isEmpty();
     DnsName cut = zone.getDomain().resolve(delegation.owner());
     addRRset(Section.AUTHORITY, name.getSuffix(cut), delegation.nameservers(), true);
-    List<NameKey> requiredServers = addGlue(delegation.nameservers(), cut);
-    if (!requiredServers.isEmpty() && !version.isGlueKnown(requiredServers)) {
-      setServerFailure();
-    }
+    addGlue(delegation.nameservers(), cut);
   }
 
   /**
-   * Adds in-zone server addresses. Those below {@code cut} are required (RFC 9471), so go first,
-   * and their names are returned.
+   * Adds in-zone server addresses. Those below {@code cut} are required (RFC 9471), so go first.
    */
-  private List<NameKey> addGlue(RRset nameservers, @Nullable DnsName cut) {
+  private void addGlue(RRset nameservers, @Nullable DnsName cut) {
     List<WireName> servers = new ArrayList<>();
     int requiredCount = 0;
     for (Bytes rdata : nameservers.rdata()) {
@@ -258,18 +214,14 @@ final class QueryResolver {
         servers.add(server);
       }
     }
-    NameKey owner = cut == null ? NameKey.APEX : zone.getDomain().relativize(cut);
     for (int index = 0; index < Math.min(servers.size(), MAX_GLUE_NAMES); index++) {
       WireName server = servers.get(index);
-      for (RRset rrset : version.readGlue(owner, zone.getDomain().relativize(server.name()))) {
+      for (RRset rrset : zone.readRRsets(zone.getDomain().relativize(server.name()))) {
         if (rrset.type() == Type.A || rrset.type() == Type.AAAA) {
           addRRset(Section.ADDITIONAL, server.wire(), rrset, index < requiredCount);
         }
       }
     }
-    return Lists.transform(
-        servers.subList(0, Math.min(requiredCount, MAX_GLUE_NAMES)),
-        server -> zone.getDomain().relativize(server.name()));
   }
 
   private void addRRset(int section, byte[] owner, RRset rrset, boolean isRequired) {

@@ -9,16 +9,13 @@ import io.sablewire.core.model.DnsName;
 import io.sablewire.core.model.NameKey;
 import io.sablewire.core.model.RRset;
 import io.sablewire.core.model.ZoneTraits;
-import io.sablewire.core.store.DomainState;
-import io.sablewire.core.store.Sweep;
-import io.sablewire.core.store.UndoLog;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.xbill.DNS.Type;
 
 /** Matches names in one zone of one snapshot (RFC 1034 section 4.3.2, RFC 4592, RFC 6672). */
-final class ZoneReader implements NameView {
+final class ZoneReader {
   /** The result of matching a name. */
   sealed interface Match {}
 
@@ -32,9 +29,6 @@ final class ZoneReader implements NameView {
   record Redirection(NameKey owner, RRset dname) implements Match {}
 
   record Absent() implements Match {}
-
-  /** The zone is delayed, and the match depends on a name that this version has yet to write. */
-  record Unknown() implements Match {}
 
   /**
    * What remains to be read of a name's proper ancestors.
@@ -51,8 +45,6 @@ final class ZoneReader implements NameView {
   private final DnsName domain;
   private final long zoneId;
   private final ZoneMetadata metadata;
-  // Null unless the zone may be delayed.
-  private final @Nullable DomainState state;
 
   ZoneReader(DnsSnapshot snapshot, DnsName domain, long zoneId) {
     this.snapshot = snapshot;
@@ -64,7 +56,12 @@ final class ZoneReader implements NameView {
           "Cannot answer for domain=%s: zoneId=%d has no metadata key".formatted(domain, zoneId));
     }
     metadata = ZoneMetadata.decode(Bytes.wrap(value));
-    state = metadata.traits().equals(ZoneTraits.ALL) ? snapshot.readDomainState(domain) : null;
+  }
+
+  /** Returns whether an earlier release left the zone's keys half rewritten, so of no version. */
+  boolean isIncomplete() {
+    return metadata.traits().equals(ZoneTraits.ALL)
+        && snapshot.readDomainState(domain).isIncomplete(zoneId);
   }
 
   static @Nullable RRset findRRset(List<RRset> rrsets, int type) {
@@ -74,12 +71,6 @@ final class ZoneReader implements NameView {
       }
     }
     return null;
-  }
-
-  /** Returns whether {@code match} is of a cut or DNAME above {@code name}. */
-  static boolean isOcclusion(NameKey name, Match match) {
-    return match instanceof Redirection
-        || (match instanceof Delegation cut && !cut.owner().equals(name));
   }
 
   DnsName getDomain() {
@@ -97,70 +88,34 @@ final class ZoneReader implements NameView {
     return new RRset(Type.SOA, metadata.negativeTtl(), List.of(rdata));
   }
 
-  @Override
-  public List<RRset> readRRsets(NameKey name) {
+  /** Returns the RRsets at {@code name}, even if a zone cut or a DNAME occludes it. */
+  List<RRset> readRRsets(NameKey name) {
     byte[] value = snapshot.getValue(EdgeKeys.getNameKey(zoneId, name).array());
     return value == null ? List.of() : NameValue.decode(Bytes.wrap(value));
   }
 
-  /** Lists the versions that may answer a query, newest first. */
-  List<ZoneVersion> listVersions(int queryType) {
-    UndoLog log = state == null ? null : state.findUndoLog(zoneId).orElse(null);
-    Sweep sweep = state == null ? null : state.findSweep(zoneId).orElse(null);
-    boolean hasUnloggedWrites = sweep != null && sweep.hasUnloggedWrites();
-    if (log == null) {
-      if (state != null && sweep != null && hasUnloggedWrites) {
-        return new UnloggedSweep(this, state, sweep).listVersions(snapshot);
-      }
-      // A split build that overlapped a sweep may have yet to write an absent name.
-      return List.of(
-          state != null && state.isSplit(zoneId)
-              ? new MixedVersion(this, (_, _, match) -> !(match instanceof Absent))
-              : new StoredVersion(this));
-    }
-    UndoReader reader = new UndoReader(snapshot, log);
-    List<ZoneVersion> versions = new ArrayList<>();
-    LayerVersion base = new LayerVersion(this, reader, 0);
-    boolean isSplit = state != null && state.isSplit(zoneId);
-    for (int layerCount = log.layers().size(); layerCount > 0; layerCount--) {
-      LayerVersion version = new LayerVersion(this, reader, layerCount);
-      versions.add(
-          isSplit && !log.layers().get(layerCount - 1).isSplit()
-              ? new SplitLayerVersion(version, base)
-              : version);
-    }
-    versions.add(
-        log.hasBase() && !hasUnloggedWrites
-            ? base
-            : new MixedVersion(
-                this,
-                (name, _, match) ->
-                    !hasUnloggedWrites && match.equals(base.matchOwnName(name, queryType))));
-    return versions;
-  }
-
-  Match matchInView(NameView view, NameKey name, int queryType) {
+  Match matchName(NameKey name, int queryType) {
     ZoneTraits traits = metadata.traits();
     if (traits.hasDelegation() || traits.hasDname()) {
-      Match occlusion = findOccludingAncestor(view, name);
+      Match occlusion = findOccludingAncestor(name);
       if (occlusion != null) {
         return occlusion;
       }
     }
-    List<RRset> rrsets = view.readRRsets(name);
-    if (!rrsets.isEmpty() || view.nameExists(name)) {
+    List<RRset> rrsets = readRRsets(name);
+    if (!rrsets.isEmpty() || nameExists(name)) {
       return matchRRsets(name, rrsets, queryType);
     }
-    return traits.hasWildcard() ? matchWildcard(view, name, queryType) : new Absent();
+    return traits.hasWildcard() ? matchWildcard(name, queryType) : new Absent();
   }
 
   /** Returns the zone cut or DNAME that is closest to the apex and strictly above {@code name}. */
-  private @Nullable Match findOccludingAncestor(NameView view, NameKey name) {
-    for (NameKey ancestor : findAncestors(view, name).possiblyStored()) {
+  private @Nullable Match findOccludingAncestor(NameKey name) {
+    for (NameKey ancestor : findAncestors(name).possiblyStored()) {
       if (ancestor.isApex() && !metadata.traits().hasDname()) {
         continue;
       }
-      List<RRset> rrsets = view.readRRsets(ancestor);
+      List<RRset> rrsets = readRRsets(ancestor);
       RRset nameservers = findRRset(rrsets, Type.NS);
       if (nameservers != null && !ancestor.isApex()) {
         return new Delegation(ancestor, nameservers);
@@ -174,7 +129,7 @@ final class ZoneReader implements NameView {
   }
 
   /** Skips absent ancestors of a deep name with seeks, so that its cost is not one read a label. */
-  private Ancestors findAncestors(NameView view, NameKey name) {
+  private Ancestors findAncestors(NameKey name) {
     List<NameKey> parents = new ArrayList<>();
     for (NameKey ancestor = name; !ancestor.isApex(); parents.add(ancestor)) {
       ancestor = ancestor.getParent();
@@ -185,9 +140,6 @@ final class ZoneReader implements NameView {
     }
     List<NameKey> possiblyStored = new ArrayList<>(List.of(NameKey.APEX));
     int depth = 0;
-    while (depth + 1 < path.size() && view.overridesName(path.get(depth + 1))) {
-      possiblyStored.add(path.get(++depth));
-    }
     while (depth + 1 < path.size()) {
       byte[] key =
           snapshot.findLowerBound(EdgeKeys.getNameKey(zoneId, path.get(depth + 1)).array());
@@ -207,18 +159,16 @@ final class ZoneReader implements NameView {
   }
 
   /** Matches the wildcard child of the closest encloser of {@code name}, which does not exist. */
-  private Match matchWildcard(NameView view, NameKey name, int queryType) {
-    for (NameKey encloser = findAncestors(view, name).deepest();
-        ;
-        encloser = encloser.getParent()) {
+  private Match matchWildcard(NameKey name, int queryType) {
+    for (NameKey encloser = findAncestors(name).deepest(); ; encloser = encloser.getParent()) {
       // A stored wildcard proves that its parent exists, which saves a seek.
       NameKey wildcard = encloser.resolve(NameKey.WILDCARD);
-      List<RRset> rrsets = view.readRRsets(wildcard);
+      List<RRset> rrsets = readRRsets(wildcard);
       if (!rrsets.isEmpty()) {
         return matchRRsets(name, rrsets, queryType);
       }
-      if (encloser.isApex() || view.nameExists(encloser)) {
-        return view.nameExists(wildcard) ? new Records(List.of()) : new Absent();
+      if (encloser.isApex() || nameExists(encloser)) {
+        return nameExists(wildcard) ? new Records(List.of()) : new Absent();
       }
     }
   }
@@ -229,8 +179,8 @@ final class ZoneReader implements NameView {
     return nameservers == null ? new Records(rrsets) : new Delegation(name, nameservers);
   }
 
-  @Override
-  public boolean nameExists(NameKey name) {
+  /** Returns whether {@code name} or any of its descendants has records. */
+  private boolean nameExists(NameKey name) {
     return snapshot.containsKeyWithPrefix(EdgeKeys.getNameKey(zoneId, name).array());
   }
 }

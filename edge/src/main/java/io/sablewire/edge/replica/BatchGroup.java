@@ -104,6 +104,7 @@ final class BatchGroup {
   /** Must follow the previous commit, and precede the write of {@link #writes}. */
   void invalidateQueryCache() {
     ReplicaSnapshot current = replica.getWriterSnapshot();
+    replica.pointerLoader.recordWrites(cachedKeyMutations);
     current.queryCache.recordWrites(
         current,
         batchMutations,

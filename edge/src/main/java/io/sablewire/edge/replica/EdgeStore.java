@@ -2,6 +2,7 @@ package io.sablewire.edge.replica;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Stopwatch;
 import io.sablewire.core.model.DnsName;
 import io.sablewire.core.store.DomainState;
 import io.sablewire.edge.dns.DnsSnapshot;
@@ -35,7 +36,10 @@ public final class EdgeStore implements DnsStore, AutoCloseable {
   private final RocksSettings settings;
   private final ThresholdWaiters positionWaiters = new ThresholdWaiters();
   private final Map<DnsName, ThresholdWaiters> versionWaiters = new ConcurrentHashMap<>();
+  private final ImageDirectory images;
   private final PreviousReplica previous;
+  // Since when the current replica could replace the previous one, but for its images.
+  private @Nullable Stopwatch imageWait;
   private Runnable logChangeListener = () -> {};
   private volatile @Nullable Replica replica;
   // Either null or replica. It is set once that replica has applied a fresh barrier.
@@ -46,9 +50,10 @@ public final class EdgeStore implements DnsStore, AutoCloseable {
   public EdgeStore(Path directory, RocksSettings settings) {
     this.directory = directory;
     this.settings = settings;
+    images = new ImageDirectory(directory.resolveSibling("images"), this::updateImageStatus);
     previous =
         new PreviousReplica(
-            directory.resolveSibling(directory.getFileName() + "-previous"), settings);
+            directory.resolveSibling(directory.getFileName() + "-previous"), settings, images);
   }
 
   /** {@code listener} runs before the replica is replaced by one of another log. */
@@ -59,7 +64,9 @@ public final class EdgeStore implements DnsStore, AutoCloseable {
   /** Opens the replica if it is closed, and throws if a reader found it corrupt. */
   public void ensureOpen() {
     if (replica == null) {
-      replica = new Replica(directory, settings);
+      replica = new Replica(directory, settings, images);
+      // A file may have arrived during the opening.
+      updateImageStatus();
     }
     ReplicaException corruption = replica.getCorruption();
     if (corruption != null) {
@@ -147,7 +154,35 @@ public final class EdgeStore implements DnsStore, AutoCloseable {
     }
   }
 
+  public ImageDirectory getImages() {
+    return images;
+  }
+
+  /**
+   * Returns what the current replica lacks, whether or not it serves. The result is at least as new
+   * as any cursor that the caller has read before.
+   */
+  public ImageStatus getImageStatus() {
+    Replica current = replica;
+    return current == null ? ImageStatus.COMPLETE : current.imageTracker.getStatus();
+  }
+
+  private void updateImageStatus() {
+    Replica current = replica;
+    if (current != null) {
+      current.imageTracker.updateStatus();
+    }
+  }
+
+  void expirePins(long nowNanos) {
+    Replica current = replica;
+    if (current != null) {
+      current.imageTracker.expirePins(nowNanos);
+    }
+  }
+
   public void startServing() {
+    requireNonNull(replica).imageTracker.allowPins();
     servingReplica = replica;
   }
 
@@ -172,9 +207,19 @@ public final class EdgeStore implements DnsStore, AutoCloseable {
     priorityPosition = 0;
   }
 
-  /** Moves queries from the previous log's replica to the current one, once that can answer. */
+  /**
+   * Moves queries from the previous log's replica to the current one, once that can answer for all
+   * domains. It waits for images as long as a pin does.
+   */
   public void releasePreviousReplica() {
-    if (isReady() && isFilled()) {
+    if (!isReady() || !isFilled()) {
+      imageWait = null;
+      return;
+    }
+    imageWait = imageWait == null ? Stopwatch.createStarted() : imageWait;
+    if (!previous.isAnswering()
+        || !getImageStatus().incompleteDomains().containsValue(ImageStatus.NO_PIN)
+        || imageWait.elapsed().compareTo(ImageTracker.PIN_TIMEOUT) > 0) {
       previous.discardReplica();
     }
   }
@@ -194,7 +239,7 @@ public final class EdgeStore implements DnsStore, AutoCloseable {
    */
   public void installCheckpoint(Path source) {
     boolean isLaterLog;
-    try (Replica checkpoint = new Replica(source, settings)) {
+    try (Replica checkpoint = new Replica(source, settings, images)) {
       checkpoint.verifyChecksums();
       isLaterLog = checkpoint.getLogId() > getLogId();
       if (checkpoint.getLogId() < getLogId()

@@ -7,8 +7,8 @@ import io.sablewire.core.store.EdgeBatch;
 import io.sablewire.edge.replica.ReplicaSnapshot.SeekResult;
 
 /**
- * Scans one page for a full build, a sweep or an audit. Passing the tombstones of a deleted giant
- * can exceed the reader's timeout at every retry, so a long run of them is compacted.
+ * Scans one page for a build or an audit. Passing the tombstones of a deleted giant can exceed the
+ * reader's timeout at every retry, so a long run of them is compacted.
  */
 public final class PageScan {
   private final ReplicaSnapshot.Visitor visitor;

@@ -17,9 +17,11 @@ final class PreviousReplica {
 
   private final Path directory;
   private final RocksSettings settings;
+  private final ImageDirectory images;
   private volatile @Nullable Replica replica;
 
-  PreviousReplica(Path directory, RocksSettings settings) {
+  PreviousReplica(Path directory, RocksSettings settings, ImageDirectory images) {
+    this.images = images;
     this.directory = directory;
     this.settings = settings;
     Directories.deleteDirectory(directory);
@@ -33,7 +35,7 @@ final class PreviousReplica {
     discardReplica();
     try {
       Files.move(source, directory);
-      Replica reopened = new Replica(directory, settings);
+      Replica reopened = new Replica(directory, settings, images);
       if (reopened.getWriterSnapshot().getSequenceNumber() < sequenceNumber) {
         reopened.close();
         throw new IOException("it was not flushed up to sequenceNumber=" + sequenceNumber);

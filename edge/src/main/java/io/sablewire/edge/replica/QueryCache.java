@@ -4,8 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.primitives.Longs;
 import io.sablewire.core.keys.EdgeKeys;
+import io.sablewire.core.keys.ImageKeys;
 import io.sablewire.core.keys.KeyRange;
-import io.sablewire.core.keys.UndoKeys;
 import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.DnsName;
 import io.sablewire.core.model.NameKey;
@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Holds in memory what the DNS queries to a zone have in common: its domain key, metadata, version,
- * apex and the wildcard below the apex. Other names are not cached, so a sweep has nothing to
- * invalidate for them. A view returns exactly what its snapshot holds (journal/dns-query-cache.md).
+ * apex and the wildcard below the apex. Other names are not cached, so their writes have nothing to
+ * invalidate. A view returns exactly what its snapshot holds (journal/dns-query-cache.md).
  */
 record QueryCache(ValueCache values, DomainFilter domains, TombstoneRuns tombstones) {
   /**
@@ -43,6 +43,10 @@ record QueryCache(ValueCache values, DomainFilter domains, TombstoneRuns tombsto
     }
     for (Mutation mutation : mutations) {
       Bytes key = mutation.key();
+      KeyRange imageKeys = ZoneImages.findAffectedKeys(mutation);
+      if (imageKeys != null) {
+        invalidateRange(imageKeys, sequenceNumber);
+      }
       if (mutation instanceof Mutation.DeleteRange(KeyRange range)) {
         invalidateRange(range, sequenceNumber);
       } else if (isInApexWildcard(key)) {
@@ -60,14 +64,18 @@ record QueryCache(ValueCache values, DomainFilter domains, TombstoneRuns tombsto
     }
   }
 
-  /** Returns whether {@code mutation} can change a cached value or the domain filter. */
+  /** Returns whether {@code mutation} can change a cached value, a pointer or the domain filter. */
   static boolean isAffectedBy(Mutation mutation) {
     Bytes key = mutation.key();
-    return mutation instanceof Mutation.DeleteRange || isCached(key) || isInApexWildcard(key);
+    if (mutation instanceof Mutation.DeleteRange || ImageKeys.ALL_POINTER_KEYS.contains(key)) {
+      return true;
+    }
+    KeyRange imageKeys = ZoneImages.findAffectedKeys(mutation);
+    return isCached(key) || isInApexWildcard(imageKeys == null ? key : imageKeys.from());
   }
 
   private void invalidateRange(KeyRange range, long sequenceNumber) {
-    if (UndoKeys.ALL_KEYS.contains(range.from())) {
+    if (range.from().compareTo(EdgeKeys.ALL_ZONE_KEYS.to()) >= 0) {
       return;
     }
     if (EdgeKeys.isMetadataKey(range.from()) || EdgeKeys.isNameKey(range.from())) {
@@ -139,8 +147,7 @@ record QueryCache(ValueCache values, DomainFilter domains, TombstoneRuns tombsto
       return marker != null;
     }
 
-    @Override
-    public boolean containsKeyInRange(KeyRange range) {
+    private boolean containsKeyInRange(KeyRange range) {
       return isBounded
           ? tombstones.containsKey(snapshot, range)
           : tombstones.awaitContainsKey(snapshot, range);
@@ -157,16 +164,9 @@ record QueryCache(ValueCache values, DomainFilter domains, TombstoneRuns tombsto
     }
 
     @Override
-    public byte @Nullable [] findLowerBoundInRange(KeyRange range) {
-      return snapshot.findLowerBoundInRange(range);
-    }
-
-    @Override
-    public @Nullable Bytes findFirstKeyInRange(KeyRange range) {
-      ReplicaSnapshot.SeekResult first =
-          snapshot.seekFirstKey(
-              range, isBounded ? ReplicaSnapshot.SHORT_SEEK_LIMIT : Long.MAX_VALUE);
-      return first.hasKey() ? first.key() : null;
+    public @Nullable DnsSnapshot openPinnedView(long zoneId) {
+      ReplicaSnapshot pinned = snapshot.openPinnedView(zoneId);
+      return pinned == null ? null : pinned.queryCache.createView(pinned, isBounded);
     }
 
     @Override

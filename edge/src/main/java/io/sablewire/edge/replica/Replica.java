@@ -36,7 +36,10 @@ import org.slf4j.LoggerFactory;
 /** One open RocksDB replica. One thread commits; any thread reads through snapshots. */
 public final class Replica implements AutoCloseable {
   /** The version of the layout in {@link ReplicaKeys}. */
-  static final int FORMAT_VERSION = 1;
+  static final int PLAIN_FORMAT_VERSION = 1;
+
+  /** The version while the replica has pointers, which a release without images would ignore. */
+  static final int FORMAT_VERSION = 2;
 
   private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
   private static final int HEADER_BYTES = 16;
@@ -52,6 +55,8 @@ public final class Replica implements AutoCloseable {
 
   final RocksSettings settings;
   final RecentBatches recentBatches;
+  final PointerLoader pointerLoader;
+  final ImageTracker imageTracker;
 
   private final Path directory;
   private final List<ColumnFamilyHandle> handles = new ArrayList<>();
@@ -64,7 +69,7 @@ public final class Replica implements AutoCloseable {
   private volatile @Nullable ReplicaException corruption;
 
   /** Opens or creates the replica in {@code directory}. */
-  public Replica(Path directory, RocksSettings settings) {
+  Replica(Path directory, RocksSettings settings, ImageDirectory images) {
     this.directory = directory;
     this.settings = settings;
     if (!Files.exists(directory.resolve("CURRENT"))) {
@@ -83,6 +88,7 @@ public final class Replica implements AutoCloseable {
       throw new ReplicaException("open directory=" + directory, e);
     }
     builds = handles.get(1);
+    pointerLoader = new PointerLoader(database, images);
     try {
       LogCursor cursor = readCursor(directory);
       BitSet unfilled =
@@ -95,6 +101,7 @@ public final class Replica implements AutoCloseable {
       closeDatabase();
       throw e;
     }
+    imageTracker = new ImageTracker(current.images);
     flushSchedule =
         new FlushSchedule(
             System.nanoTime(), current.getSequenceNumber(), this::countMemtableEntries);
@@ -117,7 +124,7 @@ public final class Replica implements AutoCloseable {
     }
     ByteBuffer header = ByteBuffer.wrap(value.array());
     int formatVersion = header.getInt();
-    if (formatVersion != FORMAT_VERSION) {
+    if (formatVersion != FORMAT_VERSION && formatVersion != PLAIN_FORMAT_VERSION) {
       throw new UsageException(
           "Replica directory=%s has formatVersion=%d, but this program supports %d: run a matching"
               + " release, or empty the directory to bootstrap again",
@@ -205,17 +212,22 @@ public final class Replica implements AutoCloseable {
     if (!next.log().equals(current.header.log())) {
       writes.addPut(LogIdentity.KEY.array(), next.log().encode());
     }
-    ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES).putInt(FORMAT_VERSION);
+    ByteBuffer header =
+        ByteBuffer.allocate(HEADER_BYTES)
+            .putInt(pointerLoader.mayHavePointers() ? FORMAT_VERSION : PLAIN_FORMAT_VERSION);
     writes.addPut(
         ReplicaKeys.HEADER,
         header.putLong(cursor.position()).putInt(cursor.frameChecksum()).array());
     writeBatch(writes);
     publishSnapshot(next);
-    // A flush that fails stops all writes, although the memtables still have room.
-    if (flushSchedule.tryStartFlush(System.nanoTime(), current.getSequenceNumber())
-        && directory.toFile().getUsableSpace() > MIN_FLUSH_SPACE_BYTES) {
-      flushMemtables(false);
+    if (flushSchedule.tryStartFlush(System.nanoTime(), current.getSequenceNumber())) {
+      var _ = tryFlush(false);
     }
+  }
+
+  /** A flush that fails stops all writes, although the memtables still have room. */
+  boolean tryFlush(boolean waits) {
+    return directory.toFile().getUsableSpace() > MIN_FLUSH_SPACE_BYTES && flushMemtables(waits);
   }
 
   /** Publishes what a failed commit has written, which is all or nothing of each domain. */
@@ -225,7 +237,12 @@ public final class Replica implements AutoCloseable {
 
   private void publishSnapshot(ReplicaSnapshot.Header header) {
     ReplicaSnapshot previous = current;
-    current = createSnapshot(header, previous.queryCache);
+    ReplicaSnapshot next = createSnapshot(header, previous.queryCache);
+    if (next.images.equals(previous.images)) {
+      current = next;
+    } else {
+      imageTracker.switchImages(previous, next.images, () -> current = next);
+    }
     previous.close();
   }
 
@@ -241,22 +258,30 @@ public final class Replica implements AutoCloseable {
     }
   }
 
-  private void flushMemtables(boolean waits) {
+  private boolean flushMemtables(boolean waits) {
     // Without allowWriteStall, the call would block until compaction has caught up.
     try (FlushOptions options =
         new FlushOptions().setWaitForFlush(waits).setAllowWriteStall(true)) {
       database.flush(options, handles);
+      return true;
     } catch (RocksDBException e) {
       LOG.warn("{}", recordFailure("flush the replica", e).getMessage());
+      return false;
     }
   }
 
   /** Older snapshots keep a filter that is replaced, because the new one lacks deleted domains. */
   private ReplicaSnapshot createSnapshot(
       ReplicaSnapshot.Header header, @Nullable QueryCache cache) {
+    ZoneImages images;
+    try {
+      images = pointerLoader.loadImages();
+    } catch (RocksDBException e) {
+      throw recordFailure("read the image pointers", e);
+    }
     openSnapshots.register();
     if (cache != null && !cache.domains().isFull()) {
-      return new ReplicaSnapshot(this, header, cache);
+      return new ReplicaSnapshot(this, header, cache, images);
     }
     long domainCount =
         cache == null ? estimateStoredDomainCount() : cache.domains().estimateDomainCount();
@@ -271,7 +296,7 @@ public final class Replica implements AutoCloseable {
                 new TombstoneRuns(
                     ReplicaSnapshot.SHORT_SEEK_LIMIT, ReplicaSnapshot.LONG_SEEK_LIMIT))
             : new QueryCache(cache.values(), replacement, cache.tombstones());
-    ReplicaSnapshot snapshot = new ReplicaSnapshot(this, header, next);
+    ReplicaSnapshot snapshot = new ReplicaSnapshot(this, header, next, images);
     checkState(snapshot.tryRetain());
     replacement.startLoading(snapshot);
     return snapshot;
@@ -348,6 +373,7 @@ public final class Replica implements AutoCloseable {
     // RocksDB's own flush at shutdown can be cancelled if it queues behind another.
     flushMemtables(true);
     database.cancelAllBackgroundWork(false);
+    imageTracker.releaseAllPins();
     current.close();
     openSnapshots.arriveAndAwaitAdvance();
     closeDatabase();

@@ -8,10 +8,14 @@ import com.google.common.primitives.Longs;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import io.sablewire.core.audit.PartitionHashes;
+import io.sablewire.core.build.MissingImageException;
 import io.sablewire.core.keys.EdgeKeys;
+import io.sablewire.core.keys.ImageKeys;
+import io.sablewire.core.keys.ImagePointer;
 import io.sablewire.core.keys.KeyRange;
 import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.DnsName;
+import io.sablewire.core.model.NameKey;
 import io.sablewire.core.store.DomainState;
 import io.sablewire.core.store.EdgeBatch;
 import io.sablewire.edge.dns.DnsSnapshot;
@@ -22,8 +26,10 @@ import io.sablewire.store.proto.LogFormat.Build;
 import io.sablewire.store.proto.LogFormat.Digest;
 import io.sablewire.store.proto.LogFormat.DigestRequest;
 import io.sablewire.store.proto.LogFormat.State;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
@@ -43,6 +49,9 @@ import org.rocksdb.Snapshot;
 /**
  * A replica at one log position. It is shared and reference-counted: each opener closes it exactly
  * once. Failed reads throw {@link ReplicaException}.
+ *
+ * <p>Name keys are logical: those of a zone with a live image come from its overlay and its file. A
+ * read that needs a file that the node lacks throws {@link MissingImageException}.
  */
 public final class ReplicaSnapshot implements DnsSnapshot {
   static final long SHORT_SEEK_LIMIT = 1000;
@@ -68,19 +77,24 @@ public final class ReplicaSnapshot implements DnsSnapshot {
     boolean visitEntry(byte[] key, byte[] value);
   }
 
+  private record Part(KeyRange keys, @Nullable ImagePointer image) {}
+
   /** What a commit records beside its batches. {@code unfilledPartitions} is never modified. */
   record Header(
       LogIdentity log, LogCursor cursor, BitSet unfilledPartitions, long lastRejectionPosition) {}
 
   final QueryCache queryCache;
   final Header header;
+  final ZoneImages images;
   private final Replica replica;
   private final Snapshot snapshot;
   private final long sequenceNumber;
   private final ReadOptions readOptions;
   private final AtomicInteger referenceCount = new AtomicInteger(1);
 
-  ReplicaSnapshot(Replica replica, Header header, QueryCache queryCache) {
+  ReplicaSnapshot(Replica replica, Header header, QueryCache queryCache, ZoneImages images) {
+    this.images = images;
+    images.addSnapshot();
     this.queryCache = queryCache;
     this.replica = replica;
     this.header = header;
@@ -109,6 +123,43 @@ public final class ReplicaSnapshot implements DnsSnapshot {
 
   @Override
   public byte @Nullable [] getValue(byte[] key) {
+    ImagePointer pointer = images.findImageOfKey(Bytes.wrap(key));
+    if (pointer == null) {
+      return getStoredValue(key);
+    }
+    NameKey name = EdgeKeys.decodeName(Bytes.wrap(key));
+    byte[] value =
+        getStoredValue(ImageKeys.getOverlayKey(pointer.zoneId(), pointer.imageId(), name).array());
+    if (value != null) {
+      return Bytes.wrap(value).equals(ImageKeys.TOMBSTONE) ? null : value;
+    }
+    return images.directory.<byte @Nullable []>readImage(
+        pointer, reader -> reader.getValue(name.bytes().array()));
+  }
+
+  /**
+   * Like {@link #getValue}, but returns {@link ImageKeys#UNKNOWN_VALUE} if the image is missing.
+   */
+  public byte @Nullable [] getValueOrUnknown(byte[] key) {
+    try {
+      return getValue(key);
+    } catch (MissingImageException e) {
+      return ImageKeys.UNKNOWN_VALUE.array();
+    }
+  }
+
+  @Override
+  public @Nullable ReplicaSnapshot openPinnedView(long zoneId) {
+    ImageTracker.Pin pin = images.pins.isEmpty() ? null : images.pins.get(zoneId);
+    ReplicaSnapshot pinned = pin == null ? null : pin.tryOpenSnapshot();
+    ImagePointer missing = pinned == null ? images.findMissingImage(zoneId) : null;
+    if (missing != null) {
+      throw ImageDirectory.createMissingException(missing);
+    }
+    return pinned;
+  }
+
+  private byte @Nullable [] getStoredValue(byte[] key) {
     try {
       return replica.database.get(readOptions, key);
     } catch (RocksDBException e) {
@@ -118,39 +169,49 @@ public final class ReplicaSnapshot implements DnsSnapshot {
 
   @Override
   public boolean containsKeyWithPrefix(byte[] prefix) {
-    return containsKeyInRange(ReplicaKeys.getPrefixRange(Bytes.wrap(prefix)));
-  }
-
-  @Override
-  public boolean containsKeyInRange(KeyRange range) {
-    return seekFirstKey(range, Long.MAX_VALUE).hasKey();
+    return seekFirstKey(ReplicaKeys.getPrefixRange(Bytes.wrap(prefix)), Long.MAX_VALUE).hasKey();
   }
 
   @Override
   public byte @Nullable [] findLowerBound(byte[] prefix) {
-    return findLowerBoundInRange(ReplicaKeys.getPrefixRange(Bytes.wrap(prefix)));
+    SeekResult first =
+        seekFirstKey(ReplicaKeys.getPrefixRange(Bytes.wrap(prefix)), LOWER_BOUND_SEEK_LIMIT);
+    return first.key() != null ? first.key().array() : first.isComplete() ? null : prefix;
   }
 
-  @Override
-  public byte @Nullable [] findLowerBoundInRange(KeyRange range) {
-    SeekResult first = seekFirstKey(range, LOWER_BOUND_SEEK_LIMIT);
-    return first.key() != null
-        ? first.key().array()
-        : first.isComplete() ? null : range.from().array();
-  }
-
-  @Override
-  public @Nullable Bytes findFirstKeyInRange(KeyRange range) {
-    return seekFirstKey(range, Long.MAX_VALUE).key();
-  }
-
-  /** Skips at most {@code limit} tombstones and hidden values. */
+  /** Skips at most {@code limit} tombstones and hidden values in each image, and between them. */
   SeekResult seekFirstKey(KeyRange range, long limit) {
-    return seekKey(range, limit, iterator -> iterator.seek(range.from().array()));
+    SeekResult first = new SeekResult(true, null);
+    for (Bytes from = range.from();
+        first.isComplete() && first.key() == null && range.contains(from); ) {
+      Part part = findFirstPart(new KeyRange(from, range.to()));
+      first =
+          part.image() == null
+              ? seekKey(part.keys(), limit, iterator -> iterator.seek(part.keys().from().array()))
+              : ImageScan.seekFirstKey(this, part.image(), part.keys(), limit);
+      from = part.keys().to();
+    }
+    return first;
   }
 
+  /** The seek is incomplete if {@code range} reaches an image. */
   SeekResult seekLastKey(KeyRange range, long limit) {
-    return seekKey(range, limit, RocksIterator::seekToLast);
+    return images.findFirstImage(range) == null
+        ? seekKey(range, limit, RocksIterator::seekToLast)
+        : new SeekResult(false, null);
+  }
+
+  /** Returns the longest start of {@code range} that is in one image, or in none. */
+  private Part findFirstPart(KeyRange range) {
+    ZoneImages.LiveImage image = images.findFirstImage(range);
+    if (image == null) {
+      return new Part(range, null);
+    }
+    return image.keys().contains(range.from())
+        ? new Part(
+            new KeyRange(range.from(), Comparators.min(range.to(), image.keys().to())),
+            image.pointer())
+        : new Part(new KeyRange(range.from(), image.keys().from()), null);
   }
 
   private SeekResult seekKey(KeyRange range, long limit, Consumer<RocksIterator> seek) {
@@ -172,8 +233,23 @@ public final class ReplicaSnapshot implements DnsSnapshot {
     }
   }
 
+  /** The tombstones of an overlay are values, which only a new image removes. */
   void startCompaction(KeyRange range) {
-    replica.startCompaction(range);
+    Part part = findFirstPart(range);
+    if (part.image() == null || !part.keys().equals(range)) {
+      replica.startCompaction(range);
+    }
+  }
+
+  /** Makes all commits so far durable, and returns whether that succeeded. */
+  boolean tryFlushReplica() {
+    return replica.tryFlush(true);
+  }
+
+  void checkNotClosing() {
+    if (replica.isClosing()) {
+      throw new ReplicaException(ReplicaException.Kind.OTHER, "The replica is closing");
+    }
   }
 
   private ReadOptions createRangeOptions(Slice end) {
@@ -269,15 +345,27 @@ public final class ReplicaSnapshot implements DnsSnapshot {
   public Bytes scanEdgeKeys(KeyRange range, boolean limitsTombstones, Visitor visitor) {
     Bytes end = Comparators.min(range.to(), EdgeBatch.EDGE_KEYS_END);
     Bytes next =
-        scanRange(
-            null,
-            new KeyRange(range.from(), end),
-            limitsTombstones ? SHORT_SEEK_LIMIT : 0,
-            visitor);
+        scanLogicalKeys(
+            new KeyRange(range.from(), end), limitsTombstones ? SHORT_SEEK_LIMIT : 0, visitor);
     return next.equals(end) ? range.to() : next;
   }
 
-  /** Hashes the edge keys and the replica's own records, from the request's start key. */
+  private Bytes scanLogicalKeys(KeyRange range, long seekLimit, Visitor visitor) {
+    boolean[] isContinuing = {true};
+    Visitor tracker = (key, value) -> isContinuing[0] = visitor.visitEntry(key, value);
+    Bytes next = range.from();
+    while (isContinuing[0] && range.contains(next)) {
+      Part part = findFirstPart(new KeyRange(next, range.to()));
+      next =
+          part.image() == null
+              ? scanStoredKeys(null, part.keys(), seekLimit, false, tracker)
+              : ImageScan.scanKeys(this, part.image(), part.keys(), seekLimit, tracker);
+      isContinuing[0] &= next.equals(part.keys().to());
+    }
+    return range.contains(next) ? next : range.to();
+  }
+
+  /** Hashes the physical keys and the replica's own records, from the request's start key. */
   public Digest computeDigest(DigestRequest request) {
     Hasher hasher = Hashing.murmur3_128().newHasher();
     long[] remainingBytes = {Integer.toUnsignedLong(request.getMaxBytes())};
@@ -286,6 +374,10 @@ public final class ReplicaSnapshot implements DnsSnapshot {
             null,
             new KeyRange(StoreCodec.decodeBytes(request.getStartKey()), ReplicaKeys.END),
             (key, value) -> {
+              if (Arrays.equals(key, ReplicaKeys.HEADER)) {
+                // The format version depends on the node's release and on how it grouped commits.
+                ByteBuffer.wrap(value).putInt(Replica.PLAIN_FORMAT_VERSION);
+              }
               hasher.putInt(key.length).putInt(value.length).putBytes(key).putBytes(value);
               remainingBytes[0] -= key.length + value.length;
               return remainingBytes[0] > 0;
@@ -297,13 +389,14 @@ public final class ReplicaSnapshot implements DnsSnapshot {
         .build();
   }
 
-  /** Returns adjacent ranges that cover all edge keys and states, split at the table files. */
+  /** Returns adjacent ranges that cover all edge keys and states, split at the files. */
   public List<KeyRange> splitKeySpace() {
     KeyRange all =
         new KeyRange(Bytes.EMPTY, ReplicaKeys.getPrefixRange(ReplicaKeys.STATE_PREFIX).to());
     List<Bytes> bounds =
-        Stream.concat(
+        Streams.concat(
                 Stream.of(all.from(), all.to()),
+                images.listEndKeys().stream(),
                 replica.database.getLiveFilesMetaData().stream()
                     .map(file -> Bytes.wrap(file.smallestKey()))
                     .filter(all::contains))
@@ -319,12 +412,14 @@ public final class ReplicaSnapshot implements DnsSnapshot {
    */
   public Bytes hashRange(KeyRange range, long maxBytes, PartitionHashes hashes) {
     long[] remainingBytes = {maxBytes};
-    return scanRange(
-        null,
+    return scanLogicalKeys(
         range,
+        0,
         (key, value) -> {
           if (Bytes.wrap(key).compareTo(EdgeBatch.EDGE_KEYS_END) < 0) {
-            hashes.addEntry(key, value);
+            if (!ZoneImages.PHYSICAL_KEYS.contains(Bytes.wrap(key))) {
+              hashes.addEntry(key, value);
+            }
           } else if (Bytes.wrap(key).startsWith(ReplicaKeys.STATE_PREFIX)) {
             DomainState state = StoreCodec.decodeState(parseValue(State.parser(), value));
             hashes.addState(state.domain(), state.version(), state.hasOpenWork());
@@ -335,29 +430,36 @@ public final class ReplicaSnapshot implements DnsSnapshot {
   }
 
   private Bytes scanRange(@Nullable ColumnFamilyHandle family, KeyRange range, Visitor visitor) {
-    return scanRange(family, range, 0, visitor);
+    return scanStoredKeys(family, range, 0, false, visitor);
   }
 
-  /** Skips at most {@code seekLimit} tombstones in a row, unless it is 0. */
-  private Bytes scanRange(
-      @Nullable ColumnFamilyHandle family, KeyRange range, long seekLimit, Visitor visitor) {
+  /**
+   * Visits physical keys, and skips at most {@code seekLimit} tombstones in a row, unless it is 0.
+   *
+   * @param fillsCache false for long scans, which would evict the working set of DNS queries
+   */
+  Bytes scanStoredKeys(
+      @Nullable ColumnFamilyHandle family,
+      KeyRange range,
+      long seekLimit,
+      boolean fillsCache,
+      Visitor visitor) {
     if (!range.contains(range.from())) {
       return range.to();
     }
     byte[] lastKey = null;
-    // Scans bypass the block cache, so that they do not evict the working set of DNS queries.
     try (Slice end = new Slice(range.to().array());
         ReadOptions options =
-            createRangeOptions(end).setFillCache(false).setMaxSkippableInternalKeys(seekLimit);
+            createRangeOptions(end)
+                .setFillCache(fillsCache)
+                .setMaxSkippableInternalKeys(seekLimit);
         RocksIterator iterator =
             family == null
                 ? replica.database.newIterator(options)
                 : replica.database.newIterator(family, options)) {
       boolean isContinuing = true;
       for (iterator.seek(range.from().array()); iterator.isValid(); iterator.next()) {
-        if (replica.isClosing()) {
-          throw new ReplicaException(ReplicaException.Kind.OTHER, "The replica is closing");
-        }
+        checkNotClosing();
         if (!isContinuing) {
           return Bytes.wrap(iterator.key());
         }
@@ -419,6 +521,7 @@ public final class ReplicaSnapshot implements DnsSnapshot {
     if (referenceCount.decrementAndGet() == 0) {
       readOptions.close();
       replica.database.releaseSnapshot(snapshot);
+      images.removeSnapshot();
       replica.handleSnapshotRelease();
     }
   }

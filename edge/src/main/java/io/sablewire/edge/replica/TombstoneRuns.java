@@ -3,6 +3,7 @@ package io.sablewire.edge.replica;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.Comparators;
+import io.sablewire.core.keys.ImageKeys;
 import io.sablewire.core.keys.KeyRange;
 import io.sablewire.core.model.Bytes;
 import io.sablewire.core.store.Mutation;
@@ -22,8 +23,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Decides whether a key range has a key when it starts with a long run of tombstones, as after the
- * deletion of a large subtree. Until compaction removes the run, one background scan finds its end,
- * and queries seek from there (journal/dns-tombstones.md). Thread-safe.
+ * deletion of a large subtree. Until compaction or a new image removes the run, one background scan
+ * finds its end, and queries seek from there (journal/dns-tombstones.md). Thread-safe.
  */
 final class TombstoneRuns {
   private static final Logger LOG = LoggerFactory.getLogger(TombstoneRuns.class);
@@ -75,14 +76,32 @@ final class TombstoneRuns {
         (range, run) -> {
           for (List<Mutation> mutations : batches) {
             for (Mutation mutation : mutations) {
-              if (mutation instanceof Mutation.Put && range.contains(mutation.key())) {
-                run.end = Comparators.min(run.end, mutation.key());
-                run.lastPutKey = mutation.key();
+              Bytes key = findFirstAddedKey(mutation, range);
+              if (key != null) {
+                run.end = Comparators.min(run.end, key);
+                run.lastPutKey = key;
                 run.lastPutSequenceNumber = sequenceNumber;
               }
             }
           }
         });
+  }
+
+  /** Returns the first logical key of {@code range} that {@code mutation} may add, if any. */
+  private static @Nullable Bytes findFirstAddedKey(Mutation mutation, KeyRange range) {
+    KeyRange imageKeys = ZoneImages.findAffectedKeys(mutation);
+    if (imageKeys == null) {
+      return mutation instanceof Mutation.Put && range.contains(mutation.key())
+          ? mutation.key()
+          : null;
+    }
+    boolean isTombstone =
+        mutation instanceof Mutation.Put(Bytes key, Bytes value)
+            && ImageKeys.ALL_OVERLAY_KEYS.contains(key)
+            && value.equals(ImageKeys.TOMBSTONE);
+    return isTombstone || !ZoneImages.overlaps(imageKeys, range)
+        ? null
+        : Comparators.max(imageKeys.from(), range.from());
   }
 
   /**
@@ -91,14 +110,15 @@ final class TombstoneRuns {
    */
   boolean containsKey(ReplicaSnapshot snapshot, KeyRange range) {
     KeyRange remainder = skipRun(snapshot, range);
-    // A known run grows while a sweep deletes, so a long seek from its end would seldom succeed.
+    // A known run grows while a subtree is deleted, so a long seek from its end would seldom
+    // succeed.
     long firstLimit = remainder.equals(range) ? shortSeekLimit : Math.ceilDiv(shortSeekLimit, 50);
     SeekResult first = snapshot.seekFirstKey(remainder, firstLimit);
     if (first.isComplete()) {
       return first.key() != null;
     }
     CompletableFuture<Boolean> scan = startScan(snapshot, range);
-    // A sweep deletes in ascending order, so the keys that it has yet to delete are at the end.
+    // Deletions in ascending order leave the remaining keys at the end.
     if (snapshot.seekLastKey(remainder, shortSeekLimit).key() != null) {
       return true;
     }

@@ -4,7 +4,6 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sablewire.core.compile.Compiler;
 import io.sablewire.core.keys.EdgeKeys;
-import io.sablewire.core.keys.KeyRange;
 import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.DnsName;
 import io.sablewire.core.model.NameKey;
@@ -132,9 +131,8 @@ final class MemoryDnsStore implements DnsStore, DnsSnapshot {
   }
 
   @Override
-  public boolean containsKeyInRange(KeyRange range) {
-    seekCount++;
-    return !keys.subMap(range.from(), range.to()).isEmpty();
+  public DnsSnapshot openPinnedView(long zoneId) {
+    return null;
   }
 
   @Override
@@ -145,19 +143,6 @@ final class MemoryDnsStore implements DnsStore, DnsSnapshot {
   @Override
   public byte[] findLowerBound(byte[] prefix) {
     return isLowerBoundExact ? findFirstKey(prefix) : prefix;
-  }
-
-  @Override
-  public byte[] findLowerBoundInRange(KeyRange range) {
-    Bytes key = isLowerBoundExact ? findFirstKeyInRange(range) : range.from();
-    return key == null ? null : key.array();
-  }
-
-  @Override
-  public Bytes findFirstKeyInRange(KeyRange range) {
-    seekCount++;
-    Bytes key = keys.ceilingKey(range.from());
-    return key != null && range.contains(key) ? key : null;
   }
 
   private byte[] findFirstKey(byte[] prefix) {

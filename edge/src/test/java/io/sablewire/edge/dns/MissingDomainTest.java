@@ -3,18 +3,13 @@ package io.sablewire.edge.dns;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.sablewire.core.keys.EdgeKeys;
 import io.sablewire.core.model.DnsName;
-import io.sablewire.core.model.DomainVersion;
-import io.sablewire.core.plan.ScopeKind;
-import io.sablewire.core.store.BuildRecord;
 import io.sablewire.core.store.DomainState;
 import io.sablewire.core.store.EdgeBatch;
 import io.sablewire.core.store.Failure;
-import io.sablewire.core.store.PendingActivation;
-import io.sablewire.core.store.Sweep;
 import io.sablewire.edge.replica.EdgeStore;
 import io.sablewire.edge.replica.RocksSettings;
+import io.sablewire.store.TestBatches;
 import io.sablewire.store.format.Frames;
 import io.sablewire.store.format.StoreCodec;
 import java.io.IOException;
@@ -50,24 +45,20 @@ final class MissingDomainTest {
 
   @Test
   void answersServfailUntilTheFirstBuildIsComplete() throws IOException {
-    applyState(0, List.of(), FAILURE);
+    applyState(0, FAILURE);
     assertThat(queryRcode("www.child.shop.test.")).isEqualTo(Rcode.SERVFAIL);
     assertThat(queryRcode("www.other.shop.test.")).isEqualTo(Rcode.REFUSED);
 
-    applyState(2, List.of(createSweep(0)), null);
     reopenStore();
     assertThat(queryRcode("www.child.shop.test.")).isEqualTo(Rcode.SERVFAIL);
 
-    applyState(3, List.of(), null);
+    applyState(3, null);
     assertThat(queryRcode("www.child.shop.test.")).isEqualTo(Rcode.REFUSED);
   }
 
   @Test
   void servesTheLastBuiltVersionOfADomainWithoutAnOwner() throws IOException {
-    applyState(1, List.of(), FAILURE);
-    assertThat(queryRcode("www.child.shop.test.")).isEqualTo(Rcode.REFUSED);
-
-    applyState(2, List.of(createSweep(1)), null);
+    applyState(1, FAILURE);
     assertThat(queryRcode("www.child.shop.test.")).isEqualTo(Rcode.REFUSED);
   }
 
@@ -81,24 +72,14 @@ final class MissingDomainTest {
         .forEach(Uninterruptibles::joinUninterruptibly);
   }
 
-  private static Sweep createSweep(long fromVersion) {
-    return Sweep.open(new BuildRecord(7, 2, ScopeKind.FULL, "", fromVersion, 2, 0, 0, 0), 0, 0);
-  }
-
-  private void applyState(long version, List<Sweep> sweeps, @Nullable Failure failure) {
+  private void applyState(long version, @Nullable Failure failure) {
     batchId++;
     DomainState state =
-        new DomainState(
-            CHILD,
-            new DomainVersion(version, version),
-            batchId,
-            batchId,
-            EdgeKeys.FORMAT_VERSION,
-            List.of(),
-            sweeps,
-            sweeps.isEmpty() ? null : new PendingActivation(7, 2, 2, 0, false),
-            null,
-            failure);
+        StoreCodec.decodeState(
+            StoreCodec.encodeState(TestBatches.createState(CHILD.toString(), batchId, failure))
+                .toBuilder()
+                .setVersion(version)
+                .build());
     byte[] payload =
         StoreCodec.encodeRecord(new EdgeBatch(batchId - 1, state, List.of(), List.of()));
     store.applyFrames(List.of(Frames.encodeFrame(payload)), _ -> {});

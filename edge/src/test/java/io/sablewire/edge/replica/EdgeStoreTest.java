@@ -133,7 +133,7 @@ final class EdgeStoreTest {
     applyBatches(createBatch("a.test", 1, createPuts(1, 1, 8)));
     store.close();
     byte[] wrongValue = {1};
-    try (Replica replica = new Replica(directory.resolve("replica"), SETTINGS)) {
+    try (Replica replica = new Replica(directory.resolve("replica"), SETTINGS, store.getImages())) {
       replica.database.put(createKey(1, 0).array(), wrongValue);
     }
     reopenStore();
@@ -359,7 +359,7 @@ final class EdgeStoreTest {
   }
 
   @Test
-  void listsBuildsNewestFirstAndReplacesTheEntryOfASweep() {
+  void listsBuildsNewestFirstAndReplacesTheEntryOfAnOpenBuild() {
     long[] buildSequences = {1, 2, 2};
     for (int id = 1; id <= 3; id++) {
       BuildRecord build =
@@ -440,12 +440,12 @@ final class EdgeStoreTest {
   @Test
   void refusesAReplicaOfAnotherFormatVersion() throws RocksDBException {
     store.close();
-    try (Replica replica = new Replica(directory.resolve("replica"), SETTINGS)) {
-      replica.database.put(ReplicaKeys.HEADER, ByteBuffer.allocate(16).putInt(2).array());
+    try (Replica replica = new Replica(directory.resolve("replica"), SETTINGS, store.getImages())) {
+      replica.database.put(ReplicaKeys.HEADER, ByteBuffer.allocate(16).putInt(3).array());
     }
     assertThatThrownBy(store::ensureOpen)
         .isInstanceOf(UsageException.class)
-        .hasMessageContaining("formatVersion=2");
+        .hasMessageContaining("formatVersion=3");
   }
 
   static AppliedCommit applyFrame(EdgeStore target, byte[] frame) {

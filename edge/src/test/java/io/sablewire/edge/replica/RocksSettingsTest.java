@@ -27,7 +27,10 @@ class RocksSettingsTest {
     // Without CAP_SYS_NICE or RLIMIT_NICE, the process could not undo SCHED_IDLE.
     String expectedPolicy = canRaisePriority() ? SCHED_IDLE : SCHED_OTHER;
     try (Replica _ =
-        new Replica(directory.resolve("replica"), new RocksSettings(1L << 30, 1 << 20, true))) {
+        new Replica(
+            directory.resolve("replica"),
+            new RocksSettings(1L << 30, 1 << 20, true),
+            createImages(directory))) {
       assertThat(listPolicies("rocksdb:low")).containsOnly(expectedPolicy);
       assertThat(listPolicies("rocksdb:high")).isNotEmpty().doesNotContain(SCHED_IDLE);
     }
@@ -36,7 +39,7 @@ class RocksSettingsTest {
   @Test
   void checksEntriesInMemoryAndKeepsTheBuildHistoryAtAnyAge(@TempDir Path directory)
       throws IOException {
-    new Replica(directory, EdgeStoreTest.SETTINGS).close();
+    new Replica(directory, EdgeStoreTest.SETTINGS, createImages(directory)).close();
     Path file =
         MoreFiles.listFiles(directory).stream()
             .filter(path -> path.getFileName().toString().startsWith("OPTIONS-"))
@@ -78,5 +81,9 @@ class RocksSettingsTest {
     } catch (IOException e) {
       return ""; // The thread has ended.
     }
+  }
+
+  private static ImageDirectory createImages(Path directory) {
+    return new ImageDirectory(directory.resolve("images"), () -> {});
   }
 }

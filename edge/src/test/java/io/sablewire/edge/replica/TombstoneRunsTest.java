@@ -96,15 +96,14 @@ final class TombstoneRunsTest {
   @Test
   void findsTheFirstKeyBehindTheWritesOfALaterCommit() {
     int keyCount = 2 * (int) ReplicaSnapshot.SHORT_SEEK_LIMIT;
-    KeyRange range = EdgeKeys.getZoneRange(1);
+    byte[] prefix = EdgeKeys.getNameKey(1, NameKey.APEX).array();
     applyMutations(List.of(new Mutation.Put(createKey(1, keyCount), Bytes.EMPTY)));
     try (DnsSnapshot view = store.openQuerySnapshot();
         DnsSnapshot boundedView = store.openBoundedSnapshot()) {
       applyMutations(createPuts(1, keyCount, 1));
-      assertThat(view.findLowerBoundInRange(range)).isEqualTo(range.from().array());
-      assertThat(view.findFirstKeyInRange(range)).isEqualTo(createKey(1, keyCount));
-      assertThatThrownBy(() -> boundedView.findFirstKeyInRange(range))
-          .isInstanceOf(SlowReadException.class);
+      assertThat(view.findLowerBound(prefix)).isEqualTo(prefix);
+      assertThat(view.containsKeyWithPrefix(prefix)).isTrue();
+      assertThat(boundedView.containsKeyWithPrefix(prefix)).isTrue();
     }
   }
 

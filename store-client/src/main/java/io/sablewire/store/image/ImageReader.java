@@ -52,26 +52,15 @@ public final class ImageReader implements AutoCloseable {
 
   /** Returns the value of {@code nameKey}, or null if it is absent. */
   public byte @Nullable [] getValue(byte[] nameKey) {
-    BlockDecoder entry = seekEntry(nameKey);
-    return entry != null && entry.hasKey(nameKey) ? entry.copyValue() : null;
-  }
-
-  /** Returns the first name key at or after {@code from}, or null if there is none. */
-  public byte @Nullable [] findCeilingKey(byte[] from) {
-    BlockDecoder entry = seekEntry(from);
-    return entry == null ? null : entry.copyKey();
-  }
-
-  private @Nullable BlockDecoder seekEntry(byte[] target) {
     BlockDecoder decoder = DECODER.get();
     BlockAddress address = root;
     for (int depth = levelCount - 1; ; depth--) {
       decoder.loadBlock(mapping, address);
-      if (!decoder.seekEntry(target)) {
+      if (!decoder.seekEntry(nameKey)) {
         return null;
       }
       if (depth == 0) {
-        return decoder;
+        return decoder.hasKey(nameKey) ? decoder.copyValue() : null;
       }
       address = decoder.getChildAddress();
     }

@@ -53,7 +53,6 @@ final class ImageFormatTest {
       }
       for (Bytes target : targets) {
         assertThat(wrap(reader.getValue(target.array()))).isEqualTo(names.get(target));
-        assertThat(wrap(reader.findCeilingKey(target.array()))).isEqualTo(names.ceilingKey(target));
         assertThat(scanNames(reader, target, 2))
             .isEqualTo(Lists.newArrayList(Iterables.limit(names.tailMap(target).entrySet(), 2)));
       }
