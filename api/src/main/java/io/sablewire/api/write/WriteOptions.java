@@ -12,6 +12,12 @@ public final class WriteOptions {
   Duration changeRetention = Duration.ofHours(24);
 
   @Option(
+      names = "--history-retention",
+      paramLabel = "DURATION",
+      description = "Least time for which zones' histories are kept, in ISO 8601 (default: P7D).")
+  Duration historyRetention = Duration.ofDays(7);
+
+  @Option(
       names = "--hint-rate",
       paramLabel = "N",
       description =

@@ -7,9 +7,11 @@ import io.sablewire.changelog.ChangeLogProducer;
 import io.sablewire.changelog.KafkaOffsetReader;
 import io.sablewire.runtime.KafkaOptions;
 import io.sablewire.runtime.Node;
+import io.sablewire.runtime.UsageException;
 import io.sablewire.store.StoreClient;
 import io.sablewire.zonedb.Shard;
 import io.sablewire.zonedb.ZoneDatabase;
+import io.sablewire.zonedb.history.HistoryBlocks;
 import io.sablewire.zonedb.write.ActivationIntents;
 import java.util.function.Predicate;
 
@@ -27,6 +29,10 @@ public final class WritePath {
       OverloadPolicy overload,
       Predicate<Shard> ownsShard)
       throws InterruptedException {
+    if (options.historyRetention.toSeconds() < 1) {
+      throw new UsageException(
+          "--history-retention=%s must be at least PT1S", options.historyRetention);
+    }
     ChangeLogProducer log = node.closeOnShutdown(ChangeLogProducer.open(kafka, "api"));
     KafkaOffsetReader offsets = node.closeOnShutdown(new KafkaOffsetReader(kafka));
     OutboxMetrics metrics = new OutboxMetrics(node.getMetrics());
@@ -44,6 +50,11 @@ public final class WritePath {
             node.startThread(
                 "intent-cleaner-" + shard.getIndex(),
                 () -> new ActivationIntents(database).runCleanup(shard)));
+    database.addShardListener(
+        shard ->
+            node.startThread(
+                "history-expiry-" + shard.getIndex(),
+                new HistoryBlocks(shard, options.historyRetention)::runExpiry));
     return node.closeOnShutdown(
         new GroupCommitWriter(
             database,

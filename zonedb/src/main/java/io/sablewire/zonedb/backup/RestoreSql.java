@@ -1,6 +1,9 @@
 package io.sablewire.zonedb.backup;
 
+import static java.util.stream.Collectors.joining;
+
 import io.sablewire.zonedb.Autovacuums;
+import io.sablewire.zonedb.history.HistoryBlocks;
 
 /**
  * The statements of a {@link ShardRestore}. The temporary tables {@code staged_*} hold the backup's
@@ -184,6 +187,32 @@ final class RestoreSql {
         ON CONFLICT DO NOTHING
       """;
 
+  /**
+   * Adds the backup's changes to its history blocks. The restore needs only those with a request id
+   * as changes, because it builds in full.
+   */
+  static final String ARCHIVE_STAGED_CHANGES =
+      """
+      CREATE TEMPORARY TABLE archived_versions AS
+        SELECT domain, max(last_version) AS last_version FROM (%s) AS blocks GROUP BY domain;
+      ANALYZE archived_versions, staged_changes;
+      DO $$ BEGIN
+        EXECUTE format_block_insert('staged_', 'SELECT * FROM staged_changes
+          LEFT JOIN archived_versions USING (domain) WHERE version > coalesce(last_version, 0)');
+      END $$;
+      DELETE FROM staged_changes WHERE request_id IS NULL
+      """
+          .formatted(formatForHistoryTables("TABLE staged_%s", " UNION ALL "));
+
+  /** The live changes that follow these blocks are undone, so the history leaves them out. */
+  static final String REPLACE_HISTORY =
+      formatForHistoryTables(
+          """
+          DELETE FROM %s USING restored_domains WHERE name = domain;
+          INSERT INTO %1$s SELECT staged.* FROM staged_%1$s AS staged
+            JOIN restored_domains ON name = domain ON CONFLICT DO NOTHING""",
+          ";");
+
   /** Runs before writers are blocked, so that they wait only for the rows that are missing. */
   static final String OMIT_LIVE_SIGNED_UPDATES =
       """
@@ -238,4 +267,8 @@ final class RestoreSql {
       """;
 
   private RestoreSql() {}
+
+  private static String formatForHistoryTables(String template, String separator) {
+    return HistoryBlocks.TABLES.stream().map(template::formatted).collect(joining(separator));
+  }
 }

@@ -11,6 +11,7 @@ import io.sablewire.zonedb.Pipeline;
 import io.sablewire.zonedb.Shard;
 import io.sablewire.zonedb.SqlErrors;
 import io.sablewire.zonedb.StoredMap;
+import io.sablewire.zonedb.history.HistoryBlocks;
 import io.sablewire.zonedb.move.Move;
 import io.sablewire.zonedb.move.MovedTable;
 import io.sablewire.zonedb.write.StalledSessions;
@@ -99,7 +100,7 @@ public final class ShardRestore implements AutoCloseable {
       List<Integer> common = dump.partitions().stream().filter(partitions::contains).toList();
       if (!common.isEmpty()) {
         stagePartitions(tools, file, tables, common);
-        stageRequestIds(tools, file, common);
+        stageChanges(tools, file, common);
         stageSignedUpdates(tools, file, common);
         if (!dump.schemaVersion().protectsRollbackPoints()) {
           withholdIncompletePoints(tools, file, common, formatUpgradeTime);
@@ -115,6 +116,7 @@ public final class ShardRestore implements AutoCloseable {
     for (MovedTable table : tables) {
       executeSql("ANALYZE staged_" + table.name());
     }
+    executeSql(RestoreSql.ARCHIVE_STAGED_CHANGES);
     executeSql(RestoreSql.FIND_ALTERED_DOMAINS);
     executeSql(RestoreSql.OMIT_LIVE_SIGNED_UPDATES);
     executeSql(
@@ -203,6 +205,7 @@ public final class ShardRestore implements AutoCloseable {
     executeSql(RestoreSql.SELECT_DOMAINS);
     executeSql(RestoreSql.DELETE_ROWS);
     executeSql(RestoreSql.INSERT_ROWS);
+    executeSql(RestoreSql.REPLACE_HISTORY);
     new Pipeline()
         .addCommand(
             RestoreSql.CLEAR_REQUEST_IDS,
@@ -271,14 +274,9 @@ public final class ShardRestore implements AutoCloseable {
         .orElseThrow();
   }
 
-  /**
-   * Loads the changes that hold an idempotency key. A restore needs no others, as it builds in
-   * full.
-   */
-  private void stageRequestIds(DumpTools tools, Path file, List<Integer> selected)
+  private void stageChanges(DumpTools tools, Path file, List<Integer> selected)
       throws IOException, SQLException {
-    String condition =
-        "request_id IS NOT NULL AND " + readTable("changes").formatPartitionFilter(selected);
+    String condition = readTable("changes").formatPartitionFilter(selected);
     if (tools.loadTableIfPresent(connection, file, "changes", "staged_changes", condition)) {
       partitionsWithChanges.addAll(selected);
     }
@@ -331,8 +329,9 @@ public final class ShardRestore implements AutoCloseable {
     for (MovedTable table : tables) {
       String staged = "staged_" + table.name();
       String filter = table.formatPartitionFilter(selected);
-      if (table.name().equals("retained_record_ids")) {
-        // The backups of earlier releases lack this table.
+      if (table.name().equals("retained_record_ids")
+          || HistoryBlocks.TABLES.contains(table.name())) {
+        // The backups of earlier releases lack these tables.
         tools.loadTableIfPresent(connection, file, table.name(), staged, filter);
       } else {
         tools.loadTable(connection, file, table.name(), staged, filter);

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 import com.google.common.collect.Sets;
 import io.sablewire.runtime.UsageException;
 import io.sablewire.zonedb.Pipeline;
+import io.sablewire.zonedb.history.HistoryBlocks;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -20,7 +21,10 @@ public record MovedTable(String name, List<String> keyColumns, List<String> colu
 
   private static final String GENERATION_PARTITION = "abs(get_global_generation(generation)) & 255";
 
-  /** Each table of the schema must be here or in {@link #SHARD_TABLES}, or no move starts. */
+  /**
+   * Each table of the schema must be here, in {@link #SHARD_TABLES} or in {@link
+   * HistoryBlocks#TABLES}, or no move starts.
+   */
   private static final Map<String, String> PARTITION_EXPRESSIONS =
       Map.of(
           "activation_intents",
@@ -90,7 +94,9 @@ public record MovedTable(String name, List<String> keyColumns, List<String> colu
     Set<String> unknown =
         Sets.symmetricDifference(
             Set.copyOf(tables.stream().map(MovedTable::name).toList()),
-            Sets.union(PARTITION_EXPRESSIONS.keySet(), SHARD_TABLES));
+            Sets.union(
+                Sets.union(PARTITION_EXPRESSIONS.keySet(), Set.copyOf(HistoryBlocks.TABLES)),
+                SHARD_TABLES));
     if (!unknown.isEmpty()) {
       throw new UsageException(
           "tables=%s are in only one of the database and this program's MovedTable lists: use the"
@@ -116,7 +122,7 @@ public record MovedTable(String name, List<String> keyColumns, List<String> colu
   public String formatPartitionFilter(List<Integer> partitions) {
     return "(%s)::int = ANY ('{%s}'::int[])"
         .formatted(
-            PARTITION_EXPRESSIONS.get(name),
+            HistoryBlocks.TABLES.contains(name) ? "zone_id & 255" : PARTITION_EXPRESSIONS.get(name),
             partitions.stream().map(String::valueOf).collect(joining(",")));
   }
 

@@ -88,15 +88,22 @@ public final class OutboxSession implements AutoCloseable {
       WHERE outbox_backlog.domain = new.domain
       """;
 
-  /** Skips moving partitions, whose rows the source refuses to change after the switch. */
+  /**
+   * Skips moving partitions, whose rows the source refuses to change after the switch. The last
+   * condition archives the rows for the history before any is deleted.
+   */
   private static final String EXPIRE_CHANGES =
       """
-      DELETE FROM changes
-      WHERE transaction_id >= ?::text::xid8 AND transaction_id < ?::text::xid8
-        AND created_at < ?
-        AND NOT EXISTS (SELECT FROM outbox_backlog WHERE domain = changes.domain)
-        AND NOT EXISTS (
-          SELECT FROM partition_move WHERE is_singleton AND zone_id & 255 = ANY (partitions))
+      WITH due AS MATERIALIZED (
+        SELECT ctid AS row_id, domain, version, created_at FROM changes
+        WHERE transaction_id >= ?::text::xid8 AND transaction_id < ?::text::xid8
+          AND created_at < ?
+          AND NOT EXISTS (SELECT FROM outbox_backlog WHERE domain = changes.domain)
+          AND NOT EXISTS (
+            SELECT FROM partition_move WHERE is_singleton AND zone_id & 255 = ANY (partitions)))
+      DELETE FROM changes WHERE ctid = ANY (ARRAY(SELECT row_id FROM due)) AND (
+        SELECT archive_changes(array_agg(domain), array_agg(version), array_agg(created_at))
+        FROM (SELECT DISTINCT ON (domain) * FROM due ORDER BY domain, version DESC) AS last)
       """;
 
   private static final String FIND_DUE_COPY =

@@ -787,12 +787,17 @@ class PartitionMoverTest {
         source, "INSERT INTO name_segments SELECT -id, 1, false, false, false, '', '' FROM zones");
     crashAfterFirstSegmentStep();
     assertThat(queryTexts(node.getShard(1), "SELECT 1 FROM name_segments")).hasSize(1);
+    List<String> tables;
+    try (Connection connection = source.getPrimaryConnection()) {
+      tables = MovedTable.readTables(connection).stream().map(MovedTable::name).toList();
+    }
     // As if only the target had committed that step.
     executeSql(
         source,
         """
-        UPDATE partition_move SET cursor_table = 'domains', cursor_page = 0, step_count = step_count - 1;
-        DELETE FROM name_segments""");
+        UPDATE partition_move SET cursor_table = '%s', cursor_page = 0, step_count = step_count - 1;
+        DELETE FROM name_segments"""
+            .formatted(tables.get(tables.indexOf("name_segments") - 1)));
 
     createMover().resumeMoves(false);
 
