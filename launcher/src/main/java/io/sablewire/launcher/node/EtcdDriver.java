@@ -3,6 +3,7 @@ package io.sablewire.launcher.node;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.net.HostAndPort;
 import io.sablewire.failover.agent.MemberComparison;
 import io.sablewire.runtime.UsageException;
@@ -21,6 +22,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 
 /** Runs an etcd member, which holds the shards' failover records. */
@@ -28,15 +30,23 @@ record EtcdDriver(NodeContext context) implements RoleDriver {
   private static final Duration DATA_CHECK_TIMEOUT = Duration.ofSeconds(15);
   private static final Duration REJOIN_TIMEOUT = Duration.ofSeconds(30);
 
+  private enum TrialResult {
+    INTACT,
+    DAMAGED,
+    /** etcd did not become healthy, and nothing shows that its data is the cause. */
+    FAILED
+  }
+
   @Override
   public List<String> prepareCommand(boolean isBootstrap) throws Exception {
     if (!isBootstrap) {
       rejoinIfPeersHaveQuorum();
     }
-    return createCommand(isBootstrap);
+    return createCommand(isBootstrap, context.findSettings());
   }
 
-  private List<String> createCommand(boolean isBootstrap) throws IOException, InterruptedException {
+  private List<String> createCommand(boolean isBootstrap, Map<String, String> settings)
+      throws IOException, InterruptedException {
     ClusterLayout layout = context.layout();
     int factor = context.computeTimeoutFactor();
     List<String> command = new ArrayList<>();
@@ -68,7 +78,7 @@ record EtcdDriver(NodeContext context) implements RoleDriver {
             prefix + "trusted-ca-file=" + resolveTlsFile(context, NodeContext.AUTHORITY_FILE));
       }
     }
-    context.findSettings().forEach((flag, value) -> command.add("--" + flag + "=" + value));
+    settings.forEach((flag, value) -> command.add("--" + flag + "=" + value));
     return command;
   }
 
@@ -192,38 +202,81 @@ record EtcdDriver(NodeContext context) implements RoleDriver {
   }
 
   /**
+   * Returns true only on evidence that the data is damaged, and throws if etcd fails without it.
+   */
+  private boolean isDataRejected(HttpClient client) throws IOException, InterruptedException {
+    Map<String, String> settings = context.findSettings();
+    TrialResult result = runTrial(client, settings);
+    String failure = readTrialLog().describeFailure();
+    // An invalid setting can make etcd panic too. One that names a directory hides the cause.
+    boolean namesDirectory = settings.keySet().stream().anyMatch(flag -> flag.endsWith("-dir"));
+    if (result == TrialResult.DAMAGED
+        && !settings.isEmpty()
+        && (namesDirectory || runTrial(client, Map.of()) != TrialResult.DAMAGED)) {
+      result = TrialResult.FAILED;
+    }
+    if (result == TrialResult.FAILED) {
+      throw new UsageException(
+          "etcd of node=%s does not start with settings=%s, and its data is kept: %s%n"
+              + "See %s. If the data is the cause, delete directory=%s, and the node copies its peers",
+          context.node().name(),
+          settings.keySet(),
+          failure,
+          getTrialLogFile(),
+          getMemberDirectory());
+    }
+    return result == TrialResult.DAMAGED;
+  }
+
+  /**
    * Runs etcd until it has caught up. It exits instead if its files are damaged, or if they lack
    * entries that it has acknowledged to the leader. With committed entries that its peers have
    * lost, it never catches up, or has other records than they do.
    */
-  private boolean isDataRejected(HttpClient client) throws IOException, InterruptedException {
-    List<String> command = createCommand(false);
-    // An invalid flag must not count as invalid data.
-    Commands.run(Commands.concatenate(command, List.of("--version")), "");
+  private TrialResult runTrial(HttpClient client, Map<String, String> settings)
+      throws IOException, InterruptedException {
     Process process =
         new ProcessBuilder(
                 Commands.concatenate(
                     TestNetwork.createHostPrefix(context.node()),
                     List.of("setpriv", "--pdeathsig", "KILL"),
-                    command))
+                    createCommand(false, settings),
+                    List.of("--log-level=info")))
             .redirectErrorStream(true)
-            .redirectOutput(context.resolveFile("data-check.log").toFile())
+            .redirectOutput(getTrialLogFile().toFile())
             .start();
     try {
       Instant deadline = Instant.now().plus(computeCheckTimeout());
       while (!process.waitFor(Duration.ofMillis(50))) {
         if (isHealthy(client, context.node())) {
-          return hasDiverged(client);
+          return hasDiverged(client) ? TrialResult.DAMAGED : TrialResult.INTACT;
         }
         if (Instant.now().isAfter(deadline)) {
-          return areAllHealthy(client, listPeers());
+          // A member that is cut off or slow keeps its data, and catches up later.
+          boolean isStuck = readTrialLog().showsUnhinderedFollower() && isDiskResponsive();
+          return isStuck && areAllHealthy(client, listPeers())
+              ? TrialResult.DAMAGED
+              : TrialResult.INTACT;
         }
       }
-      // Higher codes are those of signals.
-      return process.exitValue() < 128;
+      return readTrialLog().showsDamage() ? TrialResult.DAMAGED : TrialResult.FAILED;
     } finally {
       process.destroyForcibly().waitFor();
     }
+  }
+
+  private boolean isDiskResponsive() throws IOException {
+    Stopwatch stopwatch = Stopwatch.createStarted();
+    Files.delete(PrivateFiles.write(context.getDataDirectory().resolve("disk-probe"), "\n"));
+    return stopwatch.elapsed().compareTo(context.computeProbeTimeout()) < 0;
+  }
+
+  private Path getTrialLogFile() {
+    return context.resolveFile("data-check.log");
+  }
+
+  private EtcdLog readTrialLog() throws IOException {
+    return new EtcdLog(new String(Files.readAllBytes(getTrialLogFile()), UTF_8));
   }
 
   private boolean hasDiverged(HttpClient client) throws InterruptedException {
