@@ -53,9 +53,10 @@ final class Server implements AutoCloseable, StandbyProbes.Target {
         current_setting('synchronous_standby_names') <> '',
         current_setting('sablewire.run_id', true) <> '',
         coalesce(CASE WHEN pg_is_in_recovery() THEN pg_last_wal_receive_lsn()
-          ELSE pg_current_wal_flush_lsn() END - '0/0', 0)::bigint
+          ELSE pg_current_wal_flush_lsn() END - '0/0', 0)::bigint,
+        %s
       """
-          .formatted(DurabilityCheck.UNSAFE_SETTING);
+          .formatted(DurabilityCheck.UNSAFE_SETTING, DurabilityCheck.STORED_OPTIONS);
 
   /** A standby if {@code timeline} is 0, or else a primary. Each promotion raises the timeline. */
   record Role(int timeline) {
@@ -222,6 +223,7 @@ final class Server implements AutoCloseable, StandbyProbes.Target {
         CompletableFuture<Long> probe = nextProbe;
         try (Connection connection = probeSockets.openConnection(source::getConnection);
             PreparedStatement statement = connection.prepareStatement(PROBE_QUERY)) {
+          String previousOptions = null;
           while (!isClosed) {
             probe = nextProbe;
             nextProbe = new CompletableFuture<>();
@@ -233,6 +235,11 @@ final class Server implements AutoCloseable, StandbyProbes.Target {
               DurabilityCheck.refuseSetting(row.getString(3));
               isAnswering = true;
               probe.complete(row.getLong(7));
+              if (previousOptions != null && !previousOptions.equals(row.getString(8))) {
+                // After a RESET, only a new session loses the value.
+                break;
+              }
+              previousOptions = row.getString(8);
               requiresStandby = row.getBoolean(5);
               hasAgent = row.getBoolean(6);
               if (requiresStandby) {

@@ -17,6 +17,8 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Reloads that switch durability off between two probes, behind a single address. */
 @Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -127,6 +129,50 @@ class DurabilityCheckTest {
     database = ZoneDatabase.open(List.of(TestPostgres.formatUrl("postgres", primary)));
     shard = database.getShards().getFirst();
 
+    waitUntilRefused();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"on", "true", "'TRUE'", "yes", "1", "t", "'enabled'"})
+  void requiresAStandbyInOpenSessions(String value) throws Exception {
+    openShard(primary);
+    assertNextCheckFails("ALTER DATABASE postgres SET sablewire.requires_standby = " + value);
+
+    primary.execute("ALTER DATABASE postgres SET sablewire.requires_standby = false");
+    await().atMost(TIMEOUT).until(shard::hasPrimary);
+    assertThat(new AccountStore(database).createAccount("acme")).isTrue();
+  }
+
+  @Test
+  void letsTheOwnerRequireAStandby() throws Exception {
+    primary.execute("CREATE ROLE database_owner");
+    primary.execute("ALTER DATABASE postgres OWNER TO database_owner");
+    openShard(primary);
+
+    assertNextCheckFails("SET ROLE database_owner; CREATE SCHEMA sablewire_requires_standby");
+  }
+
+  @Test
+  void skipsTheChecksFromTheSettingUntilItsReset() throws Exception {
+    changeSetting(primary, "sablewire.skip_durability_checks", "off");
+    primary.execute("ALTER ROLE postgres SET sablewire.skip_durability_checks = true");
+    changeSetting(primary, "fsync", "off");
+    openShard(primary);
+
+    primary.execute("ALTER ROLE postgres RESET sablewire.skip_durability_checks");
+
+    await().atMost(TIMEOUT).until(() -> shard.describeServers().contains("fsync=off"));
+  }
+
+  private void assertNextCheckFails(String sql) throws Exception {
+    Shard monitor = shard;
+    synchronized (monitor) {
+      try (Connection connection = shard.getUnconfirmedConnection(SessionProfile.DEFAULT)) {
+        primary.execute(sql);
+        assertThatThrownBy(() -> shard.addDurabilityCheck(new Pipeline()).execute(connection))
+            .hasMessageContaining("names is empty");
+      }
+    }
     waitUntilRefused();
   }
 
