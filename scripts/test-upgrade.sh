@@ -10,7 +10,7 @@ new_command=$(dirname "$(dirname "$(readlink -f "$0")")")/bin/sablewire
 directory=$(realpath -m "${2:?Expected DIRECTORY}")
 hosts=(127.0.0.2 127.0.0.3 127.0.0.4)
 # A connection to any loopback address comes from 127.0.0.1, which is in no peer's certificate.
-generate_arguments=(deploy generate --hosts hosts.txt --output "$directory"
+generate_arguments=(deploy generate --set api:default-nameservers=ns.host.test --hosts hosts.txt --output "$directory"
   --set coordinator:experimental-peer-skip-client-san-verification=true "${@:3}")
 
 # Arguments: a command that lacks only its --dir.

@@ -51,7 +51,9 @@ class BrokerPairTest {
     List<String> lines = new ArrayList<>();
     hosts.forEach(host -> lines.add("log " + host));
     List.of("database", "api", "builder", "edge").forEach(role -> lines.add(role + " 127.0.0.1"));
-    List<String> arguments = new ArrayList<>(List.of("deploy", "generate", "--small"));
+    List<String> arguments =
+        new ArrayList<>(
+            List.of("deploy", "generate", "--small", "--set=api:default-nameservers=ns.host.test"));
     arguments.addAll(List.of(flags));
     arguments.add("--base-port=" + workspace.getBasePort());
     arguments.add("--hosts=" + Files.write(workspace.getDirectory().resolve("hosts.txt"), lines));

@@ -57,6 +57,7 @@ class DeploymentTest {
     CommandResult.runSablewire(
             "deploy",
             "generate",
+            "--set=api:default-nameservers=ns.host.test",
             "--small",
             "--hosts=" + hostsFile,
             "--output=" + workspace.getDirectory(),

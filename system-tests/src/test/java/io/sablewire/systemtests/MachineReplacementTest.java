@@ -163,7 +163,9 @@ class MachineReplacementTest {
     }
     List.of("api ", "builder ", "edge ").forEach(role -> lines.add(role + CLIENT_HOST));
     Path hostsFile = Files.write(workspace.getDirectory().resolve("hosts.txt"), lines);
-    List<String> arguments = new ArrayList<>(List.of("deploy", "generate", "--small"));
+    List<String> arguments =
+        new ArrayList<>(
+            List.of("deploy", "generate", "--small", "--set=api:default-nameservers=ns.host.test"));
     arguments.add("--hosts=" + hostsFile);
     arguments.add("--output=" + workspace.getDirectory());
     arguments.add("--base-port=" + workspace.getBasePort());

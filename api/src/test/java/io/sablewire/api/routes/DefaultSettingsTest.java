@@ -14,6 +14,7 @@ import io.sablewire.core.model.Zone;
 import io.sablewire.core.model.ZoneStatus;
 import io.sablewire.runtime.UsageException;
 import io.sablewire.zonedb.TestPostgres;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -65,6 +66,41 @@ class DefaultSettingsTest {
       assertThat(parseJson(reset.settings().toString()))
           .isEqualTo(parseJson(common + "'ns_ttl':600}"));
     }
+  }
+
+  @Test
+  void storesNoExampleNameInAZone() throws Exception {
+    try (WriteFixture fixture = new WriteFixture(TestPostgres.openDatabase(1))) {
+      ZoneWriter writer = parseFlags().createDecorator().apply(fixture.writer);
+
+      assertThatThrownBy(() -> createZone(writer, "{}"))
+          .hasMessageContaining("--default-nameservers");
+      Zone zone = createZone(writer, "{'nameservers':['ns.host.test.']}");
+      assertThat(parseJson(zone.settings().toString()))
+          .isEqualTo(
+              parseJson(
+                  "{'nameservers':['ns.host.test.'],'soa_mname':'ns.host.test.','soa_rname':'hostmaster.host.test.'}"));
+      for (String name : List.of("nameservers", "soa_mname", "soa_rname")) {
+        ObjectNode reset = parseJson("{'%s':null}".formatted(name));
+        assertThatThrownBy(
+                () ->
+                    writer
+                        .submit(
+                            new WriteRequest.UpdateZone(
+                                new ZoneTarget(zone.id(), null), null, reset))
+                        .join())
+            .hasMessageContaining("no default for setting=" + name);
+      }
+    }
+  }
+
+  private static Zone createZone(ZoneWriter writer, String settings) throws Exception {
+    return writer
+        .submit(
+            new WriteRequest.CreateZone(
+                DnsName.parse("z.test"), "a", ZoneStatus.ACTIVE, parseJson(settings)))
+        .join()
+        .zone();
   }
 
   @ParameterizedTest

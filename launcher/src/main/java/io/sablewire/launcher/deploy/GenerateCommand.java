@@ -82,7 +82,7 @@ final class GenerateCommand implements Callable<Integer> {
     }
     for (NodeSpec node : layout.nodes()) {
       // The directory assigns the node to its host, and some ways of copying drop empty ones.
-      JsonFiles.write(resolveNodeDirectory(layout, node).resolve(HostNodes.NODE_FILE), node);
+      JsonFiles.write(resolveNodeDirectory(layout, node).resolve(NodeSpec.FILE_NAME), node);
       FormerHosts.readFile(resolveFormerHostsFile(node))
           .writeFile(resolveNodeDirectory(layout, node).resolve(FormerHosts.FILE_NAME));
       Secret.copyForNode(node, secrets, resolveNodeDirectory(layout, node));
@@ -95,6 +95,12 @@ final class GenerateCommand implements Callable<Integer> {
     }
     JsonFiles.write(
         directory.resolve(ClusterFile.FILE_NAME), ClusterFiles.describeCluster(layout, directory));
+    if (layout.findNodes(Role.API).stream()
+        .anyMatch(
+            node -> !layout.overrides().findSettings(node).containsKey("default-nameservers"))) {
+      System.out.println(
+          "Without --set api:default-nameservers=NAME,NAME, a zone is refused unless it names its own nameservers.");
+    }
     if (replacedHost != null) {
       // A new database node can become the primary, so its clients must know it first.
       System.out.printf(

@@ -15,7 +15,6 @@ import picocli.CommandLine.Parameters;
 
 /** The arguments that select nodes in a host's directory. */
 final class HostNodes {
-  static final String NODE_FILE = "node.json";
 
   @Option(
       names = "--dir",
@@ -56,7 +55,7 @@ final class HostNodes {
 
   /** A removed node leaves its directory, and its name may later go to another host. */
   private static boolean isAssigned(NodeSpec node, Path nodeDirectory) {
-    Path file = nodeDirectory.resolve(NODE_FILE);
+    Path file = nodeDirectory.resolve(NodeSpec.FILE_NAME);
     return Files.exists(file)
         ? JsonFiles.read(file, NodeSpec.class).host().equals(node.host())
         : Files.exists(nodeDirectory);

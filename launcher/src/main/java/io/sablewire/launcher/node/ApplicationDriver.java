@@ -93,6 +93,9 @@ record ApplicationDriver(NodeContext context) implements RoleDriver {
           layout.findNodes(Role.API).stream()
               .map(peer -> peer.formatAddress("admin"))
               .collect(Collectors.joining(",")));
+      if (!Files.exists(context.resolveFile(NodeSpec.FILE_NAME))) {
+        flags.put("allow-example-nameservers", true);
+      }
       flags.put("dns-update-listen", node.formatAddress("dns-update"));
       flags.put("data-directory", context.getDataDirectory());
     }

@@ -14,6 +14,9 @@ import java.util.Map;
  */
 public record NodeSpec(
     Role role, int number, String host, Map<String, Integer> ports, int shard, boolean relay) {
+  /** Only the node directories of a generated deployment have this file. */
+  public static final String FILE_NAME = "node.json";
+
   public String name() {
     return role + "-" + number;
   }
