@@ -2,6 +2,7 @@ package io.sablewire.api.dnsupdate;
 
 import com.google.common.collect.Sets;
 import io.sablewire.core.model.Bytes;
+import io.sablewire.core.model.NameRecords;
 import io.sablewire.core.model.RRset;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -62,8 +63,8 @@ final class NameDraft {
     // Section 3.4.2.2: a record that would put a CNAME beside other data is ignored.
     boolean hasConflict =
         type == Type.CNAME
-            ? isApex || types.stream().anyMatch(NameDraft::conflictsWithCname)
-            : conflictsWithCname(type) && types.contains(Type.CNAME);
+            ? isApex || types.stream().anyMatch(NameRecords::conflictsWithCname)
+            : NameRecords.conflictsWithCname(type) && types.contains(Type.CNAME);
     if (hasConflict) {
       return;
     }
@@ -74,9 +75,5 @@ final class NameDraft {
     rdataByType.computeIfAbsent(type, _ -> new HashSet<>()).add(update.getRdata());
     // An RRset has one TTL (RFC 2181 section 5.2): that of the last added record.
     ttlByType.put(type, update.ttl());
-  }
-
-  private static boolean conflictsWithCname(int type) {
-    return type != Type.CNAME && type != Type.RRSIG && type != Type.NSEC;
   }
 }

@@ -7,6 +7,7 @@ import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.DnsName;
 import io.sablewire.core.model.InvalidInputException;
 import io.sablewire.core.model.NameKey;
+import io.sablewire.core.rdata.CharacterStrings;
 import io.sablewire.core.rdata.EntryTokenizer;
 import io.sablewire.core.rdata.RdataCodec;
 import io.sablewire.core.rdata.RecordTypes;
@@ -38,6 +39,10 @@ final class ChunkParser {
   private static final Pattern AGING_TIMESTAMP = Pattern.compile("(?i)\\[AGE:[0-9]+]");
 
   private static final Pattern QUOTED_STRING = Pattern.compile("(?s)\"(?:[^\"\\\\]|\\\\.)*+\"");
+
+  /** Route 53's spelling of the label {@code *}. As a decimal escape it would be the digit 4. */
+  private static final String OCTAL_WILDCARD = "\\052";
+
   private static final int SOA_FIELD_COUNT = 7;
   private static final int AUTOMATIC_TTL = 1;
   private static final int RESOLVED_AUTOMATIC_TTL = 300;
@@ -51,6 +56,7 @@ final class ChunkParser {
   private final RecordLinter linter;
   private Directives directives;
   private String comment = "";
+  private String attachedComment = "";
   private int soaTtl = Directives.NO_TTL;
   private @Nullable DnsName lastOwner;
   private int lastTtl = Directives.NO_TTL;
@@ -84,6 +90,7 @@ final class ChunkParser {
       try {
         List<String> tokens = tokenizer.readEntry();
         comment = tokenizer.getComment();
+        attachedComment = tokenizer.getAttachedComment();
         if (isDirective) {
           parseDirective(tokens, line, checkpoint);
         } else if (!tokens.isEmpty()) {
@@ -108,6 +115,9 @@ final class ChunkParser {
 
   private void parseDirective(List<String> tokens, long line, Runnable checkpoint) {
     directives = directives.applyDirective(tokens);
+    if (Ascii.equalsIgnoreCase(tokens.getFirst(), "$ORIGIN")) {
+      linter.checkOrigin(tokens.getLast(), line);
+    }
     if (Ascii.equalsIgnoreCase(tokens.getFirst(), GenerateDirective.NAME)) {
       GenerateDirective directive = GenerateDirective.parse(tokens);
       report.countGeneratedRecords(directive.recordCount());
@@ -141,10 +151,18 @@ final class ChunkParser {
   private DnsName parseOwner(String token, long line) {
     // GoDaddy exports SRV owners as _service._protocol.@
     boolean hasOriginSuffix = token.length() > 2 && token.endsWith(".@") && !token.endsWith("\\.@");
-    DnsName owner =
-        DnsName.fromName(
-            directives.parseName(hasOriginSuffix ? token.substring(0, token.length() - 2) : token));
-    linter.checkOwner(token, owner, directives.origin(), line);
+    String text = hasOriginSuffix ? token.substring(0, token.length() - 2) : token;
+    if (text.startsWith(OCTAL_WILDCARD) && (text + ".").charAt(OCTAL_WILDCARD.length()) == '.') {
+      text = "*" + text.substring(OCTAL_WILDCARD.length());
+    }
+    DnsName owner = DnsName.fromName(directives.parseName(text));
+    if (text.length() != token.length()) {
+      report.addWarning(
+          WarningCause.PROVIDER_OWNER_SYNTAX,
+          line,
+          () -> "the owner %s was read as %s".formatted(Directives.quoteToken(token), owner));
+    }
+    linter.checkOwner(text, owner, directives.origin(), line);
     return owner;
   }
 
@@ -167,14 +185,20 @@ final class ChunkParser {
     }
     int type = parseType(tokens.get(index), index == 0);
     List<String> data = tokens.subList(index + 1, tokens.size());
-    String dataComment = comment;
+
     if (isGenerated && data.size() == 1 && QUOTED_STRING.matcher(data.getFirst()).matches()) {
-      EntryTokenizer tokenizer = unquoteData(data.getFirst());
-      data = tokenizer.readEntry();
-      dataComment = tokenizer.getComment();
+      data = unquoteData(data.getFirst()).readEntry();
     }
-    Bytes rdata = RdataCodec.parseImported(type, data, directives.origin());
-    linter.checkData(type, data, rdata, directives.origin(), dataComment, line);
+    // Cloudflare accepts and exports strings of any length.
+    boolean splitsStrings = RdataCodec.isStringList(type) && report.isCloudflareFile();
+    Bytes rdata =
+        RdataCodec.parseImported(
+            type,
+            splitsStrings ? data.stream().map(CharacterStrings::splitLongStrings).toList() : data,
+            directives.origin());
+    RecordLinter.Entry entry =
+        new RecordLinter.Entry(
+            line, type, data, rdata, directives.origin(), comment, attachedComment);
     if (ttl != Directives.NO_TTL) {
       ttl = resolveAutomaticTtl(ttl, line);
       lastTtl = ttl;
@@ -184,10 +208,10 @@ final class ChunkParser {
       ttl = inheritTtl(type, rdata);
     }
     if (owner != null) {
-      addRecord(owner, type, ttl, rdata, line);
+      addRecord(owner, ttl, entry);
     } else {
       int finalTtl = ttl;
-      deferredRecords.add(() -> addRecord(inheritOwner(line), type, finalTtl, rdata, line));
+      deferredRecords.add(() -> addRecord(inheritOwner(line), finalTtl, entry));
     }
   }
 
@@ -282,14 +306,17 @@ final class ChunkParser {
     return owner;
   }
 
-  private void addRecord(DnsName owner, int type, int ttl, Bytes rdata, long line) {
+  private void addRecord(DnsName owner, int ttl, RecordLinter.Entry entry) {
+    int type = entry.type();
+    long line = entry.line();
     if (type == Type.SOA && !owner.equals(domain)) {
       throw new ZoneFileException(
           line, "the SOA record is at %s, but the zone is %s".formatted(owner, domain));
     }
+    linter.checkRecord(owner, entry);
     if (owner.isWithin(domain)) {
       NameKey name = domain.relativize(owner);
-      consumer.accept(ParsedRecord.encode(name, type, line, ttl, rdata));
+      consumer.accept(ParsedRecord.encode(name, type, line, ttl, entry.rdata()));
     } else {
       report.addOutOfZoneRecord(line, owner);
     }

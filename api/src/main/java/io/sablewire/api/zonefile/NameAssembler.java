@@ -3,23 +3,29 @@ package io.sablewire.api.zonefile;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.AbstractIterator;
+import com.google.common.collect.HashBasedTable;
+import com.google.common.collect.Table;
 import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.DnsName;
+import io.sablewire.core.model.DnssecRules;
 import io.sablewire.core.model.InvalidInputException;
 import io.sablewire.core.model.NameKey;
 import io.sablewire.core.model.NameRecords;
 import io.sablewire.core.model.RRset;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.xbill.DNS.Type;
 
 /** Groups sorted records into validated names. An error names the last line that contributes. */
 final class NameAssembler extends AbstractIterator<NameRecords> {
   private final DnsName domain;
   private final RunMerger records;
   private final ImportReport report;
+  private final Table<Integer, Bytes, Long> apexLinesByTypeAndRdata = HashBasedTable.create();
   private long lastLine;
   private long recordCount;
 
@@ -61,9 +67,39 @@ final class NameAssembler extends AbstractIterator<NameRecords> {
         rdataBytes += rrset.encodedRdata().length();
       }
     }
+    removeSignerOutput(name, rrsets);
     NameRecords result = new NameRecords(name, rrsets);
+    DnssecRules.Violation violation = DnssecRules.findCdsViolation(result);
+    if (violation != null) {
+      lastLine = requireNonNull(apexLinesByTypeAndRdata.get(violation.type(), violation.rdata()));
+    }
     result.validate(domain);
     return result;
+  }
+
+  /**
+   * Leaves a signed name unsigned. The parser has refused its signatures unless loss is allowed.
+   */
+  private void removeSignerOutput(NameKey name, List<RRset> rrsets) {
+    if (hasZoneSignature(name, rrsets)) {
+      for (Iterator<RRset> iterator = rrsets.iterator(); iterator.hasNext(); ) {
+        RRset rrset = iterator.next();
+        if (DnssecRules.isSignerOutput(rrset.type())) {
+          recordCount -= rrset.rdata().size();
+          iterator.remove();
+        }
+      }
+    }
+  }
+
+  private boolean hasZoneSignature(NameKey name, List<RRset> rrsets) {
+    for (RRset rrset : rrsets) {
+      if (rrset.type() == Type.RRSIG) {
+        return rrset.rdata().stream()
+            .anyMatch(rdata -> DnssecRules.isZoneSignature(domain, name, Type.RRSIG, rdata));
+      }
+    }
+    return false;
   }
 
   private RRset readRRset(NameKey name) {
@@ -99,6 +135,10 @@ final class NameAssembler extends AbstractIterator<NameRecords> {
     }
     RRset rrset = new RRset(type, ttl, distinct.keySet());
     recordCount += distinct.size();
+    if (name.isApex()) {
+      distinct.forEach(
+          (rdata, record) -> apexLinesByTypeAndRdata.put(type, rdata, record.getLine()));
+    }
     if (ImportReport.isUnstored(name, type)) {
       report.addApexRRset(rrset, List.copyOf(distinct.values()));
       lastLine = lastStoredLine;

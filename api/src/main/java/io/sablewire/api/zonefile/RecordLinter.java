@@ -1,10 +1,13 @@
 package io.sablewire.api.zonefile;
 
+import com.google.common.base.Ascii;
 import com.google.common.net.InternetDomainName;
 import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.DnsName;
+import io.sablewire.core.model.DnssecRules;
 import io.sablewire.core.rdata.RdataCodec;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.xbill.DNS.Name;
@@ -12,11 +15,36 @@ import org.xbill.DNS.TextParseException;
 import org.xbill.DNS.Type;
 
 /**
- * Warns about valid records that RFC 1035 reads differently from what their author probably meant.
+ * Finds valid records that would be served differently from what their author meant. A certain
+ * difference has a {@linkplain WarningCause#isLossy lossy} cause; a possible one is a warning.
  */
 final class RecordLinter {
+  /**
+   * A record whose data {@code tokens} were read as {@code rdata} under {@code origin}.
+   *
+   * @param comment the last comment of the entry, or empty
+   * @param attachedComment a comment that directly follows unquoted text, or empty
+   */
+  record Entry(
+      long line,
+      int type,
+      List<String> tokens,
+      Bytes rdata,
+      Name origin,
+      String comment,
+      String attachedComment) {}
+
   /** Three octal digits after an unescaped backslash, or any other escape. */
   private static final Pattern ESCAPE = Pattern.compile("\\\\([01][0-7]{2}|.)");
+
+  /** The start of a comment that continues a tag list, as in DKIM, DMARC and CAA records. */
+  private static final Pattern TAG_COMMENT = Pattern.compile("(?i);\\s*(?!cf_tags=)[a-z][\\w-]*=");
+
+  private static final Pattern SPF_VERSION = Pattern.compile("(?i)'?(v=spf1|spf2\\.0/.*)");
+
+  /** U+201C to U+201F in UTF-8, or the opening quotes of Windows-1252. */
+  private static final Pattern TYPOGRAPHIC_QUOTE =
+      Pattern.compile("\\xe2\\x80[\\x9c-\\x9f]|[\\x84\\x93]");
 
   private final DnsName domain;
   private final String domainText;
@@ -30,12 +58,16 @@ final class RecordLinter {
 
   /** Checks {@code token}, which was read as {@code owner} under {@code origin}. */
   void checkOwner(String token, DnsName owner, Name origin, long line) {
-    checkEscapes(token, line);
-    if (token.endsWith(".@") || hasAtSign(token)) {
-      report.addWarning(
+    boolean isStored = owner.isWithin(domain);
+    checkEscapes(token, line, isStored);
+    if (hasAtSign(token)) {
+      addWarning(
           WarningCause.AT_SIGN,
           line,
-          () -> "the owner %s was read as %s".formatted(Directives.quoteToken(token), owner));
+          isStored,
+          () ->
+              "the owner %s was read as %s; '@' means the origin only by itself"
+                  .formatted(Directives.quoteToken(token), owner));
     }
     if (isRelative(token, origin) && (endsWithDomain(token) || endsWithDomainTwice(owner))) {
       report.addWarning(
@@ -45,58 +77,115 @@ final class RecordLinter {
     }
   }
 
-  /** Checks {@code tokens}, which were read as {@code rdata}, and the comment of their entry. */
-  void checkData(
-      int type, List<String> tokens, Bytes rdata, Name origin, String comment, long line) {
-    checkComment(comment, line);
-    String error = RdataCodec.findPortabilityError(type, rdata);
+  /** Checks the argument of {@code $ORIGIN}. */
+  void checkOrigin(String token, long line) {
+    checkEscapes(token, line, /* isStored= */ true);
+  }
+
+  /** Checks the data and the comments of a record at {@code owner}. */
+  void checkRecord(DnsName owner, Entry entry) {
+    int type = entry.type();
+    long line = entry.line();
+    boolean isStored =
+        owner.isWithin(domain)
+            && !(owner.equals(domain) && ImportReport.isUnstored(domain.relativize(owner), type));
+    if (!entry.comment().isEmpty()) {
+      checkComment(entry.comment(), line, isStored);
+    }
+    if (type == Type.A || type == Type.AAAA) {
+      return;
+    }
+    if (type == Type.RRSIG
+        && isStored
+        && DnssecRules.isZoneSignature(domain, domain.relativize(owner), type, entry.rdata())) {
+      report.addWarning(
+          WarningCause.SIGNED_ZONE,
+          line,
+          () ->
+              DnssecRules.SIGNED_ZONE_REASON
+                  + ". Without its RRSIG, NSEC and NSEC3 records the zone is unsigned, so its parent must have no DS record");
+    }
+    String error = RdataCodec.findPortabilityError(type, entry.rdata());
     if (error != null) {
       report.addWarning(
           WarningCause.UNPORTABLE_DATA,
           line,
           () -> "BIND refuses this record, in this file and in an export: " + error);
     }
-    if (type == Type.A
-        || type == Type.AAAA
-        || tokens.isEmpty()
-        || tokens.getFirst().equals("\\#")) {
+    if (entry.tokens().isEmpty() || entry.tokens().getFirst().equals("\\#")) {
       return;
     }
     boolean isStringList = RdataCodec.isStringList(type);
-    for (String token : tokens) {
-      checkEscapes(token, line);
-      if (isQuoted(token)) {
-        continue;
-      }
-      if (!isStringList) {
-        checkTarget(token, rdata, origin, line);
-      } else if (tokens.size() > 1 && (type == Type.TXT || type == Type.SPF)) {
-        report.addWarning(
-            WarningCause.UNQUOTED_SPACES,
-            line,
-            () ->
-                "unquoted spaces divide the text into %d strings, which clients join without spaces; put it in double quotes"
-                    .formatted(tokens.size()));
-        break;
+    for (String token : entry.tokens()) {
+      checkEscapes(token, line, isStored);
+      if (!isStringList && !isQuoted(token)) {
+        checkTarget(token, entry, isStored);
       }
     }
-    if (!comment.isEmpty()
-        && (isStringList || type == Type.CAA || type == Type.URI)
-        && !isQuoted(tokens.getLast())) {
-      report.addWarning(
-          WarningCause.TEXT_IN_COMMENT,
+    if (isStringList || endsWithText(type)) {
+      checkUnquotedText(entry, isStored);
+    }
+  }
+
+  private static boolean endsWithText(int type) {
+    return switch (type) {
+      case Type.CAA, Type.URI, Type.HINFO, Type.SVCB, Type.HTTPS -> true;
+      default -> false;
+    };
+  }
+
+  private void checkUnquotedText(Entry entry, boolean isStored) {
+    List<String> tokens = entry.tokens();
+    long line = entry.line();
+    if (tokens.stream().anyMatch(token -> TYPOGRAPHIC_QUOTE.matcher(token).lookingAt())) {
+      addWarning(
+          WarningCause.TYPOGRAPHIC_QUOTES,
           line,
+          isStored,
+          () -> "typographic quotes are part of the text; use ASCII double quotes");
+    } else if ((entry.type() == Type.TXT || entry.type() == Type.SPF)
+        && tokens.size() > 1
+        && !tokens.stream().allMatch(RecordLinter::isQuoted)) {
+      // RFC 7208 section 3.3: the terms of an SPF record would be joined into one.
+      addWarning(
+          SPF_VERSION.matcher(tokens.getFirst()).matches()
+              ? WarningCause.UNQUOTED_SPF
+              : WarningCause.UNQUOTED_SPACES,
+          line,
+          isStored,
+          () ->
+              "unquoted spaces divide the text into %d strings, which clients join without spaces; put it in double quotes"
+                  .formatted(tokens.size()));
+    }
+    boolean isAttached = !entry.attachedComment().isEmpty();
+    String comment = isAttached ? entry.attachedComment() : entry.comment();
+    if (comment.isEmpty() || (!isAttached && tokens.getLast().endsWith("\""))) {
+      return;
+    }
+    // No parameter in common use contains a semicolon.
+    boolean isServiceRecord = entry.type() == Type.SVCB || entry.type() == Type.HTTPS;
+    boolean isText =
+        isServiceRecord
+            ? isAttached && TAG_COMMENT.matcher(comment).lookingAt()
+            : isAttached || TAG_COMMENT.matcher(comment).lookingAt();
+    if (isText || !isServiceRecord) {
+      addWarning(
+          isText ? WarningCause.TEXT_IN_COMMENT : WarningCause.COMMENT_AFTER_TEXT,
+          line,
+          isStored,
           () ->
               "%s is a comment; if it belongs to the text, put the text in double quotes"
                   .formatted(Directives.quoteToken(comment)));
     }
   }
 
-  private void checkComment(String comment, long line) {
+  private void checkComment(String text, long line, boolean isStored) {
+    String comment = Ascii.toLowerCase(text);
     if (comment.contains("cf-proxied:true")) {
-      report.addWarning(
+      addWarning(
           WarningCause.PROXIED,
           line,
+          isStored,
           () -> "the record is proxied at Cloudflare; here DNS answers reveal its origin server");
     } else if (comment.contains("cf_tags=")
         && !comment.strip().endsWith("cf_tags=cf-proxied:false")) {
@@ -105,65 +194,77 @@ final class RecordLinter {
           line,
           () -> "the record's Cloudflare tags are not imported");
     }
-    if (comment.contains("AWS routing=")) {
-      report.addWarning(
+    if (comment.contains("routing=") && comment.contains("aws")) {
+      addWarning(
           WarningCause.ROUTING_POLICY,
           line,
+          isStored,
           () ->
               "the Route 53 routing policy is ignored; every answer has all records of the RRset");
     }
   }
 
-  private void checkTarget(String token, Bytes rdata, Name origin, long line) {
+  private void checkTarget(String token, Entry entry, boolean isStored) {
     boolean hasAtSign = hasAtSign(token);
     if (!hasAtSign
-        && !(isRelative(token, origin)
+        && !(isRelative(token, entry.origin())
             && (endsWithDomain(token) || endsWithRegistrySuffix(token)))) {
       return;
     }
     Name target;
     try {
-      target = Name.fromString(token, origin);
+      target = Name.fromString(token, entry.origin());
     } catch (TextParseException _) {
       return;
     }
     // The token is a name field if the RDATA contains that name.
-    if (com.google.common.primitives.Bytes.indexOf(rdata.array(), target.toWireCanonical()) >= 0) {
-      report.addWarning(
-          hasAtSign ? WarningCause.AT_SIGN : WarningCause.MISSING_FINAL_DOT,
-          line,
-          () ->
-              "the name %s was read as %s; %s"
-                  .formatted(
-                      Directives.quoteToken(token),
-                      target,
-                      hasAtSign
-                          ? "'@' means the origin only by itself"
-                          : "is a final dot missing?"));
+    if (com.google.common.primitives.Bytes.indexOf(entry.rdata().array(), target.toWireCanonical())
+        < 0) {
+      return;
     }
+    addWarning(
+        hasAtSign ? WarningCause.AT_SIGN : WarningCause.MISSING_FINAL_DOT,
+        entry.line(),
+        isStored,
+        () ->
+            "the name %s was read as %s; %s"
+                .formatted(
+                    Directives.quoteToken(token),
+                    target,
+                    hasAtSign ? "'@' means the origin only by itself" : "is a final dot missing?"));
   }
 
-  /** A printable character needs no decimal escape, so the digits are probably octal. */
-  private void checkEscapes(String token, long line) {
+  /**
+   * A printable character needs no decimal escape, so the digits are octal if Route 53 would escape
+   * their octal value. {@code \046} is the usual decimal escape of a dot inside a label.
+   */
+  private void checkEscapes(String token, long line, boolean isStored) {
     if (token.indexOf('\\') < 0) {
       return;
     }
     for (Matcher escape = ESCAPE.matcher(token); escape.find(); ) {
       String digits = escape.group(1);
       int value = digits.length() == 3 ? Integer.parseInt(digits) : 0;
-      if (value > ' ' && value <= '~') {
+      if (value > ' ' && value <= '~' && value != '.') {
         int octalValue = Integer.parseInt(digits, 8);
-        if (octalValue >= ' ') {
-          report.addWarning(
+        if (octalValue >= ' ' && !Character.isLetterOrDigit(octalValue) && octalValue != '-') {
+          addWarning(
               WarningCause.OCTAL_ESCAPE,
               line,
+              isStored,
               () ->
-                  "\\%s is decimal and means '%c'; Route 53 writes '%c' this way, in octal"
-                      .formatted(digits, value, octalValue));
+                  "\\%s is decimal and means '%c'; Route 53 writes '%c' this way, in octal, which is \\%03d in a zone file"
+                      .formatted(digits, value, octalValue, octalValue));
           return;
         }
       }
     }
+  }
+
+  private void addWarning(
+      WarningCause cause, long line, boolean isStored, Supplier<String> message) {
+    report.addWarning(
+        isStored || !cause.isLossy() ? cause : WarningCause.UNSTORED_RECORD, line, message);
   }
 
   private static boolean isQuoted(String token) {

@@ -4,19 +4,47 @@ package io.sablewire.api.zonefile;
 enum WarningCause {
   OUT_OF_ZONE,
   MISSING_FINAL_DOT,
-  AT_SIGN,
-  OCTAL_ESCAPE,
+  PROVIDER_OWNER_SYNTAX,
   UNQUOTED_SPACES,
-  TEXT_IN_COMMENT,
+  COMMENT_AFTER_TEXT,
   AUTOMATIC_TTL,
   DIFFERENT_TTLS,
   UNPORTABLE_DATA,
-  PROXIED,
   CLOUDFLARE_TAGS,
-  ROUTING_POLICY;
+  /** A lossy cause in a record that is not stored, such as the SOA. */
+  UNSTORED_RECORD,
+  AT_SIGN,
+  OCTAL_ESCAPE,
+  UNQUOTED_SPF,
+  TYPOGRAPHIC_QUOTES,
+  TEXT_IN_COMMENT,
+  PROXIED,
+  ROUTING_POLICY,
+  SIGNED_ZONE;
 
   /** Returns whether the zone would answer differently from what the file's author meant. */
   boolean isLossy() {
-    return this == PROXIED || this == ROUTING_POLICY;
+    return switch (this) {
+      case AT_SIGN,
+          OCTAL_ESCAPE,
+          UNQUOTED_SPF,
+          TYPOGRAPHIC_QUOTES,
+          TEXT_IN_COMMENT,
+          PROXIED,
+          ROUTING_POLICY,
+          SIGNED_ZONE ->
+          true;
+      case OUT_OF_ZONE,
+          MISSING_FINAL_DOT,
+          PROVIDER_OWNER_SYNTAX,
+          UNQUOTED_SPACES,
+          COMMENT_AFTER_TEXT,
+          AUTOMATIC_TTL,
+          DIFFERENT_TTLS,
+          UNPORTABLE_DATA,
+          CLOUDFLARE_TAGS,
+          UNSTORED_RECORD ->
+          false;
+    };
   }
 }

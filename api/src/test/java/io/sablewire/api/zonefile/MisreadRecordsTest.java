@@ -35,7 +35,7 @@ class MisreadRecordsTest {
           a 60 CAA 0 issue ca.test;id=1        | a 60 CAA 0 issue "ca.test"                  | is a comment
           _x._tcp.@ 60 SRV 1 2 3 .             | _x._tcp 60 SRV 1 2 3 .                      | was read as _x._tcp.example.com.
           a 60 CNAME b.@                       | a 60 CNAME b.\\@.example.com.               | only by itself
-          \\052.a 60 A 192.0.2.1               | 4.a 60 A 192.0.2.1                          | Route 53 writes '*'
+          \\052.a 60 A 192.0.2.1               | *.a 60 A 192.0.2.1                          | was read as *.a.example.com.
           a 60 TXT "x\\073y"                   | a 60 TXT "xIy"                              | Route 53 writes ';'
           a 60 NAPTR 1 1 x s y .               | a 60 NAPTR \\# 11 0001000101780173017900       | BIND refuses
           a 1 A 192.0.2.1                      | a 1 A 192.0.2.1                             | automatic TTL
@@ -62,6 +62,22 @@ class MisreadRecordsTest {
           """
           a 60 A 192.0.2.1 ; cf_tags=cf-proxied:true | proxied
           a 60 A 192.0.2.1 ; AWS routing="FAILOVER"  | routing policy
+          a 60 CNAME b ; CF_TAGS=CF-PROXIED:TRUE     | proxied
+          $GENERATE 1-2 a$ 60 A "192.0.2.$" ; cf_tags=cf-proxied:true | proxied
+          a 60 TXT v=DMARC1;p=reject                 | is a comment
+          a 60 TXT v=DMARC1 ; p=reject               | is a comment
+          a 60 SPF one;two                           | is a comment
+          a 60 TXT ( v=DKIM1; k=rsa~"p=abc" )        | '; k=rsa' is a comment
+          a 60 CAA 0 issue ca.test;id=1              | is a comment
+          a 60 HINFO cpu os;2                        | is a comment
+          a 60 HTTPS 1 . key667=a;b=c                | is a comment
+          a 60 TXT v=spf1 mx -all                    | unquoted spaces
+          a 60 TXT “token”                           | typographic quotes
+          a 60 TXT "x\\073y"                         | Route 53 writes ';'
+          a\\100b 60 A 192.0.2.1                     | Route 53 writes '@'
+          a 60 CNAME \\052.b                         | Route 53 writes '*'
+          $ORIGIN 0\\05726.example.com.              | Route 53 writes '/'
+          a 60 CNAME b.@                             | only by itself
           """)
   void refusesLossyRecordByDefault(String text, String expectedCause) {
     assertThatThrownBy(() -> parseFile("z 60 A 192.0.2.9~" + text, 4096))
@@ -76,6 +92,9 @@ class MisreadRecordsTest {
         "a 60 MX 1 mx.example.com. ; a comment",
         "a 60 TXT \"one two\" \"\\195\\169\\032\\\\052\" ; a comment",
         "a 60 TXT mx.example.com",
+        "a 60 TXT \"one\";a comment",
+        "a 60 HTTPS 1 . alpn=h2;a comment",
+        "\\065\\046b 60 A 192.0.2.1",
         "a 60 CAA 0 issue example.com",
         "a 60 TXT \"cf-proxied:true\"",
         "a\\@b 60 A 192.0.2.1 ; cf_tags=cf-proxied:false",
@@ -101,6 +120,39 @@ class MisreadRecordsTest {
       assertThat(parseFile(text, chunkBytes).formatRecords().getLast())
           .isEqualTo("z %d A 192.0.2.1", expectedTtl);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "a 60 TXT one ; a comment",
+        "a 60 TXT one two",
+        "a 60 CNAME db.dev",
+        "@ 60 SOA ns.example.com admin@example.com 1 2 3 4 5",
+        "@ 60 A 192.0.2.1~ NS ns.example.com",
+        "a 60 A 192.0.2.1~other.test. 60 A 192.0.2.1 ; cf_tags=cf-proxied:true"
+      })
+  void onlyWarnsIfTheRecordMayBeIntendedOrIsNotStored(String text) throws Exception {
+    for (int chunkBytes : new int[] {1, 4096}) {
+      assertThat(parseFile(text, chunkBytes).report().getWarnings()).isNotEmpty();
+    }
+  }
+
+  @Test
+  void readsTheOctalWildcardOfRoute53() throws Exception {
+    assertThat(
+            parseFile("\\052.example.com. 60 A 192.0.2.1~\\052 60 TXT \"x\"", 4096).formatRecords())
+        .containsExactly("* 60 A 192.0.2.1", "* 60 TXT \"x\"");
+  }
+
+  @Test
+  void splitsLongStringOnlyInACloudflareExport() throws Exception {
+    String record = "a 60 TXT \"" + "x".repeat(256) + "\"";
+
+    assertThat(
+            parseFile(";; Domain: example.com.~;; Exported: 2020~" + record, 4096).formatRecords())
+        .containsExactly("a 60 TXT \"" + "x".repeat(255) + "\" \"x\"");
+    assertThatThrownBy(() -> parseFile(record, 4096)).hasMessageContaining("255");
   }
 
   @Test

@@ -1,8 +1,11 @@
 package io.sablewire.core.model;
 
 import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Sets;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.xbill.DNS.Type;
 
@@ -25,14 +28,72 @@ public record NameRecords(NameKey name, List<RRset> rrsets) {
     return total;
   }
 
-  /** Checks the rules that every write must keep at a name of the zone {@code domain}. */
+  /** Returns the records of {@code type}, which may be none. */
+  public List<Bytes> listRdata(int type) {
+    for (RRset rrset : rrsets) {
+      if (rrset.type() == type) {
+        return rrset.rdata();
+      }
+    }
+    return List.of();
+  }
+
+  /**
+   * RFC 4035 section 2.5 allows RRSIG, NSEC and KEY beside a CNAME, and RFC 2181 section 10.1 SIG.
+   */
+  public static boolean conflictsWithCname(int type) {
+    return switch (type) {
+      case Type.CNAME, Type.RRSIG, Type.NSEC, Type.KEY, Type.SIG -> false;
+      default -> true;
+    };
+  }
+
+  /** Checks the rules for a name of the zone {@code domain} that is written as a whole. */
   public void validate(DnsName domain) {
+    validateStructure(domain);
+    DnssecRules.Violation violation = DnssecRules.findCdsViolation(this);
+    if (violation != null) {
+      throw createError(domain, violation.type(), violation.reason());
+    }
+  }
+
+  /**
+   * Checks the result of an edit of {@code previous}. Records that break the {@link DnssecRules},
+   * which earlier releases stored, can be kept and deleted but not added.
+   */
+  public void validateEdit(DnsName domain, Supplier<NameRecords> previous) {
+    validateStructure(domain);
+    for (RRset rrset : rrsets) {
+      int type = rrset.type();
+      if (DnssecRules.isSignerOutput(type)
+          && findAddedRdata(type, previous.get()).stream()
+              .anyMatch(rdata -> DnssecRules.isSignedZoneRecord(domain, name, type, rdata))) {
+        throw createError(domain, type, DnssecRules.SIGNED_ZONE_REASON);
+      }
+    }
+    DnssecRules.Violation violation = DnssecRules.findCdsViolation(this);
+    if (violation != null
+        && (DnssecRules.findCdsViolation(previous.get()) == null
+            || !findAddedRdata(Type.CDS, previous.get()).isEmpty()
+            || !findAddedRdata(Type.CDNSKEY, previous.get()).isEmpty())) {
+      throw createError(domain, violation.type(), violation.reason());
+    }
+  }
+
+  private Set<Bytes> findAddedRdata(int type, NameRecords previous) {
+    return Sets.difference(Set.copyOf(listRdata(type)), Set.copyOf(previous.listRdata(type)));
+  }
+
+  private InvalidInputException createError(DnsName domain, int type, String reason) {
+    return new InvalidInputException(
+        "Invalid %s RRset at %s: %s".formatted(Type.string(type), domain.resolve(name), reason));
+  }
+
+  private void validateStructure(DnsName domain) {
     for (RRset rrset : rrsets) {
       String violation = findViolation(rrset);
       if (violation != null) {
-        throw new InvalidInputException(
-            "Invalid %s RRset at %s: %s"
-                .formatted(Type.string(rrset.type()), domain.resolve(name), violation));
+        throw createError(domain, rrset.type(), violation);
       }
     }
     if (getRdataBytes() > MAX_RDATA_BYTES) {
@@ -61,8 +122,7 @@ public record NameRecords(NameKey name, List<RRset> rrsets) {
         return "a CNAME cannot coexist with other data (the apex SOA and NS); use A and AAAA records";
       }
       for (RRset other : rrsets) {
-        // RFC 4035 section 2.5 allows RRSIG and NSEC beside a CNAME.
-        if (other.type() != Type.CNAME && other.type() != Type.RRSIG && other.type() != Type.NSEC) {
+        if (conflictsWithCname(other.type())) {
           return "a CNAME cannot coexist with other data (%s)".formatted(Type.string(other.type()));
         }
       }

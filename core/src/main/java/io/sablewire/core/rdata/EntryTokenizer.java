@@ -18,6 +18,8 @@ public final class EntryTokenizer {
   private int lineBreakCount;
   private int commentStart;
   private int commentEnd;
+  private int attachedCommentStart;
+  private int attachedCommentEnd;
 
   public EntryTokenizer(byte[] text, int start, int end) {
     this.text = text;
@@ -86,6 +88,17 @@ public final class EntryTokenizer {
         : new String(text, commentStart, commentEnd - commentStart, ISO_8859_1);
   }
 
+  /**
+   * Returns the last entry's first comment that directly follows unquoted text, as in {@code a;b};
+   * empty if there is none.
+   */
+  public String getAttachedComment() {
+    return attachedCommentStart == attachedCommentEnd
+        ? ""
+        : new String(
+            text, attachedCommentStart, attachedCommentEnd - attachedCommentStart, ISO_8859_1);
+  }
+
   /** Reads one line, or several inside parentheses. A blank line has no tokens. */
   public List<String> readEntry() {
     List<String> tokens = new ArrayList<>(8);
@@ -103,6 +116,8 @@ public final class EntryTokenizer {
   private boolean scanEntry(@Nullable List<String> tokens) {
     int depth = 0;
     commentStart = commentEnd;
+    attachedCommentStart = attachedCommentEnd;
+    int tokenEnd = -1;
     while (offset < end) {
       switch (text[offset]) {
         case ' ', '\t' -> offset++;
@@ -120,6 +135,12 @@ public final class EntryTokenizer {
             offset++;
           }
           commentEnd = offset;
+          if (commentStart == tokenEnd
+              && text[tokenEnd - 1] != '"'
+              && attachedCommentStart == attachedCommentEnd) {
+            attachedCommentStart = commentStart;
+            attachedCommentEnd = commentEnd;
+          }
         }
         case '(' -> {
           depth++;
@@ -134,6 +155,7 @@ public final class EntryTokenizer {
         default -> {
           int start = offset;
           skipToken();
+          tokenEnd = offset;
           if (tokens != null) {
             tokens.add(new String(text, start, offset - start, ISO_8859_1));
           }

@@ -1,0 +1,74 @@
+package io.sablewire.api.zonefile;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The expected results of the CDS and CNAME cases are those of named-checkzone 9.18. */
+class DnssecImportTest {
+  private static final String SIGNED_ZONE =
+      """
+      $TTL 60
+      @ DNSKEY 257 3 13 AAAA
+        NSEC3PARAM 1 0 0 -
+        RRSIG DNSKEY 13 2 60 20300101000000 20200101000000 1 example.com. AAAA
+      www A 192.0.2.1
+        NSEC example.com. A RRSIG NSEC
+        RRSIG A 13 3 60 20300101000000 20200101000000 1 example.com. AAAA
+      2t7b4g4vsa5smi47k61mv5bv1a22bojr NSEC3 1 0 0 - 2t7b4g4vsa5smi47k61mv5bv1a22bojr A
+        RRSIG NSEC3 13 3 60 20300101000000 20200101000000 1 example.com. AAAA
+      """;
+
+  @Test
+  void refusesSignedZoneAtItsFirstSignature() {
+    assertThatThrownBy(() -> ParsedZone.parse(SIGNED_ZONE))
+        .hasMessageStartingWith("Zone file line 4: signed zones are not supported");
+  }
+
+  @Test
+  void importsSignedZoneUnsignedIfLossIsAllowed() throws Exception {
+    ParsedZone zone = ParsedZone.parseLossy("example.com", SIGNED_ZONE.getBytes(UTF_8), 4096);
+
+    assertThat(zone.formatRecords())
+        .containsExactly("@ 60 DNSKEY 257 3 13 AAAA", "www 60 A 192.0.2.1");
+    assertThat(zone.recordCount()).isEqualTo(2);
+    assertThat(zone.report().getWarnings())
+        .map(ImportReport.Warning::line)
+        .containsExactly(4L, 7L, 9L);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          @ CDS 1 13 9 ab~@ TXT a                                      | 2 | algorithm=13
+          @ DNSKEY 257 3 13 AAAA~@ CDS 1 8 9 ab~@ CDS 1 13 9 ab        | 3 | algorithm=8
+          @ CDNSKEY 257 3 8 AAAA~@ DNSKEY 257 3 13 AAAA                | 2 | algorithm=8
+          @ CDNSKEY 257 3 0 AA==~@ DNSKEY 257 3 13 AAAA                | 2 | algorithm=0
+          @ CDS 0 0 0 00~@ CDS 1 13 9 ab~@ DNSKEY 257 3 13 AAAA        | 2 | must be the only one
+          """)
+  void namesTheLineOfAnInconsistentCds(String text, int expectedLine, String expectedReason) {
+    assertThatThrownBy(() -> ParsedZone.parse("$TTL 60\n" + text.replace('~', '\n')))
+        .hasMessageStartingWith("Zone file line %d: ", expectedLine)
+        .hasMessageContaining(expectedReason);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "@ CDS 0 0 0 00~@ CDNSKEY 0 3 0 AA==",
+        "@ CDS 1 13 9 ab~@ DNSKEY 257 3 13 AAAA",
+        "a CDS 1 13 9 ab~a CDNSKEY 257 3 8 AAAA",
+        "c CNAME w~c KEY 512 3 8 AAECAw==",
+        "c CNAME w~c SIG A 8 3 300 20300101000000 20200101000000 1 example.com. AAAA"
+      })
+  void storesBothRecords(String text) throws Exception {
+    assertThat(ParsedZone.parse("$TTL 60\n" + text.replace('~', '\n')).formatRecords()).hasSize(2);
+  }
+}
