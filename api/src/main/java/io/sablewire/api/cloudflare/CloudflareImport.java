@@ -59,7 +59,7 @@ record CloudflareImport(ZoneWriter writer, ZoneFileRoutes zoneFiles) {
           rrsetsByName.forEach(
               (name, rrsets) -> {
                 for (RRset rrset : Objects.requireNonNull(additions.get(name))) {
-                  addedCount.addAndGet(addRecords(rrsets, rrset));
+                  addedCount.addAndGet(addRecords(name, rrsets, rrset));
                 }
               });
         };
@@ -75,7 +75,7 @@ record CloudflareImport(ZoneWriter writer, ZoneFileRoutes zoneFiles) {
   }
 
   /** Returns how many records were new. If any was, the whole RRset gets the new TTL. */
-  private static int addRecords(Map<Integer, RRset> rrsets, RRset additions) {
+  private static int addRecords(DnsName owner, Map<Integer, RRset> rrsets, RRset additions) {
     RRsetDraft draft = new RRsetDraft(rrsets, additions.type());
     int addedCount = 0;
     for (Bytes rdata : additions.rdata()) {
@@ -85,6 +85,7 @@ record CloudflareImport(ZoneWriter writer, ZoneFileRoutes zoneFiles) {
       }
     }
     draft.storeRRset();
+    draft.checkCnameConflict(owner);
     return addedCount;
   }
 

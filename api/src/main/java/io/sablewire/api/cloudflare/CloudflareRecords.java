@@ -1,9 +1,10 @@
 package io.sablewire.api.cloudflare;
 
-import static io.sablewire.api.cloudflare.CloudflareZones.ZONE_PATH;
+import static io.sablewire.api.cloudflare.CloudflarePaths.RECORDS_PATH;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
 import io.sablewire.api.cloudflare.RecordOperation.Action;
 import io.sablewire.api.http.ApiException;
 import io.sablewire.api.http.ApiRequest;
@@ -13,7 +14,6 @@ import io.sablewire.api.http.Routes;
 import io.sablewire.api.write.ZoneWriter;
 import io.sablewire.api.zonefile.TransferSlots;
 import io.sablewire.core.model.DnsName;
-import io.sablewire.core.model.NameKey;
 import io.sablewire.core.model.Zone;
 import io.sablewire.zonedb.query.ZoneQueries;
 import io.sablewire.zonedb.recordid.RecordIdStore;
@@ -28,15 +28,17 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletionException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The {@code dns_records} operations, except import and export. */
 final class CloudflareRecords {
-  static final String RECORDS_PATH = ZONE_PATH + "/dns_records";
+  private static final Logger LOG = LoggerFactory.getLogger(CloudflareRecords.class);
   private static final String RECORD_PATH = RECORDS_PATH + "/:record_id";
   private static final int MAX_BATCH_SIZE = 3_500;
   private static final int MAX_ATTEMPT_COUNT = 5;
 
-  /** A list of a whole zone holds up to {@link ListQuery#MAX_LIST_SIZE} records in memory. */
+  /** A list of a whole zone may scan it, and sort a window of it in memory. */
   private static final int MAX_CONCURRENT_ZONE_LISTS = 4;
 
   private final ZoneWriter writer;
@@ -54,48 +56,66 @@ final class CloudflareRecords {
   }
 
   void registerRoutes(Routes routes) {
+    String shadow = ShadowMetadata.PARAMETER;
     String[] queryNames =
-        ListQuery.listParameterNames(RecordFilters.createParsers(DnsName.ROOT).keySet());
+        ListQuery.listParameterNames(
+            Sets.union(
+                RecordFilters.createParsers(DnsName.ROOT).keySet(), Set.of("tag_match", shadow)));
     routes.addBlocking(HttpMethod.GET, RECORDS_PATH, this::listRecords, queryNames);
     routes.addBlocking(
-        HttpMethod.POST, RECORDS_PATH, request -> writeRecord(request, Action.POSTS));
-    routes.addBlocking(HttpMethod.POST, RECORDS_PATH + "/batch", this::writeBatch);
-    routes.addBlocking(HttpMethod.GET, RECORD_PATH, this::getRecord);
-    routes.addBlocking(HttpMethod.PUT, RECORD_PATH, request -> writeRecord(request, Action.PUTS));
+        HttpMethod.POST, RECORDS_PATH, request -> writeRecord(request, Action.POSTS), shadow);
+    routes.addBlocking(HttpMethod.POST, RECORDS_PATH + "/batch", this::writeBatch, shadow);
+    routes.addBlocking(HttpMethod.GET, RECORD_PATH, this::getRecord, shadow);
     routes.addBlocking(
-        HttpMethod.PATCH, RECORD_PATH, request -> writeRecord(request, Action.PATCHES));
+        HttpMethod.PUT, RECORD_PATH, request -> writeRecord(request, Action.PUTS), shadow);
     routes.addBlocking(
-        HttpMethod.DELETE, RECORD_PATH, request -> writeRecord(request, Action.DELETES));
+        HttpMethod.PATCH, RECORD_PATH, request -> writeRecord(request, Action.PATCHES), shadow);
+    routes.addBlocking(
+        HttpMethod.DELETE, RECORD_PATH, request -> writeRecord(request, Action.DELETES), shadow);
   }
 
   private ApiResponse listRecords(ApiRequest request) throws Exception {
     Zone zone = CloudflareZones.readZone(zones, request).zone();
-    ListQuery<DnsRecord> query =
-        new ListQuery<>(request, RecordFilters.createParsers(zone.domain()), RecordFilters.ORDERS);
-    String parameter = request.getContext().queryParam("name").isEmpty() ? "name.exact" : "name";
-    NameKey name =
-        query.requiresAllFilters()
-            ? request.getQueryParameter(
-                parameter, text -> RecordParser.parseName(zone.domain(), text))
-            : null;
+    RecordQuery query = RecordQuery.parse(request, zone.domain());
     Callable<ApiResponse> listing =
         () -> {
-          ListQuery.Page<DnsRecord> page =
-              lister.listRecords(request.getPrincipal(), zone, name, query);
+          ListQuery.Page<DnsRecord> page = lister.listRecords(request.getPrincipal(), zone, query);
+          ShadowMetadata shadows = readShadowMetadata(request, page.items());
           // A view, so that no record's text exists before the reply's memory is reserved.
           return Envelope.createResponse(
-              Lists.transform(page.items(), DnsRecord::toJson), page.info());
+              Lists.transform(page.items(), shadows::formatRecord), page.info());
         };
-    return name == null
+    return query.name() == null
         ? zoneListSlots.runTransfer(request.getPrincipal(), listing)
         : listing.call();
   }
 
-  private ApiResponse getRecord(ApiRequest request) throws SQLException {
+  private ApiResponse getRecord(ApiRequest request) throws Exception {
     Zone zone = CloudflareZones.readZone(zones, request).zone();
     String id = checkRecordId(request.getPathParameter("record_id"));
+    DnsRecord record = RecordEdits.requireRecord(reader.findRecords(zone, Set.of(id)).get(id), id);
     return Envelope.createResponse(
-        RecordEdits.requireRecord(reader.findRecords(zone, Set.of(id)).get(id), id).toJson());
+        readShadowMetadata(request, List.of(record)).formatRecord(record));
+  }
+
+  private ShadowMetadata readShadowMetadata(ApiRequest request, List<DnsRecord> records)
+      throws Exception {
+    return ShadowMetadata.isRequested(request) && !records.isEmpty()
+        ? lister.readShadowMetadata(request.getPrincipal(), records.getFirst().zone(), records)
+        : ShadowMetadata.NONE;
+  }
+
+  /** The write is saved, so a failure of this read must not become an error that denies it. */
+  private ShadowMetadata readShadowMetadataAfterWrite(ApiRequest request, List<DnsRecord> records) {
+    try {
+      return readShadowMetadata(request, records);
+    } catch (Exception e) {
+      if (e instanceof InterruptedException) {
+        Thread.currentThread().interrupt();
+      }
+      LOG.warn("Cannot read the shadow metadata of saved records; the response omits it", e);
+      return ShadowMetadata.NONE;
+    }
   }
 
   private ApiResponse writeRecord(ApiRequest request, Action action) throws SQLException {
@@ -106,7 +126,10 @@ final class CloudflareRecords {
             : request.parseBody(RecordParser.MEMBER_NAMES.toArray(String[]::new));
     DnsRecord result =
         executeOperations(request, List.of(new RecordOperation(action, id, body))).getFirst();
-    return Envelope.createResponse(body == null ? new Envelope.IdResult(id) : result.toJson());
+    return Envelope.createResponse(
+        body == null
+            ? new Envelope.IdResult(id)
+            : readShadowMetadataAfterWrite(request, List.of(result)).formatRecord(result));
   }
 
   private ApiResponse writeBatch(ApiRequest request) throws SQLException {
@@ -131,9 +154,10 @@ final class CloudflareRecords {
               .formatted(operations.size(), MAX_BATCH_SIZE));
     }
     List<DnsRecord> records = executeOperations(request, operations);
+    ShadowMetadata shadows = readShadowMetadataAfterWrite(request, records);
     for (int i = 0; i < records.size(); i++) {
       Objects.requireNonNull(results.get(operations.get(i).action().getMemberName()))
-          .add(records.get(i).toJson());
+          .add(shadows.formatRecord(records.get(i)));
     }
     return Envelope.createResponse(results);
   }
@@ -142,6 +166,8 @@ final class CloudflareRecords {
   private List<DnsRecord> executeOperations(ApiRequest request, List<RecordOperation> operations)
       throws SQLException {
     Zone zone = CloudflareZones.readZone(zones, request).zone();
+    // An invalid parameter must be refused before the write.
+    var _ = ShadowMetadata.isRequested(request);
     Set<String> ids = new HashSet<>();
     for (RecordOperation operation : operations) {
       if (operation.action() != Action.POSTS && !ids.add(operation.recordId())) {

@@ -1,6 +1,7 @@
 package io.sablewire.api.cloudflare;
 
-import static io.sablewire.api.cloudflare.CloudflareRecords.RECORDS_PATH;
+import static io.sablewire.api.cloudflare.CloudflarePaths.BASE_PATH;
+import static io.sablewire.api.cloudflare.CloudflarePaths.RECORDS_PATH;
 
 import io.sablewire.api.auth.AccountRegistry;
 import io.sablewire.api.http.ApiException;
@@ -21,7 +22,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A subset of the Cloudflare v4 API, on the same write path as the native API. */
 public final class CloudflareRoutes implements RouteGroup, Dialect {
-  static final String BASE_PATH = "/client/v4";
 
   private final ZoneQueries zones;
   private final ZoneFileRoutes zoneFiles;

@@ -1,6 +1,7 @@
 package io.sablewire.api.cloudflare;
 
-import static io.sablewire.api.cloudflare.CloudflareRoutes.BASE_PATH;
+import static io.sablewire.api.cloudflare.CloudflarePaths.BASE_PATH;
+import static io.sablewire.api.cloudflare.CloudflarePaths.ZONE_PATH;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
@@ -38,7 +39,6 @@ import java.util.function.Predicate;
 
 /** The {@code zones} operations. None of them can activate a zone. */
 final class CloudflareZones {
-  static final String ZONE_PATH = BASE_PATH + "/zones/:zone_id";
   private static final String ID_PREFIX = "0".repeat(16);
 
   /** A zone id holds the milliseconds since this time above its lowest 22 bits. */
@@ -99,6 +99,10 @@ final class CloudflareZones {
           404, "Zone id=%s does not exist; GET /zones lists the ids".formatted(id));
     }
     return ZoneAccess.readZone(zones, request, HexFormat.fromHexDigitsToLong(id, 16, 32));
+  }
+
+  static String formatCreationTime(Zone zone) {
+    return ID_EPOCH.plusMillis(zone.id() >> ID_TIME_SHIFT).toString();
   }
 
   private ApiResponse listZones(ApiRequest request) throws SQLException {
@@ -256,7 +260,7 @@ final class CloudflareZones {
   }
 
   private static ObjectNode formatZone(Zone zone, String account) {
-    String createdOn = ID_EPOCH.plusMillis(zone.id() >> ID_TIME_SHIFT).toString();
+    String createdOn = formatCreationTime(zone);
     ObjectNode json =
         JsonNodeFactory.instance
             .objectNode()

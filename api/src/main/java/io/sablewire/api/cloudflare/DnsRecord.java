@@ -7,6 +7,8 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.DnsName;
 import io.sablewire.core.model.NameKey;
+import io.sablewire.core.model.NameRecords;
+import io.sablewire.core.model.RRset;
 import io.sablewire.core.model.Zone;
 import io.sablewire.core.rdata.RecordTypes;
 import io.sablewire.zonedb.recordid.RecordIdentity;
@@ -14,6 +16,7 @@ import io.sablewire.zonedb.recordid.RecordKey;
 import java.io.UncheckedIOException;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -38,9 +41,30 @@ record DnsRecord(
       String createdOn,
       String modifiedOn) {
     static Attributes createDefault() {
-      String now = formatCurrentTime();
-      return new Attributes(null, List.of(), false, false, now, now);
+      return create(formatCurrentTime());
     }
+
+    static Attributes create(String time) {
+      return new Attributes(null, List.of(), false, false, time, time);
+    }
+  }
+
+  /** The id of a record that has no row in {@code record_ids} yet. */
+  static final String NO_ID = "";
+
+  /** Returns the records of {@code names} in canonical order, without ids. */
+  static List<DnsRecord> listRecords(Zone zone, List<NameRecords> names, Attributes attributes) {
+    List<DnsRecord> records = new ArrayList<>(names.size());
+    for (NameRecords name : names) {
+      for (RRset rrset : name.rrsets()) {
+        for (Bytes rdata : rrset.rdata()) {
+          records.add(
+              new DnsRecord(
+                  zone, name.name(), rrset.type(), rrset.ttl(), rdata, NO_ID, attributes));
+        }
+      }
+    }
+    return records;
   }
 
   static String formatCurrentTime() {

@@ -16,11 +16,23 @@ record Envelope(
   /** Clients compare these texts, as well as the codes. */
   static final String DUPLICATE_RECORD = "An identical record already exists.";
 
+  static final String CNAME_BESIDE_RECORD =
+      "An A, AAAA, or CNAME record with that host already exists.";
+  static final String RECORD_BESIDE_CNAME = "A CNAME record with that host already exists.";
   static final String MISSING_RECORD = "Record does not exist.";
 
   record Message(int code, String message) {}
 
-  record PageInfo(int page, int perPage, int count, int totalCount, int totalPages) {}
+  /**
+   * {@code cursor} continues a list that was requested with one; it is empty after the last page.
+   */
+  record PageInfo(
+      long page,
+      int perPage,
+      int count,
+      long totalCount,
+      long totalPages,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String cursor) {}
 
   /** The result of a deletion. */
   record IdResult(String id) {}
@@ -33,6 +45,16 @@ record Envelope(
     return ApiResponse.ok(new Envelope(true, List.of(), List.of(), result, pageInfo));
   }
 
+  private static int findConflictCode(String message) {
+    if (message.startsWith(CNAME_BESIDE_RECORD)) {
+      return 81053;
+    }
+    if (message.startsWith(RECORD_BESIDE_CNAME)) {
+      return 81054;
+    }
+    return message.startsWith(DUPLICATE_RECORD) ? 81058 : 1061;
+  }
+
   /** Converts a native error. Invalid input and conflicts are 400, because SDKs retry a 409. */
   static ApiResponse createError(ApiException error) {
     String message = String.valueOf(error.getMessage());
@@ -41,7 +63,7 @@ record Envelope(
           case 401 -> 9109;
           case 403 -> 10000;
           case 404 -> message.startsWith(MISSING_RECORD) ? 81044 : 7003;
-          case 409 -> message.startsWith(DUPLICATE_RECORD) ? 81058 : 1061;
+          case 409 -> findConflictCode(message);
           case 429 -> 971;
           default -> error.getStatus() < 500 ? 1004 : 1000;
         };

@@ -1,13 +1,18 @@
 package io.sablewire.api.cloudflare;
 
+import io.sablewire.api.http.ApiException;
 import io.sablewire.core.model.Bytes;
+import io.sablewire.core.model.DnsName;
+import io.sablewire.core.model.NameRecords;
 import io.sablewire.core.model.RRset;
+import io.sablewire.core.rdata.RecordTypes;
 import io.sablewire.zonedb.recordid.RecordKey;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.xbill.DNS.Type;
 
 /** An RRset during one write. It is decoded and encoded once, however many records change. */
 final class RRsetDraft {
@@ -74,6 +79,26 @@ final class RRsetDraft {
 
   int getTtl() {
     return movedRecordCount == records.size() ? movedRecordTtl : ttl;
+  }
+
+  /** Refuses this RRset, which has new records and is stored, if it conflicts with a CNAME. */
+  void checkCnameConflict(DnsName owner) {
+    if (type == Type.CNAME) {
+      for (int otherType : rrsetsByType.keySet()) {
+        if (otherType == type ? records.size() > 1 : NameRecords.conflictsWithCname(otherType)) {
+          throw createConflict(Envelope.CNAME_BESIDE_RECORD, owner, otherType);
+        }
+      }
+    } else if (NameRecords.conflictsWithCname(type) && rrsetsByType.containsKey(Type.CNAME)) {
+      throw createConflict(Envelope.RECORD_BESIDE_CNAME, owner, type);
+    }
+  }
+
+  private static ApiException createConflict(String message, DnsName owner, int otherType) {
+    return new ApiException(
+        409,
+        "%s (At %s, a CNAME cannot coexist with other data (%s).)"
+            .formatted(message, owner, RecordTypes.formatType(otherType)));
   }
 
   void storeRRset() {

@@ -13,6 +13,7 @@ import com.google.common.primitives.Shorts;
 import io.sablewire.api.http.JsonInput;
 import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.InvalidInputException;
+import io.sablewire.core.rdata.CharacterStrings;
 import io.sablewire.core.rdata.EntryTokenizer;
 import io.sablewire.core.rdata.RdataCodec;
 import io.sablewire.core.rdata.RecordTypes;
@@ -32,7 +33,7 @@ import org.xbill.DNS.Type;
  * data}.
  */
 final class RecordContent {
-  private static final int MAX_STRING_BYTES = 255;
+
   private static final Pattern ESCAPE = Pattern.compile("\\\\(?:(\\d{3})|(.))");
 
   /** The members of {@code data} in presentation order. {@code "} marks a character string. */
@@ -151,7 +152,11 @@ final class RecordContent {
     return content.parseText(
         text -> {
           if (isBareText(type, text)) {
-            return RdataCodec.parse(type, quoteText(text, MAX_STRING_BYTES));
+            return RdataCodec.parse(type, quoteText(text, CharacterStrings.MAX_BYTES));
+          }
+          if (RdataCodec.isStringList(type)) {
+            String bytes = new String(checkUnicode(text).getBytes(UTF_8), ISO_8859_1);
+            return RdataCodec.parse(type, CharacterStrings.splitLongStrings(bytes));
           }
           int fullFieldCount = type == Type.MX ? 2 : type == Type.URI ? 3 : 4;
           boolean needsPriority =

@@ -24,6 +24,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
+import org.xbill.DNS.Type;
 
 /**
  * Operations on single records, as one write that also moves their ids. A read before the write
@@ -146,6 +147,14 @@ final class RecordEdits implements RecordIdEditor {
       }
     }
     drafts.draftsByRRset().values().forEach(RRsetDraft::storeRRset);
+    // The later of two conflicting operations determines the error code.
+    for (Step step : steps.reversed()) {
+      KeyedRecord result = step.result();
+      boolean isApexCname = result.key().name().isApex() && result.key().type() == Type.CNAME;
+      if (step.operation().action() != RecordOperation.Action.DELETES && !isApexCname) {
+        drafts.getDraft(result.key()).checkCnameConflict(result.record().getOwner());
+      }
+    }
     results.clear();
     for (Step step : steps) {
       DnsRecord record = step.result().record();

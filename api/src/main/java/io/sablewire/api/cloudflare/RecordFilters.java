@@ -1,10 +1,15 @@
 package io.sablewire.api.cloudflare;
 
+import com.google.common.base.Ascii;
 import com.google.common.base.Strings;
 import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Maps;
 import io.sablewire.core.model.DnsName;
+import io.sablewire.core.model.NameKey;
 import io.sablewire.core.rdata.RdataCodec;
 import io.sablewire.core.rdata.RecordTypes;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
@@ -16,13 +21,21 @@ import org.xbill.DNS.Type;
 
 /** The query parameters that select and order records. Text is compared in any letter case. */
 final class RecordFilters {
-  static final ImmutableMap<String, Comparator<DnsRecord>> ORDERS =
+  /** A sorted list keeps many keys in memory. Longer ones are compared by this prefix. */
+  private static final int MAX_SORT_KEY_LENGTH = 256;
+
+  static final ImmutableMap<String, Function<DnsRecord, String>> SORT_KEYS =
       ImmutableMap.of(
-          "type", Comparator.comparing(record -> RecordTypes.formatType(record.type())),
-          "name", Comparator.comparing(record -> DnsRecord.formatName(record.getOwner())),
-          "content", Comparator.comparing(DnsRecord::getContent),
-          "ttl", Comparator.comparingInt(DnsRecord::ttl),
-          "proxied", (_, _) -> 0);
+          "type", record -> RecordTypes.formatType(record.type()),
+          "name", record -> DnsRecord.formatName(record.getOwner()),
+          "content", record -> Ascii.truncate(record.getContent(), MAX_SORT_KEY_LENGTH, ""),
+          "ttl", record -> formatSortable(record.ttl()),
+          "created_on", record -> formatSortable(record.attributes().createdOn()),
+          "modified_on", record -> formatSortable(record.attributes().modifiedOn()),
+          "proxied", _ -> "");
+
+  static final ImmutableMap<String, Comparator<DnsRecord>> ORDERS =
+      ImmutableMap.copyOf(Maps.transformValues(SORT_KEYS, key -> Comparator.comparing(key)));
 
   private static final ImmutableMap<String, BiPredicate<String, String>> OPERATORS =
       ImmutableMap.of(
@@ -91,7 +104,40 @@ final class RecordFilters {
         .put("tag.present", hasTag)
         .put("tag.absent", text -> hasTag.apply(text).negate())
         .put("search", text -> matchText(RecordFilters::listAllTexts, String::contains, text))
+        .put("shadowed_by_name", text -> matchShadowed(parseSubdomain(domain, text)))
+        .put("shadowing_name", text -> matchShadowing(parseSubdomain(domain, text)))
         .buildKeepingLast();
+  }
+
+  /** Returns whether the filter {@code name} reads a record's comment or tags. */
+  static boolean readsAttributes(String name) {
+    return name.startsWith("comment")
+        || name.equals("search")
+        || (name.startsWith("tag") && !name.equals("tag_match"));
+  }
+
+  private static String formatSortable(String time) {
+    return formatSortable(ChronoUnit.MICROS.between(Instant.EPOCH, Instant.parse(time)));
+  }
+
+  private static String formatSortable(long value) {
+    return Strings.padStart(Long.toString(value), 19, '0');
+  }
+
+  private static NameKey parseSubdomain(DnsName domain, String text) {
+    NameKey name = RecordParser.parseName(domain, text);
+    if (name.isApex()) {
+      throw new IllegalArgumentException("expected a name below the apex " + domain);
+    }
+    return name;
+  }
+
+  private static Predicate<DnsRecord> matchShadowed(NameKey delegation) {
+    return record -> ShadowMetadata.isShadowed(record.name(), record.type(), delegation);
+  }
+
+  private static Predicate<DnsRecord> matchShadowing(NameKey name) {
+    return record -> record.type() == Type.NS && name.isWithin(record.name());
   }
 
   private static Predicate<DnsRecord> matchProxied(String text) {
@@ -114,12 +160,13 @@ final class RecordFilters {
     return FIELDS.values().stream().flatMap(values -> values.apply(record).stream()).toList();
   }
 
-  /** TXT content matches with or without quotes. */
+  /** TXT content matches with or without quotes, and as the one long string that was written. */
   private static List<String> listContentForms(DnsRecord record) {
-    return record.type() == Type.TXT
-        ? List.of(
-            RdataCodec.format(Type.TXT, record.rdata()), RecordContent.joinStrings(record.rdata()))
-        : List.of(record.getContent());
+    if (record.type() != Type.TXT) {
+      return List.of(record.getContent());
+    }
+    String text = RecordContent.joinStrings(record.rdata());
+    return List.of(RdataCodec.format(Type.TXT, record.rdata()), text, '"' + text + '"');
   }
 
   private static <V> Predicate<DnsRecord> matchValue(Function<DnsRecord, V> field, V expected) {

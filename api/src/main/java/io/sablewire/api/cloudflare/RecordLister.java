@@ -1,5 +1,7 @@
 package io.sablewire.api.cloudflare;
 
+import com.google.common.collect.Lists;
+import com.google.common.collect.Multimaps;
 import io.sablewire.api.auth.Principal;
 import io.sablewire.api.cloudflare.RecordReader.Listing;
 import io.sablewire.api.zonefile.TransferSlots;
@@ -9,9 +11,12 @@ import io.sablewire.zonedb.recordid.RecordIdStore;
 import io.sablewire.zonedb.recordid.RecordIdentity;
 import io.sablewire.zonedb.recordid.RecordKey;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Collectors;
+import org.xbill.DNS.Type;
 
 /** Lists one version of a zone's records. A record gets an id when it is first listed. */
 final class RecordLister {
@@ -27,11 +32,34 @@ final class RecordLister {
     this.ids = ids;
   }
 
-  /** Lists the records at {@code name}, or in the whole zone if it is null. */
-  ListQuery.Page<DnsRecord> listRecords(
-      Principal principal, Zone zone, @Nullable NameKey name, ListQuery<DnsRecord> query)
+  ListQuery.Page<DnsRecord> listRecords(Principal principal, Zone zone, RecordQuery query)
       throws Exception {
-    Supplier<Listing> source = () -> reader.readListing(zone, name, query);
+    return readWithIds(principal, zone, () -> reader.readListing(zone, query));
+  }
+
+  /** Returns the delegations that concern {@code records}, as of now. */
+  ShadowMetadata readShadowMetadata(Principal principal, Zone zone, List<DnsRecord> records)
+      throws Exception {
+    if (records.size() > ShadowMetadata.MAX_RECORD_COUNT) {
+      return ShadowMetadata.NONE;
+    }
+    List<NameKey> names = Lists.transform(records, DnsRecord::name);
+    Set<NameKey> delegations =
+        records.stream()
+            .filter(record -> record.type() == Type.NS)
+            .map(DnsRecord::name)
+            .collect(Collectors.toSet());
+    return new ShadowMetadata(
+        Multimaps.index(
+            readWithIds(principal, zone, () -> reader.readDelegations(zone, names)).items(),
+            DnsRecord::name),
+        delegations.isEmpty()
+            ? Map.of()
+            : reader.countShadowedRecords(zone, delegations, ShadowMetadata.MAX_SHADOWED_COUNT));
+  }
+
+  private ListQuery.Page<DnsRecord> readWithIds(
+      Principal principal, Zone zone, Supplier<Listing> source) throws Exception {
     Listing listing = source.get();
     return listing.newIdentities().isEmpty() && listing.obsoleteKeys().isEmpty()
         ? listing.page()

@@ -7,6 +7,7 @@ import io.sablewire.api.routes.ZoneAccess;
 import io.sablewire.core.build.ReadLimitException;
 import io.sablewire.core.build.ZoneSnapshot;
 import io.sablewire.core.build.ZoneSnapshot.NameQuery;
+import io.sablewire.core.keys.KeyRange;
 import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.NameKey;
 import io.sablewire.core.model.NameRecords;
@@ -18,6 +19,7 @@ import io.sablewire.zonedb.recordid.RecordIdQuery;
 import io.sablewire.zonedb.recordid.RecordIdentity;
 import io.sablewire.zonedb.recordid.RecordKey;
 import io.sablewire.zonedb.snapshot.PostgresSnapshot;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -25,16 +27,17 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
+import java.util.TreeSet;
+import org.xbill.DNS.Type;
 
 /** Reads records and their ids from one snapshot. */
 final class RecordReader {
   private static final int MAX_RDATA_BYTES = 8 << 20;
-  private static final int PAGE_RRSET_COUNT = 5_000;
+  private static final int NAME_BATCH_SIZE = 100;
   private static final int MAX_CLEANUP_KEY_COUNT = 5_000;
 
-  /** The id of a record that has no row in {@code record_ids} yet. */
-  private static final String NO_ID = "";
+  private static final Duration COUNT_TIMEOUT = Duration.ofMillis(500);
+  private static final int MAX_COUNT_SNAPSHOTS = 60;
 
   /**
    * One page at the domain version {@code version}.
@@ -53,6 +56,7 @@ final class RecordReader {
   }
 
   private final ZoneQueries zones;
+  private final RecordPager pager = new RecordPager();
 
   RecordReader(ZoneQueries zones) {
     this.zones = zones;
@@ -72,36 +76,113 @@ final class RecordReader {
       joinIdentities(listRecords(zone, List.of(name)), identities)
           .forEach(record -> found.put(record.id(), record));
     }
-    found.remove(NO_ID);
+    found.remove(DnsRecord.NO_ID);
     return found;
   }
 
-  /** Reads the records at {@code name}, or in the whole zone if it is null. */
-  Listing readListing(Zone zone, @Nullable NameKey name, ListQuery<DnsRecord> query) {
-    ZoneView view;
-    ListQuery.Page<DnsRecord> page;
-    Set<RecordKey> obsoleteKeys;
-    try (PostgresSnapshot snapshot = zones.openSnapshot(zone.domain())) {
-      view = openView(snapshot, zone);
-      List<DnsRecord> records =
-          name == null ? readAllNames(view) : listRecords(zone, readNames(view, List.of(name)));
-      RecordScan scan = new RecordScan(snapshot, zone.id(), records, query.parseCondition());
-      scan.readIdentities(name);
-      page = query.sortAndSlice(scan.listMatches(), 100);
-      page =
-          new ListQuery.Page<>(
-              joinIdentities(page.items(), scan.readOmittedIdentities(page.items())), page.info());
-      obsoleteKeys = findObsoleteKeys(snapshot, zone, scan.getAbsentKeys());
+  /** Reads one page. A long count uses several snapshots, because an old one slows every write. */
+  Listing readListing(Zone zone, RecordQuery query) {
+    MatchIndex index = pager.findIndex(zone, query);
+    for (int attempt = 1; attempt <= MAX_COUNT_SNAPSHOTS; attempt++) {
+      try (PostgresSnapshot snapshot = zones.openSnapshot(zone.domain())) {
+        ZoneSnapshot.DomainRow row = snapshot.readDomain(zone.domain());
+        Zone current =
+            row.findZone(zone.id()).orElseThrow(() -> ZoneAccess.createNotFoundError(zone.id()));
+        MatchScanner scanner = new MatchScanner(snapshot, current, query);
+        RecordPager.Progress progress =
+            pager.selectPage(
+                snapshot, scanner, current, row.version(), query, index, COUNT_TIMEOUT);
+        ListQuery.Page<DnsRecord> page = progress.page();
+        if (page != null) {
+          return createListing(
+              snapshot,
+              row.version().number(),
+              page,
+              findObsoleteKeys(snapshot, zone, scanner.getAbsentKeys()));
+        }
+        index = progress.index();
+      }
     }
+    throw new ApiException(429, "The zone's records are still being counted; retry to continue");
+  }
+
+  /** Reads the NS records at and above {@code names}. */
+  Listing readDelegations(Zone zone, Collection<NameKey> names) {
+    Set<NameKey> ancestors = new TreeSet<>();
+    for (NameKey name : names) {
+      for (NameKey ancestor = name; !ancestor.isApex(); ancestor = ancestor.getParent()) {
+        ancestors.add(ancestor);
+      }
+    }
+    try (PostgresSnapshot snapshot = zones.openSnapshot(zone.domain())) {
+      ZoneView view = openView(snapshot, zone);
+      List<DnsRecord> records = new ArrayList<>();
+      for (List<NameKey> batch : Iterables.partition(ancestors, NAME_BATCH_SIZE)) {
+        listRecords(zone, readNames(view, batch)).stream()
+            .filter(record -> record.type() == Type.NS)
+            .forEach(records::add);
+      }
+      return createListing(
+          snapshot,
+          view.version(),
+          new ListQuery.Slice(0, Integer.MAX_VALUE, false).createPage(records, records.size()),
+          Set.of());
+    }
+  }
+
+  /** Counts the records that each of {@code delegations} shadows, up to {@code limit}. */
+  Map<NameKey, Integer> countShadowedRecords(Zone zone, Set<NameKey> delegations, int limit) {
+    Map<NameKey, Integer> counts = new HashMap<>();
+    try (PostgresSnapshot snapshot = zones.openSnapshot(zone.domain())) {
+      long generation = openView(snapshot, zone).zone().generation();
+      for (NameKey delegation : delegations) {
+        KeyRange subtree = KeyRange.ofSubtree(delegation);
+        int count = 0;
+        for (Bytes start = subtree.from(); count < limit && !start.equals(subtree.to()); ) {
+          ZoneSnapshot.Page page =
+              snapshot
+                  .readRanges(
+                      List.of(
+                          new ZoneSnapshot.RangeQuery(
+                              generation, new KeyRange(start, subtree.to()), limit)),
+                      MAX_RDATA_BYTES)
+                  .getFirst();
+          for (NameRecords name : page.names()) {
+            for (RRset rrset : name.rrsets()) {
+              count +=
+                  ShadowMetadata.isShadowed(name.name(), rrset.type(), delegation)
+                      ? rrset.rdata().size()
+                      : 0;
+            }
+          }
+          start = page.next();
+        }
+        counts.put(delegation, Math.min(count, limit));
+      }
+    }
+    return counts;
+  }
+
+  /** Adds the stored ids, comments and tags to {@code page}, and generates the missing ids. */
+  private static Listing createListing(
+      PostgresSnapshot snapshot,
+      long version,
+      ListQuery.Page<DnsRecord> page,
+      Set<RecordKey> obsoleteKeys) {
+    List<RecordKey> keys = page.items().stream().map(DnsRecord::getKey).toList();
+    List<DnsRecord> records =
+        keys.isEmpty()
+            ? List.of()
+            : joinIdentities(page.items(), snapshot.readRecordIds(RecordIdQuery.selectKeys(keys)));
     Map<RecordKey, RecordIdentity> created = new HashMap<>();
-    for (DnsRecord record : page.items()) {
-      if (record.id().equals(NO_ID)) {
+    for (DnsRecord record : records) {
+      if (record.id().equals(DnsRecord.NO_ID)) {
         created.put(
             record.getKey(),
             new RecordIdentity(DnsRecord.generateId(), record.getIdentity().attributes()));
       }
     }
-    return new Listing(view.version(), page, created, obsoleteKeys);
+    return new Listing(version, new ListQuery.Page<>(records, page.info()), created, obsoleteKeys);
   }
 
   /** Returns those of a random sample of {@code absentKeys} that no rollback can restore. */
@@ -146,38 +227,7 @@ final class RecordReader {
   }
 
   private static List<DnsRecord> listRecords(Zone zone, List<NameRecords> names) {
-    List<DnsRecord> records = new ArrayList<>();
-    for (NameRecords name : names) {
-      name.rrsets().forEach(rrset -> addRecords(records, zone, name.name(), rrset));
-    }
-    return records;
-  }
-
-  private static List<DnsRecord> readAllNames(ZoneView view) {
-    List<DnsRecord> records = new ArrayList<>();
-    long rdataBytes = 0;
-    for (ZoneView.Cursor cursor = ZoneView.Cursor.START; cursor != null; ) {
-      ZoneView.Page page = view.readPage(null, null, cursor, PAGE_RRSET_COUNT);
-      for (ZoneView.NamedRRset entry : page.rrsets()) {
-        addRecords(records, view.zone(), entry.name(), entry.rrset());
-        rdataBytes += entry.rrset().encodedRdata().length();
-      }
-      if (records.size() > ListQuery.MAX_LIST_SIZE || rdataBytes > MAX_RDATA_BYTES) {
-        throw new ApiException(
-            400,
-            "The zone has more than %d records or %d bytes; filter by name, or page through /v1/zones/%d/rrsets"
-                .formatted(ListQuery.MAX_LIST_SIZE, MAX_RDATA_BYTES, view.zone().id()));
-      }
-      cursor = page.next();
-    }
-    return records;
-  }
-
-  private static void addRecords(List<DnsRecord> records, Zone zone, NameKey name, RRset rrset) {
-    DnsRecord.Attributes attributes = DnsRecord.Attributes.createDefault();
-    for (Bytes rdata : rrset.rdata()) {
-      records.add(new DnsRecord(zone, name, rrset.type(), rrset.ttl(), rdata, NO_ID, attributes));
-    }
+    return DnsRecord.listRecords(zone, names, DnsRecord.Attributes.createDefault());
   }
 
   private static List<DnsRecord> joinIdentities(

@@ -1,6 +1,7 @@
 package io.sablewire.api.cloudflare;
 
 import com.google.common.collect.Lists;
+import io.sablewire.core.keys.KeyRange;
 import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.NameKey;
 import io.sablewire.zonedb.recordid.RecordIdQuery;
@@ -14,7 +15,6 @@ import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Joins the records of a list with their ids, and filters them. The comments and tags of a zone can
@@ -29,7 +29,7 @@ final class RecordScan {
   private final Predicate<DnsRecord> condition;
   private final Map<RecordKey, DnsRecord> recordsByKey = new LinkedHashMap<>();
   private final Set<RecordKey> unjoinedKeys;
-  private final Set<String> shortenedIds = new HashSet<>();
+
   private final Set<RecordKey> absentKeys = new HashSet<>();
 
   RecordScan(
@@ -44,13 +44,10 @@ final class RecordScan {
     unjoinedKeys = new HashSet<>(recordsByKey.keySet());
   }
 
-  /** Scans the rows at {@code name}, or in the whole zone if it is null. Call it once. */
-  void readIdentities(@Nullable NameKey name) {
-    RecordIdQuery query =
-        name == null
-            ? RecordIdQuery.selectZone(zoneId)
-            : RecordIdQuery.selectNames(zoneId, List.of(name));
-    RecordKey cursor = new RecordKey(zoneId, NameKey.APEX, -1, Bytes.EMPTY);
+  /** Scans the rows in {@code range}, all of whose records this scan has. Call it once. */
+  void readIdentities(KeyRange range) {
+    RecordIdQuery query = RecordIdQuery.selectRange(zoneId, range);
+    RecordKey cursor = new RecordKey(zoneId, new NameKey(range.from()), -1, Bytes.EMPTY);
     while (absentKeys.size() < MAX_ABSENT_KEY_COUNT) {
       SequencedMap<RecordKey, RecordIdentity> rows =
           snapshot.readRecordIds(query.limitPage(cursor, PAGE_ROW_COUNT));
@@ -78,11 +75,7 @@ final class RecordScan {
       recordsByKey.remove(key);
       return;
     }
-    DnsRecord shortened = record.withoutCommentAndTags();
-    recordsByKey.put(key, shortened);
-    if (!shortened.attributes().equals(record.attributes())) {
-      shortenedIds.add(record.id());
-    }
+    recordsByKey.put(key, record.withoutCommentAndTags());
   }
 
   /** Returns the matching records in their original order, without comments and tags. */
@@ -91,16 +84,6 @@ final class RecordScan {
         .filter(entry -> !unjoinedKeys.contains(entry.getKey()) || condition.test(entry.getValue()))
         .map(Map.Entry::getValue)
         .toList();
-  }
-
-  /** Reads again the rows of those {@code matches} that have a comment or tags. */
-  Map<RecordKey, RecordIdentity> readOmittedIdentities(List<DnsRecord> matches) {
-    List<RecordKey> keys =
-        matches.stream()
-            .filter(record -> shortenedIds.contains(record.id()))
-            .map(DnsRecord::getKey)
-            .toList();
-    return keys.isEmpty() ? Map.of() : snapshot.readRecordIds(RecordIdQuery.selectKeys(keys));
   }
 
   /** Returns keys that have a row but no record; not all, if there are very many. */

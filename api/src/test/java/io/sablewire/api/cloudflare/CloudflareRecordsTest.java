@@ -29,6 +29,7 @@ import io.sablewire.core.KnownBug;
 import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.RRset;
 import io.sablewire.core.model.Zone;
+import io.sablewire.core.rdata.RdataCodec;
 import io.sablewire.runtime.Node;
 import io.sablewire.runtime.NodeOptions;
 import io.sablewire.runtime.Token;
@@ -54,8 +55,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Random;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -656,6 +659,186 @@ class CloudflareRecordsTest {
     rollBack(nativePath, deleteZone(zone.id()));
 
     assertThat(fixture.queryTexts(zone, findTransaction, id)).isEqualTo(transactionIds);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"x, 1", "\\\\065, 1", "é, 2"})
+  void splitsLongQuotedText(String character, int byteCount) throws Exception {
+    String content = "\\'" + character.repeat(400 / byteCount) + "\\'";
+
+    fetchJson("POST", recordsPath, "{'type':'TXT','name':'k','content':'%s'}".formatted(content));
+
+    byte[] rdata = RdataCodec.parse(Type.TXT, listNativeRecords().getFirst()).array();
+    assertThat(rdata).hasSize(402);
+    assertThat(List.of(rdata[0] & 0xff, rdata[256] & 0xff)).containsExactly(255, 145);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "A 192.0.2.1, CNAME, b.test, 81053",
+    "CNAME a.test., CNAME, b.test, 81053",
+    "CNAME a.test., A, 192.0.2.1, 81054",
+    "CNAME a.test., TXT, x, 81054",
+    "CNAME a.test., CNAME, a.test, 81058"
+  })
+  void reportsCloudflaresCodeForAConflict(
+      String stored, String type, String content, int expectedCode) throws Exception {
+    importZone("a 60 " + stored);
+    String body = "{'type':'%s','name':'a','content':'%s'}".formatted(type, content);
+
+    for (HttpResponse<String> response :
+        List.of(
+            sendRequest("POST", recordsPath, body).join(),
+            sendRequest("POST", recordsPath + "/batch", "{'posts':[" + body + "]}").join())) {
+      assertThat(response.statusCode()).isEqualTo(400);
+      assertThat(response.body()).contains("\"code\":" + expectedCode);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "order=created_on, cab",
+    "order=modified_on&direction=desc, bac",
+    "tag=x:1&tag=y:1, b",
+    "tag_match=any&tag=x:1&tag=y:1, ab",
+    "tag_match=any&tag=x:2&tag.present=y, bc",
+    "match=any&tag=x:1&tag=y:1&content=192.0.2.3, bc",
+    "match=any&type=A&search=192.0.2.3, c",
+    "cursor=&include_shadow_metadata=True, abc"
+  })
+  void selectsAndOrdersRecords(String query, String expectedNames) throws Exception {
+    for (String members :
+        List.of(
+            "'name':'c','content':'192.0.2.3','tags':['x:2']",
+            "'name':'a','content':'192.0.2.1','tags':['x:1']",
+            "'name':'b','content':'192.0.2.2','tags':['x:1','y:1']")) {
+      fetchJson("POST", recordsPath, "{'type':'A'," + members + "}");
+    }
+
+    assertThat(String.join("", listLabels(query))).isEqualTo(expectedNames);
+  }
+
+  @Test
+  void pagesByCursor() throws Exception {
+    importZone("$GENERATE 1-5 h$ 60 A 192.0.2.1");
+    List<String> names = new ArrayList<>();
+    String cursor = "";
+    do {
+      JsonNode page = fetchJson("GET", recordsPath + "?per_page=2&cursor=" + cursor, "");
+      names.addAll(page.findValuesAsText("name"));
+      cursor = page.at("/result_info/cursor").asText();
+    } while (!cursor.isEmpty());
+
+    assertThat(names).hasSize(5).isEqualTo(listMembers("name"));
+  }
+
+  @Test
+  void reportsShadowedRecordsAndGlue() throws Exception {
+    importZone(
+        "$TTL 60\nsub NS n1.sub\na.sub NS n2.a.sub\nn2.a.sub A 192.0.2.1\nn1.sub A 192.0.2.1\nwww A 192.0.2.1");
+
+    JsonNode records =
+        fetchJson("GET", recordsPath + "?include_shadow_metadata=true", "").get("result");
+
+    String outerId = records.at("/0/id").asText();
+    assertThat(records.findValues("meta"))
+        .map(
+            meta ->
+                meta.toString()
+                    .replace(outerId, "SUB")
+                    .replace(records.at("/1/id").asText(), "A")
+                    .replace("\"", ""))
+        .containsExactly(
+            "{shadowed_records_count:3}",
+            "{shadowed_by:[SUB],shadowed_records_count:1}",
+            "{shadowed_by:[A,SUB],is_glue:true,dead_glue:true}",
+            "{shadowed_by:[SUB],is_glue:true}",
+            "{}");
+    assertThat(listLabels("include_shadow_metadata=true&shadowed_by_name=sub"))
+        .containsExactly("a", "n2", "n1");
+    assertThat(listLabels("shadowing_name=n2.a.sub")).containsExactly("sub", "a");
+    assertThat(
+            fetchJson(
+                    "POST",
+                    recordsPath + "?include_shadow_metadata=true",
+                    "{'type':'TXT','name':'sub','content':'x'}")
+                .at("/result/meta/shadowed_by/0")
+                .asText())
+        .isEqualTo(outerId);
+  }
+
+  @Test
+  void listsAZoneOfMoreThan50000Records() throws Exception {
+    importZone("$TTL 60\n$GENERATE 100001-160000 h$ A 192.0.2.1\none-more TXT x");
+
+    assertThat(listLabels("type=TXT")).containsExactly("one-more");
+    assertThat(listLabels("per_page=3&page=20001")).containsExactly("one-more");
+    assertThat(listLabels("per_page=3&page=20002")).isEmpty();
+    assertThat(listLabels("per_page=2&direction=desc")).containsExactly("one-more", "h160000");
+    // This page straddles the end of the first sorted window.
+    assertThat(listLabels("order=name&per_page=3&page=16667"))
+        .containsExactly("h149999", "h150000", "h150001");
+    assertThat(listLabels("order=type&direction=desc&per_page=2"))
+        .containsExactly("one-more", "h160000");
+    assertThat(listLabels("order=name&per_page=2")).containsExactly("h100001", "h100002");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "&type=A", "&comment.absent", "&order=name"})
+  void pagesFollowEditsAndImports(String filter) throws Exception {
+    importZone("$GENERATE 1000-2999 h$ 60 A 192.0.2.1");
+    TreeSet<String> expected = new TreeSet<>();
+    IntStream.range(1000, 3000).forEach(index -> expected.add("h" + index));
+    Random random = new Random(1);
+    for (int step = 0; step < 30; step++) {
+      int page = 1 + random.nextInt(20);
+      JsonNode response = fetchJson("GET", recordsPath + "?page=" + page + filter, "");
+      assertThat(response.at("/result_info/total_count").asInt()).isEqualTo(expected.size());
+      List<String> labels = extractLabels(response);
+      assertThat(labels).isEqualTo(expected.stream().skip(100L * (page - 1)).limit(100).toList());
+
+      fetchJson("DELETE", recordsPath + "/" + response.at("/result/0/id").asText(), "");
+      expected.remove(labels.getFirst());
+      if (filter.contains("comment")) {
+        patchRecords(response.at("/result/1/id").asText(), "'comment':'x'");
+        expected.remove(labels.get(1));
+      }
+      for (int index = 0; index < 3; index++) {
+        String name = "h%dx%02d%d".formatted(1000 + random.nextInt(2000), step, index);
+        createAddress(name, "192.0.2.1", 60);
+        expected.add(name);
+      }
+    }
+    importZone("$GENERATE 1000-1999 i$ 60 A 192.0.2.1");
+    assertThat(listLabels("per_page=1&page=1000" + filter)).containsExactly("i1999");
+  }
+
+  @Test
+  void laterPagesDoNotReadTheRestOfTheZone() throws Exception {
+    importZone("$GENERATE 1000-2999 h$ 60 A 192.0.2.1");
+    assertThat(listLabels("per_page=1")).containsExactly("h1000");
+    // Without a version, only a scan of the zone could notice these rows.
+    fixture.queryTexts(
+        zone,
+        "DELETE FROM rrsets WHERE generation = (SELECT generation FROM zones WHERE id = ?) AND name_key >= 'h25'::bytea RETURNING 1",
+        zone.id());
+    createAddress("h1000x", "192.0.2.1", 60);
+
+    JsonNode response = fetchJson("GET", recordsPath + "?per_page=1&page=2", "");
+
+    assertThat(extractLabels(response)).containsExactly("h1000x");
+    assertThat(response.at("/result_info/total_count").asInt()).isEqualTo(2001);
+  }
+
+  private List<String> listLabels(String query) throws Exception {
+    return extractLabels(fetchJson("GET", recordsPath + "?" + query, ""));
+  }
+
+  /** Returns the first label of each record's name. */
+  private static List<String> extractLabels(JsonNode response) {
+    return response.findValuesAsText("name").stream()
+        .map(name -> name.substring(0, name.indexOf('.')))
+        .toList();
   }
 
   /** Expects a refusal first. Returns the id of the resulting zone. */

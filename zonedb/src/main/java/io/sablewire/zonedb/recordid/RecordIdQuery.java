@@ -1,6 +1,7 @@
 package io.sablewire.zonedb.recordid;
 
 import com.google.common.collect.ObjectArrays;
+import io.sablewire.core.keys.KeyRange;
 import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.NameKey;
 import io.sablewire.zonedb.Pipeline;
@@ -33,8 +34,12 @@ public final class RecordIdQuery {
         Pipeline.toByteArrays(names, name -> name.bytes().array()));
   }
 
-  public static RecordIdQuery selectZone(long zoneId) {
-    return new RecordIdQuery("zone_id = ?", zoneId);
+  public static RecordIdQuery selectRange(long zoneId, KeyRange names) {
+    return new RecordIdQuery(
+        "zone_id = ? AND name_key >= ? AND name_key < ?",
+        zoneId,
+        names.from().array(),
+        names.to().array());
   }
 
   public static RecordIdQuery selectKeys(Collection<RecordKey> keys) {
