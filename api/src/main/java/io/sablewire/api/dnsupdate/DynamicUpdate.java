@@ -19,7 +19,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.UUID;
-import org.xbill.DNS.DClass;
 import org.xbill.DNS.Message;
 import org.xbill.DNS.Opcode;
 import org.xbill.DNS.Rcode;
@@ -53,7 +52,6 @@ final class DynamicUpdate implements SingleUseEditor {
     signature = readSignature(message);
     prerequisites = new Prerequisites(parseSection(message, Section.PREREQ));
     updates = parseSection(message, Section.UPDATE);
-    updates.forEach(this::checkNotSetting);
   }
 
   DnsName getDomain() {
@@ -80,6 +78,11 @@ final class DynamicUpdate implements SingleUseEditor {
           }
           return rrsets;
         });
+    List<UpdateRecord> settingUpdates =
+        updates.stream().filter(update -> SettingUpdates.isSettingUpdate(update, domain)).toList();
+    if (!settingUpdates.isEmpty()) {
+      SettingUpdates.checkUnchanged(settingUpdates, domain, ApexRecords.from(zone));
+    }
     applyUpdates(rrsetsByName);
   }
 
@@ -137,6 +140,9 @@ final class DynamicUpdate implements SingleUseEditor {
   private void applyUpdates(Map<DnsName, SortedMap<Integer, RRset>> rrsetsByName) {
     Map<DnsName, NameDraft> drafts = new HashMap<>();
     for (UpdateRecord update : updates) {
+      if (SettingUpdates.isSettingUpdate(update, domain)) {
+        continue;
+      }
       drafts
           .computeIfAbsent(
               update.name(),
@@ -155,14 +161,5 @@ final class DynamicUpdate implements SingleUseEditor {
       names.add(records.getLast().name());
     }
     return records;
-  }
-
-  /** The RFC ignores other deletions of the SOA and the apex NS, and here they match no row. */
-  private void checkNotSetting(UpdateRecord update) {
-    boolean isApexNs = update.type() == Type.NS && update.name().equals(domain);
-    if ((isApexNs && update.dclass() != DClass.ANY)
-        || (update.type() == Type.SOA && update.dclass() == DClass.IN)) {
-      throw update.createError(Rcode.REFUSED, "is a zone setting; change it through the HTTP API");
-    }
   }
 }

@@ -24,12 +24,12 @@ final class SettingUpdates {
     return update.type() == Type.SOA || (update.type() == Type.NS && update.name().equals(domain));
   }
 
-  /** Throws REFUSED if {@code updates} would change {@code apex}. */
+  /** Throws REFUSED if the setting {@code updates} would change {@code apex}. */
   static void checkUnchanged(List<UpdateRecord> updates, DnsName domain, ApexRecords apex) {
     Set<Bytes> nameservers = new HashSet<>(apex.nameservers().rdata());
     int ttl = apex.nameservers().ttl();
     for (UpdateRecord update : updates) {
-      if (!isSettingUpdate(update, domain) || !update.name().equals(domain)) {
+      if (!update.name().equals(domain)) {
         continue;
       }
       if (update.type() == Type.SOA) {

@@ -153,7 +153,9 @@ public final class ChangeExplainer {
     Map<NameKey, NameRecords> edited = new HashMap<>();
     drafts.forEach(
         (name, rrsets) -> edited.put(name, new NameRecords(name, List.copyOf(rrsets.values()))));
-    edited.values().forEach(records -> records.validate(domain.domain()));
+    edited.forEach(
+        (name, records) ->
+            records.validateEdit(domain.domain(), () -> Objects.requireNonNull(stored.get(name))));
     return edited;
   }
 

@@ -391,7 +391,7 @@ class CloudflareRecordsTest {
 
     try (var snapshot = zones.openSnapshot(zone.domain())) {
       RecordScan scan = new RecordScan(snapshot, zone.id(), List.of(record), _ -> true);
-      scan.readIdentities(null);
+      scan.readIdentities(MatchScanner.WHOLE_ZONE);
 
       assertThat(scan.listMatches())
           .map(match -> match.getIdentity().attributes())

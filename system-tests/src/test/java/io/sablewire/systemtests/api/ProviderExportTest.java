@@ -39,29 +39,40 @@ class ProviderExportTest {
       delimiter = '|',
       textBlock =
           """
-          cloudflare-soa-owner     | www.~ 300 A 192.0.2.1                                         | 0
-          cloudflare-root-origin   | www.~ 300 A 192.0.2.1                                         | 0
-          cloudflare-automatic-ttl | www.~ 300 A 192.0.2.1                                         | 0
-          windows-age              | pc1.~ 1200 A 192.0.2.1                                        | 0
-          recent-types             | pay.~ 300 WALLET "XTS" "account-1";resolver.~ 300 RESINFO "qnamemin" | 0
-          soa-default-ttl          | mail.~ 3600 A 192.0.2.2;pc1.~ 0 A 192.0.2.1                   | 0
-          godaddy-srv-owner        | _sip._tls.~ 3600 SRV 100 1 443 sip.y.test.                    | 1
-          route53-octal-wildcard   | 4.~ 300 A 192.0.2.1                                           | 1
-          route53-failover         | app.~ 60 A 192.0.2.1,192.0.2.2                                | 2
-          target-without-dot       | ~ 300 MX 10 mail.~~                                           | 1
-          unquoted-txt             | ~ 300 TXT "v=spf1" "mx" "-all";_dmarc.~ 300 TXT "v=DMARC1"    | 2
+          cloudflare-soa-owner     | www.~ 300 A 192.0.2.1                                         | 0 | false
+          cloudflare-root-origin   | www.~ 300 A 192.0.2.1                                         | 0 | false
+          cloudflare-automatic-ttl | www.~ 300 A 192.0.2.1                                         | 0 | false
+          windows-age              | pc1.~ 1200 A 192.0.2.1                                        | 0 | false
+          recent-types             | pay.~ 300 WALLET "XTS" "account-1";resolver.~ 300 RESINFO "qnamemin" | 0 | false
+          soa-default-ttl          | mail.~ 3600 A 192.0.2.2;pc1.~ 0 A 192.0.2.1                   | 0 | false
+          godaddy-srv-owner        | _sip._tls.~ 3600 SRV 100 1 443 sip.y.test.                    | 1 | false
+          route53-octal-wildcard   | *.~ 300 A 192.0.2.1                                           | 1 | false
+          route53-failover         | app.~ 60 A 192.0.2.1,192.0.2.2                                | 2 | true
+          target-without-dot       | ~ 300 MX 10 mail.~~                                           | 1 | false
+          unquoted-txt             | ~ 300 TXT "v=spf1" "mx" "-all";_dmarc.~ 300 TXT "v=DMARC1"    | 2 | true
           """)
-  void bothEndpointsImportTheSameRecords(String fileName, String expected, int warningCount)
-      throws Exception {
+  void bothEndpointsImportTheSameRecords(
+      String fileName, String expected, int warningCount, boolean isLossy) throws Exception {
     assumeTrue(Files.isDirectory(REGRESSIONS), REGRESSIONS + " is absent");
     String file = Files.readString(REGRESSIONS.resolve(fileName + ".zone"));
     TestZone other = OPERATOR.createZone();
 
+    if (isLossy) {
+      OPERATOR
+          .send("PUT", zone.getPath() + "/zonefile", file.replace("z.test", zone.name()))
+          .expectProblem(422, "?allow_lossy=true");
+      assertThat(
+              importThroughCloudflare(other, file.replace("z.test", other.name()))
+                  .at("/errors/0/message")
+                  .asText())
+          .contains("?allow_lossy=true");
+    }
+    String query = isLossy ? "?allow_lossy=true" : "";
     JsonNode result =
         OPERATOR
-            .send("PUT", zone.getPath() + "/zonefile", file.replace("z.test", zone.name()))
+            .send("PUT", zone.getPath() + "/zonefile" + query, file.replace("z.test", zone.name()))
             .expectStatus(200);
-    JsonNode envelope = importThroughCloudflare(other, file.replace("z.test", other.name()));
+    JsonNode envelope = importThroughCloudflare(other, query, file.replace("z.test", other.name()));
 
     assertThat(result.get("warnings")).hasSize(warningCount);
     assertThat(envelope.get("messages"))
@@ -100,7 +111,7 @@ class ProviderExportTest {
             importThroughCloudflare(zone, record + " ; cf_tags=cf-proxied:true")
                 .at("/errors/0/message")
                 .asText())
-        .contains("Proxying is not supported");
+        .contains("proxied at Cloudflare", "?allow_lossy=true");
     assertThat(OPERATOR.listRRsets(zone)).isEmpty();
   }
 
@@ -193,8 +204,13 @@ class ProviderExportTest {
   }
 
   private static JsonNode importThroughCloudflare(TestZone target, String file) throws Exception {
+    return importThroughCloudflare(target, "", file);
+  }
+
+  private static JsonNode importThroughCloudflare(TestZone target, String query, String file)
+      throws Exception {
     return postToCloudflare(
-        formatRecordsPath(target) + "/import",
+        formatRecordsPath(target) + "/import" + query,
         "multipart/form-data; boundary=B",
         "--B\r\nContent-Disposition: form-data; name=\"file\"; filename=\"z\"\r\n\r\n"
             + file

@@ -156,7 +156,7 @@ class CloudflareApiTest {
     String batch =
         "{'deletes':[{'id':'%s'}],'posts':[{'name':'www','type':'CNAME','content':'@'}%s]}";
     assertError(
-        "POST", recordsPath + "/batch", batch.formatted(id, "," + ADDRESS), 400, 1004, "CNAME");
+        "POST", recordsPath + "/batch", batch.formatted(id, "," + ADDRESS), 400, 81054, "CNAME");
     assertThat(call("GET", recordsPath, null).findValuesAsText("id")).containsExactly(id);
     call("POST", recordsPath + "/batch", batch.formatted(id, ""));
     assertThat(listNativeRecords()).containsExactly(zoneName + ".");
