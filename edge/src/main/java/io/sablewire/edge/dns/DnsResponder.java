@@ -6,7 +6,6 @@ import com.google.common.util.concurrent.RateLimiter;
 import io.prometheus.metrics.core.datapoints.CounterDataPoint;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
-import io.sablewire.core.build.MissingImageException;
 import io.sablewire.runtime.dns.DnsExchange;
 import io.sablewire.runtime.dns.DnsHandler;
 import io.sablewire.runtime.dns.ReadScheduler;
@@ -161,15 +160,8 @@ public final class DnsResponder implements DnsHandler {
     if (rcode != Rcode.NOERROR) {
       return Response.createError(rcode);
     }
-    for (int attempt = 1; ; attempt++) {
-      try (DnsSnapshot snapshot = snapshots.get()) {
-        return QueryResolver.resolveQuestion(snapshot, question);
-      } catch (MissingImageException e) {
-        // A commit may have ended the pin of the first snapshot during the query.
-        if (attempt == 2) {
-          throw e;
-        }
-      }
+    try (DnsSnapshot snapshot = snapshots.get()) {
+      return QueryResolver.resolveQuestion(snapshot, question);
     }
   }
 }

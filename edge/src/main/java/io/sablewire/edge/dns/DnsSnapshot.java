@@ -37,7 +37,7 @@ public interface DnsSnapshot extends AutoCloseable {
 
   /**
    * Returns null if this view can answer from the owner {@code zoneId}. While the node lacks that
-   * zone's image, returns the older view that answers for it, which the caller closes.
+   * zone's image, returns the other view that answers for it, which the caller closes.
    *
    * @throws MissingImageException if there is no such view
    */

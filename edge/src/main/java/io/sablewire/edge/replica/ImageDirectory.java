@@ -82,11 +82,13 @@ public final class ImageDirectory {
     }
     Files.createDirectories(directory);
     ImageReader reader = new ImageReader(source, file);
+    boolean isMoved = false;
     try {
-      moveFile(source, file, reader);
-    } catch (IOException e) {
-      closeReader(reader);
-      throw e;
+      isMoved = tryMoveFile(source, file, reader);
+    } finally {
+      if (!isMoved) {
+        closeReader(reader);
+      }
     }
     changeListener.run();
     try (FileChannel channel = FileChannel.open(directory)) {
@@ -105,14 +107,16 @@ public final class ImageDirectory {
     unusedFiles.remove(file);
   }
 
-  /** A copy that is already present is replaced, because it may be damaged. */
-  private synchronized void moveFile(Path source, ImageFile file, ImageReader reader)
+  /** Returns false, and deletes {@code source}, if the file is present: readers may be using it. */
+  private synchronized boolean tryMoveFile(Path source, ImageFile file, ImageReader reader)
       throws IOException {
-    Files.move(source, getPath(file), StandardCopyOption.ATOMIC_MOVE);
-    ImageReader replaced = readers.put(file, reader);
-    if (replaced != null) {
-      closeReader(replaced);
+    if (hasFile(file)) {
+      Files.delete(source);
+      return false;
     }
+    Files.move(source, getPath(file), StandardCopyOption.ATOMIC_MOVE);
+    readers.put(file, reader);
+    return true;
   }
 
   public boolean hasFile(ImageFile file) {

@@ -1,6 +1,5 @@
 package io.sablewire.edge.replica;
 
-import io.sablewire.core.keys.EdgeKeys;
 import io.sablewire.core.keys.ImagePointer;
 import io.sablewire.core.model.DnsName;
 import java.time.Duration;
@@ -99,10 +98,7 @@ final class ImageTracker {
       return null;
     }
     try {
-      byte[] owner = previous.getValue(EdgeKeys.getDomainKey(pointer.domain()).array());
-      return PointerLoader.isServed(pointer, owner) && previous.tryRetain()
-          ? new Pin(previous)
-          : null;
+      return previous.isServed(pointer) && previous.tryRetain() ? new Pin(previous) : null;
     } catch (ReplicaException e) {
       // The commit is written, and must be published.
       return null;

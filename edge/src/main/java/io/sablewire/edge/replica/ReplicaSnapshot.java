@@ -153,10 +153,23 @@ public final class ReplicaSnapshot implements DnsSnapshot {
     ImageTracker.Pin pin = images.pins.isEmpty() ? null : images.pins.get(zoneId);
     ReplicaSnapshot pinned = pin == null ? null : pin.tryOpenSnapshot();
     ImagePointer missing = pinned == null ? images.findMissingImage(zoneId) : null;
-    if (missing != null) {
-      throw ImageDirectory.createMissingException(missing);
+    if (missing == null) {
+      return pinned;
     }
-    return pinned;
+    // A commit may have ended the pin since this snapshot was opened.
+    try (ReplicaSnapshot newest = pin == null ? null : replica.tryOpenSnapshot()) {
+      if (newest != null && !newest.images.equals(images) && newest.isServed(missing)) {
+        pinned = newest.openPinnedView(zoneId);
+        return pinned == null && newest.tryRetain() ? newest : pinned;
+      }
+    }
+    throw ImageDirectory.createMissingException(missing);
+  }
+
+  /** Returns whether the zone of {@code pointer} answers its domain's queries. */
+  boolean isServed(ImagePointer pointer) {
+    return PointerLoader.isServed(
+        pointer, getValue(EdgeKeys.getDomainKey(pointer.domain()).array()));
   }
 
   private byte @Nullable [] getStoredValue(byte[] key) {

@@ -29,7 +29,7 @@ import org.xbill.DNS.SOARecord;
 /** Holds the edge keys that the compiler produces for zone files, and counts reads. */
 final class MemoryDnsStore implements DnsStore, DnsSnapshot {
   final NavigableMap<Bytes, Bytes> keys = new TreeMap<>();
-  private final Map<Bytes, Long> domainVersions = new HashMap<>();
+  final Map<Bytes, Long> domainVersions = new HashMap<>();
   DomainState state = DomainState.createEmpty(DnsName.ROOT);
   private long lastZoneId;
   boolean isReady = true;
