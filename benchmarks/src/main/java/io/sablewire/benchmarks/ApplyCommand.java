@@ -165,17 +165,12 @@ final class ApplyCommand implements Callable<Integer> {
   private static EdgeBatch createBatch(SeededZone zone, long version, List<Mutation> mutations) {
     long zoneId = getZoneId(zone);
     DomainState state =
-        new DomainState(
+        DomainState.create(
             DnsName.parse(zone.name()),
             new DomainVersion(version, Randomness.hash(zone.salt(), -version)),
             getBatchId(zone, version),
             version,
-            EdgeKeys.FORMAT_VERSION,
-            List.of(zoneId),
-            List.of(),
-            null,
-            null,
-            null);
+            List.of(zoneId));
     BuildRecord build =
         new BuildRecord(
             zoneId,

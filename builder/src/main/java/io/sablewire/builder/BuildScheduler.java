@@ -3,7 +3,7 @@ package io.sablewire.builder;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.Sets;
-import io.sablewire.core.build.SweepRange;
+import io.sablewire.core.build.ZoneStep;
 import io.sablewire.core.model.Change;
 import io.sablewire.core.model.DnsName;
 import io.sablewire.core.model.PartitionMap;
@@ -82,7 +82,7 @@ public final class BuildScheduler {
   }
 
   /** Waits until {@link #ownsPartitionOf} the shard. */
-  synchronized void awaitOwnership(int shardIndex) throws InterruptedException {
+  public synchronized void awaitOwnership(int shardIndex) throws InterruptedException {
     while (!ownsPartitionOf(shardIndex)) {
       wait();
     }
@@ -103,18 +103,13 @@ public final class BuildScheduler {
     return addWork(domain, false, (queue, partition) -> queue.addRepair(domain, partition, scopes));
   }
 
-  /** See {@link WorkQueue#addRange}. The result is cancelled if the domain is not owned. */
-  public CompletableFuture<DomainState> addRange(DnsName domain, SweepRange range) {
-    return addWork(domain, true, (queue, partition) -> queue.addRange(domain, partition, range));
+  /** See {@link WorkQueue#addStep}. The result is cancelled if the domain is not owned. */
+  public CompletableFuture<DomainState> addStep(DnsName domain, ZoneStep step) {
+    return addWork(domain, true, (queue, partition) -> queue.addStep(domain, partition, step));
   }
 
-  /** See {@link WorkQueue#getSweepStepKeys}. */
-  public int getSweepStepKeys(DnsName domain) {
-    return queues.get(routes.getShardIndex(domain)).call(WorkQueue::getSweepStepKeys);
-  }
-
-  public void addSweepFailure(DnsName domain, String reason) {
-    runIfOwned(domain, (queue, partition) -> queue.addSweepFailure(domain, partition, reason));
+  public void addScanFailure(DnsName domain, String reason) {
+    runIfOwned(domain, (queue, partition) -> queue.addScanFailure(domain, partition, reason));
   }
 
   public void addOpenWork(DnsName domain) {

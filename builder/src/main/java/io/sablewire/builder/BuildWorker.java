@@ -1,12 +1,10 @@
 package io.sablewire.builder;
 
 import com.google.common.base.Stopwatch;
-import io.sablewire.builder.sweep.SweepPacer;
 import io.sablewire.core.build.BatchBuilder;
 import io.sablewire.core.build.BuildMode;
 import io.sablewire.core.build.BuildOutcome;
 import io.sablewire.core.build.BuildRequest;
-import io.sablewire.core.keys.UndoKeys;
 import io.sablewire.core.queue.BuildTask;
 import io.sablewire.core.queue.GroupSelector;
 import io.sablewire.core.queue.WorkQueue;
@@ -45,7 +43,7 @@ final class BuildWorker implements Node.Task {
       BatchAppender appender,
       BulkWindow bulkWindow,
       Semaphore largeBuildPermits,
-      SweepPacer pacer,
+      BulkPacer pacer,
       StallDetector stalls,
       BuilderMetrics metrics) {}
 
@@ -151,33 +149,20 @@ final class BuildWorker implements Node.Task {
       do {
         keyCount += countKeys(outcomes.get(indexes.get(end++)));
       } while (end < indexes.size()
-          && keyCount + countKeys(outcomes.get(indexes.get(end)))
-              <= pool.bulkWindow().getStepKeys());
+          && keyCount + countKeys(outcomes.get(indexes.get(end))) <= BulkWindow.STEP_KEYS);
       List<Integer> step = indexes.subList(start, end);
-      // A sweep's ranges have passed the pacer before they were queued.
-      int unpacedKeyCount =
-          step.stream()
-              .filter(index -> tasks.get(index).getRequest().ranges().isEmpty())
-              .mapToInt(index -> countKeys(outcomes.get(index)))
-              .sum();
-      if (unpacedKeyCount > BulkWindow.MAX_EXEMPT_KEY_COUNT) {
-        pool.pacer().acquireKeys(unpacedKeyCount);
+      if (keyCount > BulkWindow.MAX_EXEMPT_KEY_COUNT) {
+        pool.pacer().acquireKeys(keyCount);
       }
       completeBuilds(
           step.stream().map(tasks::get).toList(),
           step.stream().map(outcomes::get).toList(),
-          pool.bulkWindow().acquireKeys(keyCount, queue.call(WorkQueue::getMaxSweepBatches)));
+          pool.bulkWindow().acquireKeys(keyCount, queue.call(WorkQueue::hasRecentEvents)));
     }
   }
 
-  /** Undo keys do not count, because the longest pause after a batch grows with this count. */
-  static int countKeys(BuildOutcome outcome) {
-    return outcome instanceof BuildOutcome.Built built
-        ? (int)
-            built.batch().mutations().stream()
-                .filter(mutation -> !UndoKeys.ALL_KEYS.contains(mutation.key()))
-                .count()
-        : 0;
+  private static int countKeys(BuildOutcome outcome) {
+    return outcome instanceof BuildOutcome.Built built ? built.batch().mutations().size() : 0;
   }
 
   private List<BuildOutcome> buildDomains(

@@ -2,7 +2,7 @@ package io.sablewire.builder;
 
 import io.sablewire.builder.audit.AuditOptions;
 import io.sablewire.builder.audit.Auditor;
-import io.sablewire.builder.sweep.SweepScheduler;
+import io.sablewire.builder.staging.StagingScheduler;
 import io.sablewire.changelog.ChangeLogProducer;
 import io.sablewire.core.build.BatchBuilder;
 import io.sablewire.core.queue.WorkQueue;
@@ -24,6 +24,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Semaphore;
+import java.util.function.LongSupplier;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
@@ -66,20 +67,16 @@ public final class BuilderCommand implements Callable<Integer> {
         "sablewire_builder_queued_domains",
         "Domains with unfinished work.",
         gauge -> gauge.call(scheduler.getDomainCount()));
-    SweepScheduler sweeps =
-        new SweepScheduler(
-            node,
-            new SweepScheduler.Options(
-                options.sweepThreadCount, options.sweepRangeRows, options.sweepKeysPerSecond),
+    LongSupplier ids = () -> BATCH_IDS.nextLong() | 1;
+    StagingScheduler staging =
+        new StagingScheduler(
             database,
             client,
-            store::getPosition,
+            appendOptions.createUploader(client),
             scheduler,
-            metrics);
-
-    BatchBuilder builder =
-        new BatchBuilder(
-            options.getPlanner(), options.getLimits(), store, () -> BATCH_IDS.nextLong() | 1);
+            options.getLimits(),
+            ids);
+    BatchBuilder builder = new BatchBuilder(options.getPlanner(), options.getLimits(), store, ids);
     SnapshotSource targetedSnapshots =
         new SnapshotSource("build", options.workerCount, READ_TIMEOUT);
     StallDetector stalls =
@@ -105,21 +102,20 @@ public final class BuilderCommand implements Callable<Integer> {
               builder,
               store,
               isBulk ? new SnapshotSource(poolName, workerCount, READ_TIMEOUT) : targetedSnapshots,
-              new BatchAppender(log, store, stalls, metrics, sweeps::scheduleSweeps),
-              new BulkWindow(options.sweepRangeRows),
+              new BatchAppender(log, store, stalls, metrics, staging::scheduleZones),
+              new BulkWindow(),
               largeBuildPermits,
-              sweeps.getPacer(),
+              new BulkPacer(client::getLoad),
               stalls,
               metrics);
       pools.add(pool);
       node.startThread(poolName + "-confirm", pool.appender());
     }
     database.addShardListener(shard -> startShardThreads(node, shard, scheduler, pools, metrics));
-    sweeps.startThreads(node);
+    staging.startThreads(node);
     Auditor.startThreads(
         node, database, client, store::readLatest, log, scheduler, metrics, auditOptions);
-    node.startThread(
-        "open-work", new OpenWorkPoller(client, log, scheduler, sweeps::scheduleSweeps, metrics));
+    node.startThread("open-work", new OpenWorkPoller(client, log, scheduler, staging, metrics));
     kafkaOptions.startLinkMonitor(node);
     new WarmUp(kafkaOptions, name, database, pools.getFirst(), log).runRounds();
     GroupMember member = new GroupMember(database, scheduler, stalls);
@@ -145,7 +141,7 @@ public final class BuilderCommand implements Callable<Integer> {
       BuilderMetrics metrics) {
     ShardQueue queue =
         new ShardQueue(
-            new WorkQueue(options.getPlanner(), options.getLimits(), System::nanoTime),
+            new WorkQueue(options.getPlanner(), System::nanoTime),
             Duration.ofMillis(options.groupIntervalMillis));
     scheduler.addQueue(queue);
     StandbyPolicy standbys = new StandbyPolicy(options.targetedReads, System::nanoTime);

@@ -7,7 +7,6 @@ import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.sablewire.core.build.BuildOutcome;
 import io.sablewire.core.plan.ScopeKind;
-import io.sablewire.core.store.BuildRecord;
 import io.sablewire.runtime.LatencyHistogram;
 import java.util.Arrays;
 import java.util.List;
@@ -31,13 +30,12 @@ public final class BuilderMetrics {
   final LatencyHistogram.Stage edgeLogStage;
   final LatencyHistogram.Stage confirmStage;
   private final PrometheusRegistry registry;
-  private final LatencyHistogram stages;
   private final Counter builds;
   private final Counter rowsRead;
 
   BuilderMetrics(PrometheusRegistry registry) {
     this.registry = registry;
-    builds = createCounter("sablewire_builds_total", "Zone builds. A sweep counts once.", "scope");
+    builds = createCounter("sablewire_builds_total", "Zone builds.", "scope");
     Arrays.stream(ScopeKind.values()).forEach(scope -> builds.initLabelValues(scope.toString()));
     rowsRead = createCounter("sablewire_build_rows_read_total", "RRsets that builds read.");
     events =
@@ -64,7 +62,7 @@ public final class BuilderMetrics {
         createCounter(
             "sablewire_builder_failures_total",
             "Build attempts that failed because of a domain's data.");
-    stages =
+    LatencyHistogram stages =
         new LatencyHistogram(
             registry, "sablewire_builder_stage_seconds", "Time in each stage of a build.");
     hintStage = stages.getStage("hint");
@@ -93,17 +91,9 @@ public final class BuilderMetrics {
         .register(registry);
   }
 
-  public LatencyHistogram.Stage getStage(String name) {
-    return stages.getStage(name);
-  }
-
   /** Counts a build before its batch is appended, so that the count is never behind the edge. */
   void recordBuild(BuildOutcome.Built built) {
     rowsRead.inc(built.rowsRead());
-    for (BuildRecord record : built.batch().builds()) {
-      if (record.sequence() == built.batch().state().sequence()) {
-        builds.labelValues(record.scope().toString()).inc();
-      }
-    }
+    built.batch().builds().forEach(record -> builds.labelValues(record.scope().toString()).inc());
   }
 }

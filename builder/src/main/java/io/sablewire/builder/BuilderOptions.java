@@ -26,39 +26,19 @@ final class BuilderOptions {
       names = "--bulk-workers",
       paramLabel = "N",
       description =
-          "Threads for full builds and sweep batches, for each shard. Default: ${DEFAULT-VALUE}.")
+          "Threads for full builds and large edits, for each shard. Default: ${DEFAULT-VALUE}.")
   int bulkWorkerCount = Math.clamp(CORE_COUNT / 4, 2, 4);
 
   @Option(
-      names = "--sweep-threads",
-      paramLabel = "N",
-      description = "Threads that scan oversized zones. Default: ${DEFAULT-VALUE}.")
-  int sweepThreadCount = Math.clamp(CORE_COUNT / 4, 1, 8);
-
-  @Option(
-      names = "--sweep-threshold",
+      names = "--image-threshold",
       paramLabel = "RRSETS",
-      description = "A larger full build is a sweep. Default: ${DEFAULT-VALUE}.")
-  int sweepThreshold = BuildLimits.DEFAULT.maxFullRows();
-
-  @Option(
-      names = "--sweep-range",
-      paramLabel = "RRSETS",
-      description =
-          "RRsets in one batch of a sweep; half as many while events arrive. Default: ${DEFAULT-VALUE}.")
-  int sweepRangeRows = BuildLimits.DEFAULT.stepKeys();
-
-  @Option(
-      names = "--sweep-rate",
-      paramLabel = "KEYS",
-      description = "Most keys a second that sweeps write. Default: ${DEFAULT-VALUE}.")
-  int sweepKeysPerSecond = 2_000_000;
+      description = "A full build of more RRsets compiles an image. Default: ${DEFAULT-VALUE}.")
+  int imageThreshold = BuildLimits.DEFAULT.maxFullRows();
 
   @Option(
       names = "--max-batch-names",
       paramLabel = "N",
-      description =
-          "More changed names of a domain are written in several batches. Default: ${DEFAULT-VALUE}.")
+      description = "A zone with more changed names is built in full. Default: ${DEFAULT-VALUE}.")
   int maxBatchNames = BuildLimits.DEFAULT.maxNames();
 
   @Option(
@@ -95,25 +75,17 @@ final class BuilderOptions {
     if (groupIntervalMillis < 0 || groupIntervalMillis > 100) {
       throw new UsageException("--group-interval-millis=%d must be 0 to 100", groupIntervalMillis);
     }
-    if (IntStream.of(
-            workerCount,
-            bulkWorkerCount,
-            sweepThreadCount,
-            sweepThreshold,
-            sweepRangeRows,
-            sweepKeysPerSecond,
-            maxBatchNames,
-            maxQueueMib)
+    if (IntStream.of(workerCount, bulkWorkerCount, imageThreshold, maxBatchNames, maxQueueMib)
         .anyMatch(value -> value < 1)) {
-      throw new UsageException("Thread counts, sizes and rates of a builder must be at least 1");
+      throw new UsageException("Thread counts and sizes of a builder must be at least 1");
     }
   }
 
   BuildLimits getLimits() {
     return new BuildLimits(
-        sweepThreshold,
+        imageThreshold,
         maxBatchNames,
-        sweepRangeRows,
+        BuildLimits.DEFAULT.scanRows(),
         BuildLimits.DEFAULT.maxReadBytes(),
         BuildLimits.DEFAULT.maxBatchBytes(),
         BuildLimits.DEFAULT.maxPointDeletes());

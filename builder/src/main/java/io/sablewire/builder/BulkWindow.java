@@ -1,7 +1,5 @@
 package io.sablewire.builder;
 
-import io.sablewire.builder.sweep.SweepPacer;
-import io.sablewire.core.queue.SweepWindow;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
@@ -30,43 +28,28 @@ final class BulkWindow {
   /** No edit passes an atomic batch on a root, so the factor grows with the batch's size. */
   private static final double PAUSE_FACTOR_PER_STEP = 3;
 
-  private final int stepKeys;
-  private final int permitCount;
-  private final Semaphore permits;
+  /** How many keys one append should have. */
+  static final int STEP_KEYS = 4096;
 
-  BulkWindow(int stepKeys) {
-    this.stepKeys = stepKeys;
-    // The slack holds the edits that a sweep's batches carry.
-    permitCount =
-        (int)
-            Math.min(
-                Integer.MAX_VALUE, SweepWindow.MAX_BATCHES_WHEN_IDLE * (long) stepKeys * 5 / 4);
-    permits = new Semaphore(permitCount, true);
-  }
+  private static final int IDLE_WINDOW_KEYS = 10 * STEP_KEYS;
+  private static final int WINDOW_DIVISOR_BESIDE_EVENTS = 4;
 
-  /** Returns how many keys one append should have. */
-  int getStepKeys() {
-    return stepKeys;
-  }
+  private final Semaphore permits = new Semaphore(IDLE_WINDOW_KEYS, true);
 
   /**
-   * Waits, in arrival order, until {@code keyCount} keys fit into a window of {@code maxBatches}
-   * sweep batches or have it to themselves. Returns the action that releases them, which takes the
-   * time from their acknowledgement by the log to their confirmation.
+   * Waits, in arrival order, until {@code keyCount} keys fit into the window or have it to
+   * themselves. Returns the action that releases them, which takes the time from their
+   * acknowledgement by the log to their confirmation.
    */
-  Consumer<Duration> acquireKeys(int keyCount, int maxBatches) throws InterruptedException {
+  Consumer<Duration> acquireKeys(int keyCount, boolean isBesideEvents) throws InterruptedException {
     if (keyCount <= MAX_EXEMPT_KEY_COUNT) {
       return NO_RELEASE;
     }
-    int count =
-        (int)
-            Math.min(permitCount, (long) keyCount * SweepWindow.MAX_BATCHES_WHEN_IDLE / maxBatches);
+    long weight = isBesideEvents ? WINDOW_DIVISOR_BESIDE_EVENTS : 1;
+    int count = (int) Math.min(IDLE_WINDOW_KEYS, weight * keyCount);
     permits.acquire(count);
     return confirmationTime -> {
-      long pauseNanos =
-          maxBatches < SweepWindow.MAX_BATCHES_WHEN_IDLE
-              ? computePauseNanos(keyCount, confirmationTime)
-              : 0;
+      long pauseNanos = isBesideEvents ? computePauseNanos(keyCount, confirmationTime) : 0;
       if (pauseNanos == 0) {
         permits.release(count);
       } else {
@@ -77,10 +60,10 @@ final class BulkWindow {
   }
 
   long computePauseNanos(int keyCount, Duration confirmationTime) {
-    double factor = Math.max(MIN_PAUSE_FACTOR, PAUSE_FACTOR_PER_STEP * keyCount / stepKeys);
+    double factor = Math.max(MIN_PAUSE_FACTOR, PAUSE_FACTOR_PER_STEP * keyCount / STEP_KEYS);
     return Math.clamp(
         (long) (factor * confirmationTime.minus(TARGET_CONFIRMATION_TIME).toNanos()),
         0,
-        TimeUnit.SECONDS.toNanos(keyCount) / SweepPacer.MIN_KEYS_PER_SECOND);
+        TimeUnit.SECONDS.toNanos(keyCount) / BulkPacer.MIN_KEYS_PER_SECOND);
   }
 }

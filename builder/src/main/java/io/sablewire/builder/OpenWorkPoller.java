@@ -1,9 +1,10 @@
 package io.sablewire.builder;
 
+import io.sablewire.builder.staging.StagingScheduler;
 import io.sablewire.core.model.DnsName;
 import io.sablewire.core.queue.WorkQueue;
 import io.sablewire.core.store.DomainState;
-import io.sablewire.core.store.Sweep;
+import io.sablewire.core.store.ZoneState;
 import io.sablewire.runtime.Node;
 import io.sablewire.store.EdgeLogWriter;
 import io.sablewire.store.StoreClient;
@@ -11,13 +12,12 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
-import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Finds the sweeps, split builds and failures of the owned partitions in the store. They were left
- * by a previous owner, or by a deposed builder whose batch arrived late.
+ * Finds the delayed zones, staged images and failures of the owned partitions in the store. They
+ * were left by a previous owner, or by a deposed builder whose batch arrived late.
  */
 final class OpenWorkPoller implements Node.Task {
   private static final Logger LOG = LoggerFactory.getLogger(OpenWorkPoller.class);
@@ -27,26 +27,17 @@ final class OpenWorkPoller implements Node.Task {
   private final StoreClient store;
   private final EdgeLogWriter log;
   private final BuildScheduler scheduler;
-  private final Consumer<DomainState> sweepStarter;
+  private final StagingScheduler staging;
   private Set<Integer> partitionsAtBarrier = Set.of();
   private long logId;
   private long position;
-  private volatile Totals totals = new Totals(0, 0, 0, 0);
+  private volatile Totals totals = new Totals(0, 0);
 
-  private record Totals(
-      int delayedDomains, int failedDomains, double leastProgress, long sweptItems) {
+  private record Totals(int delayedDomains, int failedDomains) {
     Totals add(DomainState state) {
-      boolean isDelayed = !state.sweeps().isEmpty() || state.splitBuild() != null;
-      double progress = state.sweeps().stream().mapToDouble(Sweep::getProgress).min().orElse(1);
+      boolean isDelayed = state.zones().stream().anyMatch(ZoneState::isDelayed);
       return new Totals(
-          delayedDomains + (isDelayed ? 1 : 0),
-          failedDomains + (state.failure() == null ? 0 : 1),
-          Math.min(leastProgress, progress),
-          sweptItems
-              + state.sweeps().stream()
-                  .map(Sweep::build)
-                  .mapToLong(build -> build.rowsRead() + build.keysWritten())
-                  .sum());
+          delayedDomains + (isDelayed ? 1 : 0), failedDomains + (state.failure() == null ? 0 : 1));
     }
   }
 
@@ -54,28 +45,24 @@ final class OpenWorkPoller implements Node.Task {
       StoreClient store,
       EdgeLogWriter log,
       BuildScheduler scheduler,
-      Consumer<DomainState> sweepStarter,
+      StagingScheduler staging,
       BuilderMetrics metrics) {
     this.store = store;
     this.log = log;
     this.scheduler = scheduler;
-    this.sweepStarter = sweepStarter;
+    this.staging = staging;
     metrics.registerGauge(
         "sablewire_builder_delayed_domains",
-        "Owned domains with an open sweep or split build.",
+        "Owned domains with a held or unverified zone.",
         gauge -> gauge.call(totals.delayedDomains()));
     metrics.registerGauge(
         "sablewire_builder_failed_domains",
         "Owned domains that are flagged as failed.",
         gauge -> gauge.call(totals.failedDomains()));
     metrics.registerGauge(
-        "sablewire_builder_sweep_progress_ratio",
-        "Progress of the least advanced sweep; 1 if none is open.",
-        gauge -> gauge.call(totals.leastProgress()));
-    metrics.registerGauge(
-        "sablewire_builder_swept_items",
-        "Rows read and keys written so far by the open sweeps.",
-        gauge -> gauge.call((double) totals.sweptItems()));
+        "sablewire_builder_scanned_rows",
+        "RRsets that the open full builds and imports have scanned so far.",
+        gauge -> gauge.call((double) staging.countScannedRows()));
   }
 
   @Override
@@ -98,14 +85,14 @@ final class OpenWorkPoller implements Node.Task {
       logId = currentLogId;
     }
     partitionsAtBarrier = Set.copyOf(partitions);
-    Totals counted = new Totals(0, 0, 1, 0);
+    Totals counted = new Totals(0, 0);
     for (DnsName after = null; !partitions.isEmpty(); ) {
       List<DomainState> states =
           store.listOpenWork(position, partitions, after, PAGE_DOMAINS).get().states();
       for (DomainState state : states) {
         counted = counted.add(state);
-        sweepStarter.accept(state);
-        if ((state.splitBuild() != null || state.failure() != null)
+        staging.scheduleZones(state);
+        if (state.failure() != null
             && scheduler.getDomainCount() < WorkQueue.MAX_DOMAINS_FOR_RETRY) {
           scheduler.addOpenWork(state.domain());
         }
@@ -116,5 +103,6 @@ final class OpenWorkPoller implements Node.Task {
       after = states.getLast().domain();
     }
     totals = counted;
+    staging.scheduleLostImages();
   }
 }

@@ -1,6 +1,7 @@
 package io.sablewire.builder;
 
 import com.google.common.base.Throwables;
+import io.sablewire.core.build.MissingImageException;
 import io.sablewire.store.StoreUnavailableException;
 import io.sablewire.zonedb.snapshot.SnapshotException;
 
@@ -15,6 +16,7 @@ public final class TransientErrors {
         .anyMatch(
             cause ->
                 cause instanceof StoreUnavailableException
+                    || cause instanceof MissingImageException
                     || (cause instanceof SnapshotException snapshot && snapshot.isTransient()));
   }
 }

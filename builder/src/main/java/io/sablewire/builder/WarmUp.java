@@ -122,7 +122,7 @@ record WarmUp(
         OptionalLong.of(version - 1),
         scopes,
         scopes,
-        List.of(),
+        Map.of(),
         List.of(),
         null,
         BuildMode.SHARED);

@@ -2,7 +2,6 @@ package io.sablewire.builder;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sablewire.core.build.BuildLimits;
 import io.sablewire.core.model.Change;
 import io.sablewire.core.model.DnsName;
 import io.sablewire.core.model.DomainVersion;
@@ -16,8 +15,7 @@ import org.junit.jupiter.api.Test;
 
 class RetryPolicyTest {
   private long nowNanos;
-  private final WorkQueue queue =
-      new WorkQueue(BuildPlanner.TARGETED, BuildLimits.DEFAULT, () -> nowNanos);
+  private final WorkQueue queue = new WorkQueue(BuildPlanner.TARGETED, () -> nowNanos);
 
   @BeforeEach
   void addPurges() {

@@ -1,6 +1,7 @@
 package io.sablewire.store;
 
 import io.sablewire.core.keys.EdgeKeys;
+import io.sablewire.core.keys.ImageFile;
 import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.DnsName;
 import io.sablewire.core.model.DomainVersion;
@@ -9,13 +10,12 @@ import io.sablewire.core.store.BuildRecord;
 import io.sablewire.core.store.DomainState;
 import io.sablewire.core.store.EdgeBatch;
 import io.sablewire.core.store.Failure;
+import io.sablewire.core.store.LiveImage;
 import io.sablewire.core.store.Mutation;
-import io.sablewire.core.store.Pass;
 import io.sablewire.core.store.PendingActivation;
-import io.sablewire.core.store.SplitBuild;
-import io.sablewire.core.store.Sweep;
-import io.sablewire.core.store.UndoLayer;
-import io.sablewire.core.store.UndoLog;
+import io.sablewire.core.store.StagedImage;
+import io.sablewire.core.store.ZoneState;
+import io.sablewire.core.store.ZoneSync;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -39,24 +39,21 @@ public final class TestBatches {
         List.of(),
         List.of(),
         null,
-        null,
-        failure);
+        failure,
+        batchId);
   }
 
   /** Returns a batch in which every field has a value of its own. */
   public static EdgeBatch createBatchWithAllFields() {
     BuildRecord build = new BuildRecord(1, 2, ScopeKind.FULL, "import", 3, 4, 5, 6, 7);
-    Sweep sweep =
-        new Sweep(
+    ZoneState held =
+        new ZoneState(
             8,
-            9,
-            10,
-            Bytes.parseHex("0a"),
-            new Pass(11, Bytes.parseHex("0b"), 31),
-            new Pass(12, Bytes.parseHex("0c"), Pass.NO_IMPORT),
-            13,
-            build,
-            true);
+            new ZoneSync.Held(9, build, true),
+            new LiveImage(10, new ImageFile(Bytes.parseHex("0a".repeat(32)), 11), 12, 13),
+            new StagedImage(
+                22, new ImageFile(Bytes.parseHex("0b".repeat(32)), 23), 24, -28, 29, 30));
+    ZoneState unverified = ZoneState.createDefault(31).withSync(new ZoneSync.Unverified(32, build));
     DomainState state =
         new DomainState(
             DnsName.parse("all-fields.test"),
@@ -65,22 +62,9 @@ public final class TestBatches {
             17,
             18,
             List.of(19L, 20L),
-            List.of(sweep),
+            List.of(held, unverified),
             new PendingActivation(21, 25, 26, 27, true),
-            new SplitBuild(22, 23, 24, List.of(new SplitBuild.ZoneRange(28, 29, 30))),
             new Failure("fork", true),
-            List.of(
-                new UndoLog(
-                    32,
-                    true,
-                    true,
-                    List.of(
-                        new UndoLayer(
-                            33,
-                            34,
-                            Bytes.parseHex("0d"),
-                            Bytes.parseHex("0f"),
-                            Bytes.parseHex("0e"))))),
             4_000_000_000L);
     return new EdgeBatch(
         0,

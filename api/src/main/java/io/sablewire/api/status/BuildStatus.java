@@ -3,7 +3,8 @@ package io.sablewire.api.status;
 import io.sablewire.core.store.BuildState;
 import io.sablewire.core.store.DomainState;
 import io.sablewire.core.store.Failure;
-import io.sablewire.core.store.Sweep;
+import io.sablewire.core.store.ZoneState;
+import io.sablewire.core.store.ZoneSync;
 import io.sablewire.zonedb.query.ZoneRow;
 import org.jspecify.annotations.Nullable;
 
@@ -17,9 +18,10 @@ public record BuildStatus(BuildState state, @Nullable String reason, double prog
 
   /** Returns the status of {@code row} on an edge node that has {@code state}. */
   static BuildStatus from(ZoneRow row, DomainState state) {
-    Sweep sweep = state.findSweep(row.zone().id()).orElse(null);
+    ZoneState zone = state.getZone(row.zone().id());
     Failure failure = state.failure();
-    double progress = sweep == null ? 0 : sweep.getProgress();
+    // The store learns of a scan only by its result.
+    double progress = zone.staging() == null ? 0 : 0.5;
     BuildState buildState = state.getZoneProgress(row.zone().id(), row.zoneVersion());
     return switch (buildState) {
       case PENDING -> PENDING;
@@ -29,16 +31,11 @@ public record BuildStatus(BuildState state, @Nullable String reason, double prog
       case DELAYED ->
           new BuildStatus(
               buildState,
-              sweep == null
-                  ? describeDelay(state, row.zone().id())
-                  : "The full build does not fit one batch: " + sweep.build().reason(),
+              zone.sync() instanceof ZoneSync.Delayed open
+                      && zone.zoneId() != state.retainedZoneId()
+                  ? "The full build does not fit one batch: " + open.build().reason()
+                  : "The zone is served until its successor is complete",
               progress);
     };
-  }
-
-  private static String describeDelay(DomainState state, long zoneId) {
-    return state.isSplit(zoneId)
-        ? "The changed names do not fit one batch"
-        : "The zone is served until its successor is complete";
   }
 }

@@ -264,7 +264,7 @@ class OutboxReconcilerTest {
     List<DomainState> states = new ArrayList<>();
     for (DnsName domain : query.domains()) {
       DomainVersion version = appliedVersions.getOrDefault(domain, DomainVersion.INITIAL);
-      states.add(new DomainState(domain, version, 0, 0, 1, List.of(), List.of(), null, null, null));
+      states.add(DomainState.create(domain, version, 0, 0, List.of()));
     }
     return new StoreReader.Result(0, states, Map.of(), List.of());
   }

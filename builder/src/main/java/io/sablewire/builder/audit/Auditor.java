@@ -9,6 +9,7 @@ import io.sablewire.core.audit.Difference;
 import io.sablewire.core.audit.FullRebuild;
 import io.sablewire.core.audit.RangeComparer;
 import io.sablewire.core.build.StoreReader;
+import io.sablewire.core.keys.ImageKeys;
 import io.sablewire.core.model.DnsName;
 import io.sablewire.core.model.InvalidInputException;
 import io.sablewire.core.model.Zone;
@@ -223,7 +224,7 @@ public final class Auditor implements Node.Task, AuditListener {
   private void auditDomains(Shard shard, List<DnsName> owned) {
     List<DnsName> settled =
         store.read(StoreReader.Query.ofDomains(0, owned)).states().stream()
-            .filter(state -> !state.hasOpenWork())
+            .filter(DomainState::isSettled)
             .map(DomainState::domain)
             .toList();
     FullRebuild.Result rebuild =
@@ -236,7 +237,7 @@ public final class Auditor implements Node.Task, AuditListener {
       try {
         scan.rebuildNames(
             zone,
-            FullRebuild.NAMES_BELOW_APEX,
+            ImageKeys.NAMES,
             STEP_ROWS,
             range -> {
               if (!scheduler.isOwned(zone.domain())) {

@@ -5,7 +5,7 @@ import com.google.common.util.concurrent.UncheckedExecutionException;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.sablewire.builder.BuildScheduler;
 import io.sablewire.builder.BuilderMetrics;
-import io.sablewire.builder.sweep.SweepPacer;
+import io.sablewire.builder.BulkPacer;
 import io.sablewire.core.build.StoreReader;
 import io.sablewire.core.model.Partitions;
 import io.sablewire.core.store.DomainState;
@@ -57,7 +57,7 @@ final class Backfill implements Node.Task {
   private final StoreClient store;
   private final StoreFill fill;
   private final BuildScheduler scheduler;
-  private final SweepPacer pacer;
+  private final BulkPacer pacer;
   private final Counter builtDomains;
   private final BlockingQueue<Boolean> requests = new ArrayBlockingQueue<>(1);
   // The logical partitions in which the current pass has left no domain unserved.
@@ -74,7 +74,7 @@ final class Backfill implements Node.Task {
     this.scan = scan;
     this.store = store;
     this.scheduler = scheduler;
-    pacer = new SweepPacer(store::getLoad, Integer.MAX_VALUE);
+    pacer = new BulkPacer(store::getLoad);
     builtDomains =
         metrics.createCounter(
             "sablewire_backfill_domains_total", "Domains that the backfill built.");

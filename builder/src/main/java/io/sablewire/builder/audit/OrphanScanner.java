@@ -8,9 +8,9 @@ import io.sablewire.core.audit.FullRebuild;
 import io.sablewire.core.build.StoreReader;
 import io.sablewire.core.build.ZoneSnapshot;
 import io.sablewire.core.keys.EdgeKeys;
+import io.sablewire.core.keys.ImageKeys;
 import io.sablewire.core.keys.KeyRange;
 import io.sablewire.core.keys.KeyValue;
-import io.sablewire.core.keys.UndoKeys;
 import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.DnsName;
 import io.sablewire.core.store.EdgeBatch;
@@ -140,9 +140,9 @@ public final class OrphanScanner {
   /** Checks a key in a gap, with the rest of its zone, and returns where the scan continues. */
   private Bytes checkKey(KeyValue entry) {
     Bytes key = entry.key();
-    // No rebuild has undo keys, and only the layers that a domain's state lists are read.
-    if (UndoKeys.ALL_KEYS.contains(key)) {
-      return UndoKeys.ALL_KEYS.to();
+    // A zone's images show as its edge keys.
+    if (EdgeKeys.isPhysicalKey(key)) {
+      return ImageKeys.ALL_OVERLAY_KEYS.to();
     }
     long zoneId = key.length() > Long.BYTES ? EdgeKeys.decodeZoneId(key) : 0;
     KeyRange zoneKeys = EdgeKeys.getZoneRange(zoneId);

@@ -111,7 +111,7 @@ final class RestoreMonitor {
     StoreReader.Result result = store.read(StoreReader.Query.ofDomains(storePosition, domains));
     storePosition = result.position();
     for (DomainState state : result.states()) {
-      if (state.hasOpenWork()
+      if (!state.isSettled()
           || state.version().number() < requireNonNull(pendingVersions.get(state.domain()))) {
         progress.pendingCount++;
         progress.pendingBatchCount += state.sequence();

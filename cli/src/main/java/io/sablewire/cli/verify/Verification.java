@@ -15,6 +15,7 @@ import io.sablewire.core.audit.FullRebuild;
 import io.sablewire.core.audit.PartitionHashes;
 import io.sablewire.core.build.StoreReader;
 import io.sablewire.core.build.ZoneSnapshot;
+import io.sablewire.core.keys.ImageKeys;
 import io.sablewire.core.keys.KeyRange;
 import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.DnsName;
@@ -218,7 +219,7 @@ final class Verification {
     rebuild.invalidDomains().forEach(this::reportInvalidDomain);
     consumer.acceptRanges(shard, rebuild.ranges());
     for (Zone zone : rebuild.largeZones()) {
-      // A scan of a zone that is being swept would compare nothing.
+      // A scan of a zone that is delayed would compare nothing.
       if (!findings.isChanging(zone.domain()) || !isDelayed(zone.domain())) {
         tasks.startTask(() -> splitZone(shard, zone, consumer));
       }
@@ -233,7 +234,7 @@ final class Verification {
           store -> {
             DomainState state =
                 store.read(StoreReader.Query.ofDomains(0, List.of(domain))).states().getFirst();
-            if (state.failure() != null || (state.batchId() != 0 && !state.hasOpenWork())) {
+            if (state.failure() != null || (state.batchId() != 0 && state.isSettled())) {
               hasSettledNode.set(true);
             }
           });
@@ -242,7 +243,7 @@ final class Verification {
   }
 
   private void splitZone(Shard shard, Zone zone, RangeConsumer consumer) {
-    KeyRange rest = FullRebuild.NAMES_BELOW_APEX;
+    KeyRange rest = ImageKeys.NAMES;
     while (rest.contains(rest.from())) {
       KeyRange unsplit = rest;
       Bytes splitKey =

@@ -7,6 +7,7 @@ import io.sablewire.core.build.KeyDiff;
 import io.sablewire.core.build.ZoneSnapshot;
 import io.sablewire.core.compile.Compiler;
 import io.sablewire.core.keys.EdgeKeys;
+import io.sablewire.core.keys.ImageKeys;
 import io.sablewire.core.keys.KeyRange;
 import io.sablewire.core.keys.KeyValue;
 import io.sablewire.core.model.Bytes;
@@ -16,7 +17,6 @@ import io.sablewire.core.model.InvalidInputException;
 import io.sablewire.core.model.NameKey;
 import io.sablewire.core.model.Zone;
 import io.sablewire.core.model.ZoneTraits;
-import io.sablewire.core.store.Sweep;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -29,10 +29,6 @@ public final class FullRebuild {
   private static final int MAX_SMALL_ZONE_ROWS = 2048;
   private static final long MAX_READ_BYTES = 8 << 20;
   private static final KeyRange ALL_NAMES = new KeyRange(Bytes.EMPTY, NameKey.UPPER_BOUND);
-
-  /** The names of a large zone that {@link #rebuildDomains} leaves to {@link #rebuildNames}. */
-  public static final KeyRange NAMES_BELOW_APEX =
-      new KeyRange(Sweep.FIRST_KEY, NameKey.UPPER_BOUND);
 
   /**
    * The rebuild of some domains.
@@ -106,7 +102,7 @@ public final class FullRebuild {
         entries = KeyDiff.compileZone(zone, pages.get(i).names());
       } else {
         largeZones.add(zone);
-        keys = new KeyRange(keys.from(), EdgeKeys.getNameRange(zone.id(), NAMES_BELOW_APEX).from());
+        keys = new KeyRange(keys.from(), EdgeKeys.getNameRange(zone.id(), ImageKeys.NAMES).from());
         entries = compileMetadataAndApex(snapshot, zone);
       }
       ranges.add(

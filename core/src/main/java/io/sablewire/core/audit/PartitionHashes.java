@@ -3,7 +3,6 @@ package io.sablewire.core.audit;
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Longs;
 import io.sablewire.core.keys.EdgeKeys;
-import io.sablewire.core.keys.UndoKeys;
 import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.DnsName;
 import io.sablewire.core.model.DomainVersion;
@@ -20,8 +19,7 @@ public final class PartitionHashes {
   private final long[] sums = new long[Partitions.COUNT];
 
   public void addEntry(byte[] key, byte[] value) {
-    // The domain's state already shows the open work that an undo log belongs to.
-    if (UndoKeys.ALL_KEYS.contains(Bytes.wrap(key))) {
+    if (EdgeKeys.isPhysicalKey(Bytes.wrap(key))) {
       return;
     }
     byte[] entry =
@@ -34,13 +32,13 @@ public final class PartitionHashes {
         Hashing.farmHashFingerprint64().hashBytes(entry).asLong();
   }
 
-  public void addState(DnsName domain, DomainVersion version, boolean hasOpenWork) {
+  public void addState(DnsName domain, DomainVersion version, boolean isUnsettled) {
     sums[Partitions.getPartition(domain)] +=
         Hashing.murmur3_128()
             .newHasher()
             .putLong(version.number())
             .putLong(version.historyToken())
-            .putBoolean(hasOpenWork)
+            .putBoolean(isUnsettled)
             .putBytes(domain.key().bytes().array())
             .hash()
             .asLong();

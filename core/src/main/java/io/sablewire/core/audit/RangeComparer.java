@@ -86,12 +86,12 @@ public final class RangeComparer {
       StoreReader.Page page = result.pages().get(i);
       DomainState state = requireNonNull(states.get(range.domain()));
       boolean isSameVersion = state.version().equals(range.version());
-      if (!isSameVersion || state.hasOpenWork()) {
+      if (!isSameVersion || !state.isSettled()) {
         listener.onChanging(range.domain());
       }
       // A failed domain is not about to catch up, so its differences count at any version.
       boolean hasFailed = state.failure() != null;
-      if (state.hasOpenWork() && !hasFailed) {
+      if (!state.isSettled() && !hasFailed) {
         continue;
       }
       List<Difference> differences =

@@ -69,11 +69,10 @@ public final class BatchBuilder {
    */
   private BuildOutcome buildAlone(
       BuildRequest request, long minPosition, Supplier<? extends ZoneSnapshot> snapshots) {
-    BuildRequest remaining = request;
     BuildLimits ownerLimits = limits;
     BuildLimits otherLimits = limits;
     while (true) {
-      GroupBuild group = createGroup(List.of(remaining), ownerLimits, otherLimits, minPosition);
+      GroupBuild group = createGroup(List.of(request), ownerLimits, otherLimits, minPosition);
       BuildOutcome outcome;
       try {
         outcome = runGroup(group, snapshots).getFirst();
@@ -87,10 +86,9 @@ public final class BatchBuilder {
         otherLimits = otherLimits.reduceRows();
       } else if (!ownerLimits.equals(ownerLimits.reduceRows())) {
         ownerLimits = ownerLimits.reduceRows();
-      } else if (remaining.ranges().size() <= 1) {
+      } else {
         return outcome;
       }
-      remaining = remaining.halveRanges();
     }
   }
 

@@ -20,10 +20,10 @@ import org.jspecify.annotations.Nullable;
  *     read beside the store; empty if the store must be read first
  * @param expectedScopes the first planning pass, by zone id. It only chooses what to read ahead.
  * @param repairScopes what the auditor asks to recompute, by zone id
- * @param ranges scanned ranges of open sweeps, in order for each zone
+ * @param steps what stagers ask for, by zone id
  * @param unconfirmedBatches this builder's appended batches whose outcome is unknown, oldest first.
  *     The build continues from the last one, so the guard rejects it if one of them is rejected.
- * @param sweepFailure why a sweep of the domain cannot advance, if so
+ * @param scanFailure why the scan of a delayed zone fails, if so
  * @param mode applies if the request is alone; a group is always {@link BuildMode#SHARED}
  */
 public record BuildRequest(
@@ -33,9 +33,9 @@ public record BuildRequest(
     OptionalLong expectedVersion,
     Map<Long, BuildScope> expectedScopes,
     Map<Long, BuildScope> repairScopes,
-    List<SweepRange> ranges,
+    Map<Long, ZoneStep> steps,
     List<EdgeBatch> unconfirmedBatches,
-    @Nullable Failure sweepFailure,
+    @Nullable Failure scanFailure,
     BuildMode mode) {
   private static final int MAX_SMALL_SCOPE_NAMES = 4;
 
@@ -52,7 +52,7 @@ public record BuildRequest(
   /** Returns whether this is more than edits of names, as far as the first planning pass knows. */
   boolean mayNeedDomainKey() {
     return expectedVersion.isEmpty()
-        || !ranges.isEmpty()
+        || !steps.isEmpty()
         || expectedScopes.values().stream().anyMatch(scope -> scope.kind() != ScopeKind.NAMES);
   }
 
@@ -70,24 +70,9 @@ public record BuildRequest(
         OptionalLong.empty(),
         Map.of(),
         Map.of(),
-        List.of(),
+        Map.of(),
         List.of(),
         null,
         BuildMode.LARGE);
-  }
-
-  /** Keeps the first half of the ranges, rounded up. The sweep scans the others again. */
-  BuildRequest halveRanges() {
-    return new BuildRequest(
-        domain,
-        eventVersion,
-        eventToken,
-        expectedVersion,
-        expectedScopes,
-        repairScopes,
-        ranges.subList(0, Math.ceilDiv(ranges.size(), 2)),
-        unconfirmedBatches,
-        sweepFailure,
-        mode);
   }
 }

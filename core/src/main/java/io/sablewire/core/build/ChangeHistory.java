@@ -41,10 +41,22 @@ public final class ChangeHistory {
     }
     return snapshot.readChanges(new ZoneSnapshot.ChangeQuery(domain, version.number())).stream()
         .limit(1)
-        .anyMatch(
-            next ->
-                next.version().number() == version.number() + 1
-                    && next.previousToken() == version.historyToken());
+        .anyMatch(next -> isSuccessor(next, version));
+  }
+
+  long getVersion() {
+    return row.version().number();
+  }
+
+  /** Like {@link #containsVersion}, for this domain. */
+  boolean descendsFrom(DomainVersion version) {
+    Change next = Iterators.getNext(iterateChanges(version.number()), null);
+    return next == null ? row.version().equals(version) : isSuccessor(next, version);
+  }
+
+  private static boolean isSuccessor(Change next, DomainVersion version) {
+    return next.version().number() == version.number() + 1
+        && next.previousToken() == version.historyToken();
   }
 
   /** Returns whether {@code state}, read before this snapshot, has a fork that is not accepted. */

@@ -12,9 +12,7 @@ import io.sablewire.core.store.EdgeBatch;
 import io.sablewire.core.store.Failure;
 import io.sablewire.core.store.Mutation;
 import io.sablewire.core.store.PendingActivation;
-import io.sablewire.core.store.SplitBuild;
-import io.sablewire.core.store.Sweep;
-import io.sablewire.core.store.UndoLog;
+import io.sablewire.core.store.ZoneState;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -27,6 +25,7 @@ import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Assembles the guarded batch of one domain from its zones' builds. */
@@ -37,6 +36,8 @@ final class DomainBuild {
   private final DomainPlan plan;
   private final List<Mutation> domainKeyMutations = new ArrayList<>(1);
   private @Nullable PendingActivation activation;
+  // What the domain key serves while an activation waits.
+  private long formerZoneId;
 
   DomainBuild(
       BuildRequest request, DomainState state, ZoneSnapshot.DomainRow row, DomainPlan plan) {
@@ -60,11 +61,9 @@ final class DomainBuild {
             state.sequence() + 1,
             state.keyFormatVersion(),
             state.builtZoneIds(),
-            state.sweeps(),
+            state.zones(),
             state.activation(),
-            state.splitBuild(),
             failure,
-            state.undoLogs(),
             state.serial());
     return new BuildOutcome.Built(new EdgeBatch(state.batchId(), failed, List.of(), List.of()), 0);
   }
@@ -93,34 +92,26 @@ final class DomainBuild {
   BuildOutcome createOutcome(StoredValues stored, LongSupplier batchIds) {
     List<Mutation> mutations = new ArrayList<>(domainKeyMutations);
     List<BuildRecord> records = new ArrayList<>();
-    SortedMap<Long, UndoLog> undoLogs = new TreeMap<>();
-    state.undoLogs().forEach(log -> undoLogs.put(log.zoneId(), log));
     long rowsRead = 0;
     for (ZoneBuild zone : plan.getZoneBuilds()) {
-      if (isRetained(zone)) {
-        continue;
+      if (activation != null && activation.retainedZoneId() == zone.getZoneId()) {
+        zone.retainKeys();
       }
-      if (zone.getZoneId() == state.retainedZoneId()) {
-        zone.endRetention();
+      mutations.addAll(zone.finishMutations(stored));
+      BuildRecord record = zone.recordBuild(records.isEmpty() ? domainKeyMutations.size() : 0);
+      if (record != null) {
+        records.add(record);
       }
-      mutations.addAll(zone.computeMutations(stored));
-      UndoBuild undo = zone.getUndo();
-      if (activation != null && activation.zoneId() == zone.getZoneId()) {
-        undo.discardVersionsBefore(activation.version());
-      }
-      mutations.addAll(undo.getMutations());
-      undoLogs.compute(zone.getZoneId(), (_, _) -> undo.getLog());
-      records.addAll(zone.recordBuilds(records.isEmpty() ? domainKeyMutations.size() : 0));
       rowsRead += zone.getRowsRead();
     }
-    List<Sweep> sweeps = listSweeps();
-    Failure failure = sweeps.isEmpty() ? null : request.sweepFailure();
+    List<ZoneState> zones = listZoneStates();
+    Failure failure = zones.stream().anyMatch(ZoneState::isDelayed) ? request.scanFailure() : null;
     if (records.isEmpty()
         && mutations.isEmpty()
         && row.version().equals(state.version())
+        && zones.equals(state.zones())
         && Objects.equals(activation, state.activation())
-        && Objects.equals(failure, state.failure())
-        && Objects.equals(plan.getSplitBuild(), state.splitBuild())) {
+        && Objects.equals(failure, state.failure())) {
       return new BuildOutcome.Unchanged(state);
     }
     DomainState next =
@@ -129,41 +120,37 @@ final class DomainBuild {
             row.version(),
             batchIds.getAsLong(),
             state.sequence() + 1,
-            activation != null && activation.retainedZoneId() != 0
-                ? DomainState.RETENTION_FORMAT_VERSION
-                : EdgeKeys.FORMAT_VERSION,
+            EdgeKeys.FORMAT_VERSION,
             listBuiltZoneIds(),
-            sweeps,
+            zones,
             activation,
-            plan.getSplitBuild(),
             failure,
-            List.copyOf(undoLogs.values()),
-            selectSerial());
+            selectSerial(zones));
     // StoredValues searches unconfirmed batches by key. The sort is stable, so later writes win.
     mutations.sort(Comparator.comparing(Mutation::key));
     return new BuildOutcome.Built(
         new EdgeBatch(state.batchId(), next, mutations, records), rowsRead);
   }
 
-  /** Returns the owner's serial. While there is no owner, or it is withheld, the serial stays. */
-  private long selectSerial() {
+  /** Returns the served zone's serial. While there is none, or it is held, the serial stays. */
+  private long selectSerial(List<ZoneState> zones) {
     for (Zone zone : row.zones()) {
-      if (zone.status().isOwner() && activation == null) {
+      boolean isServed = activation == null ? zone.status().isOwner() : zone.id() == formerZoneId;
+      if (isServed && zones.stream().noneMatch(it -> it.zoneId() == zone.id() && it.isHeld())) {
         return zone.serial();
       }
     }
     return state.serial();
   }
 
-  private List<Sweep> listSweeps() {
-    SortedMap<Long, Sweep> sweeps = new TreeMap<>();
-    state.sweeps().forEach(sweep -> sweeps.put(sweep.zoneId(), sweep));
+  private List<ZoneState> listZoneStates() {
+    SortedMap<Long, ZoneState> zones = new TreeMap<>();
+    state.zones().forEach(zone -> zones.put(zone.zoneId(), zone));
     for (ZoneBuild zone : plan.getZoneBuilds()) {
-      if (!isRetained(zone)) {
-        sweeps.compute(zone.getZoneId(), (_, _) -> zone.getSweep());
-      }
+      zones.compute(
+          zone.getZoneId(), (_, _) -> zone.getState().isDefault() ? null : zone.getState());
     }
-    return List.copyOf(sweeps.values());
+    return List.copyOf(zones.values());
   }
 
   private List<Long> listBuiltZoneIds() {
@@ -174,16 +161,20 @@ final class DomainBuild {
     return List.copyOf(zoneIds);
   }
 
-  /** Diffs the domain key, once the sweeps have advanced. It may read the changes again. */
+  /** Diffs the domain key, once it is known which zones are held. It may read the changes again. */
   void diffDomainKey(StoredValues stored) {
     Bytes key = findDomainKeyToDiff().orElse(null);
     if (key == null) {
       return;
     }
     Bytes expected = Compiler.compileDomain(row.zones());
-    List<Sweep> sweeps = listSweeps();
-    if (expected != null && (!sweeps.isEmpty() || plan.getSplitBuild() != null)) {
-      expected = selectOwner(sweeps, stored.getValue(key), DomainValue.decode(expected));
+    Set<Long> heldZoneIds =
+        listZoneStates().stream()
+            .filter(ZoneState::isHeld)
+            .map(ZoneState::zoneId)
+            .collect(Collectors.toSet());
+    if (expected != null && !heldZoneIds.isEmpty()) {
+      expected = selectOwner(heldZoneIds, stored.getValue(key), DomainValue.decode(expected));
     }
     KeyDiff.addDifference(key, expected, stored.getValue(key), domainKeyMutations);
   }
@@ -193,7 +184,7 @@ final class DomainBuild {
    * served: its zone is retained if it is served already, and otherwise not served at all.
    */
   private @Nullable Bytes selectOwner(
-      List<Sweep> sweeps, @Nullable Bytes storedKey, DomainValue owner) {
+      Set<Long> heldZoneIds, @Nullable Bytes storedKey, DomainValue owner) {
     Set<Long> excludedZoneIds = new HashSet<>();
     if (state.retainedZoneId() != owner.zoneId()) {
       excludedZoneIds.add(state.retainedZoneId());
@@ -205,14 +196,13 @@ final class DomainBuild {
               storedKey,
               owner,
               plan.hasCompleteChain(),
-              (zoneId, version) ->
-                  !excludedZoneIds.contains(zoneId) && isComplete(sweeps, zoneId, version));
+              zoneId ->
+                  !excludedZoneIds.contains(zoneId)
+                      && !heldZoneIds.contains(zoneId)
+                      && row.findZone(zoneId).isPresent());
       plan.iterateChanges().forEachRemaining(selector::replayChange);
       selector.finishReplay(row.version().number());
-      if (selector.servesEarlierActivation() && excludedZoneIds.add(owner.zoneId())) {
-        continue;
-      }
-      long formerZoneId = selector.getFormerZoneId();
+      formerZoneId = selector.getFormerZoneId();
       boolean isChanged =
           formerZoneId != 0
               && (excludedZoneIds.contains(formerZoneId)
@@ -224,18 +214,5 @@ final class DomainBuild {
         return selector.getDomainKey();
       }
     }
-  }
-
-  private boolean isRetained(ZoneBuild zone) {
-    return activation != null && activation.retainedZoneId() == zone.getZoneId();
-  }
-
-  private boolean isComplete(List<Sweep> sweeps, long zoneId, long version) {
-    SplitBuild split = plan.getSplitBuild();
-    return row.findZone(zoneId).isPresent()
-        && sweeps.stream()
-            .noneMatch(sweep -> sweep.zoneId() == zoneId && sweep.hasImportThrough(version))
-        && (split == null
-            || split.findRange(zoneId).filter(range -> range.firstVersion() <= version).isEmpty());
   }
 }

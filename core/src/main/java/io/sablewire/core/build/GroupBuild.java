@@ -1,13 +1,10 @@
 package io.sablewire.core.build;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
 import io.sablewire.core.keys.EdgeKeys;
 import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.DnsName;
-import io.sablewire.core.model.InvalidInputException;
 import io.sablewire.core.model.NameKey;
 import io.sablewire.core.model.NameRecords;
 import io.sablewire.core.model.ZoneTraits;
@@ -86,10 +83,6 @@ final class GroupBuild {
           readsStoreFirst
               ? states.get().get(i).version().number()
               : request.expectedVersion().orElseThrow();
-      for (SweepRange range : request.ranges()) {
-        afterVersion =
-            Math.min(afterVersion, Math.min(range.scanVersion().number(), range.storedVersion()));
-      }
       queries.add(new ZoneSnapshot.ChangeQuery(request.domain(), afterVersion));
       expectedScopes.putAll(request.expectedScopes());
     }
@@ -99,11 +92,9 @@ final class GroupBuild {
     purgeZones();
     if (mode == BuildMode.SHARED) {
       compareSmallZones(snapshot);
-      listZones(_ -> true).forEach(task -> task.zone().advanceSweep());
     } else {
       buildInPages(snapshot);
     }
-    builds.values().forEach(build -> build.getPlan().narrowSplitBuild());
     List<ZoneTask> named =
         listZones(zone -> mode == BuildMode.SHARED && !zone.getNamesToRead().isEmpty());
     List<Bytes> keys = new ArrayList<>();
@@ -123,16 +114,6 @@ final class GroupBuild {
       List<NameRecords> zoneRecords = records.get(i);
       runIsolated(
           named.get(i).index(), () -> zone.diffNames(zone.getNamesToRead(), zoneRecords, stored));
-    }
-    if (mode == BuildMode.SHARED) {
-      PagedBuild pages = new PagedBuild(snapshot, stored, limits, mode, named.size());
-      for (ZoneTask task : listZones(zone -> zone.getAheadWrites() != null)) {
-        try {
-          pages.completeAheadWrites(task.zone());
-        } catch (InvalidInputException e) {
-          setOutcome(task.index(), new BuildOutcome.Failed(e));
-        }
-      }
     }
     for (var entry : List.copyOf(builds.entrySet())) {
       entry.getValue().diffDomainKey(stored);
@@ -220,9 +201,11 @@ final class GroupBuild {
         setOutcome(i, new BuildOutcome.Lagging());
       } else if (nameCount > limits.maxNames()) {
         setOutcome(i, new BuildOutcome.NeedsIsolation());
-      } else if (plan.planZones(request, this::isStoreKnownFilled)) {
+      } else if (plan.planZones(request)) {
         builds.put(i, new DomainBuild(request, state, row, plan));
-        if (mode == BuildMode.SHARED && plan.isOverflowing()) {
+        if (mode == BuildMode.SHARED
+            && (plan.isOverflowing()
+                || plan.getZoneBuilds().stream().anyMatch(ZoneBuild::needsIsolation))) {
           setOutcome(i, new BuildOutcome.NeedsIsolation());
           continue;
         }
@@ -238,11 +221,6 @@ final class GroupBuild {
     }
   }
 
-  /** Only a sweep depends on this. A shared build opens none, so it saves the read. */
-  private boolean isStoreKnownFilled() {
-    return mode != BuildMode.SHARED && stored.isStoreFilled();
-  }
-
   private static Failure describeFork(DomainState state) {
     return new Failure(
         ("History forked: the edge serves version=%d, which is not in the database's history."
@@ -255,10 +233,13 @@ final class GroupBuild {
    * Deletes the keys of deleted zones: one by one if a short scan lists them all, else as a range.
    */
   private void purgeZones() {
-    // Most builds only postpone such a purge again, so they read nothing for it.
-    listZones(ZoneBuild::wasRetained).forEach(task -> task.zone().purgeKeys(null));
+    // Most builds only postpone a retained zone's purge again, so they read nothing for it.
+    listZones(
+            zone ->
+                zone.wasRetained() || (zone.isUndecided(ScopeKind.PURGE) && zone.hasStoredImage()))
+        .forEach(task -> task.zone().purgeKeys(null));
     for (ZoneTask task :
-        listZones(zone -> zone.getKind().includes(ScopeKind.FULL) && !zone.wasRetained())) {
+        listZones(zone -> zone.isUndecided(ScopeKind.FULL) || zone.isUndecided(ScopeKind.PURGE))) {
       DomainBuild build = builds.get(task.index());
       // A range read of the store would miss the keys of unconfirmed batches.
       if (build != null && build.hasUnconfirmedBatches()) {
@@ -266,8 +247,7 @@ final class GroupBuild {
       }
     }
     List<ZoneBuild> scanned = new ArrayList<>();
-    for (ZoneTask task :
-        listZones(zone -> zone.getKind() == ScopeKind.PURGE && !zone.wasRetained())) {
+    for (ZoneTask task : listZones(zone -> zone.isUndecided(ScopeKind.PURGE))) {
       if (task.zone().isFirstBuildOfDomain()) {
         task.zone().purgeKeys(List.of());
       } else {
@@ -295,7 +275,7 @@ final class GroupBuild {
 
   /** Builds the zones that fit one page on both sides, and isolates the domains of the others. */
   private void compareSmallZones(ZoneSnapshot snapshot) {
-    List<ZoneTask> fulls = listZones(zone -> zone.getKind() == ScopeKind.FULL);
+    List<ZoneTask> fulls = listZones(zone -> zone.isUndecided(ScopeKind.FULL));
     int maxRows =
         Math.min(
             limits.maxFullRows(),
@@ -352,10 +332,9 @@ final class GroupBuild {
     PagedBuild pages = new PagedBuild(snapshot, stored, limits, mode, zones.size());
     for (ZoneBuild zone : zones) {
       isBuildingOwner = zone.isOwner();
-      if (zone.getKind() == ScopeKind.FULL) {
+      if (zone.isUndecided(ScopeKind.FULL)) {
         pages.buildWholeZone(zone, domainLimits.selectLimits(zone.isOwner()).maxFullRows());
       }
-      zone.advanceSweep();
       pages.diffNames(zone);
     }
     isBuildingOwner = false;
@@ -372,14 +351,7 @@ final class GroupBuild {
   }
 
   private void probeTraits(ZoneSnapshot snapshot) {
-    List<ZoneTask> probed =
-        listZones(zone -> zone.needsMetadata() && zone.getSweep() == null).stream()
-            .filter(
-                task ->
-                    !requireNonNull(builds.get(task.index()))
-                        .getPlan()
-                        .isSplit(task.zone().getZoneId()))
-            .toList();
+    List<ZoneTask> probed = listZones(ZoneBuild::needsMetadata);
     if (!probed.isEmpty()) {
       List<ZoneTraits> traits =
           snapshot.probeTraits(Lists.transform(probed, task -> task.zone().getZone().generation()));

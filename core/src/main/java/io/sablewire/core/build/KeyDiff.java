@@ -14,7 +14,7 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Compares compiled values with stored ones. Full builds, sweeps and audits share it. */
+/** Compares compiled values with stored ones. Builds, scans and audits share it. */
 public final class KeyDiff {
   private KeyDiff() {}
 

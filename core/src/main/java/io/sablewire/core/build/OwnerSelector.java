@@ -7,13 +7,14 @@ import io.sablewire.core.model.ZoneStatus;
 import io.sablewire.core.store.DomainState;
 import io.sablewire.core.store.PendingActivation;
 import java.util.Objects;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses the domain key by replaying the changes of ownership since the stored state. The key
  * shows the newest of them that can be served: a suspension or the loss of the owner always, and an
- * activation once the earlier changes of its zone are written. The result therefore does not depend
- * on which changes one build merges.
+ * activation unless its zone is held. The result therefore does not depend on which changes one
+ * build merges.
  *
  * <p>A domain's first build in a store serves no former owner, because an earlier store may have
  * served its successor. Neither does a build without a complete chain of changes, because the
@@ -22,14 +23,8 @@ import org.jspecify.annotations.Nullable;
 final class OwnerSelector {
   private static final long NO_VERSION = Long.MAX_VALUE;
 
-  /** Tells whether a zone exists, and all its changes through a version are written. */
-  @FunctionalInterface
-  interface Completeness {
-    boolean isComplete(long zoneId, long version);
-  }
-
   private final DomainValue currentOwner;
-  private final Completeness completeness;
+  private final LongPredicate isZoneCurrent;
   private final boolean isFirstBuild;
   private final boolean canServeFormerOwner;
   private boolean isPreviousOwnerKnown;
@@ -46,9 +41,9 @@ final class OwnerSelector {
       @Nullable Bytes storedKey,
       DomainValue currentOwner,
       boolean hasCompleteChain,
-      Completeness completeness) {
+      LongPredicate isZoneCurrent) {
     this.currentOwner = currentOwner;
-    this.completeness = completeness;
+    this.isZoneCurrent = isZoneCurrent;
     replayedVersion = state.version().number();
     served = decodeStoredKey(state, storedKey);
     owner = served;
@@ -123,7 +118,7 @@ final class OwnerSelector {
         next != null
             && !next.isSuspended()
             && ((!canServeFormerOwner && !next.equals(currentOwner))
-                || !completeness.isComplete(next.zoneId(), version));
+                || !isZoneCurrent.test(next.zoneId()));
     if (isWaiting) {
       markUnserved(version);
     } else {
@@ -148,11 +143,6 @@ final class OwnerSelector {
             || served.zoneId() == owner.zoneId()
         ? 0
         : served.zoneId();
-  }
-
-  /** Returns whether a first build would serve an earlier activation of the zone that waits. */
-  boolean servesEarlierActivation() {
-    return isFirstBuild && isWaiting && currentOwner.equals(served);
   }
 
   long getFirstUnservedVersion() {

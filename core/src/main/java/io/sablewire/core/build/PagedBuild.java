@@ -5,7 +5,6 @@ import io.sablewire.core.model.NameKey;
 import io.sablewire.core.model.NameRecords;
 import io.sablewire.core.store.EdgeBatch;
 import java.util.List;
-import java.util.Set;
 
 /**
  * Diffs the zones of one domain in reads of bounded size. All zones share one budget of writes, so
@@ -22,7 +21,6 @@ final class PagedBuild {
   private final boolean isLarge;
   private final long maxReadBytes;
   private final long maxMutationBytes;
-  private final long maxDependencyBytes;
   private long mutationBytes;
   private long remainingRows;
   private long remainingReadBytes;
@@ -37,7 +35,6 @@ final class PagedBuild {
     this.stored = stored;
     isLarge = mode == BuildMode.LARGE;
     maxReadBytes = limits.maxReadBytes();
-    maxDependencyBytes = limits.maxBatchBytes() / 8;
     maxMutationBytes =
         isLarge
             ? limits.maxBatchBytes() - (long) zoneCount * EdgeBatch.MAX_ZONE_OVERHEAD_BYTES
@@ -47,13 +44,17 @@ final class PagedBuild {
   }
 
   /**
-   * Builds the whole zone, or opens its sweep if it exceeds {@code maxRows} or a full batch.
+   * Builds the whole zone, or defers its build if it exceeds {@code maxRows} or a full batch.
    *
    * @throws BatchLimitException if only a {@link BuildMode#LARGE} build can tell
    */
   void buildWholeZone(ZoneBuild zone, int maxRows) {
     ZoneComparison comparison = new ZoneComparison(zone, maxRows);
-    boolean fitsBatch = remainingRows > 0 && remainingReadBytes > 0;
+    // The estimate is the zone's size at its import. A zone that has shrunk since costs a scan.
+    boolean fitsBatch =
+        remainingRows > 0
+            && remainingReadBytes > 0
+            && snapshot.estimateRowCount(zone.getZone().generation()) <= 2L * maxRows;
     while (fitsBatch && !comparison.isComplete()) {
       if (comparison.needsRows()) {
         comparison.addRows(
@@ -78,7 +79,7 @@ final class PagedBuild {
       mutationBytes += comparison.getMutationBytes();
       zone.completeFullBuild(comparison);
     } else {
-      zone.triggerSweep(snapshot.estimateRowCount(zone.getZone().generation()));
+      zone.deferFullBuild();
     }
   }
 
@@ -88,25 +89,7 @@ final class PagedBuild {
    * @throws BatchLimitException if their writes exceed the budget
    */
   void diffNames(ZoneBuild zone) {
-    diffNames(zone, zone.getNamesToRead());
-    completeAheadWrites(zone);
-  }
-
-  /** Diffs the dependencies of the zone's listed names, which are diffed already. */
-  void completeAheadWrites(ZoneBuild zone) {
-    AheadWrites writes = zone.getAheadWrites();
-    if (writes != null) {
-      Set<NameKey> names = writes.takeDependencies(maxDependencyBytes);
-      while (!names.isEmpty()) {
-        diffNames(zone, names);
-        names = writes.takeDependencies(maxDependencyBytes);
-      }
-      writes.writeMarkers(snapshot, maxReadBytes);
-    }
-  }
-
-  private void diffNames(ZoneBuild zone, Set<NameKey> allNames) {
-    List<NameKey> remaining = allNames.stream().sorted().toList();
+    List<NameKey> remaining = zone.getNamesToRead().stream().sorted().toList();
     int pageSize = MAX_NAMES_PER_READ;
     int successCount = 0;
     while (!remaining.isEmpty()) {

@@ -1,10 +1,8 @@
 package io.sablewire.core.build;
 
-import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import io.sablewire.core.keys.EdgeKeys;
 import io.sablewire.core.keys.NameValue;
-import io.sablewire.core.keys.UndoMarker;
 import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.Change;
 import io.sablewire.core.model.DnsName;
@@ -13,8 +11,7 @@ import io.sablewire.core.model.NameRecords;
 import io.sablewire.core.model.RRset;
 import io.sablewire.core.model.Zone;
 import io.sablewire.core.store.DomainState;
-import io.sablewire.core.store.UndoLayer;
-import io.sablewire.core.store.UndoLog;
+import io.sablewire.core.store.ZoneSync;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
@@ -28,8 +25,8 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /**
- * Finds edits whose names the edge answers from a delegation, DNAME or wildcard that the database
- * no longer has.
+ * Finds edits of an unverified zone whose names the edge answers from a delegation, DNAME or
+ * wildcard that was changed by hand in the database.
  */
 public record StaleCutFinder(
     StoreReader store, Function<DnsName, ? extends ZoneSnapshot> snapshots) {
@@ -41,7 +38,8 @@ public record StaleCutFinder(
    * if one does or there are too many to check. The store had {@code state} at {@code position}.
    */
   public OptionalLong findVisiblePosition(Change change, DomainState state, long position) {
-    if (!state.isDelayed(change.zoneId()) || change.names().isEmpty()) {
+    if (!(state.getZone(change.zoneId()).sync() instanceof ZoneSync.Unverified)
+        || change.names().isEmpty()) {
       return OptionalLong.of(position);
     }
     Set<NameKey> ancestors = listAncestors(change.names());
@@ -50,8 +48,7 @@ public record StaleCutFinder(
     }
     try {
       Set<NameKey> wildcards = listWildcards(ancestors);
-      wildcards.removeIf(name -> isWritten(state, change.zoneId(), name));
-      // The first batch of a sweep writes the apex.
+      // The batch that opens the build writes the apex.
       ancestors.remove(NameKey.APEX);
       StoreReader.Result stored = readKeys(change, Sets.union(ancestors, wildcards), position);
       Map<NameKey, Bytes> values = new HashMap<>();
@@ -63,20 +60,11 @@ public record StaleCutFinder(
           ancestors.stream()
                   .anyMatch(
                       name -> !listCutTypes(name, current).containsAll(listCutTypes(name, values)))
-              || isOverridden(change, stored, Set.copyOf(staleWildcards))
-              || isWaiting(change, stored);
+              || isOverridden(change, stored.position(), Set.copyOf(staleWildcards));
       return isHidden ? OptionalLong.empty() : OptionalLong.of(stored.position());
     } catch (ReadLimitException e) {
       return OptionalLong.empty();
     }
-  }
-
-  private static boolean isWritten(DomainState state, long zoneId, NameKey name) {
-    return !state.isSplit(zoneId)
-        && state
-            .findSweep(zoneId)
-            .filter(sweep -> sweep.nextPass() == null && name.bytes().compareTo(sweep.cursor()) < 0)
-            .isPresent();
   }
 
   private static Set<NameKey> listAncestors(Collection<NameKey> names) {
@@ -105,12 +93,8 @@ public record StaleCutFinder(
   private StoreReader.Result readKeys(Change change, Collection<NameKey> names, long position) {
     List<Bytes> keys =
         names.stream().map(name -> EdgeKeys.getNameKey(change.zoneId(), name)).toList();
-    return readKeys(change.domain(), keys, position);
-  }
-
-  private StoreReader.Result readKeys(DnsName domain, List<Bytes> keys, long position) {
     return store.read(
-        new StoreReader.Query(position, List.of(domain), keys, List.of(), MAX_READ_BYTES, false));
+        new StoreReader.Query(position, List.of(), keys, List.of(), MAX_READ_BYTES, false));
   }
 
   /** Reads the wildcards, and the ancestors that have a stored cut, from the database. */
@@ -134,42 +118,16 @@ public record StaleCutFinder(
     }
   }
 
-  /** Returns whether the latest edit of a name is missing in an earlier version that DNS serves. */
-  private boolean isWaiting(Change change, StoreReader.Result stored) {
-    UndoLog log = stored.states().getFirst().findUndoLog(change.zoneId()).orElse(null);
-    if (log == null) {
-      return false;
-    }
-    Set<NameKey> names = new HashSet<>(change.names());
-    for (UndoLayer layer : log.layers().reversed()) {
-      Map<Bytes, NameKey> markers = Maps.uniqueIndex(names, log.getKeys(layer)::getMarkerKey);
-      for (var marker :
-          readKeys(change.domain(), List.copyOf(markers.keySet()), stored.position())
-              .values()
-              .entrySet()) {
-        if (UndoMarker.decode(marker.getValue()).kind().isDelayed()) {
-          return true;
-        }
-        names.remove(markers.get(marker.getKey()));
-      }
-    }
-    return false;
-  }
-
-  /** Returns whether a stale wildcard or a split build may answer for an edited name. */
-  private boolean isOverridden(
-      Change change, StoreReader.Result stored, Set<NameKey> staleWildcards) {
-    DomainState state = stored.states().getFirst();
+  /** Returns whether a stale wildcard may answer for an edited name. */
+  private boolean isOverridden(Change change, long position, Set<NameKey> staleWildcards) {
     Set<NameKey> requiredNames = new HashSet<>();
     for (NameKey name : change.names()) {
-      if (state.isSplit(change.zoneId())
-          || !Collections.disjoint(staleWildcards, listWildcards(listAncestors(List.of(name))))) {
+      if (!Collections.disjoint(staleWildcards, listWildcards(listAncestors(List.of(name))))) {
         requiredNames.add(name);
       }
     }
     // A wildcard does not match a name that is stored.
     return !requiredNames.isEmpty()
-        && readKeys(change, requiredNames, stored.position()).values().size()
-            < requiredNames.size();
+        && readKeys(change, requiredNames, position).values().size() < requiredNames.size();
   }
 }

@@ -3,11 +3,15 @@ package io.sablewire.core.build;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.sablewire.core.keys.EdgeKeys;
+import io.sablewire.core.keys.ImageKeys;
 import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.DnsName;
+import io.sablewire.core.store.DomainState;
 import io.sablewire.core.store.EdgeBatch;
+import io.sablewire.core.store.LiveImage;
 import io.sablewire.core.store.Mutation;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -61,18 +65,48 @@ final class StoredValues {
     keys.forEach(key -> values.put(key, result.values().get(key)));
     for (BuildRequest request : requests) {
       for (EdgeBatch batch : request.unconfirmedBatches()) {
-        if (batch.mutations().size() <= keys.size()) {
-          batch.mutations().forEach(this::applyUnconfirmed);
+        List<Mutation> mutations = listVisibleMutations(batch);
+        if (mutations.size() <= keys.size()) {
+          mutations.forEach(this::applyUnconfirmed);
         } else {
           // A put inside a deleted range hides that range from the search.
-          batch.mutations().stream()
+          mutations.stream()
               .filter(Mutation.DeleteRange.class::isInstance)
               .forEach(this::applyUnconfirmed);
-          values.keySet().forEach(key -> applyLastMutation(batch.mutations(), key));
+          values.keySet().forEach(key -> applyLastMutation(mutations, key));
         }
       }
     }
     return result;
+  }
+
+  /**
+   * Converts the writes to live overlays into writes to edge keys, in order. The queue starts no
+   * build on top of an unconfirmed batch that writes a pointer.
+   */
+  private static List<Mutation> listVisibleMutations(EdgeBatch batch) {
+    if (batch.state().zones().isEmpty()) {
+      return batch.mutations();
+    }
+    return batch.mutations().stream()
+        .map(mutation -> convertOverlayWrite(batch.state(), mutation))
+        .sorted(Comparator.comparing(Mutation::key))
+        .toList();
+  }
+
+  private static Mutation convertOverlayWrite(DomainState state, Mutation mutation) {
+    if (!(mutation instanceof Mutation.Put put && ImageKeys.ALL_OVERLAY_KEYS.contains(put.key()))) {
+      return mutation;
+    }
+    long zoneId = EdgeKeys.decodeZoneId(put.key());
+    LiveImage image = state.getZone(zoneId).image();
+    if (image == null || image.id() != ImageKeys.decodeImageId(put.key())) {
+      return mutation;
+    }
+    Bytes key = EdgeKeys.getNameKey(zoneId, ImageKeys.decodeName(put.key()));
+    return put.value().equals(ImageKeys.TOMBSTONE)
+        ? new Mutation.Delete(key)
+        : new Mutation.Put(key, put.value());
   }
 
   /** Applies the last of the {@code sorted} mutations that starts at or before {@code key}. */
@@ -104,12 +138,6 @@ final class StoredValues {
     return () -> {
       var _ = pending.get();
     };
-  }
-
-  /** Reads whether the store has every domain that an earlier store may have served. */
-  boolean isStoreFilled() {
-    startReadingMissing(List.of(EdgeKeys.UNFILLED_PARTITIONS_KEY)).run();
-    return getValue(EdgeKeys.UNFILLED_PARTITIONS_KEY) == null;
   }
 
   void releaseValues(List<Bytes> keys) {

@@ -2,11 +2,13 @@ package io.sablewire.core.build;
 
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Sets;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.sablewire.core.compile.Compiler;
 import io.sablewire.core.keys.EdgeKeys;
+import io.sablewire.core.keys.ImageKeys;
 import io.sablewire.core.keys.KeyValue;
 import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.NameKey;
@@ -17,41 +19,43 @@ import io.sablewire.core.plan.ScopeKind;
 import io.sablewire.core.store.BuildRecord;
 import io.sablewire.core.store.DomainState;
 import io.sablewire.core.store.EdgeBatch;
+import io.sablewire.core.store.LiveImage;
 import io.sablewire.core.store.Mutation;
-import io.sablewire.core.store.Pass;
-import io.sablewire.core.store.Sweep;
+import io.sablewire.core.store.StagedImage;
+import io.sablewire.core.store.ZoneState;
+import io.sablewire.core.store.ZoneSync;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** One zone's part of a batch: the data read for its plan, and the resulting writes. */
+/** One zone's part of a batch: the data read for its plan, the writes and its next state. */
 final class ZoneBuild {
   /**
-   * Each step checks the phase that it needs.
+   * What the batch does with the zone's visible keys.
    *
    * <pre>
-   * TARGETED     -- advanceSweep -------------------&gt; READING_NAMES
-   * UNDECIDED    -- triggerSweep -------------------&gt; TARGETED
-   * UNDECIDED    -- purgeKeys, completeFullBuild ---&gt; COMPARED
-   * READING_NAMES, COMPARED -- computeMutations ----&gt; DIFFED
-   * DIFFED       -- recordBuilds -------------------&gt; RECORDED
+   * UNDECIDED -- completeFullBuild, purgeKeys --&gt; COMPARED
+   * UNDECIDED -- deferFullBuild ---------------&gt; TARGETED or HELD
+   * any       -- switchImage, reconcileNames ---&gt; CLOSING
+   * any       -- retainKeys --------------------&gt; HELD
    * </pre>
    */
-  private enum Phase {
+  private enum Action {
     /** A full build or a purge, of which it is not known yet whether it fits the batch. */
     UNDECIDED,
-    /** The batch writes the plan's names, and any ranges of a sweep. */
+    /** Writes the plan's names. */
     TARGETED,
-    READING_NAMES,
-    /** The batch holds all differences of the zone. */
+    /** Writes all differences of the zone. */
     COMPARED,
-    DIFFED,
-    RECORDED
+    /** Completes a full build whose scan ran outside this batch. */
+    CLOSING,
+    /** Writes none. */
+    HELD
   }
 
   static final String RETENTION_REASON = "changes after the loss of the domain";
@@ -59,47 +63,38 @@ final class ZoneBuild {
   private final ZonePlan plan;
   private final long zoneId;
   private final DomainState state;
+  private final ZoneState stored;
   private final long toVersion;
+  private final long firstUnbuiltVersion;
   private final List<Mutation> mutations = new ArrayList<>();
-  private final boolean isSplit;
-  private final UndoBuild undo;
-  // Names of ranges whose scanned differences may be outdated.
-  private final Set<NameKey> rereadNames = new HashSet<>();
-  private @Nullable AheadWrites aheadWrites;
-  private Phase phase;
-  private @Nullable Sweep sweep;
-  // The history entry of a sweep that this batch opens, extends or advances.
-  private @Nullable BuildRecord sweepRecord;
+  private Action action;
+  private ZoneState next;
+  private Set<NameKey> diffedNames;
+  // These go to the overlay of stagedImageId without a diff.
+  private Set<NameKey> stagedNames = Set.of();
+  private long stagedImageId;
   private long rowsRead;
-  private long sweepRowsRead;
-  private int sweepKeyCount;
+  private long scannedRowCount;
+  private long overlayWriteCount;
+  private @Nullable ZoneTraits traits;
 
-  private ZoneTraits traits = ZoneTraits.ALL;
-
-  /** {@code isSplit} tells whether the zone is part of a split build after this batch. */
-  ZoneBuild(ZonePlan plan, DomainState state, long toVersion, boolean isSplit) {
-    this.isSplit = isSplit;
-    undo = new UndoBuild(plan.zoneId, state);
+  /**
+   * @param firstUnbuiltVersion the stored keys include the changes before it; 0 if they may be of
+   *     another history
+   */
+  ZoneBuild(ZonePlan plan, DomainState state, long toVersion, long firstUnbuiltVersion) {
     this.plan = plan;
     this.zoneId = plan.zoneId;
     this.state = state;
     this.toVersion = toVersion;
-    phase = plan.getKind().includes(ScopeKind.FULL) ? Phase.UNDECIDED : Phase.TARGETED;
-    sweep = plan.zone == null ? null : state.findSweep(zoneId).orElse(null);
-  }
-
-  private void checkPhase(Phase expected) {
-    checkState(
-        phase == expected,
-        "The build of zoneId=%s has phase=%s; expected %s",
-        zoneId,
-        phase,
-        expected);
-  }
-
-  private void transition(Phase expected, Phase next) {
-    checkPhase(expected);
-    phase = next;
+    this.firstUnbuiltVersion = firstUnbuiltVersion;
+    stored = state.getZone(zoneId);
+    next = stored;
+    diffedNames = plan.names;
+    action = plan.getKind().includes(ScopeKind.FULL) ? Action.UNDECIDED : Action.TARGETED;
+    if (action == Action.TARGETED && stored.isHeld()) {
+      holdKeys();
+    }
   }
 
   long getZoneId() {
@@ -110,12 +105,21 @@ final class ZoneBuild {
     return requireNonNull(plan.zone);
   }
 
-  boolean isCompared() {
-    return phase == Phase.COMPARED;
-  }
-
   boolean isOwner() {
     return plan.isOwner();
+  }
+
+  ScopeKind getKind() {
+    return plan.getKind();
+  }
+
+  /** Returns the zone's state after the steps so far. */
+  ZoneState getState() {
+    return next;
+  }
+
+  boolean isUndecided(ScopeKind kind) {
+    return action == Action.UNDECIDED && getKind() == kind;
   }
 
   /** Returns whether the zone is deleted and an earlier batch postponed its purge. */
@@ -123,220 +127,271 @@ final class ZoneBuild {
     return plan.zone == null && zoneId == state.retainedZoneId();
   }
 
-  ScopeKind getKind() {
-    return plan.getKind();
-  }
-
   /** Returns whether the store has no batch of the domain, and so no key of this zone. */
   boolean isFirstBuildOfDomain() {
     return state.batchId() == 0;
   }
 
-  @Nullable Sweep getSweep() {
-    return sweep;
+  boolean hasStoredImage() {
+    return stored.image() != null;
   }
 
-  /** Deletes the zone's keys. {@code stored} is null if they are too many to list. */
-  void purgeKeys(@Nullable List<KeyValue> stored) {
-    transition(Phase.UNDECIDED, Phase.COMPARED);
-    undo.removeAllLayers();
+  /** Returns whether the batch may have more names than the plan, which a group cannot afford. */
+  boolean needsIsolation() {
+    return action == Action.CLOSING || stagedImageId != 0;
+  }
+
+  void setStaging(@Nullable StagedImage staging) {
+    next = next.withStaging(staging);
+  }
+
+  void setImage(LiveImage image) {
+    next = next.withImage(image);
+  }
+
+  /** Writes {@code names} to the overlay of the staged image, which is then {@code staging}. */
+  void writeStagedNames(StagedImage staging, Set<NameKey> names) {
+    setStaging(staging);
+    stagedImageId = staging.id();
+    stagedNames = names;
+  }
+
+  /** Makes the staged image live. Its overlay must be complete after this batch. */
+  void switchImage(long foldThreshold) {
+    StagedImage staging = requireNonNull(next.staging());
+    next =
+        new ZoneState(
+            zoneId,
+            next.sync(),
+            new LiveImage(staging.id(), staging.file(), staging.nameCount(), foldThreshold),
+            null);
+    overlayWriteCount = stagedNames.size();
+    closeBuild(Set.of(), staging.nameCount(), staging.rebuildVersion());
+  }
+
+  void reconcileNames(ZoneStep.Reconcile step, ChangedNames changed) {
+    closeBuild(
+        Sets.union(step.names(), stored.isHeld() ? changed.names() : plan.names),
+        step.rowsRead(),
+        changed.rebuildVersion());
+  }
+
+  private void closeBuild(Set<NameKey> names, long rowCount, long rebuildVersion) {
+    action = Action.CLOSING;
+    diffedNames = Sets.union(names, Set.of(NameKey.APEX)).immutableCopy();
+    scannedRowCount = rowCount;
+    BuildRecord rebuild =
+        new BuildRecord(
+            zoneId, state.sequence() + 1, ScopeKind.FULL, "rebuild", toVersion, toVersion, 0, 0, 0);
+    next =
+        next.withSync(
+            rebuildVersion == 0
+                ? ZoneSync.CURRENT
+                : new ZoneSync.Unverified(rebuildVersion, rebuild));
+  }
+
+  /** Deletes the zone's keys. {@code keys} is null if they are not listed. */
+  void purgeKeys(@Nullable List<KeyValue> keys) {
+    decideAction(Action.COMPARED);
+    next = ZoneState.createDefault(zoneId);
     mutations.addAll(
-        stored == null
+        keys == null
             ? List.of(new Mutation.DeleteRange(EdgeKeys.getZoneRange(zoneId)))
-            : KeyDiff.computeMutations(List.of(), stored));
+            : KeyDiff.computeMutations(List.of(), keys));
   }
 
-  /** Builds the whole zone in this batch, which also ends an open sweep. */
+  /** Builds the whole zone in this batch, at its edge keys. An import's staging goes on. */
   void completeFullBuild(ZoneComparison comparison) {
-    transition(Phase.UNDECIDED, Phase.COMPARED);
-    undo.removeAllLayers();
-    sweep = null;
+    decideAction(Action.COMPARED);
+    StagedImage staging = next.staging();
+    boolean keepsStaging = staging != null && staging.generation() != getZone().generation();
+    next = ZoneState.createDefault(zoneId).withStaging(keepsStaging ? staging : null);
+    stagedNames = Set.of();
     rowsRead += comparison.getRowCount();
     mutations.addAll(comparison.getMutations());
   }
 
-  /** Opens or extends the sweep of a full build that does not fit the batch. */
-  void triggerSweep(long zoneRows) {
-    transition(Phase.UNDECIDED, Phase.TARGETED);
-    startLap(zoneRows, plan.getImportVersion(), plan.hasUnlistedNames());
-  }
-
-  /** Leaves the changes that a retained zone did not get to a sweep. The zone is not served. */
-  void endRetention() {
-    if (phase != Phase.COMPARED && !isOwner()) {
-      setTraits(ZoneTraits.ALL);
-      startLap(0, 0, true);
+  /** Leaves a full build that does not fit the batch to a {@link ZoneStager}. */
+  void deferFullBuild() {
+    decideAction(Action.TARGETED);
+    if (plan.hasUnlistedNames()) {
+      holdKeys();
+    } else if (!stored.isDelayed()) {
+      next = next.withSync(new ZoneSync.Unverified(firstUnbuiltVersion, createRecord(0, 0)));
     }
   }
 
-  private void startLap(long zoneRows, long importVersion, boolean hasUnlistedNames) {
-    Sweep next =
-        sweep == null
-            ? Sweep.open(createRecord(0, 0, 0), zoneRows, importVersion)
-            : sweep.extend(state.version().number(), toVersion, zoneRows, importVersion);
-    sweep = hasUnlistedNames ? next.coverUnlistedNames() : next;
-    sweepRecord = sweep.build();
-    if (importVersion != Pass.NO_IMPORT) {
-      undo.openImportLayer(sweep.cursor());
-    }
+  private void decideAction(Action decided) {
+    checkState(action == Action.UNDECIDED, "Build of zoneId=%s has action=%s", zoneId, action);
+    action = decided;
   }
 
-  /** Applies the ranges that continue the sweep from its cursor. The others are scanned again. */
-  void advanceSweep() {
-    if (phase == Phase.COMPARED) {
-      return;
-    }
-    transition(Phase.TARGETED, Phase.READING_NAMES);
-    undo.updateSplitLayer(isSplit);
-    for (SweepRange range : plan.ranges) {
-      if (sweep != null
-          && range.passId() == sweep.passId()
-          && range.names().from().equals(sweep.cursor())) {
-        if (range.overlapsSplitBuild()) {
-          range.mutations().forEach(mutation -> rereadName(mutation.key()));
-        } else {
-          mutations.addAll(range.mutations());
-          sweepKeyCount += range.mutations().size();
-        }
-        sweepRowsRead += range.rowsRead();
-        sweepRecord = sweep.build();
-        undo.addRange(
-            range.names(),
-            range.overlapsSplitBuild() ? range.undo().excludeValues() : range.undo());
-        sweep = sweep.advance(range.names().to(), range.startVersion(), state.sequence() + 1);
-      }
-    }
-    aheadWrites = undo.createAheadWrites(getZone(), plan);
+  /** Undoes this build, because the zone is served as it is until its successor is complete. */
+  void retainKeys() {
+    mutations.clear();
+    stagedNames = Set.of();
+    overlayWriteCount = 0;
+    next = stored.withStaging(null);
+    holdKeys();
   }
 
-  private void rereadName(Bytes key) {
-    NameKey name = EdgeKeys.decodeName(key);
-    if (!plan.names.contains(name)) {
-      rereadNames.add(name);
-    }
+  private void holdKeys() {
+    action = Action.HELD;
+    diffedNames = Set.of();
+    ZoneSync.Held held =
+        switch (stored.sync()) {
+          case ZoneSync.Held open ->
+              new ZoneSync.Held(
+                  Math.min(open.firstVersion(), firstUnbuiltVersion),
+                  open.build().add(toVersion, plan.getEventCount(), 0, 0),
+                  open.isComplete());
+          case ZoneSync.Unverified open ->
+              new ZoneSync.Held(
+                  Math.min(open.firstVersion(), firstUnbuiltVersion), createRecord(0, 0), true);
+          case ZoneSync.Current _ ->
+              new ZoneSync.Held(
+                  firstUnbuiltVersion, createRecord(0, 0), state.builtZoneIds().contains(zoneId));
+        };
+    next = next.withSync(held);
   }
 
   Set<NameKey> getNamesToRead() {
-    return phase == Phase.COMPARED
-        ? Set.of()
-        : Sets.union(plan.names, Sets.union(rereadNames, undo.getOpeningNames()));
-  }
-
-  /** Returns null unless the batch writes names out of key order beside an undo log. */
-  @Nullable AheadWrites getAheadWrites() {
-    return getNamesToRead().isEmpty() ? null : aheadWrites;
-  }
-
-  UndoBuild getUndo() {
-    return undo;
+    if (action == Action.COMPARED) {
+      return Set.of();
+    }
+    return stagedNames.isEmpty() ? diffedNames : Sets.union(diffedNames, stagedNames);
   }
 
   boolean needsMetadata() {
-    return phase == Phase.READING_NAMES
-        && (getKind().includes(ScopeKind.NAMES_AND_METADATA)
-            || (sweepRecord != null && sweep == null));
+    return action == Action.CLOSING
+        || (action == Action.TARGETED && getKind().includes(ScopeKind.NAMES_AND_METADATA));
   }
 
   /** Lists the keys that {@link #diffNames} reads for {@code names}. */
   List<Bytes> listKeysToRead(Collection<NameKey> names) {
     List<Bytes> keys = new ArrayList<>(names.size());
     for (NameKey name : names) {
-      keys.add(EdgeKeys.getNameKey(zoneId, name));
-      if (aheadWrites != null) {
-        keys.addAll(aheadWrites.listKeysToRead(name));
+      if (diffedNames.contains(name)) {
+        keys.add(EdgeKeys.getNameKey(zoneId, name));
       }
     }
     return keys;
   }
 
-  /** Replaces the default, all traits, which is the only safe value while old and new names mix. */
   void setTraits(ZoneTraits probed) {
-    checkPhase(Phase.READING_NAMES);
     traits = probed;
   }
 
-  List<Mutation> computeMutations(StoredValues stored) {
-    if (phase != Phase.COMPARED) {
-      checkPhase(Phase.READING_NAMES);
-      diffMetadata(stored);
+  /** Diffs some of {@link #getNamesToRead}, and returns the size of their writes. */
+  @CanIgnoreReturnValue
+  long diffNames(Collection<NameKey> names, List<NameRecords> nameRecords, StoredValues values) {
+    int previousCount = mutations.size();
+    Map<NameKey, NameRecords> recordsByName = new HashMap<>();
+    nameRecords.forEach(records -> recordsByName.put(records.name(), records));
+    LiveImage image = next.image();
+    for (NameKey name : names) {
+      NameRecords records = recordsByName.getOrDefault(name, new NameRecords(name, List.of()));
+      Bytes expected = Compiler.compileOwner(getZone(), records);
+      rowsRead += records.rrsets().size();
+      if (stagedNames.contains(name)) {
+        writeOverlay(stagedImageId, name, expected);
+      }
+      if (!diffedNames.contains(name)) {
+        continue;
+      }
+      Bytes key = EdgeKeys.getNameKey(zoneId, name);
+      if (image == null || name.isApex()) {
+        KeyDiff.addDifference(key, expected, values.getValue(key), mutations);
+      } else if (!Objects.equals(expected, values.getValue(key))) {
+        writeOverlay(image.id(), name, expected);
+        overlayWriteCount++;
+      }
     }
-    if (sweep == null) {
-      undo.deleteOrphanedKeys();
+    return EdgeBatch.estimateSizeBytes(mutations.subList(previousCount, mutations.size()));
+  }
+
+  private void writeOverlay(long imageId, NameKey name, @Nullable Bytes value) {
+    mutations.add(
+        new Mutation.Put(
+            ImageKeys.getOverlayKey(zoneId, imageId, name),
+            requireNonNullElse(value, ImageKeys.TOMBSTONE)));
+  }
+
+  /** Returns all writes of the zone. {@link #getState} is final afterward. */
+  List<Mutation> finishMutations(StoredValues values) {
+    checkState(action != Action.UNDECIDED, "Build of zoneId=%s is undecided", zoneId);
+    if (needsMetadata()) {
+      Bytes key = EdgeKeys.getMetadataKey(zoneId);
+      Bytes expected = Compiler.compileMetadata(getZone(), requireNonNull(traits));
+      KeyDiff.addDifference(key, expected, values.getValue(key), mutations);
     }
-    phase = Phase.DIFFED;
+    if (next.isDefault() && stored.isDefault()) {
+      return mutations;
+    }
+    LiveImage image = next.image();
+    if (image != null) {
+      setImage(image.withRemainingWrites(image.remainingWrites() - overlayWriteCount));
+    }
+    mutations.addAll(next.diffImages(state.domain(), stored));
+    if (state.isIncomplete(zoneId) && action != Action.HELD) {
+      mutations.add(new Mutation.DeleteRange(EdgeKeys.getUndoRange(zoneId)));
+    }
     return mutations;
   }
 
-  /**
-   * Diffs some of {@link #getNamesToRead} or their dependencies, and returns the size of their
-   * writes.
-   */
-  @CanIgnoreReturnValue
-  long diffNames(Collection<NameKey> names, List<NameRecords> nameRecords, StoredValues stored) {
-    checkPhase(Phase.READING_NAMES);
-    int previousCount = mutations.size();
-    int previousUndoCount = undo.getMutations().size();
-    Map<NameKey, NameRecords> recordsByName = new HashMap<>();
-    nameRecords.forEach(records -> recordsByName.put(records.name(), records));
-    for (NameKey name : names) {
-      NameRecords records = recordsByName.getOrDefault(name, new NameRecords(name, List.of()));
-      Bytes key = EdgeKeys.getNameKey(zoneId, name);
-      Bytes expected = Compiler.compileOwner(getZone(), records);
-      rowsRead += plan.names.contains(name) ? records.rrsets().size() : 0;
-      if (aheadWrites == null || aheadWrites.addWrite(name, expected, stored)) {
-        KeyDiff.addDifference(key, expected, stored.getValue(key), mutations);
+  /** Returns the history entry of this batch. An open build is recorded by its closing batch. */
+  @Nullable BuildRecord recordBuild(int domainKeyCount) {
+    BuildRecord record = createRecord(rowsRead, mutations.size() + (long) domainKeyCount);
+    return switch (action) {
+      case UNDECIDED, HELD -> null;
+      case TARGETED -> {
+        if (getKind() != ScopeKind.FULL) {
+          yield plan.getReason() == null ? null : record;
+        }
+        ZoneSync.Unverified open = (ZoneSync.Unverified) next.sync();
+        long eventCount = stored.isDelayed() ? plan.getEventCount() : 0;
+        BuildRecord totals =
+            open.build().add(toVersion, eventCount, rowsRead, record.keysWritten());
+        next = next.withSync(new ZoneSync.Unverified(open.firstVersion(), totals));
+        yield null;
       }
-    }
-    List<Mutation> undoMutations = undo.getMutations();
-    return EdgeBatch.estimateSizeBytes(mutations.subList(previousCount, mutations.size()))
-        + EdgeBatch.estimateSizeBytes(
-            undoMutations.subList(previousUndoCount, undoMutations.size()));
+      case COMPARED, CLOSING -> plan.zone == null ? record : includeOpenBuild(record);
+    };
   }
 
-  private void diffMetadata(StoredValues stored) {
-    if (needsMetadata()) {
-      Bytes key = EdgeKeys.getMetadataKey(zoneId);
-      KeyDiff.addDifference(
-          key, Compiler.compileMetadata(getZone(), traits), stored.getValue(key), mutations);
-    }
+  private BuildRecord includeOpenBuild(BuildRecord closing) {
+    BuildRecord open = stored.sync() instanceof ZoneSync.Delayed delayed ? delayed.build() : null;
+    String otherReason = open == null ? "the image is replaced" : open.reason();
+    BuildRecord total =
+        new BuildRecord(
+            zoneId,
+            closing.sequence(),
+            ScopeKind.FULL,
+            getKind() == ScopeKind.FULL ? closing.reason() : otherReason,
+            open == null ? closing.fromVersion() : open.fromVersion(),
+            toVersion,
+            closing.eventCount(),
+            closing.rowsRead() + scannedRowCount,
+            closing.keysWritten());
+    return open == null
+        ? total
+        : total.add(toVersion, open.eventCount(), open.rowsRead(), open.keysWritten());
   }
 
-  /** Returns the history entries of this batch, and stores the sweep's totals in the sweep. */
-  List<BuildRecord> recordBuilds(int domainKeyCount) {
-    transition(Phase.DIFFED, Phase.RECORDED);
-    String reason = plan.getReason();
-    int eventCount = plan.getEventCount();
-    long keyCount = mutations.size() + (long) domainKeyCount;
-    if (sweepRecord == null) {
-      return reason == null ? List.of() : List.of(createRecord(eventCount, rowsRead, keyCount));
-    }
-    boolean isSeparateBuild = reason != null && getKind() != ScopeKind.FULL;
-    BuildRecord totals =
-        isSeparateBuild
-            ? sweepRecord.add(toVersion, 0, sweepRowsRead, sweepKeyCount)
-            : sweepRecord.add(toVersion, eventCount, sweepRowsRead + rowsRead, keyCount);
-    if (sweep != null) {
-      sweep = sweep.withBuild(totals);
-    }
-    return isSeparateBuild
-        ? List.of(totals, createRecord(eventCount, rowsRead, keyCount - sweepKeyCount))
-        : List.of(totals);
-  }
-
-  private BuildRecord createRecord(long events, long rows, long keys) {
+  private BuildRecord createRecord(long rowCount, long keyCount) {
     return new BuildRecord(
         zoneId,
         state.sequence() + 1,
         getKind(),
-        requireNonNull(plan.getReason()),
+        requireNonNullElse(plan.getReason(), RETENTION_REASON),
         state.version().number(),
         toVersion,
-        events,
-        rows,
-        keys);
+        plan.getEventCount(),
+        rowCount,
+        keyCount);
   }
 
   long getRowsRead() {
-    return rowsRead + sweepRowsRead;
+    return rowsRead;
   }
 }

@@ -41,8 +41,9 @@ final class ZoneComparison {
     this.zone = build.getZone();
     this.maxRows = maxRows;
     zoneKeys = EdgeKeys.getZoneRange(zone.id());
-    // A backfill would otherwise cost the root one seek for each zone.
-    nextStoredKey = build.isFirstBuildOfDomain() ? zoneKeys.to() : zoneKeys.from();
+    // A backfill would otherwise cost the root one seek for each zone. An image is dropped whole.
+    nextStoredKey =
+        build.isFirstBuildOfDomain() || build.hasStoredImage() ? zoneKeys.to() : zoneKeys.from();
   }
 
   boolean needsRows() {

@@ -21,6 +21,7 @@ public final class EdgeKeys {
 
   private static final byte DOMAIN_TAG = 1;
   private static final byte ZONE_TAG = 2;
+  private static final byte UNDO_TAG = 3;
   private static final int METADATA_TAG = 0;
   private static final int NAME_TAG = 1;
   private static final int ZONE_PREFIX_BYTES = 10;
@@ -52,6 +53,13 @@ public final class EdgeKeys {
     return new KeyRange(getMetadataKey(zoneId), encodeZoneKey(zoneId, NAME_TAG + 1, Bytes.EMPTY));
   }
 
+  /** Returns the keys that release 9b5ac332 kept for a zone during its rewrite. None is read. */
+  public static KeyRange getUndoRange(long zoneId) {
+    ByteBuffer prefix = ByteBuffer.allocate(1 + Long.BYTES).put(UNDO_TAG).putLong(zoneId);
+    Bytes from = Bytes.wrap(prefix.array());
+    return new KeyRange(from, from.concat(NameKey.UPPER_BOUND));
+  }
+
   /** Converts a range of name keys to the range of their edge keys. */
   public static KeyRange getNameRange(long zoneId, KeyRange names) {
     return new KeyRange(
@@ -66,6 +74,12 @@ public final class EdgeKeys {
             .put((byte) tag)
             .put(suffix.array())
             .array());
+  }
+
+  /** Returns whether no rebuild has {@code key}: it is one of {@link ImageKeys}, or an undo key. */
+  public static boolean isPhysicalKey(Bytes key) {
+    return key.compareTo(ALL_ZONE_KEYS.to()) >= 0
+        && key.compareTo(ImageKeys.ALL_OVERLAY_KEYS.to()) < 0;
   }
 
   public static boolean isMetadataKey(Bytes key) {

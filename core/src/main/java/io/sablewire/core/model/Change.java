@@ -6,7 +6,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * What one write changed, without the values.
  *
- * @param names the old and new owner names of an {@code EDIT_RECORDS} change
+ * @param names the old and new owner names of an {@code EDIT_RECORDS} change. An {@code IMPORT} has
+ *     none, or the apex and every name that it may have changed.
  * @param types the record types that it added, replaced or deleted
  * @param settingNames the settings that an {@code UPDATE_SETTINGS} or {@code UPDATE_STATUS} change
  *     set
@@ -44,6 +45,22 @@ public record Change(
   /** A restore commits such a change for each domain. A requested rebuild has a predecessor. */
   public boolean isRestore() {
     return kind == Kind.REBUILD && previousToken == 0;
+  }
+
+  /** Returns whether the change may alter records at other names than {@link #names}. */
+  public boolean altersUnlistedNames() {
+    return switch (kind) {
+      case EDIT_RECORDS -> names.isEmpty() != types.isEmpty();
+      case IMPORT -> names.isEmpty();
+      case REBUILD -> isRestore();
+      case UPDATE_SETTINGS, UPDATE_STATUS -> false;
+      case CREATE_ZONE, DELETE_ZONE, UNKNOWN -> true;
+    };
+  }
+
+  /** Returns whether the change may alter any key of its zone, and not only the domain key. */
+  public boolean altersContent() {
+    return kind != Kind.UPDATE_STATUS || !settingNames.isEmpty();
   }
 
   /** The kind of write. */

@@ -4,8 +4,6 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.base.Ascii;
 import java.util.Arrays;
-import java.util.HashSet;
-import java.util.Set;
 
 /**
  * A name relative to a zone's apex, encoded so that byte order is DNS canonical order (RFC 4034
@@ -99,22 +97,6 @@ public record NameKey(Bytes bytes) implements Comparable<NameKey> {
       }
     }
     return labelLength == 0 && wireLength <= 255;
-  }
-
-  /**
-   * Lists the proper ancestors of {@code key}, which need not be a name, and their wildcards. No
-   * other name's records take part in matching it.
-   */
-  public static Set<NameKey> listContextNames(Bytes key) {
-    Set<NameKey> names = new HashSet<>();
-    for (int length = 0; length < key.length(); length++) {
-      if (length == 0 || key.array()[length - 1] == 0) {
-        NameKey ancestor = new NameKey(key.slice(0, length));
-        names.add(ancestor);
-        names.add(ancestor.resolve(WILDCARD));
-      }
-    }
-    return names;
   }
 
   public boolean isApex() {

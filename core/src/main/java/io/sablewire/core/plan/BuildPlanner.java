@@ -26,12 +26,13 @@ public interface BuildPlanner {
       case UPDATE_SETTINGS -> classifySettings(change);
       case UPDATE_STATUS -> ScopeKind.NAMES_AND_METADATA.join(classifySettings(change));
       case DELETE_ZONE -> ScopeKind.PURGE;
-      case CREATE_ZONE, IMPORT, REBUILD, UNKNOWN -> ScopeKind.FULL;
+      case IMPORT -> change.altersUnlistedNames() ? ScopeKind.FULL : ScopeKind.NAMES_AND_METADATA;
+      case CREATE_ZONE, REBUILD, UNKNOWN -> ScopeKind.FULL;
     };
   }
 
   private static ScopeKind classifyRecordEdit(Change change) {
-    if (change.names().isEmpty() != change.types().isEmpty()) {
+    if (change.altersUnlistedNames()) {
       return ScopeKind.FULL;
     }
     boolean affectsTraits =

@@ -8,7 +8,7 @@ import java.util.Set;
  * The keys of one zone that a build recomputes. Every kind above {@code NAMES} also recomputes the
  * domain key.
  *
- * @param names edited names. A full scope keeps them, because a sweep writes them when it opens.
+ * @param names edited names. A full scope keeps them, because an unverified zone gets them at once.
  */
 public record BuildScope(ScopeKind kind, Set<NameKey> names) {
   public BuildScope {

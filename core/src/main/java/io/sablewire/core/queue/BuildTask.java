@@ -23,11 +23,9 @@ public final class BuildTask {
   BuildTask(QueueEntry entry, Work work) {
     this.entry = entry;
     this.work = work;
-    // A repair has no event version by which a standby's lag would show.
+    // A repair or a step has no event version by which a standby's lag would show.
     this.readMode =
-        work.repairResults.isEmpty()
-            ? entry.attempt.readMode()
-            : Attempt.ReadMode.STORE_THEN_PRIMARY;
+        work.results.isEmpty() ? entry.attempt.readMode() : Attempt.ReadMode.STORE_THEN_PRIMARY;
     this.limitsPipelining = entry.limitsPipelining(work);
     this.failureToRecord = entry.attempt.failureToRecord();
     this.request =
@@ -38,9 +36,9 @@ public final class BuildTask {
             guessStoredVersion(),
             selectExpectedScopes(),
             Map.copyOf(work.repairScopes),
-            work.ranges.stream().map(Work.QueuedRange::range).toList(),
+            Map.copyOf(work.steps),
             entry.unconfirmed.stream().map(QueueEntry.Unconfirmed::batch).toList(),
-            entry.sweepFailure,
+            entry.scanFailure,
             entry.attempt.mode());
   }
 
@@ -54,9 +52,7 @@ public final class BuildTask {
   }
 
   private OptionalLong guessStoredVersion() {
-    boolean continuesSweep = !work.ranges.isEmpty() && !entry.unconfirmed.isEmpty();
-    if (readMode == Attempt.ReadMode.STORE_THEN_PRIMARY
-        || (work.eventCount == 0 && !continuesSweep)) {
+    if (readMode == Attempt.ReadMode.STORE_THEN_PRIMARY || work.eventCount == 0) {
       return OptionalLong.empty();
     }
     return OptionalLong.of(
@@ -76,10 +72,7 @@ public final class BuildTask {
 
   /** Returns whether one event is all that is known to be happening to the domain. */
   boolean isQuiet() {
-    return work.eventCount == 1
-        && work.ranges.isEmpty()
-        && request.unconfirmedBatches().isEmpty()
-        && !needsPrimary();
+    return work.eventCount == 1 && request.unconfirmedBatches().isEmpty() && !needsPrimary();
   }
 
   /** Returns whether the domain's next build is likely to wait until this one is confirmed. */

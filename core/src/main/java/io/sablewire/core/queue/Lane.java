@@ -10,6 +10,8 @@ public enum Lane {
    * New zones. They must not wait behind imports, nor add their range reads to a group of edits.
    */
   CREATIONS,
-  /** Other full builds, large edits, sweep ranges, repairs and retries. It has its own workers. */
+  /**
+   * Other full builds, large edits, steps of images, repairs and retries. It has its own workers.
+   */
   BULK
 }

@@ -32,7 +32,6 @@ final class QueueEntry {
   /** So many events build while the previous batch of a burst is in the log, to keep up. */
   private static final int MIN_EVENTS_TO_OVERLAP_BURST = 256;
 
-  private final SweepWindow sweepWindow;
   final DnsName domain;
   final int partition;
   // Invariant: each batch's parent is the one before it.
@@ -43,7 +42,6 @@ final class QueueEntry {
   private @Nullable Work running;
   // Set exactly in READY.
   private @Nullable Lane lane;
-  private boolean hasSkippedRanges;
   // The version of the last build, unless it was rejected; 0 if unknown.
   long builtVersion;
   Attempt attempt = Attempt.FIRST;
@@ -51,7 +49,7 @@ final class QueueEntry {
   @Nullable Long retryAtNanos;
   // The ready set that contains this entry, which follows lane.
   @Nullable Lane listedLane;
-  @Nullable Failure sweepFailure;
+  @Nullable Failure scanFailure;
   // What the queue's totals hold for this entry.
   long accountedBytes;
   long accountedOffset = Long.MAX_VALUE;
@@ -68,10 +66,9 @@ final class QueueEntry {
     REMOVED
   }
 
-  record Unconfirmed(EdgeBatch batch, Work work) {}
+  record Unconfirmed(EdgeBatch batch, Work work, boolean hasPointerWrite) {}
 
-  QueueEntry(DnsName domain, int partition, SweepWindow sweepWindow) {
-    this.sweepWindow = sweepWindow;
+  QueueEntry(DnsName domain, int partition) {
     this.domain = domain;
     this.partition = partition;
   }
@@ -141,11 +138,12 @@ final class QueueEntry {
   private boolean canPipeline(Work work) {
     if (attempt.isIsolated()
         || work.widestKind.includes(ScopeKind.FULL)
-        || unconfirmed.size() >= MAX_UNCONFIRMED_BATCHES) {
+        || unconfirmed.size() >= MAX_UNCONFIRMED_BATCHES
+        || unconfirmed.getLast().hasPointerWrite()) {
       return false;
     }
     if (work.eventCount == 0) {
-      return canAddSweepBatch();
+      return true;
     }
     return (unconfirmed.size() == 1 && work.eventCount >= MIN_EVENTS_TO_OVERLAP_BURST)
         || unconfirmed.stream()
@@ -154,22 +152,15 @@ final class QueueEntry {
 
   boolean limitsPipelining(Work work) {
     return work.eventCount > MAX_EVENTS_BEFORE_PIPELINING
-        || !work.ranges.isEmpty()
+        || !work.steps.isEmpty()
         || unconfirmed.size() >= MAX_UNCONFIRMED_BATCHES / 2;
   }
 
-  private boolean canAddSweepBatch() {
-    return unconfirmed.stream().filter(batch -> !batch.work().ranges.isEmpty()).count()
-        < sweepWindow.getMaxBatches();
-  }
-
-  /** Moves queued work to running. Edits go ahead of a sweep's ranges, but not twice in a row. */
-  Work startWork(int stepKeys) {
+  /** Moves queued work to running. */
+  Work startWork() {
     checkState(state == State.READY, "Cannot build domain=%s in state=%s", domain, state);
     Work work = requireNonNull(queued);
-    boolean takesRanges = canAddSweepBatch() && (work.eventCount == 0 || hasSkippedRanges);
-    queued = work.splitRanges(takesRanges ? stepKeys : 0);
-    hasSkippedRanges = !takesRanges && queued != null && canAddSweepBatch();
+    queued = null;
     state = State.RUNNING;
     lane = null;
     running = work;

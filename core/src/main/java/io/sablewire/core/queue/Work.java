@@ -1,6 +1,6 @@
 package io.sablewire.core.queue;
 
-import io.sablewire.core.build.SweepRange;
+import io.sablewire.core.build.ZoneStep;
 import io.sablewire.core.model.Change;
 import io.sablewire.core.model.DomainVersion;
 import io.sablewire.core.plan.BuildScope;
@@ -11,8 +11,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** The merged reasons to build one domain. */
 final class Work {
@@ -23,13 +21,11 @@ final class Work {
   private static final int MAX_HINTED_VERSIONS = 16;
   private static final int MAX_SMALL_EDIT_NAMES = 2048;
 
-  /** Replaced values count toward the keys of a batch, which bounds its size. */
-  private static final int UNDO_BYTES_PER_KEY = 1024;
-
   final Map<Long, BuildScope> expectedScopes = new HashMap<>(2);
   final Map<Long, BuildScope> repairScopes = new HashMap<>(0);
-  final List<CompletableFuture<DomainState>> repairResults = new ArrayList<>(0);
-  final List<QueuedRange> ranges = new ArrayList<>(0);
+  final Map<Long, ZoneStep> steps = new HashMap<>(0);
+  // The results of repairs and steps.
+  final List<CompletableFuture<DomainState>> results = new ArrayList<>(0);
   // Changes that a hint queued, and whose events have not arrived.
   final List<DomainVersion> hintedVersions = new ArrayList<>(0);
   long createdNanos;
@@ -43,8 +39,6 @@ final class Work {
   // Whether the scope is full for another reason than a new zone, which has no records.
   boolean rebuildsRecords;
   ScopeKind widestKind = ScopeKind.NAMES;
-
-  record QueuedRange(SweepRange range, CompletableFuture<DomainState> result) {}
 
   Work(long createdNanos) {
     this.createdNanos = createdNanos;
@@ -70,12 +64,12 @@ final class Work {
     later.expectedScopes.forEach(this::addExpectedScope);
     later.repairScopes.forEach(
         (zoneId, scope) -> repairScopes.merge(zoneId, scope, BuildScope::join));
-    repairResults.addAll(later.repairResults);
-    ranges.addAll(later.ranges);
+    steps.putAll(later.steps);
+    results.addAll(later.results);
     later.hintedVersions.stream()
         .limit(MAX_HINTED_VERSIONS - hintedVersions.size())
         .forEach(hintedVersions::add);
-    // The queue time of an event starts at its arrival, even if older ranges are queued.
+    // The queue time of an event starts at its arrival, even if older repairs are queued.
     createdNanos = eventCount == 0 ? later.createdNanos : createdNanos;
     firstOffset = Math.min(firstOffset, later.firstOffset);
     eventToken = later.eventVersion >= eventVersion ? later.eventToken : eventToken;
@@ -101,27 +95,6 @@ final class Work {
     }
   }
 
-  /**
-   * Keeps ranges with about {@code maxKeys} mutations. Returns the others as a new work, if any.
-   */
-  @Nullable Work splitRanges(int maxKeys) {
-    int keptCount = 0;
-    for (long keyCount = 0;
-        keptCount < ranges.size() && keyCount < (maxKeys + 1) / 2;
-        keptCount++) {
-      SweepRange range = ranges.get(keptCount).range();
-      keyCount += range.mutations().size() + range.undo().countValueBytes() / UNDO_BYTES_PER_KEY;
-    }
-    if (keptCount == ranges.size()) {
-      return null;
-    }
-    Work remainder = new Work(createdNanos);
-    List<QueuedRange> moved = ranges.subList(keptCount, ranges.size());
-    remainder.ranges.addAll(moved);
-    moved.clear();
-    return remainder;
-  }
-
   Lane getLane() {
     if (eventCount == 0 || rebuildsRecords || nameCount > MAX_SMALL_EDIT_NAMES) {
       return Lane.BULK;
@@ -134,16 +107,6 @@ final class Work {
 
   /** Returns about how many keys the build handles. */
   long getWeight() {
-    long weight = 1 + nameCount;
-    for (QueuedRange queued : ranges) {
-      weight += queued.range().mutations().size();
-    }
-    return weight;
-  }
-
-  List<CompletableFuture<DomainState>> listResults() {
-    return ranges.isEmpty()
-        ? repairResults
-        : Stream.concat(repairResults.stream(), ranges.stream().map(QueuedRange::result)).toList();
+    return 1 + nameCount;
   }
 }

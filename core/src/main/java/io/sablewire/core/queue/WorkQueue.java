@@ -4,9 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.SortedMultiset;
 import com.google.common.collect.TreeMultiset;
-import io.sablewire.core.build.BuildLimits;
 import io.sablewire.core.build.BuildOutcome;
-import io.sablewire.core.build.SweepRange;
+import io.sablewire.core.build.ZoneStep;
 import io.sablewire.core.model.Change;
 import io.sablewire.core.model.DnsName;
 import io.sablewire.core.model.DomainVersion;
@@ -16,6 +15,7 @@ import io.sablewire.core.plan.ScopeKind;
 import io.sablewire.core.store.DomainState;
 import io.sablewire.core.store.EdgeBatch;
 import io.sablewire.core.store.Failure;
+import io.sablewire.core.store.ZoneState;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -50,13 +50,12 @@ public final class WorkQueue {
   /** A longer queue keeps no retry of a failed domain. The store still lists it as open work. */
   public static final int MAX_DOMAINS_FOR_RETRY = 50_000;
 
+  private static final Duration IDLE_DELAY = Duration.ofMillis(250);
   private static final Duration FIRST_RETRY_DELAY = Duration.ofMillis(50);
   private static final Duration MAX_RETRY_DELAY = Duration.ofSeconds(15);
 
   private final BuildPlanner planner;
-  private final int stepKeys;
   private final LongSupplier nanoClock;
-  private final SweepWindow sweepWindow;
   private final Map<DnsName, QueueEntry> entries = new HashMap<>();
   // Batches that another batch's confirmation showed to be accepted, until their own arrives.
   private final Set<Long> acceptedBatchIds = new HashSet<>();
@@ -69,6 +68,7 @@ public final class WorkQueue {
   // Hinted changes that the store covers and whose events have not arrived, oldest first.
   private final SequencedSet<HintedChange> finishedHints = new LinkedHashSet<>();
   private long sizeBytes;
+  private long lastEventNanos;
 
   /** The unfinished work of one domain, outside any queue. */
   public static final class DetachedWork {
@@ -89,11 +89,10 @@ public final class WorkQueue {
 
   private record HintedChange(DnsName domain, DomainVersion version) {}
 
-  public WorkQueue(BuildPlanner planner, BuildLimits limits, LongSupplier nanoClock) {
+  public WorkQueue(BuildPlanner planner, LongSupplier nanoClock) {
     this.planner = planner;
-    this.stepKeys = limits.stepKeys();
     this.nanoClock = nanoClock;
-    this.sweepWindow = new SweepWindow(nanoClock);
+    lastEventNanos = nanoClock.getAsLong() - IDLE_DELAY.toNanos();
     for (Lane lane : Lane.values()) {
       readyEntries.put(lane, new LinkedHashSet<>());
     }
@@ -101,7 +100,7 @@ public final class WorkQueue {
 
   /** The first planning pass: classifies an event and merges it into its domain's entry. */
   public void addEvent(Change change, int partition, long offset) {
-    sweepWindow.recordEvent();
+    lastEventNanos = nanoClock.getAsLong();
     if (finishedHints.remove(new HintedChange(change.domain(), change.version()))) {
       return;
     }
@@ -134,10 +133,7 @@ public final class WorkQueue {
     }
   }
 
-  /**
-   * Queues a build for a split build or a failure that the store lists, unless the domain has an
-   * entry.
-   */
+  /** Queues a build for a failure that the store lists, unless the domain has an entry. */
   public void addOpenWork(DnsName domain, int partition) {
     if (!entries.containsKey(domain)) {
       addWork(getEntry(domain, partition), new Work(nanoClock.getAsLong()));
@@ -158,34 +154,32 @@ public final class WorkQueue {
       work.rebuildsRecords |= scope.kind() == ScopeKind.FULL;
     }
     CompletableFuture<DomainState> result = new CompletableFuture<>();
-    work.repairResults.add(result);
+    work.results.add(result);
     addWork(getEntry(domain, partition), work);
     return result;
   }
 
-  /**
-   * Queues a scanned range, bounded as for {@link #addRepair}. The result's cursor tells if it was
-   * used.
-   */
-  public CompletableFuture<DomainState> addRange(DnsName domain, int partition, SweepRange range) {
+  /** Queues a step, bounded as for {@link #addRepair}. The result shows whether it was taken. */
+  public CompletableFuture<DomainState> addStep(DnsName domain, int partition, ZoneStep step) {
     Work work = new Work(nanoClock.getAsLong());
     CompletableFuture<DomainState> result = new CompletableFuture<>();
-    work.ranges.add(new Work.QueuedRange(range, result));
+    work.steps.put(step.zoneId(), step);
+    work.results.add(result);
     QueueEntry entry = getEntry(domain, partition);
-    entry.sweepFailure = null;
+    entry.scanFailure = null;
     addWork(entry, work);
     return result;
   }
 
-  /** Flags the domain as failed until its sweep delivers a range. Its edits are still built. */
-  public void addSweepFailure(DnsName domain, int partition, String reason) {
+  /** Flags the domain as failed until a scan delivers a step. Its edits are still built. */
+  public void addScanFailure(DnsName domain, int partition, String reason) {
     QueueEntry entry = getEntry(domain, partition);
-    entry.sweepFailure = new Failure(reason, false);
+    entry.scanFailure = new Failure(reason, false);
     addWork(entry, new Work(nanoClock.getAsLong()));
   }
 
   private QueueEntry getEntry(DnsName domain, int partition) {
-    return entries.computeIfAbsent(domain, _ -> new QueueEntry(domain, partition, sweepWindow));
+    return entries.computeIfAbsent(domain, _ -> new QueueEntry(domain, partition));
   }
 
   private void addWork(QueueEntry entry, Work work) {
@@ -215,14 +209,9 @@ public final class WorkQueue {
         : Math.max(0, requireNonNull(entry.retryAtNanos) - nanoClock.getAsLong());
   }
 
-  /** Returns how many batches of a sweep may now be unconfirmed. */
-  public int getMaxSweepBatches() {
-    return sweepWindow.getMaxBatches();
-  }
-
-  /** Returns how many keys a batch of a sweep should now have. */
-  public int getSweepStepKeys() {
-    return sweepWindow.limitStepKeys(stepKeys);
+  /** Returns whether an edit is likely to arrive soon, and to wait behind any bulk batch. */
+  public boolean hasRecentEvents() {
+    return nanoClock.getAsLong() - lastEventNanos < IDLE_DELAY.toNanos();
   }
 
   /** Starts a bounded group of builds from {@code lanes}, in order. An isolated build is alone. */
@@ -235,7 +224,7 @@ public final class WorkQueue {
         if (entry.attempt.isIsolated() && !tasks.isEmpty()) {
           break;
         }
-        Work work = entry.startWork(getSweepStepKeys());
+        Work work = entry.startWork();
         tasks.add(new BuildTask(entry, work));
         weight += entry.attempt.isIsolated() ? MAX_GROUP_WEIGHT : work.getWeight();
         updateEntry(entry);
@@ -257,7 +246,8 @@ public final class WorkQueue {
     switch (outcome) {
       case BuildOutcome.Built built -> {
         entry.builtVersion = built.batch().state().version().number();
-        entry.unconfirmed.add(new QueueEntry.Unconfirmed(built.batch(), task.work));
+        entry.unconfirmed.add(
+            new QueueEntry.Unconfirmed(built.batch(), task.work, built.batch().hasPointerWrite()));
       }
       case BuildOutcome.Unchanged unchanged -> {
         if (entry.unconfirmed.isEmpty()) {
@@ -324,7 +314,7 @@ public final class WorkQueue {
 
   /** Releases work that {@code state} covers, and queues what that state leaves open. */
   private void finishWork(QueueEntry entry, Work work, DomainState state) {
-    work.listResults().forEach(result -> result.complete(state));
+    work.results.forEach(result -> result.complete(state));
     for (DomainVersion hinted : work.hintedVersions) {
       if (state.failure() == null && state.version().number() >= hinted.number()) {
         finishedHints.add(new HintedChange(entry.domain, hinted));
@@ -333,12 +323,10 @@ public final class WorkQueue {
     while (finishedHints.size() > MAX_FINISHED_HINTS) {
       finishedHints.removeFirst();
     }
-    boolean isBlocked = state.failure() != null && !state.failure().equals(entry.sweepFailure);
-    if (isBlocked ? entries.size() <= MAX_DOMAINS_FOR_RETRY : state.splitBuild() != null) {
+    boolean isBlocked = state.failure() != null && !state.failure().equals(entry.scanFailure);
+    if (isBlocked && entries.size() <= MAX_DOMAINS_FOR_RETRY) {
       Work followUp = new Work(nanoClock.getAsLong());
-      if (isBlocked) {
-        followUp.repairScopes.putAll(work.repairScopes);
-      }
+      followUp.repairScopes.putAll(work.repairScopes);
       entry.append(followUp);
     }
     if (isBlocked) {
@@ -349,8 +337,8 @@ public final class WorkQueue {
     } else {
       entry.attempt = entry.attempt.withFailureCount(0);
     }
-    if (state.sweeps().isEmpty()) {
-      entry.sweepFailure = null;
+    if (state.zones().stream().noneMatch(ZoneState::isDelayed)) {
+      entry.scanFailure = null;
     }
   }
 
@@ -392,7 +380,7 @@ public final class WorkQueue {
     sizeBytes += entryBytes - entry.accountedBytes;
     entry.accountedBytes = entryBytes;
     if (remaining.isEmpty()
-        && (entry.getState() == QueueEntry.State.REMOVED || entry.sweepFailure == null)) {
+        && (entry.getState() == QueueEntry.State.REMOVED || entry.scanFailure == null)) {
       entries.remove(entry.domain, entry);
     }
   }
@@ -404,7 +392,7 @@ public final class WorkQueue {
   /** Drops the work of all other partitions, which their owners repeat from committed offsets. */
   public void retainPartitions(Set<Integer> partitions) {
     for (DetachedWork detached : removeEntries(entry -> !partitions.contains(entry.partition))) {
-      detached.work.listResults().forEach(result -> result.cancel(false));
+      detached.work.results.forEach(result -> result.cancel(false));
     }
     finishedHints.clear();
   }

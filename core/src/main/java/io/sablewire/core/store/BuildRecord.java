@@ -2,10 +2,7 @@ package io.sablewire.core.store;
 
 import io.sablewire.core.plan.ScopeKind;
 
-/**
- * An entry of a zone's build history, identified by {@code zoneId} and {@code sequence}. Each batch
- * of a sweep replaces the entry of its opening batch with new totals.
- */
+/** An entry of a zone's build history, identified by {@code zoneId} and {@code sequence}. */
 public record BuildRecord(
     long zoneId,
     long sequence,

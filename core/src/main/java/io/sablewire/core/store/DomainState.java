@@ -8,7 +8,6 @@ import io.sablewire.core.model.Serials;
 import io.sablewire.core.plan.BuildPlanner;
 import io.sablewire.core.plan.ScopeKind;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -17,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param batchId the unique id of the last accepted batch; 0 before the first
  * @param sequence the number of accepted batches
- * @param builtZoneIds the zones that have keys, ascending
+ * @param builtZoneIds the zones that have keys or are held, ascending
+ * @param zones the states of those whose state is not the default, by ascending id
  * @param serial the SOA serial of the zone that the domain key serves, or served last
  */
 public record DomainState(
@@ -27,75 +27,54 @@ public record DomainState(
     long sequence,
     int keyFormatVersion,
     List<Long> builtZoneIds,
-    List<Sweep> sweeps,
+    List<ZoneState> zones,
     @Nullable PendingActivation activation,
-    @Nullable SplitBuild splitBuild,
     @Nullable Failure failure,
-    List<UndoLog> undoLogs,
     long serial) {
-  /**
-   * The {@code keyFormatVersion} while a zone is retained. A builder that knows no retention drops
-   * it from the state, and the unknown format makes it rebuild the zone's skipped changes.
-   */
-  public static final int RETENTION_FORMAT_VERSION = 0x10000 | EdgeKeys.FORMAT_VERSION;
-
   public DomainState {
     builtZoneIds = List.copyOf(builtZoneIds);
-    sweeps = List.copyOf(sweeps);
-    undoLogs = List.copyOf(undoLogs);
+    zones = List.copyOf(zones);
     serial = Serials.wrapNumber(serial);
-  }
-
-  /** Creates a state without undo logs, whose serial is its version. */
-  public DomainState(
-      DnsName domain,
-      DomainVersion version,
-      long batchId,
-      long sequence,
-      int keyFormatVersion,
-      List<Long> builtZoneIds,
-      List<Sweep> sweeps,
-      @Nullable PendingActivation activation,
-      @Nullable SplitBuild splitBuild,
-      @Nullable Failure failure) {
-    this(
-        domain,
-        version,
-        batchId,
-        sequence,
-        keyFormatVersion,
-        builtZoneIds,
-        sweeps,
-        activation,
-        splitBuild,
-        failure,
-        List.of(),
-        version.number());
   }
 
   /** Returns the state of a domain that has no accepted batch. */
   public static DomainState createEmpty(DnsName domain) {
-    return new DomainState(
-        domain,
-        DomainVersion.INITIAL,
-        0,
-        0,
-        EdgeKeys.FORMAT_VERSION,
-        List.of(),
-        List.of(),
-        null,
-        null,
-        null);
+    return create(domain, DomainVersion.INITIAL, 0, 0, List.of());
   }
 
-  public boolean hasCurrentKeyFormat() {
-    return keyFormatVersion == EdgeKeys.FORMAT_VERSION
-        || (keyFormatVersion == RETENTION_FORMAT_VERSION && retainedZoneId() != 0);
+  /** Returns a state without open work or images, whose serial is its version. */
+  public static DomainState create(
+      DnsName domain, DomainVersion version, long batchId, long sequence, List<Long> zoneIds) {
+    return new DomainState(
+        domain,
+        version,
+        batchId,
+        sequence,
+        EdgeKeys.FORMAT_VERSION,
+        zoneIds,
+        List.of(),
+        null,
+        null,
+        version.number());
+  }
+
+  public ZoneState getZone(long zoneId) {
+    for (ZoneState zone : zones) {
+      if (zone.zoneId() == zoneId) {
+        return zone;
+      }
+    }
+    return ZoneState.createDefault(zoneId);
   }
 
   /** Returns whether the owner of the domain's partition must continue work without an event. */
   public boolean hasOpenWork() {
-    return !sweeps.isEmpty() || splitBuild != null || failure != null;
+    return failure != null || (!zones.isEmpty() && zones.stream().anyMatch(ZoneState::hasOpenWork));
+  }
+
+  /** Returns whether the keys of all zones equal a full rebuild at {@link #version}. */
+  public boolean isSettled() {
+    return failure == null && zones.stream().noneMatch(ZoneState::isDelayed);
   }
 
   /**
@@ -106,13 +85,8 @@ public record DomainState(
     if (activation == null) {
       return failure != null && version.number() == 0;
     }
-    if (failure != null || activation.isPreviousOwnerKnown()) {
-      return failure != null;
-    }
-    return (splitBuild != null && splitBuild.afterVersion() == 0)
-        || findSweep(activation.zoneId())
-            .filter(sweep -> sweep.build().fromVersion() == 0)
-            .isPresent();
+    return failure != null
+        || (!activation.isPreviousOwnerKnown() && isIncomplete(activation.zoneId()));
   }
 
   /** Returns the active zone that the domain key does not serve yet; 0 if none. */
@@ -125,26 +99,9 @@ public record DomainState(
     return activation == null ? 0 : activation.retainedZoneId();
   }
 
-  public Optional<Sweep> findSweep(long zoneId) {
-    return sweeps.stream().filter(sweep -> sweep.zoneId() == zoneId).findAny();
-  }
-
-  /** Returns whether the zone has an open sweep or is part of a split build. */
-  public boolean isDelayed(long zoneId) {
-    return findSweep(zoneId).isPresent() || isSplit(zoneId);
-  }
-
   /** Returns whether the zone's keys are of no version, so that none of them may be served. */
   public boolean isIncomplete(long zoneId) {
-    return isSplit(zoneId) || findSweep(zoneId).filter(Sweep::hasImport).isPresent();
-  }
-
-  public Optional<UndoLog> findUndoLog(long zoneId) {
-    return undoLogs.stream().filter(log -> log.zoneId() == zoneId).findAny();
-  }
-
-  public boolean isSplit(long zoneId) {
-    return splitBuild != null && splitBuild.findRange(zoneId).isPresent();
+    return getZone(zoneId).sync() instanceof ZoneSync.Held held && !held.isComplete();
   }
 
   /** Returns the build state of a zone whose last change is {@code zoneVersion}. */
@@ -152,7 +109,8 @@ public record DomainState(
     if (failure != null) {
       return BuildState.FAILED;
     }
-    if (isDelayed(zoneId) || (activation != null && activation.defersZone(zoneId, zoneVersion))) {
+    if (getZone(zoneId).isDelayed()
+        || (activation != null && activation.defersZone(zoneId, zoneVersion))) {
       return BuildState.DELAYED;
     }
     return version.number() < zoneVersion ? BuildState.PENDING : BuildState.IN_SYNC;
@@ -184,40 +142,17 @@ public record DomainState(
         : progress;
   }
 
-  /** DNS serves the base of an undo log until the split build has written all names of the zone. */
-  private boolean isDeferredBySplitBuild(Change change) {
-    if (splitBuild == null) {
-      return false;
-    }
-    long number = change.version().number();
-    return splitBuild.defersChange(change)
-        || (splitBuild
-                .findRange(change.zoneId())
-                .filter(range -> number <= range.lastVersion())
-                .isPresent()
-            && findUndoLog(change.zoneId())
-                .map(log -> log.layers().getFirst())
-                .filter(layer -> layer.isSplit() && layer.firstVersion() <= number)
-                .isPresent());
-  }
-
   private boolean isDeferred(Change change) {
+    if (activation != null && activation.defersChange(change)) {
+      return true;
+    }
     long number = change.version().number();
-    if (isDeferredBySplitBuild(change) || (activation != null && activation.defersChange(change))) {
-      return true;
-    }
-    Sweep sweep = findSweep(change.zoneId()).orElse(null);
-
-    if (sweep != null && number <= sweep.unlistedVersion()) {
-      return true;
-    }
-    if (sweep != null && change.kind() == Change.Kind.CREATE_ZONE) {
-      // A new zone is empty, so the sweep of a later import does not concern its creation.
-      return sweep.hasImportThrough(number) && number >= sweep.pass().firstVersion();
-    }
-    return sweep != null
-        && (number >= sweep.pass().firstVersion()
-            || findUndoLog(change.zoneId()).filter(log -> log.precedesImport(number)).isPresent())
-        && BuildPlanner.TARGETED.classifyChange(change).kind() == ScopeKind.FULL;
+    return switch (getZone(change.zoneId()).sync()) {
+      case ZoneSync.Current _ -> false;
+      case ZoneSync.Unverified unverified ->
+          number >= unverified.firstVersion()
+              && BuildPlanner.TARGETED.classifyChange(change).kind() == ScopeKind.FULL;
+      case ZoneSync.Held held -> number >= held.firstVersion() && change.altersContent();
+    };
   }
 }

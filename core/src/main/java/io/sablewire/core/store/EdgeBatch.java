@@ -1,5 +1,6 @@
 package io.sablewire.core.store;
 
+import io.sablewire.core.keys.ImageKeys;
 import io.sablewire.core.keys.KeyRange;
 import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.DnsName;
@@ -20,15 +21,14 @@ public record EdgeBatch(
   // Upper bounds on encoded sizes. A text has up to three bytes for each character.
   private static final int MUTATION_OVERHEAD_BYTES = 16;
   private static final int MAX_ZONE_ID_BYTES = 8;
-  private static final int MAX_ZONE_RANGE_BYTES = 40;
   private static final int MAX_BUILD_RECORD_BYTES = 768;
-  private static final int MAX_SWEEP_BYTES = MAX_BUILD_RECORD_BYTES + 3 * MAX_KEY_BYTES + 128;
-  private static final long LAYER_OVERHEAD_BYTES = 64;
+  private static final int MAX_ZONE_STATE_BYTES = MAX_BUILD_RECORD_BYTES + 256;
+  private static final int MAX_POINTER_WRITES_BYTES = 2048;
   private static final int STATE_OVERHEAD_BYTES = 512;
 
   /** An upper bound on what one zone adds to a batch beside its mutations. */
   public static final int MAX_ZONE_OVERHEAD_BYTES =
-      MAX_ZONE_ID_BYTES + MAX_ZONE_RANGE_BYTES + MAX_SWEEP_BYTES + 2 * MAX_BUILD_RECORD_BYTES;
+      MAX_ZONE_ID_BYTES + MAX_ZONE_STATE_BYTES + MAX_BUILD_RECORD_BYTES + MAX_POINTER_WRITES_BYTES;
 
   public EdgeBatch {
     mutations = List.copyOf(mutations);
@@ -48,23 +48,14 @@ public record EdgeBatch(
     return STATE_OVERHEAD_BYTES
         + (state.failure() == null ? 0 : 3L * state.failure().reason().length())
         + (long) MAX_ZONE_ID_BYTES * state.builtZoneIds().size()
-        + (state.splitBuild() == null
-            ? 0
-            : (long) MAX_ZONE_RANGE_BYTES * state.splitBuild().zones().size())
-        + (long) MAX_SWEEP_BYTES * state.sweeps().size()
-        + state.undoLogs().stream()
-            .flatMap(log -> log.layers().stream())
-            .mapToLong(EdgeBatch::estimateLayerBytes)
-            .sum()
+        + (long) MAX_ZONE_STATE_BYTES * state.zones().size()
         + (long) MAX_BUILD_RECORD_BYTES * builds.size()
         + estimateSizeBytes(mutations);
   }
 
-  private static long estimateLayerBytes(UndoLayer layer) {
-    return LAYER_OVERHEAD_BYTES
-        + layer.start().length()
-        + layer.end().length()
-        + (layer.gapStart() == null ? 0 : layer.gapStart().length());
+  /** Returns whether the batch announces, switches or drops an image. */
+  public boolean hasPointerWrite() {
+    return mutations.stream().anyMatch(write -> ImageKeys.ALL_POINTER_KEYS.contains(write.key()));
   }
 
   public static long estimateSizeBytes(List<Mutation> mutations) {

@@ -4,8 +4,7 @@ import io.sablewire.core.model.Change;
 import io.sablewire.core.model.ZoneStatus;
 
 /**
- * An activation that the domain key does not show yet, because earlier changes of its zone are
- * unfinished.
+ * An activation that the domain key does not show yet, because its zone is held.
  *
  * @param version the version since which {@code zoneId} has been active; 0 if unknown
  * @param firstUnservedVersion the domain key shows no change of ownership from this version on

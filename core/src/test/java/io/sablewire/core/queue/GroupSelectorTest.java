@@ -3,9 +3,7 @@ package io.sablewire.core.queue;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterables;
-import io.sablewire.core.build.BuildLimits;
 import io.sablewire.core.build.BuildOutcome;
-import io.sablewire.core.keys.EdgeKeys;
 import io.sablewire.core.model.Change;
 import io.sablewire.core.model.DnsName;
 import io.sablewire.core.model.DomainVersion;
@@ -174,7 +172,7 @@ class GroupSelectorTest {
   }
 
   private WorkQueue createQueue() {
-    return new WorkQueue(BuildPlanner.TARGETED, BuildLimits.DEFAULT, nanos::get);
+    return new WorkQueue(BuildPlanner.TARGETED, nanos::get);
   }
 
   private List<BuildTask> startTasks() {
@@ -188,17 +186,12 @@ class GroupSelectorTest {
   private EdgeBatch completeBuild(BuildTask task) {
     long version = task.getRequest().eventVersion();
     DomainState state =
-        new DomainState(
+        DomainState.create(
             task.getRequest().domain(),
             new DomainVersion(version, version),
             version,
             version,
-            EdgeKeys.FORMAT_VERSION,
-            List.of(1L),
-            List.of(),
-            null,
-            null,
-            null);
+            List.of(1L));
     EdgeBatch batch = new EdgeBatch(0, state, List.of(), List.of());
     assertThat(queue.completeBuild(task, new BuildOutcome.Built(batch, 1))).isTrue();
     return batch;

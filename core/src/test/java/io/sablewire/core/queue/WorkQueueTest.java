@@ -3,13 +3,10 @@ package io.sablewire.core.queue;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterables;
-import io.sablewire.core.build.BuildLimits;
 import io.sablewire.core.build.BuildOutcome;
-import io.sablewire.core.build.RangeUndo;
-import io.sablewire.core.build.SweepRange;
+import io.sablewire.core.build.ZoneStep;
 import io.sablewire.core.keys.EdgeKeys;
-import io.sablewire.core.keys.KeyRange;
-import io.sablewire.core.model.Bytes;
+import io.sablewire.core.keys.ImageKeys;
 import io.sablewire.core.model.Change;
 import io.sablewire.core.model.DnsName;
 import io.sablewire.core.model.DomainVersion;
@@ -22,7 +19,6 @@ import io.sablewire.core.store.EdgeBatch;
 import io.sablewire.core.store.Failure;
 import io.sablewire.core.store.Mutation;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -39,8 +35,7 @@ class WorkQueueTest {
   private static final long ZONE_ID = 7;
 
   private final AtomicLong nanos = new AtomicLong();
-  private final WorkQueue queue =
-      new WorkQueue(BuildPlanner.TARGETED, BuildLimits.DEFAULT, nanos::get);
+  private final WorkQueue queue = new WorkQueue(BuildPlanner.TARGETED, nanos::get);
 
   @Test
   void mergesEventsThatArriveDuringBuildIntoOneBuild() {
@@ -174,61 +169,26 @@ class WorkQueueTest {
   }
 
   @Test
-  void narrowsSweepWindowWhileEventsArrive() {
-    addRanges(20);
+  void startsNoBuildOnTopOfAnUnconfirmedPointer() {
     addEdit(1);
-    completeBuild(startBuild(Lane.EDITS), 1);
-    assertThat(completeRangeBuilds(100)).isEqualTo(SweepWindow.MAX_BATCHES_BESIDE_EVENTS);
-    assertThat(queue.getSweepStepKeys())
-        .isEqualTo(BuildLimits.DEFAULT.stepKeys() / SweepWindow.STEP_DIVISOR_BESIDE_EVENTS);
-
-    nanos.addAndGet(SweepWindow.IDLE_DELAY.toNanos());
-    assertThat(queue.getSweepStepKeys()).isEqualTo(BuildLimits.DEFAULT.stepKeys());
-    addRanges(1);
-    assertThat(completeRangeBuilds(200))
-        .isEqualTo(SweepWindow.MAX_BATCHES_WHEN_IDLE - SweepWindow.MAX_BATCHES_BESIDE_EVENTS);
+    Mutation pointer = new Mutation.Delete(ImageKeys.getPointerKey(ZONE_ID, 1));
+    EdgeBatch batch = new EdgeBatch(0, createState(1, 1, null), List.of(pointer), List.of());
+    assertThat(queue.completeBuild(startBuild(Lane.EDITS), new BuildOutcome.Built(batch, 1)))
+        .isTrue();
+    addEdit(2);
+    assertThat(queue.isReady(Lane.EDITS)).isFalse();
+    queue.confirmBatch(batch, batch.state());
+    assertThat(queue.isReady(Lane.EDITS)).isTrue();
   }
 
   @Test
-  void addsRangeToEverySecondBuildWhenEditsLeaveNoGap() {
-    addRanges(20);
-    int rangeCount = 0;
-    for (long version = 1; version <= 10; version++) {
-      addEdit(version);
-      BuildTask task = startBuild(Lane.EDITS);
-      rangeCount += task.getRequest().ranges().size();
-      EdgeBatch batch = completeBuild(task, version);
-      queue.confirmBatch(batch, batch.state());
-    }
-    assertThat(rangeCount).isEqualTo(5);
-  }
-
-  private void addRanges(int count) {
-    SweepRange range =
-        new SweepRange(
-            ZONE_ID,
-            1,
-            1,
-            ZONE_ID,
-            new DomainVersion(1, 1),
-            1,
-            false,
-            new KeyRange(Bytes.EMPTY, NameKey.UPPER_BOUND),
-            Collections.nCopies(BuildLimits.DEFAULT.stepKeys(), new Mutation.Delete(Bytes.EMPTY)),
-            0,
-            RangeUndo.EMPTY);
-    for (int i = 0; i < count; i++) {
-      var _ = queue.addRange(DOMAIN, PARTITION, range);
-    }
-  }
-
-  /** Builds ranges, without confirming them, until the window is full. Returns their count. */
-  private int completeRangeBuilds(long firstVersion) {
-    int count = 0;
-    while (queue.isReady(Lane.BULK)) {
-      completeBuild(startBuild(Lane.BULK), firstVersion + count++);
-    }
-    return count;
+  void takesAStepWhenEditsLeaveNoGap() {
+    addEdit(1);
+    completeBuild(startBuild(Lane.EDITS), 1);
+    ZoneStep step = new ZoneStep.Switch(ZONE_ID, 1);
+    var _ = queue.addStep(DOMAIN, PARTITION, step);
+    addEdit(2);
+    assertThat(startBuild(Lane.EDITS).getRequest().steps()).containsValue(step);
   }
 
   private void addEdit(long version) {
@@ -272,7 +232,7 @@ class WorkQueueTest {
         List.of(ZONE_ID),
         List.of(),
         null,
-        null,
-        failure);
+        failure,
+        version);
   }
 }

@@ -42,7 +42,7 @@ class ActivationTest {
   @Test
   void makesASecondActivationWaitForTheImportAfterTheFirst() {
     activateAfterImport();
-    domain.advanceSweep(newZone);
+    domain.advanceZone(newZone);
     Change correction = domain.importNames(newZone, 20, 4);
     domain.applyBatch();
     domain.setStatus(oldZone, ZoneStatus.ACTIVE);
@@ -51,28 +51,27 @@ class ActivationTest {
   }
 
   @Test
-  void doesNotWaitForALaterImport() {
-    Change first = activateAfterImport();
-    domain.advanceSweep(newZone);
-    Change later = domain.importNames(newZone, 20, 4);
-    assertSwitchesAfter(first);
-    assertThat(domain.getState().getProgress(later)).isEqualTo(BuildState.DELAYED);
+  void waitsForALaterImportThatReplacesTheStagedOne() {
+    activateAfterImport();
+    domain.advanceZone(newZone);
+    assertSwitchesAfter(domain.importNames(newZone, 20, 4));
   }
 
   @Test
   void servesAnActivationThatIsMergedWithALaterImport() {
+    ModelJob job = domain.stageImport(newZone, 20);
     domain.setStatus(newZone, ZoneStatus.ACTIVE);
-    domain.importNames(newZone, 20, 4);
+    domain.commitImport(job);
     domain.applyBatch();
     assertThat(domain.findServedOwner()).contains(new DomainValue(newZone, false));
   }
 
   @Test
-  void servesATakeoverByCreationThatIsMergedWithALaterImport() {
+  void servesATakeoverByCreationWhoseImportIsBeingStaged() {
     long created = domain.createZone(ZoneStatus.ACTIVE);
     Change creation = domain.getLastChange();
-    domain.importNames(created, 20, 4);
-    assertThat(domain.applyBatch().getProgress(creation)).isEqualTo(BuildState.IN_SYNC);
+    domain.stageImport(created, 20);
+    assertThat(domain.getState().getProgress(creation)).isEqualTo(BuildState.IN_SYNC);
     assertThat(domain.findServedOwner()).contains(new DomainValue(created, false));
   }
 
@@ -94,7 +93,7 @@ class ActivationTest {
     domain.restoreAndAccept(2);
     assertThat(domain.applyBatch().builtZoneIds()).contains(lostZone);
     while (domain.getState().hasOpenWork()) {
-      assertThat(domain.advanceSweep(oldZone).failure()).isNull();
+      assertThat(domain.advanceZone(oldZone).failure()).isNull();
     }
     assertThat(domain.getState().builtZoneIds()).doesNotContain(lostZone);
   }
@@ -116,16 +115,16 @@ class ActivationTest {
   }
 
   @Test
-  void doesNotWaitForTheSplitBuildOfTheFormerOwner() {
+  void doesNotWaitForTheOverflowingEditOfTheFormerOwner() {
     domain.editNames(oldZone, 30, 4);
     domain.applyBatch();
     domain.setStatus(newZone, ZoneStatus.ACTIVE);
-    assertThat(domain.applyBatch().splitBuild()).isNotNull();
+    assertThat(domain.applyBatch().getZone(oldZone).isHeld()).isTrue();
     assertThat(domain.findServedOwner()).contains(new DomainValue(newZone, false));
   }
 
   @Test
-  void keepsTheOwnerOutOfAnotherZonesSplitBuild() {
+  void keepsTheOwnerOutOfAnotherZonesHold() {
     Change bulkEdit = domain.editNames(newZone, 30, 4);
     Change edit = domain.editNames(oldZone, 10, 4);
     DomainState state = domain.applyBatch();
@@ -146,7 +145,7 @@ class ActivationTest {
 
     assertSwitchesAfter(imported);
     while (domain.getState().hasOpenWork()) {
-      domain.advanceSweep(oldZone);
+      domain.advanceZone(oldZone);
     }
     assertThat(domain.hasName(oldZone, added)).isTrue();
   }
@@ -169,15 +168,15 @@ class ActivationTest {
   }
 
   @Test
-  void doesNotWaitForTheSweepOfAnUnknownSetting() {
+  void doesNotWaitForTheScanOfAnUnknownSetting() {
     domain.importNames(newZone, 20, 4);
     domain.applyBatch();
     while (domain.getState().hasOpenWork()) {
-      domain.advanceSweep(newZone);
+      domain.advanceZone(newZone);
     }
     domain.updateUnknownSetting(newZone);
     domain.setStatus(newZone, ZoneStatus.ACTIVE);
-    assertThat(domain.applyBatch().sweeps()).hasSize(1);
+    assertThat(domain.applyBatch().getZone(newZone).isDelayed()).isTrue();
     assertThat(domain.findServedOwner()).contains(new DomainValue(newZone, false));
   }
 
@@ -189,13 +188,9 @@ class ActivationTest {
   }
 
   private void assertSwitchesAfter(Change imported) {
-    while (domain
-        .getState()
-        .findSweep(newZone)
-        .filter(sweep -> sweep.pass().firstVersion() <= imported.version().number())
-        .isPresent()) {
+    while (domain.getState().getProgress(imported) != BuildState.IN_SYNC) {
       assertThat(domain.findServedOwner()).contains(new DomainValue(oldZone, false));
-      domain.advanceSweep(newZone);
+      domain.advanceZone(newZone);
     }
     assertThat(domain.findServedOwner()).contains(new DomainValue(newZone, false));
   }

@@ -10,13 +10,13 @@ import io.sablewire.core.model.Change;
 import io.sablewire.core.model.ZoneStatus;
 import io.sablewire.core.store.BuildState;
 import io.sablewire.core.store.DomainState;
-import io.sablewire.core.store.Sweep;
+import io.sablewire.core.store.ZoneState;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Reads and memory are bounded, and only the limits of a batch make a change non-atomic. */
+/** Reads and memory are bounded, and only the limits of a batch delay a change. */
 class BuildBudgetTest {
   private static final int RDATA_BYTES = 1000;
 
@@ -37,9 +37,7 @@ class BuildBudgetTest {
   void replacesAnOversizedZoneWithASmallOneAtomically(int nameCount) {
     domain.importNames(owner, 300, 4);
     domain.applyBatch();
-    while (domain.getState().hasOpenWork()) {
-      domain.advanceSweep(owner, 100);
-    }
+    domain.completeZone(owner);
     domain.importNames(owner, nameCount, 4);
     assertThat(domain.applyBatch().hasOpenWork()).isFalse();
   }
@@ -58,20 +56,20 @@ class BuildBudgetTest {
     for (int i = 0; i < 10; i++) {
       domain.importNames(domain.createZone(ZoneStatus.PENDING), 3, RDATA_BYTES);
     }
-    assertThat(domain.computeOutcome(BuildMode.ISOLATED, List.of()))
+    assertThat(domain.computeOutcome(BuildMode.ISOLATED))
         .isInstanceOf(BuildOutcome.NeedsIsolation.class);
     assertThat(domain.applyBatch().hasOpenWork()).isFalse();
   }
 
   @Test
-  void sweepsOnlyThePendingZonesThatDoNotFitTheBatch() {
+  void holdsOnlyThePendingZonesThatDoNotFitTheBatch() {
     for (int i = 0; i < 4; i++) {
       domain.importNames(domain.createZone(ZoneStatus.PENDING), 60, RDATA_BYTES);
     }
     long successor = domain.createZone(ZoneStatus.ACTIVE);
     domain.importNames(successor, 60, RDATA_BYTES);
-    assertThat(domain.applyBatch().sweeps())
-        .extracting(Sweep::zoneId)
+    assertThat(domain.applyBatch().zones())
+        .extracting(ZoneState::zoneId)
         .hasSize(3)
         .doesNotContain(successor);
   }
@@ -94,8 +92,7 @@ class BuildBudgetTest {
     domain.deleteZone(other);
     domain.importNames(owner, 1, 4);
     domain.storeQueries.clear();
-    assertThat(domain.computeOutcome(BuildMode.SHARED, List.of()))
-        .isInstanceOf(BuildOutcome.Built.class);
+    assertThat(domain.computeOutcome(BuildMode.SHARED)).isInstanceOf(BuildOutcome.Built.class);
     assertThat(domain.storeQueries)
         .filteredOn(query -> !query.ranges().isEmpty())
         .hasSize(2)

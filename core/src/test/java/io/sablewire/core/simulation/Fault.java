@@ -4,7 +4,7 @@ package io.sablewire.core.simulation;
 enum Fault {
   /** Events are duplicated, reordered, or dropped until the outbox publishes them again. */
   UNRELIABLE_EVENTS,
-  /** Limits so low that full builds become sweeps and edits become split builds. */
+  /** Limits so low that zones get images, and edits overflow a batch. */
   LOW_LIMITS,
   LAGGING_STANDBYS,
   LAGGING_ROOTS,
@@ -18,5 +18,7 @@ enum Fault {
   RETENTION_GAPS,
   RESTORES,
   FAILING_DOMAINS,
-  CORRUPT_KEYS
+  CORRUPT_KEYS,
+  /** Every copy of an image is lost. */
+  LOST_IMAGES
 }

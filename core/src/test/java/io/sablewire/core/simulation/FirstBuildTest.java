@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A domain whose first build in a store opens a sweep. */
+/** A domain whose first build in a store holds a zone. */
 class FirstBuildTest {
   private final ScriptedDomain domain =
       new ScriptedDomain(new BuildLimits(10, 10, 2, 1 << 20, 1 << 20, 8));
@@ -28,7 +28,7 @@ class FirstBuildTest {
     domain.applyBatch();
     do {
       assertThat(domain.findServedOwner()).isEmpty();
-    } while (domain.advanceSweep(zoneId).hasOpenWork());
+    } while (domain.advanceZone(zoneId).hasOpenWork());
     assertThat(domain.findServedOwner()).contains(new DomainValue(zoneId, false));
   }
 
@@ -40,7 +40,7 @@ class FirstBuildTest {
     }
     domain.setStatus(zoneId, ZoneStatus.ACTIVE);
     assertThat(domain.applyBatch().isOwnerUnknown()).isFalse();
-    assertThat(domain.advanceSweep(zoneId).isOwnerUnknown()).isFalse();
+    assertThat(domain.advanceZone(zoneId).isOwnerUnknown()).isFalse();
   }
 
   @Test
@@ -51,22 +51,24 @@ class FirstBuildTest {
   }
 
   @Test
-  void servesAnActiveCreationThatIsMergedWithALaterImport() {
+  void servesAnActiveCreationThatIsMergedWithALaterImportOnceItIsWhole() {
     long activeZoneId = domain.createZone(ZoneStatus.ACTIVE);
     domain.importNames(activeZoneId, 20, 4);
-    domain.applyBatch();
+    assertThat(domain.applyBatch().isOwnerUnknown()).isFalse();
+    assertThat(domain.findServedOwner()).isEmpty();
+    domain.completeZone(activeZoneId);
     assertThat(domain.findServedOwner()).contains(new DomainValue(activeZoneId, false));
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"refill", "restore", "failure"})
+  @ValueSource(strings = {"restore", "failure"})
   void withholdsAnActiveCreationThatAnEarlierStoreMayHaveServed(String cause) {
     long activeZoneId = domain.createZone(ZoneStatus.ACTIVE);
     domain.importNames(activeZoneId, 20, 4);
-    switch (cause) {
-      case "refill" -> domain.markUnfilled();
-      case "restore" -> domain.commitRestore(activeZoneId);
-      default -> domain.flagFailure();
+    if (cause.equals("restore")) {
+      domain.commitRestore(activeZoneId);
+    } else {
+      domain.flagFailure();
     }
     assertThat(domain.applyBatch().withheldZoneId()).isEqualTo(activeZoneId);
     assertThat(domain.findServedOwner()).isEmpty();
@@ -77,7 +79,7 @@ class FirstBuildTest {
     domain.setStatus(zoneId, ZoneStatus.ACTIVE);
     domain.commitRestore(zoneId);
     assertThat(domain.applyBatch().isOwnerUnknown()).isTrue();
-    assertThat(domain.advanceSweep(zoneId).isOwnerUnknown()).isTrue();
+    assertThat(domain.advanceZone(zoneId).isOwnerUnknown()).isTrue();
   }
 
   @ParameterizedTest
@@ -89,6 +91,6 @@ class FirstBuildTest {
     }
     domain.flagFailure();
     assertThat(domain.applyBatch().failure()).isNull();
-    assertThat(domain.advanceSweep(zoneId).isOwnerUnknown()).isTrue();
+    assertThat(domain.advanceZone(zoneId).isOwnerUnknown()).isTrue();
   }
 }

@@ -37,7 +37,7 @@ class GroupBuildTest {
   private final ModelDatabase database = new ModelDatabase(2);
   private final HistoryGenerator generator = new HistoryGenerator(database, random);
   private final ModelStore store = new ModelStore();
-  private final WorkQueue queue = new WorkQueue(BuildPlanner.TARGETED, LIMITS, () -> 0);
+  private final WorkQueue queue = new WorkQueue(BuildPlanner.TARGETED, () -> 0);
   private final BatchBuilder builder =
       new BatchBuilder(
           BuildPlanner.TARGETED,
@@ -64,7 +64,7 @@ class GroupBuildTest {
     createZone(first);
     editNames(first, 40, 4);
     applyBatch(BuildRequest.of(first, 0));
-    DomainImage.ZoneImage full = getZone(first);
+    DomainRevision.ZoneRevision full = getZone(first);
     NavigableMap<NameKey, NameRecords> kept =
         new TreeMap<>(full.names().subMap(parseName("n4"), parseName("n6")));
     generator.commitZone(
@@ -91,7 +91,7 @@ class GroupBuildTest {
             OptionalLong.empty(),
             Map.of(),
             Map.of(),
-            List.of(),
+            Map.of(),
             List.of(unconfirmed),
             null,
             BuildMode.SHARED);
@@ -105,7 +105,7 @@ class GroupBuildTest {
     return DnsName.parse(name).key();
   }
 
-  private DomainImage.ZoneImage getZone(DnsName domain) {
+  private DomainRevision.ZoneRevision getZone(DnsName domain) {
     return database.heads.get(domain).zones.firstEntry().getValue();
   }
 
@@ -114,7 +114,7 @@ class GroupBuildTest {
     generator.commitZone(
         database.heads.get(domain),
         Change.Kind.CREATE_ZONE,
-        new DomainImage.ZoneImage(id, ZoneStatus.ACTIVE, Map.of(), id, new TreeMap<>()),
+        new DomainRevision.ZoneRevision(id, ZoneStatus.ACTIVE, Map.of(), id, new TreeMap<>()),
         List.of());
     applyBatch(BuildRequest.of(domain, 0));
   }
@@ -122,7 +122,7 @@ class GroupBuildTest {
   private Change editNames(DnsName domain, int nameCount, int rdataBytes) {
     NavigableMap<NameKey, NameRecords> names =
         ScriptedDomain.createNames(nameCount, 60, rdataBytes);
-    DomainImage.ZoneImage zone = getZone(domain);
+    DomainRevision.ZoneRevision zone = getZone(domain);
     return generator.commitEdit(
             database.heads.get(domain),
             zone.withNames(zone.generation(), names),

@@ -1,7 +1,6 @@
 package io.sablewire.core.simulation;
 
 import com.google.common.collect.Iterables;
-import io.sablewire.core.keys.EdgeKeys;
 import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.Change;
 import io.sablewire.core.model.Change.Kind;
@@ -12,7 +11,7 @@ import io.sablewire.core.model.NameRecords;
 import io.sablewire.core.model.RRset;
 import io.sablewire.core.model.Setting;
 import io.sablewire.core.model.ZoneStatus;
-import io.sablewire.core.simulation.DomainImage.ZoneImage;
+import io.sablewire.core.simulation.DomainRevision.ZoneRevision;
 import io.sablewire.core.store.DomainState;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -55,28 +54,28 @@ final class HistoryGenerator {
     return Iterables.get(elements, random.nextInt(elements.size()));
   }
 
-  DomainImage commitRandomWrite() {
-    DomainImage head = chooseElement(database.heads.values());
+  DomainRevision commitRandomWrite() {
+    DomainRevision head = chooseElement(database.heads.values());
     int choice = random.nextInt(100);
     if (head.zones.isEmpty() || (choice < 5 && head.zones.size() < MAX_ZONES)) {
       long id = database.generateZoneId(head.domain);
-      ZoneImage zone =
-          new ZoneImage(
+      ZoneRevision zone =
+          new ZoneRevision(
               id, chooseElement(List.of(ZoneStatus.values())), Map.of(), id, new TreeMap<>());
       return commitZone(head, Kind.CREATE_ZONE, zone, List.of());
     }
-    ZoneImage zone = chooseElement(head.zones.values());
+    ZoneRevision zone = chooseElement(head.zones.values());
     if (choice < 55) {
       return editRecords(head, zone);
     } else if (choice < 68) {
       return updateSetting(head, Kind.UPDATE_SETTINGS, zone);
     } else if (choice < 78) {
-      ZoneImage updated = zone.withStatus(chooseElement(List.of(ZoneStatus.values())));
+      ZoneRevision updated = zone.withStatus(chooseElement(List.of(ZoneStatus.values())));
       return choice < 76
           ? commitZone(head, Kind.UPDATE_STATUS, updated, List.of())
           : updateSetting(head, Kind.UPDATE_STATUS, updated);
     } else if (choice < 90) {
-      return commitZone(head, Kind.IMPORT, editRows(zone, database.generateId(), 20), List.of());
+      return importRows(head, zone);
     } else if (choice < 96) {
       // A rebuild request follows rows that were changed without a change entry.
       Kind kind = choice < 94 ? Kind.REBUILD : Kind.UNKNOWN;
@@ -85,40 +84,105 @@ final class HistoryGenerator {
     return deleteZone(head, zone);
   }
 
-  DomainImage deleteZone(DomainImage head, ZoneImage zone) {
-    SortedMap<Long, ZoneImage> zones = new TreeMap<>(head.zones);
+  /** Commits the zone's job, staged or not, or else one that begins now. */
+  private DomainRevision importRows(DomainRevision head, ZoneRevision zone) {
+    return commitJob(database.jobs.computeIfAbsent(zone.id(), _ -> createJob(head, zone)));
+  }
+
+  private ModelJob createJob(DomainRevision head, ZoneRevision zone) {
+    // A rollback point has the rows of the last version in which its generation was live.
+    Map<Long, ZoneRevision> points = new TreeMap<>();
+    head.listHistory().stream()
+        .map(old -> old.zones.get(zone.id()))
+        .filter(old -> old != null && old.generation() != zone.generation())
+        .forEach(old -> points.put(old.generation(), old));
+    return points.isEmpty() || random.nextInt(4) > 0
+        ? new ModelJob(head, editRows(zone, database.generateId(), 20), true)
+        : new ModelJob(head, chooseElement(points.values()), false);
+  }
+
+  /** Begins, advances, cancels or commits the job of a random zone. Returns a commit, or null. */
+  DomainRevision advanceJob() {
+    DomainRevision head = chooseElement(database.heads.values());
+    if (head.zones.isEmpty()) {
+      return null;
+    }
+    ZoneRevision zone = chooseElement(head.zones.values());
+    ModelJob job = database.jobs.get(zone.id());
+    if (job == null) {
+      database.jobs.put(zone.id(), createJob(head, zone));
+    } else if (random.nextInt(20) == 0) {
+      database.jobs.remove(zone.id());
+    } else if (job.isStaged && random.nextBoolean()) {
+      return commitJob(job);
+    } else {
+      job.copyEdits(head);
+    }
+    return null;
+  }
+
+  /** An import that is not staged sometimes lists the names that differ. */
+  DomainRevision commitJob(ModelJob job) {
+    DomainRevision head = database.heads.get(job.domain);
+    ZoneRevision zone = head.zones.get(job.zoneId);
+    job.copyEdits(head);
+    database.jobs.remove(job.zoneId);
+    Set<NameKey> listed = new TreeSet<>();
+    if (!job.isStaged && random.nextInt(4) == 0) {
+      listed.add(NameKey.APEX);
+      NAMES.stream()
+          .filter(name -> !Objects.equals(zone.names().get(name), job.names.get(name)))
+          .forEach(listed::add);
+    }
+    SortedMap<Long, ZoneRevision> zones = new TreeMap<>(head.zones);
+    zones.put(zone.id(), zone.withNames(job.generation, job.names));
+    Change change =
+        new Change(
+            head.domain,
+            createNextVersion(head),
+            head.version.historyToken(),
+            zone.id(),
+            Kind.IMPORT,
+            List.copyOf(listed),
+            List.of(),
+            List.of());
+    return commitChange(head, change, zones);
+  }
+
+  DomainRevision deleteZone(DomainRevision head, ZoneRevision zone) {
+    SortedMap<Long, ZoneRevision> zones = new TreeMap<>(head.zones);
     zones.remove(zone.id());
     return commitChange(
         head, createChange(head, zone.id(), Kind.DELETE_ZONE, List.of(), null), zones);
   }
 
   /** Commits one of the writes by which a domain passes from one zone to another. */
-  DomainImage commitHandoverWrite() {
-    DomainImage head = chooseElement(database.heads.values());
+  DomainRevision commitHandoverWrite() {
+    DomainRevision head = chooseElement(database.heads.values());
     if (head.zones.size() < 2) {
       long id = database.generateZoneId(head.domain);
       return commitZone(
           head,
           Kind.CREATE_ZONE,
-          new ZoneImage(id, ZoneStatus.PENDING, Map.of(), id, new TreeMap<>()),
+          new ZoneRevision(id, ZoneStatus.PENDING, Map.of(), id, new TreeMap<>()),
           List.of());
     }
-    ZoneImage zone = chooseElement(head.zones.values());
+    ZoneRevision zone = chooseElement(head.zones.values());
     return switch (random.nextInt(12)) {
       case 0, 1, 2 ->
           commitZone(head, Kind.UPDATE_STATUS, zone.withStatus(ZoneStatus.ACTIVE), List.of());
       case 3 ->
           commitZone(head, Kind.UPDATE_STATUS, zone.withStatus(ZoneStatus.SUSPENDED), List.of());
-      case 4, 5, 6 ->
-          commitZone(head, Kind.IMPORT, editRows(zone, database.generateId(), 20), List.of());
+      case 4, 5, 6 -> importRows(head, zone);
       case 7 -> deleteZone(head, zone);
       default -> commitRandomWrite();
     };
   }
 
   /** Accepts the database's history over that of the edge, as the operator command does. */
-  DomainImage acceptHistory(DomainState edge) {
-    DomainImage head = database.heads.get(edge.domain());
+  DomainRevision acceptHistory(DomainState edge) {
+    DomainRevision head = database.heads.get(edge.domain());
+    database.jobs.values().removeIf(job -> job.domain.equals(head.domain));
     long number = Math.max(head.version.number(), edge.version().number()) + 1;
     Change change =
         new Change(
@@ -130,11 +194,11 @@ final class HistoryGenerator {
             List.of(),
             List.of(),
             List.of());
-    return database.commitImage(
-        new DomainImage(head, change, edge.version().historyToken(), head.zones));
+    return database.commitRevision(
+        new DomainRevision(head, change, edge.version().historyToken(), head.zones));
   }
 
-  private DomainImage editRecords(DomainImage head, ZoneImage zone) {
+  private DomainRevision editRecords(DomainRevision head, ZoneRevision zone) {
     NavigableMap<NameKey, NameRecords> names = new TreeMap<>(zone.names());
     Set<NameKey> editedNames = new LinkedHashSet<>();
     Set<Integer> editedTypes = new TreeSet<>();
@@ -146,10 +210,10 @@ final class HistoryGenerator {
     return commitEdit(head, zone.withNames(zone.generation(), names), editedNames, editedTypes);
   }
 
-  DomainImage commitEdit(
-      DomainImage head, ZoneImage zone, Set<NameKey> editedNames, Set<Integer> editedTypes) {
+  DomainRevision commitEdit(
+      DomainRevision head, ZoneRevision zone, Set<NameKey> editedNames, Set<Integer> editedTypes) {
     Map<NameKey, NameRecords> oldNames = head.zones.get(zone.id()).names();
-    SortedMap<Long, ZoneImage> zones = new TreeMap<>(head.zones);
+    SortedMap<Long, ZoneRevision> zones = new TreeMap<>(head.zones);
     zones.put(zone.id(), zone);
     Change change =
         new Change(
@@ -166,12 +230,14 @@ final class HistoryGenerator {
                 .toList(),
             List.copyOf(editedTypes),
             List.of());
-    DomainImage image = commitChange(head, change, zones);
-    editedNames.forEach(name -> image.requestedKeys.add(EdgeKeys.getNameKey(zone.id(), name)));
-    return image;
+    ModelJob job = database.jobs.get(zone.id());
+    if (job != null) {
+      job.addressedNames.addAll(editedNames);
+    }
+    return commitChange(head, change, zones);
   }
 
-  private ZoneImage editRows(ZoneImage zone, long generation, int maxEdits) {
+  private ZoneRevision editRows(ZoneRevision zone, long generation, int maxEdits) {
     NavigableMap<NameKey, NameRecords> names =
         random.nextInt(5) == 0 ? new TreeMap<>() : new TreeMap<>(zone.names());
     for (int count = random.nextInt(maxEdits + 1); count > 0; count--) {
@@ -197,7 +263,7 @@ final class HistoryGenerator {
     return type;
   }
 
-  private DomainImage updateSetting(DomainImage head, Kind kind, ZoneImage zone) {
+  private DomainRevision updateSetting(DomainRevision head, Kind kind, ZoneRevision zone) {
     Map<String, Object> settings = new TreeMap<>(zone.settings());
     Setting setting = chooseElement(List.of(Setting.values()));
     String name = random.nextInt(20) == 0 ? UNKNOWN_SETTING : setting.toString();
@@ -214,14 +280,15 @@ final class HistoryGenerator {
     if (random.nextInt(5) == 0) {
       settings.remove(name);
     }
-    ZoneImage updated =
-        new ZoneImage(zone.id(), zone.status(), settings, zone.generation(), zone.names());
+    ZoneRevision updated =
+        new ZoneRevision(zone.id(), zone.status(), settings, zone.generation(), zone.names());
     return commitZone(head, kind, updated, List.of(name));
   }
 
   /** Commits {@code zone}. If it owns the domain, the previous owner becomes moved. */
-  DomainImage commitZone(DomainImage head, Kind kind, ZoneImage zone, List<String> settingNames) {
-    SortedMap<Long, ZoneImage> zones = new TreeMap<>(head.zones);
+  DomainRevision commitZone(
+      DomainRevision head, Kind kind, ZoneRevision zone, List<String> settingNames) {
+    SortedMap<Long, ZoneRevision> zones = new TreeMap<>(head.zones);
     if (zone.status().isOwner()) {
       zones.replaceAll(
           (_, other) -> other.status().isOwner() ? other.withStatus(ZoneStatus.MOVED) : other);
@@ -233,7 +300,7 @@ final class HistoryGenerator {
   }
 
   private Change createChange(
-      DomainImage head, long zoneId, Kind kind, List<String> settingNames, ZoneStatus status) {
+      DomainRevision head, long zoneId, Kind kind, List<String> settingNames, ZoneStatus status) {
     return new Change(
         head.domain,
         createNextVersion(head),
@@ -246,12 +313,12 @@ final class HistoryGenerator {
         status);
   }
 
-  private DomainVersion createNextVersion(DomainImage head) {
+  private DomainVersion createNextVersion(DomainRevision head) {
     return new DomainVersion(head.version.number() + 1, database.generateId());
   }
 
-  private DomainImage commitChange(
-      DomainImage head, Change change, SortedMap<Long, ZoneImage> zones) {
-    return database.commitImage(new DomainImage(head, change, head.acceptedToken, zones));
+  private DomainRevision commitChange(
+      DomainRevision head, Change change, SortedMap<Long, ZoneRevision> zones) {
+    return database.commitRevision(new DomainRevision(head, change, head.acceptedToken, zones));
   }
 }

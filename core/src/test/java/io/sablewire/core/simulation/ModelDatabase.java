@@ -13,20 +13,22 @@ import java.util.TreeMap;
 
 /** A database shard that keeps every version of every domain, abandoned histories included. */
 final class ModelDatabase {
-  final SortedMap<DnsName, DomainImage> heads = new TreeMap<>();
+  final SortedMap<DnsName, DomainRevision> heads = new TreeMap<>();
   // The changes up to these versions are no longer retained.
   final Map<DnsName, Long> droppedVersions = new HashMap<>();
   final Set<DnsName> restoredDomains = new HashSet<>();
   // Reading the rows of these domains fails with an error that is not transient.
   final Set<DnsName> failingDomains = new HashSet<>();
-  private final Map<Long, DomainImage> imagesByToken = new HashMap<>();
+  // By zone id.
+  final SortedMap<Long, ModelJob> jobs = new TreeMap<>();
+  private final Map<Long, DomainRevision> revisionsByToken = new HashMap<>();
   private final Map<Long, DnsName> domainsByZoneId = new HashMap<>();
   private long lastId;
 
   ModelDatabase(int domainCount) {
     for (int i = 0; i < domainCount; i++) {
       DnsName domain = DnsName.parse("d" + i + ".test");
-      heads.put(domain, new DomainImage(domain));
+      heads.put(domain, new DomainRevision(domain));
     }
   }
 
@@ -45,17 +47,20 @@ final class ModelDatabase {
         : domainsByZoneId.get(EdgeKeys.decodeZoneId(key));
   }
 
-  DomainImage commitImage(DomainImage image) {
-    heads.put(image.domain, image);
-    imagesByToken.put(image.version.historyToken(), image);
-    return image;
+  DomainRevision commitRevision(DomainRevision revision) {
+    heads.put(revision.domain, revision);
+    jobs.values()
+        .removeIf(
+            job -> job.domain.equals(revision.domain) && !revision.zones.containsKey(job.zoneId));
+    revisionsByToken.put(revision.version.historyToken(), revision);
+    return revision;
   }
 
-  /** Returns the image that {@code state} was built from, or null if there never was one. */
-  DomainImage findImage(DomainState state) {
+  /** Returns the revision that {@code state} was built from, or null if there never was one. */
+  DomainRevision findRevision(DomainState state) {
     return state.version().number() == 0
         ? heads.get(state.domain()).listHistory().getFirst()
-        : imagesByToken.get(state.version().historyToken());
+        : revisionsByToken.get(state.version().historyToken());
   }
 
   /** Loses the last commits of {@code domain}, as a restore from backup does. */
@@ -64,9 +69,12 @@ final class ModelDatabase {
     droppedVersions.computeIfPresent(
         domain, (_, version) -> Math.min(version, heads.get(domain).version.number()));
     restoredDomains.add(domain);
+    jobs.values().removeIf(job -> job.domain.equals(domain));
   }
 
-  static DomainImage findAncestor(DomainImage image, int distance) {
-    return distance == 0 || image.parent == null ? image : findAncestor(image.parent, distance - 1);
+  static DomainRevision findAncestor(DomainRevision revision, int distance) {
+    return distance == 0 || revision.parent == null
+        ? revision
+        : findAncestor(revision.parent, distance - 1);
   }
 }

@@ -15,7 +15,7 @@ import io.sablewire.core.model.Zone;
 import io.sablewire.core.model.ZoneSettings;
 import io.sablewire.core.model.ZoneTraits;
 import io.sablewire.core.plan.BuildScope;
-import io.sablewire.core.simulation.DomainImage.ZoneImage;
+import io.sablewire.core.simulation.DomainRevision.ZoneRevision;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -32,7 +32,7 @@ import java.util.Set;
 final class ModelSnapshot implements ZoneSnapshot {
   private static final ObjectMapper MAPPER = new ObjectMapper();
 
-  private final Map<DnsName, DomainImage> images = new HashMap<>();
+  private final Map<DnsName, DomainRevision> revisions = new HashMap<>();
   private final Map<Long, NavigableMap<NameKey, NameRecords>> generations = new HashMap<>();
   private final Set<Long> failingGenerations = new HashSet<>();
   private final Map<DnsName, Long> droppedVersions;
@@ -47,13 +47,17 @@ final class ModelSnapshot implements ZoneSnapshot {
     this.random = random;
     this.beforeRead = beforeRead;
     droppedVersions = Map.copyOf(database.droppedVersions);
-    for (DomainImage head : database.heads.values()) {
+    // Any other generation that is not live reads as if it had been deleted.
+    if (isPrimary) {
+      database.jobs.values().forEach(job -> generations.put(job.generation, job.names));
+    }
+    for (DomainRevision head : database.heads.values()) {
       int lag = maxLag == 0 || random.nextBoolean() ? 0 : random.nextInt(maxLag + 1);
-      DomainImage image = ModelDatabase.findAncestor(head, lag);
-      images.put(image.domain, image);
-      for (ZoneImage zone : image.zones.values()) {
+      DomainRevision revision = ModelDatabase.findAncestor(head, lag);
+      revisions.put(revision.domain, revision);
+      for (ZoneRevision zone : revision.zones.values()) {
         generations.put(zone.generation(), zone.names());
-        if (database.failingDomains.contains(image.domain)) {
+        if (database.failingDomains.contains(revision.domain)) {
           failingGenerations.add(zone.generation());
         }
       }
@@ -71,37 +75,43 @@ final class ModelSnapshot implements ZoneSnapshot {
     beforeRead.run();
     List<DomainRow> rows = new ArrayList<>();
     for (ChangeQuery query : queries) {
-      DomainImage image = images.get(query.domain());
-      List<Zone> zones = image.zones.values().stream().map(zone -> toZone(image, zone)).toList();
+      DomainRevision revision = revisions.get(query.domain());
+      List<Zone> zones =
+          revision.zones.values().stream().map(zone -> toZone(revision, zone)).toList();
       List<Change> changes = listChanges(query, 0);
       boolean hasAllChanges =
-          !changes.isEmpty() && changes.getLast().version().equals(image.version);
+          !changes.isEmpty() && changes.getLast().version().equals(revision.version);
       rows.add(
           new DomainRow(
-              image.domain, image.version, image.acceptedToken, zones, changes, hasAllChanges));
+              revision.domain,
+              revision.version,
+              revision.acceptedToken,
+              zones,
+              changes,
+              hasAllChanges));
     }
     return rows;
   }
 
-  private static Zone toZone(DomainImage image, ZoneImage zone) {
+  private static Zone toZone(DomainRevision revision, ZoneRevision zone) {
     ZoneSettings settings = ZoneSettings.DEFAULTS.applyPatch(MAPPER.valueToTree(zone.settings()));
     return new Zone(
         zone.id(),
-        image.domain,
+        revision.domain,
         zone.status(),
         settings,
         zone.generation(),
-        image.version.number());
+        revision.version.number());
   }
 
   @Override
   public Map<Long, DnsName> findZoneDomains(Collection<Long> zoneIds) {
     Map<Long, DnsName> domains = new HashMap<>();
-    for (DomainImage head : images.values()) {
-      for (DomainImage image : head.listHistory()) {
+    for (DomainRevision head : revisions.values()) {
+      for (DomainRevision revision : head.listHistory()) {
         zoneIds.stream()
-            .filter(image.zones.keySet()::contains)
-            .forEach(id -> domains.put(id, image.domain));
+            .filter(revision.zones.keySet()::contains)
+            .forEach(id -> domains.put(id, revision.domain));
       }
     }
     return domains;
@@ -116,9 +126,9 @@ final class ModelSnapshot implements ZoneSnapshot {
   private List<Change> listChanges(ChangeQuery query, int minPageSize) {
     long afterVersion =
         Math.max(query.afterVersion(), droppedVersions.getOrDefault(query.domain(), 0L));
-    return images.get(query.domain()).listHistory().stream()
-        .filter(image -> image.version.number() > afterVersion)
-        .map(image -> image.change)
+    return revisions.get(query.domain()).listHistory().stream()
+        .filter(revision -> revision.version.number() > afterVersion)
+        .map(revision -> revision.change)
         .limit(random.nextInt(minPageSize, 6))
         .toList();
   }

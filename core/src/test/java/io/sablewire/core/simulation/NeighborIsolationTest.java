@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sablewire.core.build.BuildLimits;
 import io.sablewire.core.build.BuildOutcome;
 import io.sablewire.core.build.StoreReader;
-import io.sablewire.core.build.SweepRange;
+import io.sablewire.core.build.ZoneStep;
 import io.sablewire.core.model.Change;
 import io.sablewire.core.model.DnsName;
 import io.sablewire.core.model.DomainVersion;
@@ -28,33 +28,46 @@ class NeighborIsolationTest {
 
   private final ScriptedDomain giant = new ScriptedDomain(LIMITS);
   private final long zoneId = giant.createZone(ZoneStatus.ACTIVE);
-  private final WorkQueue queue = new WorkQueue(BuildPlanner.TARGETED, LIMITS, () -> 0);
+  private final WorkQueue queue = new WorkQueue(BuildPlanner.TARGETED, () -> 0);
   private final GroupSelector selector = new GroupSelector(queue, Duration.ZERO, () -> 0);
 
   @Test
-  void startsANeighborsEditWithoutTheImportOrTheRangesOfAGiant() {
+  void startsANeighborsEditWithoutTheImportOfAGiant() {
     queue.addEvent(giant.importNames(zoneId, 200, 4), 0, 0);
     assertThat(startNeighborEdit()).hasSize(1);
   }
 
   @Test
-  void startsANeighborsEditWhileABulkWorkerHoldsARange() {
+  void startsANeighborsEditWhileABulkWorkerHoldsAStep() {
     DnsName domain = giant.importNames(zoneId, 200, 4).domain();
     giant.applyBatch();
-    SweepRange range = giant.scanRange(zoneId, 4);
-    var _ = queue.addRange(domain, 0, range);
+    ZoneStep step = giant.planStep(zoneId);
+    var _ = queue.addStep(domain, 0, step);
     assertThat(selector.startGroup(true).tasks()).hasSize(1);
-    var _ = queue.addRange(domain, 0, range);
+    var _ = queue.addStep(domain, 0, step);
     assertThat(startNeighborEdit()).hasSize(1);
   }
 
   @Test
-  void purgesAGiantInANeighborsGroupWithBoundedReadsAndWrites() {
+  void purgesAGiantWithAnImageWithoutAScan() {
     giant.importNames(zoneId, 200, 4);
     giant.applyBatch();
-    while (giant.getState().hasOpenWork()) {
-      giant.advanceSweep(zoneId);
-    }
+    giant.completeZone(zoneId);
+    Change deletion = giant.deleteZone(zoneId);
+    giant.storeQueries.clear();
+
+    BuildOutcome outcome = giant.buildEvent(deletion, giant.openSnapshot());
+
+    // The domain key, the zone's range, the pointer and the overlay's range.
+    assertThat(((BuildOutcome.Built) outcome).batch().mutations()).hasSize(4);
+    assertThat(giant.storeQueries).allMatch(query -> query.ranges().isEmpty());
+  }
+
+  @Test
+  void purgesAGiantInANeighborsGroupWithBoundedReadsAndWrites() {
+    giant.applyBatch();
+    giant.editNames(zoneId, 20, 4);
+    giant.applyBatch();
     Change deletion = giant.deleteZone(zoneId);
     giant.storeQueries.clear();
 

@@ -7,7 +7,7 @@ import io.sablewire.core.model.DnsName;
 import io.sablewire.core.model.NameRecords;
 import io.sablewire.core.model.RRset;
 import io.sablewire.core.model.ZoneStatus;
-import io.sablewire.core.simulation.DomainImage.ZoneImage;
+import io.sablewire.core.simulation.DomainRevision.ZoneRevision;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -26,9 +26,9 @@ final class Oracle {
 
   private Oracle() {}
 
-  static NavigableMap<Bytes, Bytes> rebuildDomain(DnsName domain, Collection<ZoneImage> zones) {
+  static NavigableMap<Bytes, Bytes> rebuildDomain(DnsName domain, Collection<ZoneRevision> zones) {
     NavigableMap<Bytes, Bytes> keys = new TreeMap<>();
-    for (ZoneImage zone : zones) {
+    for (ZoneRevision zone : zones) {
       if (zone.status() == ZoneStatus.ACTIVE || zone.status() == ZoneStatus.SUSPENDED) {
         ByteArrayDataOutput value = ByteStreams.newDataOutput();
         value.writeLong(zone.id());
@@ -40,7 +40,7 @@ final class Oracle {
     return keys;
   }
 
-  private static void rebuildZone(ZoneImage zone, Map<Bytes, Bytes> keys) {
+  private static void rebuildZone(ZoneRevision zone, Map<Bytes, Bytes> keys) {
     int flags = getSetting(zone, "flatten_cnames", false) ? 8 : 0;
     SortedMap<Integer, RRset> apex = new TreeMap<>();
     for (NameRecords name : zone.names().values()) {
@@ -84,11 +84,11 @@ final class Oracle {
   }
 
   @SuppressWarnings("unchecked") // The generator gives each setting the type of its default.
-  private static <T> T getSetting(ZoneImage zone, String name, T defaultValue) {
+  private static <T> T getSetting(ZoneRevision zone, String name, T defaultValue) {
     return (T) zone.settings().getOrDefault(name, defaultValue);
   }
 
-  private static Bytes encodeKey(ZoneImage zone, int tag) {
+  private static Bytes encodeKey(ZoneRevision zone, int tag) {
     ByteArrayDataOutput key = ByteStreams.newDataOutput();
     key.writeByte(2);
     key.writeLong(zone.id());

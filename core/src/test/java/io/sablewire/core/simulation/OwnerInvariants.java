@@ -8,8 +8,6 @@ import io.sablewire.core.keys.KeyRange;
 import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.Change;
 import io.sablewire.core.model.NameKey;
-import io.sablewire.core.plan.BuildPlanner;
-import io.sablewire.core.plan.ScopeKind;
 import io.sablewire.core.store.BuildState;
 import io.sablewire.core.store.DomainState;
 import java.util.List;
@@ -18,26 +16,23 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 
-/** Checks the domain key after a batch that leaves a sweep or a split build open. */
+/** Checks the domain key and the serial after a batch. */
 final class OwnerInvariants {
-  private static final Set<Change.Kind> RECORD_CHANGE_KINDS =
-      Set.of(Change.Kind.IMPORT, Change.Kind.EDIT_RECORDS, Change.Kind.UNKNOWN);
-
-  private final ModelStore.Image before;
+  private final ModelStore.Snapshot before;
   private final DomainState state;
   private final NavigableMap<Bytes, Bytes> keys;
   private final Bytes domainKey;
-  private final DomainImage image;
+  private final DomainRevision revision;
   private final DomainValue served;
   private final DomainValue previouslyServed;
   // The versions that changed the owner, newest first.
-  private final List<DomainImage> handovers;
+  private final List<DomainRevision> handovers;
   private final boolean hasAllChanges;
   private final Set<Bytes> corruptKeys;
 
   OwnerInvariants(
       ModelDatabase database,
-      ModelStore.Image before,
+      ModelStore.Snapshot before,
       DomainState state,
       NavigableMap<Bytes, Bytes> keys,
       Set<Bytes> corruptKeys) {
@@ -46,11 +41,11 @@ final class OwnerInvariants {
     this.state = state;
     this.keys = keys;
     domainKey = EdgeKeys.getDomainKey(state.domain());
-    image = database.findImage(state);
+    revision = database.findRevision(state);
     served = findOwner(keys);
     previouslyServed = findOwner(before.keys());
     handovers =
-        image.listHistory().reversed().stream()
+        revision.listHistory().reversed().stream()
             .filter(
                 old -> old.parent != null && !Objects.equals(findOwner(old), findOwner(old.parent)))
             .toList();
@@ -63,7 +58,7 @@ final class OwnerInvariants {
     return values.containsKey(domainKey) ? DomainValue.decode(values.get(domainKey)) : null;
   }
 
-  private DomainValue findOwner(DomainImage version) {
+  private DomainValue findOwner(DomainRevision version) {
     return findOwner(version.getExpectedKeys());
   }
 
@@ -72,24 +67,14 @@ final class OwnerInvariants {
   }
 
   void checkAll() {
-    DomainValue owner = findOwner(image);
+    DomainValue owner = findOwner(revision);
+    if (isActive(served) && state.getZone(served.zoneId()).isHeld()) {
+      check(served.equals(previouslyServed), "CompleteOwner", "%s is held in %s", served, state);
+      long serial = before.getState(state.domain()).serial();
+      check(state.serial() == serial, "HeldSerial", "%s", state);
+    }
     if (state.withheldZoneId() == 0) {
       check(Objects.equals(served, owner), "RightOwner", "%s in %s", served, state);
-      check(
-          !isActive(owner)
-              || (!hasAllChanges && owner.equals(previouslyServed))
-              || hasNoReplacedName(owner.zoneId(), handovers.getFirst()),
-          "CompleteOwner",
-          "%s",
-          state);
-      check(
-          !isActive(owner)
-              || owner.equals(previouslyServed)
-              || state.findSweep(owner.zoneId()).isEmpty()
-              || holdsAllImports(owner),
-          "CompleteOwner",
-          "an import before the activation is delayed in %s",
-          state);
       return;
     }
     check(new DomainValue(state.withheldZoneId(), false).equals(owner), "RightOwner", "%s", state);
@@ -99,7 +84,7 @@ final class OwnerInvariants {
         "%s",
         state);
     if (state.retainedZoneId() != 0
-        || (isActive(served) && !image.zones.containsKey(served.zoneId()))) {
+        || (isActive(served) && !revision.zones.containsKey(served.zoneId()))) {
       KeyRange range = EdgeKeys.getZoneRange(served.zoneId());
       check(
           served.equals(previouslyServed)
@@ -127,13 +112,7 @@ final class OwnerInvariants {
           "%s",
           state);
     }
-    check(
-        state.findSweep(owner.zoneId()).isPresent()
-            || (state.splitBuild() != null
-                && state.splitBuild().findRange(owner.zoneId()).isPresent()),
-        "PromptActivation",
-        "%s",
-        state);
+    check(state.getZone(owner.zoneId()).isHeld(), "PromptActivation", "%s", state);
   }
 
   /**
@@ -143,8 +122,8 @@ final class OwnerInvariants {
     if (!isActive(served) || served.zoneId() == state.withheldZoneId()) {
       return;
     }
-    List<DomainImage> history =
-        image.listHistory().reversed().stream()
+    List<DomainRevision> history =
+        revision.listHistory().reversed().stream()
             .dropWhile(old -> !served.equals(findOwner(old)))
             .toList();
     for (NameKey name : HistoryGenerator.NAMES) {
@@ -168,7 +147,7 @@ final class OwnerInvariants {
             .filter(version -> version <= previousVersion)
             .findFirst()
             .orElse(0);
-    List<DomainImage> candidates =
+    List<DomainRevision> candidates =
         handovers.stream()
             .filter(old -> old.version.number() >= firstVersion && served.equals(findOwner(old)))
             .toList();
@@ -186,7 +165,7 @@ final class OwnerInvariants {
 
   /** The key shows a former owner, and only activations that are reported as delayed follow it. */
   private void checkUnservedHandovers() {
-    for (DomainImage handover : handovers.subList(1, handovers.size())) {
+    for (DomainRevision handover : handovers.subList(1, handovers.size())) {
       if (Objects.equals(findOwner(handover), served)) {
         return;
       }
@@ -200,30 +179,9 @@ final class OwnerInvariants {
     check(served == null, "RightOwner", "%s never owned %s", served, state);
   }
 
-  /**
-   * Returns whether no change of {@code owner} that may change any record is delayed and precedes
-   * its first activation.
-   */
-  private boolean holdsAllImports(DomainValue owner) {
-    for (DomainImage old : image.listHistory()) {
-      Change change = old.change;
-      if (change != null
-          && change.zoneId() == owner.zoneId()
-          && RECORD_CHANGE_KINDS.contains(change.kind())
-          && BuildPlanner.TARGETED.classifyChange(change).kind() == ScopeKind.FULL
-          && state.getProgress(change) == BuildState.DELAYED) {
-        return false;
-      }
-      if (owner.equals(findOwner(old))) {
-        break;
-      }
-    }
-    return true;
-  }
-
   /** Returns whether each name is of the activation's version or later, or was changed by hand. */
-  private boolean hasNoReplacedName(long zoneId, DomainImage activation) {
-    List<DomainImage> history = image.listHistory();
+  private boolean hasNoReplacedName(long zoneId, DomainRevision activation) {
+    List<DomainRevision> history = revision.listHistory();
     for (NameKey name : HistoryGenerator.NAMES) {
       Bytes key = EdgeKeys.getNameKey(zoneId, name);
       if (!corruptKeys.contains(key)
@@ -239,7 +197,7 @@ final class OwnerInvariants {
     return true;
   }
 
-  private static boolean isChangedByHand(DomainImage version, Bytes key) {
+  static boolean isChangedByHand(DomainRevision version, Bytes key) {
     return version.change != null
         && version.change.kind() == Change.Kind.REBUILD
         && !Objects.equals(

@@ -23,10 +23,10 @@ class PurgeEvidenceTest {
 
   @Test
   void flagsADomainWhoseZoneHasNeitherRowNorTombstone() {
-    DomainImage created = new HistoryGenerator(database, random).commitRandomWrite();
+    DomainRevision created = new HistoryGenerator(database, random).commitRandomWrite();
     assertThat(created.zones).isNotEmpty();
     store.applyBatch(buildDomain(created.domain), BatchGuard::accepts);
-    database.commitImage(new DomainImage(created.parent, created.change, 0, new TreeMap<>()));
+    database.commitRevision(new DomainRevision(created.parent, created.change, 0, new TreeMap<>()));
 
     EdgeBatch batch = buildDomain(created.domain);
 

@@ -28,21 +28,25 @@ class RandomHistoryTest {
   void leavesTheBytesOfAFullRebuildAfterEveryBuild() {
     Multiset<String> counts = checkPlanner(BuildPlanner.TARGETED);
     assertThat(counts.count("accepted batch")).isGreaterThan(10 * HISTORY_COUNT);
-    assertThat(counts).doesNotContain("sweep", "split build", "rejected batch");
+    assertThat(counts).doesNotContain("Held", "Unverified", "rejected batch");
   }
 
   @Test
-  void movesNamesOnlyForwardThroughSweepsAndSplitBuilds() {
+  void leavesThoseBytesInZonesThatDoNotFitABatch() {
     Multiset<String> counts =
         runHistories(Simulation.Options.withFaults(Fault.UNRELIABLE_EVENTS, Fault.LOW_LIMITS));
     assertThat(counts.elementSet())
-        .contains("sweep", "extended sweep", "split build", "withheld owner");
+        .contains(
+            "Held", "Unverified", "catch-up round", "switch without a hold", "withheld owner");
   }
 
-  /** Every rule but the two that already have the narrowest scope. */
+  /** Every rule but those that already have the narrowest scope. */
   static Stream<String> listNarrowableRules() {
     return ScopeMinimalityTest.listRules().stream()
-        .filter(rule -> !Set.of("edit_records", "description").contains(rule));
+        .filter(
+            rule ->
+                !Set.of("edit_records", "description", "soa_serial", "notify_targets")
+                    .contains(rule));
   }
 
   @ParameterizedTest

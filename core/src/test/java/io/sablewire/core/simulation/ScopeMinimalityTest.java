@@ -23,7 +23,8 @@ class ScopeMinimalityTest {
   private static final String SEVERAL_RULES = "several rules";
 
   static List<String> listRules() {
-    List<String> rules = new ArrayList<>(List.of("wildcard edit", "NS edit", "DNAME edit"));
+    List<String> rules =
+        new ArrayList<>(List.of("wildcard edit", "NS edit", "DNAME edit", "listed import"));
     rules.add(HistoryGenerator.UNKNOWN_SETTING);
     Stream.of(Setting.values()).map(Setting::toString).forEach(rules::add);
     Stream.of(Change.Kind.values())
@@ -34,6 +35,9 @@ class ScopeMinimalityTest {
 
   /** Returns the one rule that decides the scope of {@code change}. */
   static String findRule(Change change) {
+    if (change.kind() == Change.Kind.IMPORT && !change.names().isEmpty()) {
+      return "listed import";
+    }
     List<String> rules = new ArrayList<>(change.settingNames());
     if (!Collections.disjoint(change.names(), HistoryGenerator.WILDCARD_NAMES)) {
       rules.add("wildcard edit");
@@ -57,15 +61,15 @@ class ScopeMinimalityTest {
     for (int seed = 0; seed < 300; seed++) {
       HistoryGenerator generator = new HistoryGenerator(new ModelDatabase(1), new Random(seed));
       for (int i = 0; i < 60; i++) {
-        DomainImage image = generator.commitRandomWrite();
-        BuildScope planned = BuildPlanner.TARGETED.classifyChange(image.change);
-        ScopeKind required = ScopeOracle.computeRequiredKind(image, planned.names());
+        DomainRevision revision = generator.commitRandomWrite();
+        BuildScope planned = BuildPlanner.TARGETED.classifyChange(revision.change);
+        ScopeKind required = ScopeOracle.computeRequiredKind(revision, planned.names());
         assertThat(planned.kind())
-            .as("seed=%d %s", seed, image.change)
+            .as("seed=%d %s", seed, revision.change)
             .isGreaterThanOrEqualTo(required);
-        assertThat(planned.names()).containsExactlyInAnyOrderElementsOf(image.change.names());
-        plannedKinds.merge(findRule(image.change), planned.kind(), ScopeKind::join);
-        requiredKinds.merge(findRule(image.change), required, ScopeKind::join);
+        assertThat(planned.names()).containsExactlyInAnyOrderElementsOf(revision.change.names());
+        plannedKinds.merge(findRule(revision.change), planned.kind(), ScopeKind::join);
+        requiredKinds.merge(findRule(revision.change), required, ScopeKind::join);
       }
     }
     plannedKinds.remove(SEVERAL_RULES);

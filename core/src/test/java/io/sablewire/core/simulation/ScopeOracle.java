@@ -21,18 +21,20 @@ import org.xbill.DNS.Type;
 final class ScopeOracle {
   private ScopeOracle() {}
 
-  /** Returns whether {@code planned} covers every key that the change of {@code image} alters. */
-  static boolean coversChangedKeys(BuildScope planned, DomainImage image) {
-    return planned.kind().includes(computeRequiredKind(image, planned.names()));
+  /**
+   * Returns whether {@code planned} covers every key that the change of {@code revision} alters.
+   */
+  static boolean coversChangedKeys(BuildScope planned, DomainRevision revision) {
+    return planned.kind().includes(computeRequiredKind(revision, planned.names()));
   }
 
   /**
    * Returns whether {@code build} has the documented scope of its changes, and one of them as its
-   * reason. This holds only without sweeps, split builds, repairs and lost history.
+   * reason. This holds only without open builds, repairs and lost history.
    */
-  static boolean isReportedAsDocumented(BuildRecord build, DomainImage image) {
+  static boolean isReportedAsDocumented(BuildRecord build, DomainRevision revision) {
     List<Change> changes =
-        image.listHistory().stream()
+        revision.listHistory().stream()
             .filter(old -> old.version.number() > build.fromVersion())
             .map(old -> old.change)
             .filter(change -> change.zoneId() == build.zoneId())
@@ -55,7 +57,8 @@ final class ScopeOracle {
           case UPDATE_SETTINGS -> ScopeKind.NAMES;
           case UPDATE_STATUS -> ScopeKind.NAMES_AND_METADATA;
           case DELETE_ZONE -> ScopeKind.PURGE;
-          case CREATE_ZONE, IMPORT, REBUILD, UNKNOWN -> ScopeKind.FULL;
+          case IMPORT -> change.names().isEmpty() ? ScopeKind.FULL : ScopeKind.NAMES_AND_METADATA;
+          case CREATE_ZONE, REBUILD, UNKNOWN -> ScopeKind.FULL;
         };
     return change.settingNames().stream()
         .map(ScopeOracle::getDocumentedKind)
@@ -64,23 +67,23 @@ final class ScopeOracle {
 
   private static ScopeKind getDocumentedKind(String settingName) {
     return switch (settingName) {
-      case "description" -> ScopeKind.NAMES;
+      case "description", "soa_serial", "notify_targets" -> ScopeKind.NAMES;
       case "min_ttl", "flatten_cnames" -> ScopeKind.NAMES_AND_METADATA;
       case HistoryGenerator.UNKNOWN_SETTING -> ScopeKind.FULL;
       default -> ScopeKind.APEX_AND_METADATA;
     };
   }
 
-  static ScopeKind computeRequiredKind(DomainImage image, Set<NameKey> plannedNames) {
-    Map<Bytes, Bytes> before = image.parent.getExpectedKeys();
-    Map<Bytes, Bytes> after = image.getExpectedKeys();
+  static ScopeKind computeRequiredKind(DomainRevision revision, Set<NameKey> plannedNames) {
+    Map<Bytes, Bytes> before = revision.parent.getExpectedKeys();
+    Map<Bytes, Bytes> after = revision.getExpectedKeys();
     ScopeKind required = ScopeKind.NAMES;
     for (Bytes key : Sets.union(before.keySet(), after.keySet())) {
       if (EdgeKeys.ALL_DOMAIN_KEYS.contains(key)
           || Objects.equals(before.get(key), after.get(key))) {
         continue;
       }
-      assertThat(EdgeKeys.decodeZoneId(key)).isEqualTo(image.change.zoneId());
+      assertThat(EdgeKeys.decodeZoneId(key)).isEqualTo(revision.change.zoneId());
       if (!EdgeKeys.isNameKey(key)) {
         required =
             required.join(after.containsKey(key) ? ScopeKind.NAMES_AND_METADATA : ScopeKind.PURGE);

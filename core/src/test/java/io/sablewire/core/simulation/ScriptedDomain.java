@@ -9,16 +9,15 @@ import io.sablewire.core.build.BuildLimits;
 import io.sablewire.core.build.BuildMode;
 import io.sablewire.core.build.BuildOutcome;
 import io.sablewire.core.build.BuildRequest;
-import io.sablewire.core.build.RangeScanner;
 import io.sablewire.core.build.ReadLimitException;
 import io.sablewire.core.build.StaleCutFinder;
 import io.sablewire.core.build.StoreReader;
-import io.sablewire.core.build.SweepRange;
+import io.sablewire.core.build.ZoneScan;
 import io.sablewire.core.build.ZoneSnapshot;
+import io.sablewire.core.build.ZoneStager;
+import io.sablewire.core.build.ZoneStep;
 import io.sablewire.core.keys.DomainValue;
 import io.sablewire.core.keys.EdgeKeys;
-import io.sablewire.core.keys.KeyRange;
-import io.sablewire.core.keys.UndoKeys;
 import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.Change;
 import io.sablewire.core.model.DnsName;
@@ -33,9 +32,6 @@ import io.sablewire.core.queue.WorkQueue;
 import io.sablewire.core.store.BatchGuard;
 import io.sablewire.core.store.DomainState;
 import io.sablewire.core.store.EdgeBatch;
-import io.sablewire.core.store.Mutation;
-import io.sablewire.core.store.PendingActivation;
-import io.sablewire.core.store.Sweep;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -50,20 +46,21 @@ import org.xbill.DNS.Type;
 /**
  * One domain whose writes and builds a test runs step by step, under the simulation's invariants.
  */
-public final class ScriptedDomain {
+final class ScriptedDomain {
   final List<StoreReader.Query> storeQueries = new ArrayList<>();
   private final Random random = new Random(0);
   private final ModelDatabase database = new ModelDatabase(1);
   private final DnsName domain = database.heads.firstKey();
   private final HistoryGenerator generator = new HistoryGenerator(database, random);
   private final ModelStore store = new ModelStore();
-  private final Invariants invariants = new Invariants(database);
+  private final Invariants invariants = new Invariants(database, store.lostFiles);
   private final BatchBuilder builder;
-  private boolean isUnfilled;
+  private final ZoneStager stager;
 
-  public ScriptedDomain(BuildLimits limits) {
+  ScriptedDomain(BuildLimits limits) {
     builder =
         new BatchBuilder(BuildPlanner.TARGETED, limits, this::readStore, database::generateId);
+    stager = new ZoneStager(limits, this::readStore, store::openSink, database::generateId);
   }
 
   /** Returns short pages, as a root does for large values. */
@@ -78,9 +75,6 @@ public final class ScriptedDomain {
             new StoreReader.Query(query.minPosition(), query.domains(), query.keys(), ranges),
             0,
             random);
-    if (isUnfilled && query.keys().contains(EdgeKeys.UNFILLED_PARTITIONS_KEY)) {
-      result.values().put(EdgeKeys.UNFILLED_PARTITIONS_KEY, Bytes.parseHex("ff"));
-    }
     if (query.maxValueBytes() > 0
         && result.values().values().stream().mapToLong(Bytes::length).sum()
             > query.maxValueBytes()) {
@@ -98,19 +92,19 @@ public final class ScriptedDomain {
     return new ModelSnapshot(database, false, 0, random, () -> {});
   }
 
-  private DomainImage getHead() {
+  private DomainRevision getHead() {
     return database.heads.get(domain);
   }
 
-  public long createZone(ZoneStatus status) {
+  long createZone(ZoneStatus status) {
     long id = database.generateZoneId(domain);
     commitZone(
         Change.Kind.CREATE_ZONE,
-        new DomainImage.ZoneImage(id, status, Map.of(), id, new TreeMap<>()));
+        new DomainRevision.ZoneRevision(id, status, Map.of(), id, new TreeMap<>()));
     return id;
   }
 
-  public Change setStatus(long zoneId, ZoneStatus status) {
+  Change setStatus(long zoneId, ZoneStatus status) {
     return commitZone(Change.Kind.UPDATE_STATUS, getHead().zones.get(zoneId).withStatus(status));
   }
 
@@ -124,7 +118,7 @@ public final class ScriptedDomain {
   }
 
   /** Imports 20 ordinary names and {@code records}. */
-  public Change importRecords(long zoneId, NameRecords... records) {
+  Change importRecords(long zoneId, NameRecords... records) {
     NavigableMap<NameKey, NameRecords> names = createNames(20, 4);
     names.putAll(Maps.uniqueIndex(List.of(records), NameRecords::name));
     return commitZone(
@@ -135,18 +129,18 @@ public final class ScriptedDomain {
     return store.getHead().keys().containsKey(EdgeKeys.getNameKey(zoneId, name));
   }
 
-  public boolean isVisible(Change edit) {
+  boolean isVisible(Change edit) {
     return new StaleCutFinder(this::readStore, _ -> openSnapshot())
         .findVisiblePosition(edit, getState(), 0)
         .isPresent();
   }
 
-  public Change editNames(long zoneId, int nameCount, int rdataBytes) {
+  Change editNames(long zoneId, int nameCount, int rdataBytes) {
     return editRecords(zoneId, createNames(nameCount, rdataBytes));
   }
 
-  public Change editRecords(long zoneId, Map<NameKey, NameRecords> edited) {
-    DomainImage.ZoneImage zone = getHead().zones.get(zoneId);
+  Change editRecords(long zoneId, Map<NameKey, NameRecords> edited) {
+    DomainRevision.ZoneRevision zone = getHead().zones.get(zoneId);
 
     NavigableMap<NameKey, NameRecords> names = new TreeMap<>(zone.names());
     names.putAll(edited);
@@ -164,7 +158,7 @@ public final class ScriptedDomain {
         List.of(HistoryGenerator.UNKNOWN_SETTING));
   }
 
-  public Change getLastChange() {
+  Change getLastChange() {
     return getHead().change;
   }
 
@@ -173,8 +167,8 @@ public final class ScriptedDomain {
   }
 
   /** Changes the rows of {@code names} by hand, and requests a rebuild. */
-  public void requestRebuild(long zoneId, NameRecords... names) {
-    DomainImage.ZoneImage zone = getHead().zones.get(zoneId);
+  void requestRebuild(long zoneId, NameRecords... names) {
+    DomainRevision.ZoneRevision zone = getHead().zones.get(zoneId);
     NavigableMap<NameKey, NameRecords> rows = new TreeMap<>(zone.names());
     rows.putAll(Maps.uniqueIndex(List.of(names), NameRecords::name));
     commitZone(Change.Kind.REBUILD, zone.withNames(zone.generation(), rows));
@@ -187,7 +181,7 @@ public final class ScriptedDomain {
     Change change =
         new Change(
             domain, version, 0, zoneId, Change.Kind.REBUILD, List.of(), List.of(), List.of());
-    database.commitImage(new DomainImage(getHead(), change, 0, getHead().zones));
+    database.commitRevision(new DomainRevision(getHead(), change, 0, getHead().zones));
   }
 
   /** Loses the last {@code lostCount} commits, and accepts the remaining history. */
@@ -196,11 +190,11 @@ public final class ScriptedDomain {
     generator.acceptHistory(getState());
   }
 
-  public Change deleteZone(long zoneId) {
+  Change deleteZone(long zoneId) {
     return generator.deleteZone(getHead(), getHead().zones.get(zoneId)).change;
   }
 
-  private Change commitZone(Change.Kind kind, DomainImage.ZoneImage zone) {
+  private Change commitZone(Change.Kind kind, DomainRevision.ZoneRevision zone) {
     return generator.commitZone(getHead(), kind, zone, List.of()).change;
   }
 
@@ -218,74 +212,40 @@ public final class ScriptedDomain {
     return names;
   }
 
-  BuildOutcome computeOutcome(BuildMode mode, List<SweepRange> ranges) {
+  BuildOutcome computeOutcome(BuildMode mode, ZoneStep... steps) {
+    Map<Long, ZoneStep> stepsByZone = Maps.uniqueIndex(List.of(steps), ZoneStep::zoneId);
     BuildRequest request =
         new BuildRequest(
-            domain, 0, 0, OptionalLong.empty(), Map.of(), Map.of(), ranges, List.of(), null, mode);
+            domain,
+            0,
+            0,
+            OptionalLong.empty(),
+            Map.of(),
+            Map.of(),
+            stepsByZone,
+            List.of(),
+            null,
+            mode);
     return builder.buildDomains(List.of(request), 0, this::openSnapshot).getFirst();
   }
 
   /** Builds {@code event} from {@code snapshot}, as the work queue requests it. */
   BuildOutcome buildEvent(Change event, ZoneSnapshot snapshot) {
-    WorkQueue queue = new WorkQueue(BuildPlanner.TARGETED, BuildLimits.DEFAULT, () -> 0);
+    WorkQueue queue = new WorkQueue(BuildPlanner.TARGETED, () -> 0);
     queue.addEvent(event, 0, 0);
     BuildRequest request = queue.startBuilds(Lane.values()).getFirst().getRequest();
     return builder.buildDomains(List.of(request), 0, () -> snapshot).getFirst();
   }
 
   /** Builds all unbuilt changes as one batch. */
-  public DomainState applyBatch(SweepRange... ranges) {
-    BuildOutcome outcome = computeOutcome(BuildMode.LARGE, List.of(ranges));
+  DomainState applyBatch(ZoneStep... steps) {
+    BuildOutcome outcome = computeOutcome(BuildMode.LARGE, steps);
     assertThat(outcome).isInstanceOf(BuildOutcome.Built.class);
     EdgeBatch batch = ((BuildOutcome.Built) outcome).batch();
-    ModelStore.Image before = store.getHead();
+    ModelStore.Snapshot before = store.getHead();
     assertThat(store.applyBatch(batch, BatchGuard::accepts)).isTrue();
     invariants.checkBatch(before, batch, store.getHead());
     return batch.state();
-  }
-
-  /**
-   * Applies a batch of a builder that has no undo logs, which drops all later fields from the
-   * state.
-   */
-  public void dropUndoLogs(boolean deletesKeys) {
-    DomainState state = getState();
-    DomainState next =
-        new DomainState(
-            domain,
-            state.version(),
-            database.generateId(),
-            state.sequence() + 1,
-            state.keyFormatVersion(),
-            state.builtZoneIds(),
-            Lists.transform(state.sweeps(), ScriptedDomain::clearLoggedFlag),
-            state.activation() == null
-                ? null
-                : new PendingActivation(state.withheldZoneId(), 0, 0, 0, false),
-            state.splitBuild(),
-            state.failure());
-    List<Mutation> mutations =
-        deletesKeys ? List.of(new Mutation.DeleteRange(UndoKeys.ALL_KEYS)) : List.of();
-    EdgeBatch batch = new EdgeBatch(state.batchId(), next, mutations, List.of());
-    assertThat(store.applyBatch(batch, BatchGuard::accepts)).isTrue();
-  }
-
-  private static Sweep clearLoggedFlag(Sweep sweep) {
-    return new Sweep(
-        sweep.startVersion(),
-        sweep.unlistedVersion(),
-        sweep.passId(),
-        sweep.cursor(),
-        sweep.pass(),
-        sweep.nextPass(),
-        sweep.expectedRows(),
-        sweep.build(),
-        false);
-  }
-
-  /** Marks the store as one that is being refilled. */
-  void markUnfilled() {
-    isUnfilled = true;
   }
 
   void flagFailure() {
@@ -293,36 +253,57 @@ public final class ScriptedDomain {
     store.applyBatch(((BuildOutcome.Built) outcome).batch(), BatchGuard::accepts);
   }
 
-  public DomainState advanceSweep(long zoneId) {
-    return advanceSweep(zoneId, 4);
+  /** Takes the zone's next step. */
+  DomainState advanceZone(long zoneId) {
+    return applyBatch(planStep(zoneId));
   }
 
-  public DomainState advanceSweep(long zoneId, int maxRows) {
-    return applyBatch(scanRange(zoneId, maxRows));
+  /** Takes steps until the zone has no open work. */
+  DomainState completeZone(long zoneId) {
+    while (getState().getZone(zoneId).hasOpenWork()) {
+      advanceZone(zoneId);
+    }
+    return getState();
   }
 
-  public SweepRange scanRange(long zoneId, int maxRows) {
-    Sweep sweep = getState().findSweep(zoneId).orElseThrow();
-    RangeScanner.Result result =
-        new RangeScanner(this::readStore, maxRows)
-            .scanRange(
-                domain,
-                zoneId,
-                new KeyRange(sweep.cursor(), sweep.pass().end()),
-                0,
-                this::openSnapshot);
-    return ((RangeScanner.Result.Scanned) result).range();
+  /** Begins an import job, and stages its image. */
+  ModelJob stageImport(long zoneId, int nameCount) {
+    DomainRevision.ZoneRevision loaded =
+        getHead().zones.get(zoneId).withNames(database.generateId(), createNames(nameCount, 4));
+    ModelJob job = new ModelJob(getHead(), loaded, true);
+    database.jobs.put(zoneId, job);
+    advanceZone(zoneId);
+    job.isStaged = true;
+    return job;
   }
 
-  public Map<Bytes, Bytes> getStoredKeys() {
+  Change commitImport(ModelJob job) {
+    return generator.commitJob(job).change;
+  }
+
+  void loseImage(long zoneId) {
+    store.lostFiles.add(getState().getZone(zoneId).image().file());
+  }
+
+  ZoneStep planStep(long zoneId) {
+    ModelJob job = database.jobs.get(zoneId);
+    ZoneStager.PendingImport pending = job == null ? null : job.toPendingImport(database);
+    return stager
+        .planStep(
+            new ZoneStager.Task(getState(), 0, zoneId, pending, false, _ -> true),
+            new ZoneScan.Context(this::openSnapshot, this::openStandby, Runnable::run, 2))
+        .orElseThrow();
+  }
+
+  Map<Bytes, Bytes> getStoredKeys() {
     return store.getHead().keys();
   }
 
-  public Map<Bytes, Bytes> getExpectedKeys() {
+  Map<Bytes, Bytes> getExpectedKeys() {
     return getHead().getExpectedKeys();
   }
 
-  public DomainState getState() {
+  DomainState getState() {
     return store.getHead().getState(domain);
   }
 

@@ -7,14 +7,15 @@ import io.sablewire.core.audit.FullRebuild;
 import io.sablewire.core.audit.RangeComparer;
 import io.sablewire.core.build.BatchBuilder;
 import io.sablewire.core.build.BuildOutcome;
-import io.sablewire.core.build.RangeScanner;
+import io.sablewire.core.build.MissingImageException;
 import io.sablewire.core.build.ReadLimitException;
 import io.sablewire.core.build.StoreReader;
-import io.sablewire.core.build.SweepRange;
+import io.sablewire.core.build.ZoneScan;
 import io.sablewire.core.build.ZoneSnapshot;
+import io.sablewire.core.build.ZoneStager;
+import io.sablewire.core.build.ZoneStep;
 import io.sablewire.core.keys.EdgeKeys;
-import io.sablewire.core.keys.KeyRange;
-import io.sablewire.core.model.Bytes;
+import io.sablewire.core.keys.ImageFile;
 import io.sablewire.core.model.DnsName;
 import io.sablewire.core.model.InvalidInputException;
 import io.sablewire.core.plan.BuildPlanner;
@@ -23,37 +24,33 @@ import io.sablewire.core.queue.Lane;
 import io.sablewire.core.queue.WorkQueue;
 import io.sablewire.core.store.DomainState;
 import io.sablewire.core.store.EdgeBatch;
-import io.sablewire.core.store.Sweep;
+import io.sablewire.core.store.ZoneState;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
-import java.util.concurrent.Future;
 
 /**
- * Drives the real queue, planner, batch builder and range scanner as a builder node does. Each
- * point at which a thread could be descheduled is a separate step of the simulation.
+ * Drives the real queue, planner, batch builder and stager as a builder node does. Each point at
+ * which a thread could be descheduled is a separate step of the simulation.
  */
 final class SimulatedBuilder {
   static final int PARTITION = 0;
-
-  /** A builder node allows 32 for each running sweep. */
-  private static final int MAX_QUEUED_RANGES = 128;
 
   private final Simulation simulation;
   private final Random random;
   private final WorkQueue queue;
   private final BatchBuilder builder;
-  private final RangeScanner scanner;
+  private final ZoneStager stager;
   // The continuations of this process, which a crash discards.
   private final List<Runnable> continuations = new ArrayList<>();
-  // The names that each running scan of a sweep has not reached, by zone id.
-  private final Map<Long, KeyRange> unscannedNames = new HashMap<>();
-  private final List<Future<DomainState>> queuedRanges = new ArrayList<>();
+  // The zones whose stager runs or waits for its step, and those whose last step was ignored.
+  private final Set<Long> busyZoneIds = new HashSet<>();
+  private final Set<Long> imageZoneIds = new HashSet<>();
   private long position;
   private long barrierPosition;
   private int nextOffset;
@@ -62,11 +59,16 @@ final class SimulatedBuilder {
     this.simulation = simulation;
     random = simulation.random;
     BuildPlanner planner = simulation.options.planner();
-    queue = new WorkQueue(planner, simulation.limits, () -> simulation.nowNanos);
+    queue = new WorkQueue(planner, () -> simulation.nowNanos);
     builder =
         new BatchBuilder(
             planner, simulation.limits, this::readStore, simulation.database::generateId);
-    scanner = new RangeScanner(this::readStore, simulation.limits.stepKeys());
+    stager =
+        new ZoneStager(
+            simulation.limits,
+            this::readStore,
+            simulation.store::openSink,
+            simulation.database::generateId);
     takePartition();
   }
 
@@ -110,7 +112,7 @@ final class SimulatedBuilder {
       } else if (simulation.isInjecting && simulation.options.isAuditing()) {
         auditDomain(simulation.chooseDomain());
       }
-    } catch (Simulation.TransientFailure e) {
+    } catch (Simulation.TransientFailure | MissingImageException e) {
       simulation.countSituation("failed read");
     }
   }
@@ -138,7 +140,7 @@ final class SimulatedBuilder {
           try {
             List<BuildOutcome> outcomes = buildDomains(tasks);
             continuations.add(() -> completeBuilds(tasks, outcomes));
-          } catch (Simulation.TransientFailure e) {
+          } catch (Simulation.TransientFailure | MissingImageException e) {
             tasks.forEach(task -> queue.retryBuild(task, Duration.ZERO));
           }
         });
@@ -199,43 +201,84 @@ final class SimulatedBuilder {
   }
 
   private void pollOpenWork() {
-    DomainState state = readState(simulation.chooseDomain(), barrierPosition);
-    if (state.splitBuild() != null || state.failure() != null) {
-      queue.addOpenWork(state.domain(), PARTITION);
+    DnsName domain = simulation.chooseDomain();
+    StoreReader.Result read =
+        readStore(StoreReader.Query.ofDomains(barrierPosition, List.of(domain)));
+    DomainState state = read.states().getFirst();
+    if (state.failure() != null) {
+      queue.addOpenWork(domain, PARTITION);
     }
-    if (!state.sweeps().isEmpty() && (state.failure() == null || !state.failure().isFork())) {
-      Sweep sweep = state.sweeps().get(random.nextInt(state.sweeps().size()));
-      try {
-        scanRange(state.domain(), sweep);
-      } catch (InvalidInputException e) {
-        queue.addSweepFailure(state.domain(), PARTITION, "The sweep cannot read its rows");
-      }
+    Set<Long> zoneIds = simulation.database.heads.get(domain).zones.keySet();
+    if (zoneIds.isEmpty()) {
+      return;
+    }
+    long zoneId = simulation.generator.chooseElement(zoneIds);
+    if (!busyZoneIds.add(zoneId)) {
+      return;
+    }
+    ZoneStep step = null;
+    try {
+      step = planStep(state, read.position(), state.getZone(zoneId));
+    } catch (InvalidInputException e) {
+      queue.addScanFailure(domain, PARTITION, "The scan cannot read its rows");
+    } finally {
+      ZoneStep planned = step;
+      continuations.add(() -> submitStep(domain, zoneId, planned));
     }
   }
 
-  /** Scans ahead of the stored cursor, so that ranges wait in the queue while the zone changes. */
-  private void scanRange(DnsName domain, Sweep sweep) {
-    queuedRanges.removeIf(Future::isDone);
-    if (queuedRanges.size() >= MAX_QUEUED_RANGES) {
+  private ZoneStep planStep(DomainState state, long statePosition, ZoneState zone) {
+    Set<ImageFile> lostFiles = simulation.store.lostFiles;
+    if (zone.staging() != null && lostFiles.contains(zone.staging().file())) {
+      return new ZoneStep.Discard(zone.zoneId(), zone.staging().id());
+    }
+    // An API node asks for no image of a zone that fits a batch.
+    ModelJob job =
+        simulation.options.faults().contains(Fault.LOW_LIMITS)
+            ? simulation.database.jobs.get(zone.zoneId())
+            : null;
+    if (job != null && zone.staging() != null && zone.staging().generation() == job.generation) {
+      job.isStaged = true;
+    }
+    boolean needsImage =
+        (imageZoneIds.remove(zone.zoneId()) && zone.isDelayed())
+            || (zone.image() != null && lostFiles.contains(zone.image().file()));
+    if (job == null && !zone.hasOpenWork() && !needsImage) {
+      return null;
+    }
+    ZoneStager.Task task =
+        new ZoneStager.Task(
+            state,
+            statePosition,
+            zone.zoneId(),
+            job == null ? null : job.toPendingImport(simulation.database),
+            needsImage,
+            _ -> true);
+    ZoneScan.Context context =
+        new ZoneScan.Context(
+            () -> simulation.openSnapshot(false),
+            () -> simulation.openSnapshot(true),
+            Runnable::run,
+            random.nextInt(1, 4));
+    return stager.planStep(task, context).map(simulation::plantBug).orElse(null);
+  }
+
+  private void submitStep(DnsName domain, long zoneId, ZoneStep step) {
+    if (step == null) {
+      busyZoneIds.remove(zoneId);
       return;
     }
-    KeyRange names = unscannedNames.get(sweep.zoneId());
-    if (names == null || !names.contains(names.from()) || random.nextInt(4) == 0) {
-      names = new KeyRange(sweep.cursor(), sweep.pass().end());
-    }
-    Bytes splitKey = simulation.generator.chooseElement(HistoryGenerator.NAMES).bytes();
-    boolean isSplit = names.contains(splitKey) && !splitKey.equals(names.from());
-    RangeScanner.Result result =
-        scanner.scanRange(
-            domain,
-            sweep.zoneId(),
-            isSplit ? new KeyRange(names.from(), splitKey) : names,
-            barrierPosition,
-            () -> simulation.openSnapshot(random.nextBoolean()));
-    if (result instanceof RangeScanner.Result.Scanned(SweepRange range)) {
-      unscannedNames.put(sweep.zoneId(), new KeyRange(range.names().to(), names.to()));
-      continuations.add(() -> queuedRanges.add(queue.addRange(domain, PARTITION, range)));
-    }
+    simulation.countSituation(step.getClass().getSimpleName());
+    var _ =
+        queue
+            .addStep(domain, PARTITION, step)
+            .whenComplete(
+                (state, _) -> {
+                  busyZoneIds.remove(zoneId);
+                  if (state != null && ZoneStager.isReconcileIgnored(step, state)) {
+                    imageZoneIds.add(zoneId);
+                  }
+                });
   }
 
   /** Compares a domain as the auditor does, and queues the repair of what differs. */

@@ -7,15 +7,19 @@ import io.sablewire.core.build.BuildLimits;
 import io.sablewire.core.build.ChangeHistory;
 import io.sablewire.core.build.StoreReader;
 import io.sablewire.core.build.ZoneSnapshot;
+import io.sablewire.core.build.ZoneStep;
 import io.sablewire.core.keys.EdgeKeys;
-import io.sablewire.core.keys.UndoKeys;
+import io.sablewire.core.keys.ImagePointer;
 import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.Change;
 import io.sablewire.core.model.DnsName;
+import io.sablewire.core.model.DomainVersion;
 import io.sablewire.core.plan.BuildPlanner;
 import io.sablewire.core.store.BatchGuard;
 import io.sablewire.core.store.DomainState;
 import io.sablewire.core.store.EdgeBatch;
+import io.sablewire.core.store.StagedImage;
+import io.sablewire.core.store.ZoneState;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumSet;
@@ -84,10 +88,11 @@ final class Simulation {
     }
   }
 
-  /** Wrong rules of an API node. */
+  /** Wrong rules of an API node or a stager. */
   enum PlantedBug {
     TRUSTS_HIGHER_VERSION,
-    OMITS_UNCHANGED_NAMES
+    OMITS_UNCHANGED_NAMES,
+    TREATS_SCAN_AS_ONE_SNAPSHOT
   }
 
   /** An unreachable database or store. */
@@ -138,7 +143,7 @@ final class Simulation {
     database = new ModelDatabase(random.nextInt(1, 4));
     generator = new HistoryGenerator(database, random);
     generator.omitsUnchangedNames = options.bugs().contains(PlantedBug.OMITS_UNCHANGED_NAMES);
-    invariants = new Invariants(database);
+    invariants = new Invariants(database, store.lostFiles);
     writePercent = random.nextInt(2, 15);
     remainingWrites = random.nextInt(10, 60);
     builders.add(new SimulatedBuilder(this));
@@ -165,15 +170,14 @@ final class Simulation {
     if (choice < writePercent) {
       if (remainingWrites > 0) {
         remainingWrites--;
-        DomainImage image =
+        publishRevision(
             options.prefersHandovers()
                 ? generator.commitHandoverWrite()
-                : generator.commitRandomWrite();
-        if (!ScopeOracle.coversChangedKeys(options.planner().classifyChange(image.change), image)) {
-          countSituation("incomplete planned scope");
-        }
-        publishChange(image.change);
-        checkStatuses(image.domain);
+                : generator.commitRandomWrite());
+      }
+    } else if (choice < writePercent + 3) {
+      if (remainingWrites > 0) {
+        publishRevision(generator.advanceJob());
       }
     } else if (choice < 30) {
       applyAppend();
@@ -184,6 +188,30 @@ final class Simulation {
     } else {
       generator.chooseElement(builders).runStep();
     }
+  }
+
+  private void publishRevision(DomainRevision revision) {
+    if (revision == null) {
+      return;
+    }
+    if (!ScopeOracle.coversChangedKeys(
+        options.planner().classifyChange(revision.change), revision)) {
+      countSituation("incomplete planned scope");
+    }
+    publishChange(revision.change);
+    checkStatuses(revision.domain);
+  }
+
+  ZoneStep plantBug(ZoneStep step) {
+    if (!options.bugs().contains(PlantedBug.TREATS_SCAN_AS_ONE_SNAPSHOT)
+        || !(step
+            instanceof ZoneStep.Announce(long zoneId, StagedImage image, DomainVersion last))) {
+      return step;
+    }
+    StagedImage wrong =
+        new StagedImage(
+            image.id(), image.file(), image.nameCount(), image.generation(), last.number(), 0);
+    return new ZoneStep.Announce(zoneId, wrong, last);
   }
 
   private void checkStatuses(DnsName domain) {
@@ -294,28 +322,38 @@ final class Simulation {
     }
     Append append = appends.remove(chooseIndex(appends.size(), Fault.UNRELIABLE_LOG));
     EdgeBatch batch = append.batch();
-    ModelStore.Image before = store.getHead();
+    ModelStore.Snapshot before = store.getHead();
     boolean isAccepted = store.applyBatch(batch, options.guard());
     printTrace(isAccepted ? "accept" : "reject", batch);
     countSituation(isAccepted ? "accepted batch" : "rejected batch");
     if (isAccepted) {
-      countSituations(batch.state());
+      countSituations(before.getState(batch.domain()), batch.state());
       invariants.checkBatch(before, batch, store.getHead());
       checkStatuses(batch.domain());
-      DomainImage image = database.findImage(batch.state());
+      DomainRevision revision = database.findRevision(batch.state());
       if (!batch.builds().stream()
-          .allMatch(build -> ScopeOracle.isReportedAsDocumented(build, image))) {
+          .allMatch(build -> ScopeOracle.isReportedAsDocumented(build, revision))) {
         countSituation("undocumented reported scope");
       }
     }
     append.onResult().accept(store.getPosition());
   }
 
-  private void countSituations(DomainState state) {
-    state
-        .sweeps()
-        .forEach(sweep -> countSituation(sweep.nextPass() == null ? "sweep" : "extended sweep"));
-    counts.add("split build", state.splitBuild() == null ? 0 : 1);
+  private void countSituations(DomainState previous, DomainState state) {
+    for (ZoneState zone : state.zones()) {
+      ZoneState old = previous.getZone(zone.zoneId());
+      countSituation(zone.sync().getClass().getSimpleName());
+      if (old.staging() != null
+          && zone.image() != null
+          && zone.image().id() == old.staging().id()) {
+        countSituation(old.isHeld() ? "switch of a held zone" : "switch without a hold");
+      } else if (old.staging() != null
+          && zone.staging() != null
+          && old.staging().id() == zone.staging().id()
+          && !old.staging().equals(zone.staging())) {
+        countSituation("catch-up round");
+      }
+    }
     counts.add(
         "retained zone",
         state.activation() == null || state.activation().retainedZoneId() == 0 ? 0 : 1);
@@ -352,7 +390,12 @@ final class Simulation {
     if (isInjected(Fault.FAILING_DOMAINS, 20) && !database.failingDomains.remove(domain)) {
       database.failingDomains.add(domain);
     }
-    Set<Bytes> edgeKeys = store.getHead().keys().headMap(UndoKeys.ALL_KEYS.from()).keySet();
+    Set<Bytes> edgeKeys = store.getHead().keys().keySet();
+    if (!store.getHead().pointers().isEmpty() && isInjected(Fault.LOST_IMAGES, 20)) {
+      ImagePointer lost = generator.chooseElement(store.getHead().pointers());
+      printTrace("lose", lost);
+      store.lostFiles.add(lost.file());
+    }
     if (!edgeKeys.isEmpty() && isInjected(Fault.CORRUPT_KEYS, 20)) {
       corruptKey(generator.chooseElement(edgeKeys));
     }
@@ -381,6 +424,7 @@ final class Simulation {
   private void finishSchedule() {
     isInjecting = false;
     database.failingDomains.clear();
+    database.jobs.clear();
     builders.subList(0, builders.size() - 1).clear();
     // No event follows a restore. The backfill finds it, whichever batches were still in flight.
     while (!appends.isEmpty()) {
@@ -390,7 +434,7 @@ final class Simulation {
       database.restoredDomains.forEach(builders.getLast()::requestBuild);
       runUntilIdle();
     }
-    for (DomainImage head : database.heads.values()) {
+    for (DomainRevision head : database.heads.values()) {
       DomainState state = store.getHead().getState(head.domain);
       Invariants.check(
           state.version().equals(head.version), "NothingLost", "%s at %s", state, head.version);
@@ -400,7 +444,7 @@ final class Simulation {
       runUntilIdle();
       invariants.corruptKeys.clear();
     }
-    for (DomainImage head : database.heads.values()) {
+    for (DomainRevision head : database.heads.values()) {
       invariants.checkExact(head, invariants.selectKeys(store.getHead(), head.domain), _ -> true);
     }
   }
@@ -423,6 +467,7 @@ final class Simulation {
     return builders.getLast().isIdle()
         && appends.isEmpty()
         && unpublishedChanges.isEmpty()
+        && store.getHead().pointers().stream().noneMatch(it -> store.lostFiles.contains(it.file()))
         && store.getHead().states().values().stream().noneMatch(DomainState::hasOpenWork);
   }
 }

@@ -57,8 +57,15 @@ class SimulationTest {
               "NeedsIsolation",
               "audit finding",
               "audit of a changing domain",
-              "split build",
-              "extended sweep",
+              "Held",
+              "Unverified",
+              "Announce",
+              "Switch",
+              "Discard",
+              "Reconcile",
+              "catch-up round",
+              "switch of a held zone",
+              "switch without a hold",
               "flagged failure",
               "flagged fork",
               "pipelined batch",
@@ -87,10 +94,11 @@ class SimulationTest {
   @ParameterizedTest
   @CsvSource({
     "TRUSTS_HIGHER_VERSION, RESTORES, NoInSyncAfterFork",
-    "OMITS_UNCHANGED_NAMES, LOW_LIMITS, NoEarlyInSync"
+    "OMITS_UNCHANGED_NAMES, UNRELIABLE_EVENTS, ExactBytes",
+    "TREATS_SCAN_AS_ONE_SNAPSHOT, INTERLEAVED_READS, ExactBytes"
   })
-  void detectsInSyncWithoutProof(Simulation.PlantedBug bug, Fault fault, String invariant) {
-    assertDetected(Simulation.Options.withFaults(fault).withBug(bug), invariant);
+  void detectsAPlantedBug(Simulation.PlantedBug bug, Fault fault, String invariant) {
+    assertDetected(Simulation.Options.withFaults(fault, Fault.LOW_LIMITS).withBug(bug), invariant);
   }
 
   private static void assertDetected(BiPredicate<DomainState, EdgeBatch> guard) {

@@ -37,7 +37,8 @@ final class BatchGroup {
     }
   }
 
-  private record PositionedState(DomainState state, long position) {}
+  /** The replica stores {@code message} as the log has it, whichever release wrote it. */
+  private record PositionedState(DomainState state, State message, long position) {}
 
   final List<Entry> entries = new ArrayList<>();
   final ReplicaWrites writes;
@@ -94,7 +95,7 @@ final class BatchGroup {
         (domain, last) ->
             writes.addPut(
                 ReplicaKeys.getStateKey(domain).array(),
-                StoreCodec.encodeStoredState(last.state(), last.position())));
+                last.message().toBuilder().setPosition(last.position()).build().toByteArray()));
   }
 
   void copyAcceptedStates(Map<DnsName, DomainState> target) {
@@ -134,7 +135,9 @@ final class BatchGroup {
       hadOpenWork = current.hasOpenWork();
     }
     recent.recordState(entry.domainHash(), batch.state(), entry.position());
-    acceptedStates.put(batch.domain(), new PositionedState(batch.state(), entry.position()));
+    acceptedStates.put(
+        batch.domain(),
+        new PositionedState(batch.state(), entry.message().getState(), entry.position()));
     addWrites(batch, hadOpenWork, entry.message().getBuiltAtMillis());
     return true;
   }
@@ -177,9 +180,7 @@ final class BatchGroup {
       writes.addDelete(ReplicaKeys.getOpenWorkKey(batch.domain()).array());
     }
     for (BuildRecord build : batch.builds()) {
-      if (build.sequence() == state.sequence()) {
-        newBuilds.add(build.scope());
-      }
+      newBuilds.add(build.scope());
       if (replica.settings.keepsBuildHistory) {
         writes.addPut(
             replica.builds,

@@ -435,7 +435,7 @@ public final class ReplicaSnapshot implements DnsSnapshot {
             }
           } else if (Bytes.wrap(key).startsWith(ReplicaKeys.STATE_PREFIX)) {
             DomainState state = StoreCodec.decodeState(parseValue(State.parser(), value));
-            hashes.addState(state.domain(), state.version(), state.hasOpenWork());
+            hashes.addState(state.domain(), state.version(), !state.isSettled());
           }
           remainingBytes[0] -= key.length + value.length;
           return remainingBytes[0] > 0;

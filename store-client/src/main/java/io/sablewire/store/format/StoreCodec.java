@@ -1,7 +1,5 @@
 package io.sablewire.store.format;
 
-import static java.util.Objects.requireNonNullElse;
-
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
@@ -17,25 +15,19 @@ import io.sablewire.core.store.DomainState;
 import io.sablewire.core.store.EdgeBatch;
 import io.sablewire.core.store.Failure;
 import io.sablewire.core.store.Mutation;
-import io.sablewire.core.store.Pass;
 import io.sablewire.core.store.PendingActivation;
-import io.sablewire.core.store.SplitBuild;
-import io.sablewire.core.store.Sweep;
-import io.sablewire.core.store.UndoLayer;
-import io.sablewire.core.store.UndoLog;
 import io.sablewire.store.proto.LogFormat.Batch;
 import io.sablewire.store.proto.LogFormat.Build;
 import io.sablewire.store.proto.LogFormat.BuildFailure;
 import io.sablewire.store.proto.LogFormat.LogRecord;
-import io.sablewire.store.proto.LogFormat.OpenSplitBuild;
-import io.sablewire.store.proto.LogFormat.OpenSweep;
 import io.sablewire.store.proto.LogFormat.State;
-import io.sablewire.store.proto.LogFormat.SweepPass;
 import io.sablewire.store.proto.LogFormat.Write;
-import io.sablewire.store.proto.LogFormat.ZoneUndoLog;
 
 /** Converts between the core store types and their protobuf messages. */
 public final class StoreCodec {
+  /** Release 9b5ac332 set it in the key format version while a zone was retained. */
+  private static final int RETENTION_FLAG = 0x10000;
+
   private StoreCodec() {}
 
   public static ByteString encodeBytes(Bytes bytes) {
@@ -118,15 +110,6 @@ public final class StoreCodec {
   }
 
   public static State encodeState(DomainState state) {
-    return createStateBuilder(state).build();
-  }
-
-  /** Returns the value that a replica stores for a state that it accepted at {@code position}. */
-  public static byte[] encodeStoredState(DomainState state, long position) {
-    return createStateBuilder(state).setPosition(position).build().toByteArray();
-  }
-
-  private static State.Builder createStateBuilder(DomainState state) {
     State.Builder message =
         State.newBuilder()
             .setDomain(encodeDomain(state.domain()))
@@ -148,24 +131,14 @@ public final class StoreCodec {
           .setRetainedZoneId(activation.retainedZoneId())
           .setIsPreviousOwnerKnown(activation.isPreviousOwnerKnown());
     }
-    state.sweeps().forEach(sweep -> message.addSweeps(encodeSweep(sweep)));
-    state.undoLogs().forEach(log -> message.addUndoLogs(encodeUndoLog(log)));
-    if (state.splitBuild() != null) {
-      message.setSplitBuild(
-          OpenSplitBuild.newBuilder()
-              .setAfterVersion(state.splitBuild().afterVersion())
-              .setToVersion(state.splitBuild().toVersion())
-              .setDoneNames(state.splitBuild().doneNames())
-              .addAllZones(
-                  Lists.transform(state.splitBuild().zones(), StoreCodec::encodeZoneRange)));
-    }
+    state.zones().forEach(zone -> message.addZones(ZoneStateCodec.encodeZone(zone)));
     if (state.failure() != null) {
       message.setFailure(
           BuildFailure.newBuilder()
               .setReason(state.failure().reason())
               .setIsFork(state.failure().isFork()));
     }
-    return message;
+    return message.build();
   }
 
   public static DomainState decodeState(State state) {
@@ -174,9 +147,9 @@ public final class StoreCodec {
         new DomainVersion(state.getVersion(), state.getHistoryToken()),
         state.getBatchId(),
         state.getSequence(),
-        state.getKeyFormatVersion(),
+        state.getKeyFormatVersion() & ~RETENTION_FLAG,
         state.getBuiltZoneIdsList(),
-        Lists.transform(state.getSweepsList(), StoreCodec::decodeSweep),
+        ZoneStateCodec.decodeZones(state),
         state.getWithheldZoneId() == 0
             ? null
             : new PendingActivation(
@@ -185,115 +158,14 @@ public final class StoreCodec {
                 state.getFirstUnservedVersion(),
                 state.getRetainedZoneId(),
                 state.getIsPreviousOwnerKnown()),
-        state.hasSplitBuild()
-            ? new SplitBuild(
-                state.getSplitBuild().getAfterVersion(),
-                state.getSplitBuild().getToVersion(),
-                state.getSplitBuild().getDoneNames(),
-                Lists.transform(state.getSplitBuild().getZonesList(), StoreCodec::decodeZoneRange))
-            : null,
         state.hasFailure()
             ? new Failure(state.getFailure().getReason(), state.getFailure().getIsFork())
             : null,
-        Lists.transform(state.getUndoLogsList(), StoreCodec::decodeUndoLog),
         decodeSerial(state));
   }
 
   public static long decodeSerial(State state) {
     return Serials.wrapNumber(state.hasSerial() ? state.getSerial() : state.getVersion());
-  }
-
-  private static OpenSplitBuild.ZoneRange encodeZoneRange(SplitBuild.ZoneRange range) {
-    return OpenSplitBuild.ZoneRange.newBuilder()
-        .setZoneId(range.zoneId())
-        .setFirstVersion(range.firstVersion())
-        .setLastVersion(range.lastVersion())
-        .build();
-  }
-
-  private static SplitBuild.ZoneRange decodeZoneRange(OpenSplitBuild.ZoneRange range) {
-    return new SplitBuild.ZoneRange(
-        range.getZoneId(), range.getFirstVersion(), range.getLastVersion());
-  }
-
-  private static OpenSweep encodeSweep(Sweep sweep) {
-    OpenSweep.Builder message =
-        OpenSweep.newBuilder()
-            .setStartVersion(sweep.startVersion())
-            .setUnlistedVersion(sweep.unlistedVersion())
-            .setPassId(sweep.passId())
-            .setCursor(encodeBytes(sweep.cursor()))
-            .setPass(encodePass(sweep.pass()))
-            .setExpectedRows(sweep.expectedRows())
-            .setBuild(encodeBuild(sweep.build()))
-            .setIsLogged(sweep.isLogged());
-    if (sweep.nextPass() != null) {
-      message.setNextPass(encodePass(sweep.nextPass()));
-    }
-    return message.build();
-  }
-
-  private static Sweep decodeSweep(OpenSweep sweep) {
-    return new Sweep(
-        sweep.getStartVersion(),
-        sweep.getUnlistedVersion(),
-        sweep.getPassId(),
-        decodeBytes(sweep.getCursor()),
-        decodePass(sweep.getPass()),
-        sweep.hasNextPass() ? decodePass(sweep.getNextPass()) : null,
-        sweep.getExpectedRows(),
-        decodeBuild(sweep.getBuild()),
-        sweep.getIsLogged());
-  }
-
-  private static ZoneUndoLog.Builder encodeUndoLog(UndoLog log) {
-    ZoneUndoLog.Builder message =
-        ZoneUndoLog.newBuilder()
-            .setZoneId(log.zoneId())
-            .setHasBase(log.hasBase())
-            .setHasKeys(log.hasKeys());
-    for (UndoLayer layer : log.layers()) {
-      message
-          .addLayersBuilder()
-          .setId(layer.id())
-          .setFirstVersion(layer.firstVersion())
-          .setStart(encodeBytes(layer.start()))
-          .setEnd(encodeBytes(layer.end()))
-          .setGapStart(encodeBytes(requireNonNullElse(layer.gapStart(), Bytes.EMPTY)));
-    }
-    return message;
-  }
-
-  private static UndoLog decodeUndoLog(ZoneUndoLog log) {
-    return new UndoLog(
-        log.getZoneId(),
-        log.getHasBase(),
-        log.getHasKeys(),
-        Lists.transform(
-            log.getLayersList(),
-            layer ->
-                new UndoLayer(
-                    layer.getId(),
-                    layer.getFirstVersion(),
-                    decodeBytes(layer.getStart()),
-                    decodeBytes(layer.getEnd()),
-                    layer.getGapStart().isEmpty() ? null : decodeBytes(layer.getGapStart()))));
-  }
-
-  private static SweepPass encodePass(Pass pass) {
-    return SweepPass.newBuilder()
-        .setFirstVersion(pass.firstVersion())
-        .setEnd(encodeBytes(pass.end()))
-        .setAllowsActivation(pass.importVersion() == Pass.NO_IMPORT)
-        .setImportVersion(pass.importVersion() == Pass.NO_IMPORT ? 0 : pass.importVersion())
-        .build();
-  }
-
-  private static Pass decodePass(SweepPass pass) {
-    return new Pass(
-        pass.getFirstVersion(),
-        decodeBytes(pass.getEnd()),
-        pass.getAllowsActivation() ? Pass.NO_IMPORT : pass.getImportVersion());
   }
 
   public static Build.Builder encodeBuild(BuildRecord build) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sablewire.core.build.BuildLimits;
+import io.sablewire.core.keys.ImageFile;
 import io.sablewire.core.keys.KeyRange;
 import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.DnsName;
@@ -14,13 +15,12 @@ import io.sablewire.core.store.BuildRecord;
 import io.sablewire.core.store.DomainState;
 import io.sablewire.core.store.EdgeBatch;
 import io.sablewire.core.store.Failure;
+import io.sablewire.core.store.LiveImage;
 import io.sablewire.core.store.Mutation;
-import io.sablewire.core.store.Pass;
 import io.sablewire.core.store.PendingActivation;
-import io.sablewire.core.store.SplitBuild;
-import io.sablewire.core.store.Sweep;
-import io.sablewire.core.store.UndoLayer;
-import io.sablewire.core.store.UndoLog;
+import io.sablewire.core.store.StagedImage;
+import io.sablewire.core.store.ZoneState;
+import io.sablewire.core.store.ZoneSync;
 import io.sablewire.runtime.KafkaTopics;
 import io.sablewire.store.StoreClient;
 import io.sablewire.store.StoreTransport;
@@ -85,8 +85,13 @@ final class FormatTest {
     String reason = "\u20ac".repeat(200);
     BuildRecord build = new BuildRecord(-1, -1, ScopeKind.PURGE, reason, -1, -1, -1, -1, -1);
     Bytes key = Bytes.wrap(new byte[1024]);
-    Pass pass = new Pass(-1, key, -1);
-    UndoLog undoLog = new UndoLog(-1, true, true, List.of(new UndoLayer(-1, -1, key, key, key)));
+    ImageFile file = new ImageFile(Bytes.wrap(new byte[ImageFile.HASH_BYTES]), -1);
+    ZoneState zone =
+        new ZoneState(
+            -1,
+            new ZoneSync.Held(-1, build, true),
+            new LiveImage(-1, file, -1, -1),
+            new StagedImage(-1, file, -1, -1, -1, -1));
     DomainState state =
         new DomainState(
             DnsName.parse(("a".repeat(62) + ".").repeat(4)),
@@ -95,15 +100,9 @@ final class FormatTest {
             -1,
             Integer.MAX_VALUE,
             Collections.nCopies(100, -1L),
-            Collections.nCopies(100, new Sweep(-1, -1, -1, key, pass, pass, -1, build, true)),
+            Collections.nCopies(100, zone),
             new PendingActivation(-1, -1, -1, -1, true),
-            new SplitBuild(
-                -1,
-                -1,
-                Integer.MAX_VALUE,
-                Collections.nCopies(100, new SplitBuild.ZoneRange(-1, -1, -1))),
             new Failure(reason, true),
-            Collections.nCopies(100, undoLog),
             -2);
     List<Mutation> puts =
         Collections.nCopies(100, new Mutation.Put(key, Bytes.wrap(new byte[300_000])));

@@ -50,9 +50,8 @@ final class RestoreSql {
   /**
    * A domain keeps the backup's version if neither the shard nor the edge has another. Otherwise it
    * skips a number above all of them. That gap makes a builder compare every name and discard
-   * earlier scans, from whichever version the edge has reached by then. A split build needs the gap
-   * too, because its changes are lost. An unbuilt version counts up to 10^8 above the others,
-   * because it may be unknown or forged.
+   * earlier scans, from whichever version the edge has reached by then. An unbuilt version counts
+   * up to 10^8 above the others, because it may be unknown or forged.
    */
   static final String SELECT_DOMAINS =
       """
@@ -66,7 +65,7 @@ final class RestoreSql {
         SELECT name, partition,
           greatest(known_version, least(coalesce(unbuilt.version, 0), known_version + 100000000)) AS max_version,
           coalesce(unbuilt.version > coalesce(staged.version, 0), false) AS has_unbuilt_version,
-          coalesce(staged.version, 0) AS staged_version, has_split_build,
+          coalesce(staged.version, 0) AS staged_version,
           coalesce(staged.undone_versions, '{}') AS staged_undone_versions,
           coalesce(staged.history_token, 0) AS staged_token,
           coalesce(live.history_token, 0) AS live_token,
@@ -79,7 +78,7 @@ final class RestoreSql {
         greatest(staged.version, live.version, edge.version, 0) AS known_version) AS known
       LEFT JOIN altered_domains AS altered USING (name),
       LATERAL (SELECT live_token = 0 AND edge_token IN (0, staged_token)
-        AND has_split_build IS NOT TRUE AND NOT has_unbuilt_version) AS rule(keeps_version)
+        AND NOT has_unbuilt_version) AS rule(keeps_version)
       WHERE partition = ANY ((SELECT get_owned_partitions())::int[]) AND (live_token <> staged_token
         OR edge_token NOT IN (0, staged_token) OR altered.name IS NOT NULL OR has_unbuilt_version);
       ANALYZE restored_domains

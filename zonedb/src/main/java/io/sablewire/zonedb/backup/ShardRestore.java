@@ -119,8 +119,7 @@ public final class ShardRestore implements AutoCloseable {
     executeSql(RestoreSql.ARCHIVE_STAGED_CHANGES);
     executeSql(RestoreSql.FIND_ALTERED_DOMAINS);
     executeSql(RestoreSql.OMIT_LIVE_SIGNED_UPDATES);
-    executeSql(
-        "CREATE TEMPORARY TABLE edge_versions (LIKE domains INCLUDING DEFAULTS, has_split_build boolean)");
+    executeSql("CREATE TEMPORARY TABLE edge_versions (LIKE domains INCLUDING DEFAULTS)");
     executeSql(
         "CREATE TEMPORARY TABLE unbuilt_versions (name text COLLATE \"C\", partition smallint, version bigint)");
   }
@@ -156,14 +155,13 @@ public final class ShardRestore implements AutoCloseable {
     new Pipeline()
         .addCommand(
             """
-            INSERT INTO edge_versions (name, partition, version, history_token, has_split_build)
-            SELECT * FROM unnest(?::text[], ?::int[], ?::bigint[], ?::bigint[], ?::text[]::boolean[])
+            INSERT INTO edge_versions (name, partition, version, history_token)
+            SELECT * FROM unnest(?::text[], ?::int[], ?::bigint[], ?::bigint[])
             """,
             Pipeline.toTexts(rows, DomainState::domain),
             Pipeline.toInts(rows, state -> Partitions.getPartition(state.domain())),
             Pipeline.toLongs(rows, state -> state.version().number()),
-            Pipeline.toLongs(rows, state -> state.version().historyToken()),
-            Pipeline.toTexts(rows, state -> state.splitBuild() != null))
+            Pipeline.toLongs(rows, state -> state.version().historyToken()))
         .execute(connection);
   }
 

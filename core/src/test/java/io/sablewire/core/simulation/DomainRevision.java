@@ -8,44 +8,40 @@ import io.sablewire.core.model.NameKey;
 import io.sablewire.core.model.NameRecords;
 import io.sablewire.core.model.ZoneStatus;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
 /** One immutable version of a domain in the model database. */
-final class DomainImage {
+final class DomainRevision {
   final DnsName domain;
   final DomainVersion version;
   // Null at version 0, as is change.
-  final DomainImage parent;
+  final DomainRevision parent;
   final Change change;
   final long acceptedToken;
-  final SortedMap<Long, ZoneImage> zones;
-  // The keys of the names in the request of an edit, whether or not their rows changed.
-  final Set<Bytes> requestedKeys = new HashSet<>();
+  final SortedMap<Long, ZoneRevision> zones;
   private NavigableMap<Bytes, Bytes> expectedKeys;
 
   /** A zone with its rows. {@code settings} holds only those that were set. */
-  record ZoneImage(
+  record ZoneRevision(
       long id,
       ZoneStatus status,
       Map<String, Object> settings,
       long generation,
       NavigableMap<NameKey, NameRecords> names) {
-    ZoneImage withStatus(ZoneStatus newStatus) {
-      return new ZoneImage(id, newStatus, settings, generation, names);
+    ZoneRevision withStatus(ZoneStatus newStatus) {
+      return new ZoneRevision(id, newStatus, settings, generation, names);
     }
 
-    ZoneImage withNames(long newGeneration, NavigableMap<NameKey, NameRecords> newNames) {
-      return new ZoneImage(id, status, settings, newGeneration, newNames);
+    ZoneRevision withNames(long newGeneration, NavigableMap<NameKey, NameRecords> newNames) {
+      return new ZoneRevision(id, status, settings, newGeneration, newNames);
     }
   }
 
-  DomainImage(DnsName domain) {
+  DomainRevision(DnsName domain) {
     this.domain = domain;
     version = DomainVersion.INITIAL;
     parent = null;
@@ -54,8 +50,11 @@ final class DomainImage {
     zones = new TreeMap<>();
   }
 
-  DomainImage(
-      DomainImage parent, Change change, long acceptedToken, SortedMap<Long, ZoneImage> zones) {
+  DomainRevision(
+      DomainRevision parent,
+      Change change,
+      long acceptedToken,
+      SortedMap<Long, ZoneRevision> zones) {
     domain = parent.domain;
     version = change.version();
     this.parent = parent;
@@ -71,11 +70,11 @@ final class DomainImage {
     return expectedKeys;
   }
 
-  /** Returns the images from version 0 to this one. */
-  List<DomainImage> listHistory() {
-    List<DomainImage> history = new ArrayList<>();
-    for (DomainImage image = this; image != null; image = image.parent) {
-      history.add(image);
+  /** Returns the revisions from version 0 to this one. */
+  List<DomainRevision> listHistory() {
+    List<DomainRevision> history = new ArrayList<>();
+    for (DomainRevision revision = this; revision != null; revision = revision.parent) {
+      history.add(revision);
     }
     return history.reversed();
   }

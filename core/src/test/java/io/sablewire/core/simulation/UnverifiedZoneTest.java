@@ -3,7 +3,7 @@ package io.sablewire.core.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sablewire.core.build.BuildLimits;
-import io.sablewire.core.build.SweepRange;
+import io.sablewire.core.build.ZoneStep;
 import io.sablewire.core.keys.EdgeKeys;
 import io.sablewire.core.keys.NameValue;
 import io.sablewire.core.model.Bytes;
@@ -12,6 +12,7 @@ import io.sablewire.core.model.DnsName;
 import io.sablewire.core.model.NameRecords;
 import io.sablewire.core.model.RRset;
 import io.sablewire.core.model.ZoneStatus;
+import io.sablewire.core.store.BuildState;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -19,8 +20,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.xbill.DNS.Type;
 
-/** Answers that depend on several names, while a sweep has written only some of them. */
-class SweepAnswersTest {
+/** A zone whose rows were changed by hand, until the scan of its requested rebuild has ended. */
+class UnverifiedZoneTest {
   private final ScriptedDomain domain =
       new ScriptedDomain(new BuildLimits(10, 10, 2, 1 << 20, 1 << 20, 8));
   private final long zoneId = domain.createZone(ZoneStatus.ACTIVE);
@@ -41,14 +42,19 @@ class SweepAnswersTest {
   }
 
   @Test
-  void deletesAWildcardBeforeTheRemovedNamesThatItWouldMatch() {
-    NameRecords wildcard = createName("*", Type.TXT);
-    NameRecords host = createName("app", Type.TXT);
-    replaceImport(List.of(wildcard, host));
-    while (domain.advanceSweep(zoneId).hasOpenWork()) {
-      assertThat(!domain.hasName(zoneId, wildcard.name()) || domain.hasName(zoneId, host.name()))
-          .isTrue();
-    }
+  void writesOnlyTheNamesThatDiffer() {
+    completeImport(List.of());
+    NameRecords loaded = createName("a", Type.PTR);
+    domain.requestRebuild(zoneId, loaded);
+    Change rebuild = domain.getLastChange();
+    long imageId = domain.applyBatch().getZone(zoneId).image().id();
+    assertThat(domain.getState().getProgress(rebuild)).isEqualTo(BuildState.DELAYED);
+    assertThat(domain.planStep(zoneId))
+        .isInstanceOfSatisfying(
+            ZoneStep.Reconcile.class,
+            step -> assertThat(step.names()).containsExactly(loaded.name()));
+    assertThat(domain.advanceZone(zoneId).getProgress(rebuild)).isEqualTo(BuildState.IN_SYNC);
+    assertThat(domain.getState().getZone(zoneId).image().id()).isEqualTo(imageId);
   }
 
   @Test
@@ -64,40 +70,28 @@ class SweepAnswersTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void keepsARowThatWasChangedByHandAfterTheScan(boolean isInSplitBuild) {
-    replaceImport(List.of());
+  void keepsARowThatWasChangedByHandAfterTheScan(boolean hasOverflowingEdit) {
+    completeImport(List.of());
+    domain.importRecords(zoneId);
     NameRecords edited = createName("a", Type.TXT);
     NameRecords loaded = createName("a", Type.PTR);
-    if (isInSplitBuild) {
+    domain.editRecords(zoneId, Map.of(edited.name(), edited));
+    domain.applyBatch();
+    ZoneStep step = domain.planStep(zoneId);
+    if (hasOverflowingEdit) {
       domain.editNames(zoneId, 11, 4);
     }
-    domain.editRecords(zoneId, Map.of(edited.name(), edited));
-    if (isInSplitBuild) {
-      domain.applyBatch();
-    }
-    SweepRange range = domain.scanRange(zoneId, 2);
     domain.requestRebuild(zoneId, loaded);
-    while (domain.applyBatch().splitBuild() != null) {
-      assertThat(isInSplitBuild).isTrue();
-    }
-    domain.applyBatch(range);
+    domain.applyBatch(step);
+    domain.completeZone(zoneId);
     assertThat(domain.getStoredKeys())
         .containsEntry(EdgeKeys.getNameKey(zoneId, loaded.name()), NameValue.encode(loaded));
-  }
-
-  /** Builds one import completely, and opens the sweep of another. */
-  private void replaceImport(List<NameRecords> oldRecords, NameRecords... newRecords) {
-    completeImport(oldRecords);
-    domain.importRecords(zoneId, newRecords);
-    domain.applyBatch();
   }
 
   private void completeImport(List<NameRecords> records) {
     domain.importRecords(zoneId, records.toArray(NameRecords[]::new));
     domain.applyBatch();
-    while (domain.getState().hasOpenWork()) {
-      domain.advanceSweep(zoneId);
-    }
+    domain.completeZone(zoneId);
   }
 
   private static NameRecords createName(String name, int type) {

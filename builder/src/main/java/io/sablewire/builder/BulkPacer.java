@@ -1,4 +1,4 @@
-package io.sablewire.builder.sweep;
+package io.sablewire.builder;
 
 import io.sablewire.store.StoreLoad;
 import java.time.Duration;
@@ -6,12 +6,11 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
 /**
- * Slows sweeps and large full builds while edge nodes lag, compact or are busy with queries,
- * because bulk data ahead in the edge log delays small zones. Sweeps never fall below a minimum
- * rate. Thread-safe.
+ * Slows large full builds and backfills while edge nodes lag or compact, because bulk data ahead in
+ * the edge log delays edits. They never fall below a minimum rate. Thread-safe.
  */
-public final class SweepPacer {
-  public static final int MIN_KEYS_PER_SECOND = 10_000;
+public final class BulkPacer {
+  static final int MIN_KEYS_PER_SECOND = 10_000;
 
   private static final Duration MAX_ROOT_LAG = Duration.ofMillis(50);
   private static final Duration MAX_COMMON_SITE_LAG = Duration.ofMillis(700);
@@ -19,33 +18,19 @@ public final class SweepPacer {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
 
   private final Supplier<StoreLoad> loads;
-  private final int maxKeysPerSecond;
-  private final SweepRateLimit rateLimit = new SweepRateLimit(System.nanoTime());
-  private long nextMaxRateNanos = System.nanoTime();
   private long lastGrantNanos = System.nanoTime();
 
-  public SweepPacer(Supplier<StoreLoad> loads, int maxKeysPerSecond) {
+  public BulkPacer(Supplier<StoreLoad> loads) {
     this.loads = loads;
-    this.maxKeysPerSecond = maxKeysPerSecond;
   }
 
   /** Waits until {@code keyCount} more keys may be written. */
-  public void acquireKeys(int keyCount) throws InterruptedException {
-    if (keyCount > 0) {
-      waitForTurn(keyCount);
-    }
-  }
-
-  private synchronized void waitForTurn(int keyCount) throws InterruptedException {
-    Thread.sleep(Duration.ofNanos(nextMaxRateNanos - System.nanoTime()));
+  public synchronized void acquireKeys(int keyCount) throws InterruptedException {
     long deadlineNanos = lastGrantNanos + TimeUnit.SECONDS.toNanos(keyCount) / MIN_KEYS_PER_SECOND;
     while (System.nanoTime() - deadlineNanos < 0 && isStoreBusy()) {
       Thread.sleep(POLL_INTERVAL);
     }
     lastGrantNanos = System.nanoTime();
-    long keysPerSecond =
-        Math.min(maxKeysPerSecond, rateLimit.recordKeys(keyCount, loads.get(), lastGrantNanos));
-    nextMaxRateNanos = lastGrantNanos + TimeUnit.SECONDS.toNanos(keyCount) / keysPerSecond;
   }
 
   private boolean isStoreBusy() {

@@ -1,0 +1,274 @@
+package io.sablewire.builder.staging;
+
+import com.google.common.base.Ascii;
+import com.google.common.base.Throwables;
+import io.sablewire.builder.BuildScheduler;
+import io.sablewire.builder.TransientErrors;
+import io.sablewire.core.build.BuildLimits;
+import io.sablewire.core.build.StoreReader;
+import io.sablewire.core.build.ZoneScan;
+import io.sablewire.core.build.ZoneStager;
+import io.sablewire.core.build.ZoneStep;
+import io.sablewire.core.keys.ImagePointer;
+import io.sablewire.core.model.DnsName;
+import io.sablewire.core.store.DomainState;
+import io.sablewire.core.store.StagedImage;
+import io.sablewire.core.store.ZoneState;
+import io.sablewire.runtime.Node;
+import io.sablewire.runtime.ThreadPriority;
+import io.sablewire.store.ImageAvailability;
+import io.sablewire.store.ImageUploader;
+import io.sablewire.store.StoreClient;
+import io.sablewire.zonedb.ZoneDatabase;
+import io.sablewire.zonedb.job.StagingStore;
+import io.sablewire.zonedb.job.StagingStore.StagingJob;
+import io.sablewire.zonedb.snapshot.SnapshotException;
+import io.sablewire.zonedb.snapshot.SnapshotSource;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.DelayQueue;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs the {@link ZoneStager} for the owned zones that have open work or an import job, and queues
+ * its steps. Concurrent scans share one pool page by page, so a small zone passes a giant.
+ */
+public final class StagingScheduler {
+  private static final Logger LOG = LoggerFactory.getLogger(StagingScheduler.class);
+  private static final int CONCURRENT_ZONES = 8;
+  private static final int SCAN_THREADS =
+      Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 8);
+
+  /** Further zones stay listed in the store until there is room. */
+  private static final int MAX_ZONES = 20_000;
+
+  private static final int FAILURES_BEFORE_FLAG = 3;
+  private static final Duration AVAILABILITY_INTERVAL = Duration.ofMillis(20);
+
+  private final ZoneDatabase database;
+  private final StoreClient store;
+  private final BuildScheduler scheduler;
+  private final StagingStore jobs;
+  private final ZoneStager stager;
+  private final ExecutorService scanPool;
+  private final SnapshotSource snapshots =
+      new SnapshotSource("scan", SCAN_THREADS + CONCURRENT_ZONES, Duration.ofSeconds(30));
+  private final Map<Long, ZoneWork> workByZoneId = new ConcurrentHashMap<>();
+  private final DelayQueue<ZoneWork> queue = new DelayQueue<>();
+
+  public StagingScheduler(
+      ZoneDatabase database,
+      StoreClient store,
+      ImageUploader uploader,
+      BuildScheduler scheduler,
+      BuildLimits limits,
+      LongSupplier imageIds) {
+    this.database = database;
+    this.store = store;
+    this.scheduler = scheduler;
+    jobs = new StagingStore(database);
+    stager = new ZoneStager(limits, store, () -> new UploadSink(uploader.startUpload()), imageIds);
+    scanPool =
+        Executors.newFixedThreadPool(
+            SCAN_THREADS,
+            task ->
+                Thread.ofPlatform()
+                    .name("zone-scan")
+                    .daemon()
+                    .unstarted(
+                        () -> {
+                          ThreadPriority.lowerCurrentThread();
+                          task.run();
+                        }));
+  }
+
+  public void startThreads(Node node) {
+    node.closeOnShutdown(scanPool::shutdownNow);
+    for (int i = 1; i <= CONCURRENT_ZONES; i++) {
+      node.startThread("stager-" + i, this::runWork);
+    }
+    database.addShardListener(
+        shard ->
+            node.startThread(
+                "import-jobs-" + shard.getIndex(), new JobPoller(shard, jobs, scheduler, this)));
+  }
+
+  /** Schedules the zones of {@code state} that have open work. Does not block. */
+  public void scheduleZones(DomainState state) {
+    for (ZoneState zone : state.zones()) {
+      if (zone.hasOpenWork()) {
+        var _ = scheduleZone(state.domain(), zone.zoneId());
+      }
+    }
+  }
+
+  /** Schedules the owned zones whose live image no node has any more. */
+  public void scheduleLostImages() {
+    for (ImagePointer pointer : store.listLostImages()) {
+      if (scheduler.isOwned(pointer.domain())) {
+        var _ = scheduleZone(pointer.domain(), pointer.zoneId());
+      }
+    }
+  }
+
+  /** Returns the rows that the running scans have read. */
+  public long countScannedRows() {
+    return workByZoneId.values().stream().mapToLong(work -> work.scannedRowCount).sum();
+  }
+
+  /** Returns null if too many zones are scheduled. */
+  @Nullable ZoneWork scheduleZone(DnsName domain, long zoneId) {
+    if (workByZoneId.size() >= MAX_ZONES) {
+      return workByZoneId.get(zoneId);
+    }
+    ZoneWork added = new ZoneWork(domain, zoneId);
+    ZoneWork existing = workByZoneId.putIfAbsent(zoneId, added);
+    if (existing != null) {
+      return existing;
+    }
+    queue.add(added);
+    return added;
+  }
+
+  private void runWork() throws InterruptedException {
+    ThreadPriority.lowerCurrentThread();
+    while (true) {
+      ZoneWork work = queue.take();
+      Optional<Duration> delay = scheduler.isOwned(work.domain) ? tryStep(work) : Optional.empty();
+      if (delay.isPresent()) {
+        work.startAtNanos = System.nanoTime() + delay.get().toNanos();
+        queue.add(work);
+      } else {
+        workByZoneId.remove(work.zoneId);
+      }
+    }
+  }
+
+  /** Returns the delay before the zone's next step, or nothing if it needs none. */
+  private Optional<Duration> tryStep(ZoneWork work) throws InterruptedException {
+    try {
+      return takeStep(work);
+    } catch (CancellationException e) {
+      return Optional.empty();
+    } catch (ExecutionException | SQLException | RuntimeException e) {
+      String cause = String.valueOf(Throwables.getRootCause(e).getMessage());
+      LOG.atWarn()
+          .addKeyValue("domain", work.domain)
+          .addKeyValue("zone_id", work.zoneId)
+          .log("Cannot stage the zone; retrying: {}", cause);
+      boolean isTransient = e instanceof SQLException || TransientErrors.isTransient(e);
+      if (!isTransient && work.failureCount + 1 >= FAILURES_BEFORE_FLAG) {
+        scheduler.addScanFailure(work.domain, Ascii.truncate(cause, 500, "..."));
+      }
+      return Optional.of(work.recordFailure());
+    }
+  }
+
+  private Optional<Duration> takeStep(ZoneWork work)
+      throws ExecutionException, InterruptedException, SQLException {
+    StoreReader.Result read =
+        store.read(StoreReader.Query.ofDomains(store.getReadPosition(), List.of(work.domain)));
+    DomainState state = read.states().getFirst();
+    ZoneState zone = state.getZone(work.zoneId);
+    StagedImage staging = zone.staging();
+    if (staging != null) {
+      DistributionWait wait = work.getDistribution(staging.id(), read.position());
+      ImageAvailability availability =
+          store.getAvailability(zone.listPointers(work.domain).getLast(), wait.position);
+      if (availability.isLost()) {
+        return submitStep(work, new ZoneStep.Discard(work.zoneId, staging.id()));
+      }
+      if (!wait.isOver(availability, System.nanoTime())) {
+        return Optional.of(AVAILABILITY_INTERVAL);
+      }
+    }
+    StagingJob job = findJob(work).orElse(null);
+    boolean isJobStaged =
+        job != null && staging != null && staging.generation() == job.generation();
+    if (job != null && isJobStaged && !job.isStaged()) {
+      var _ = jobs.markStaged(job);
+    }
+    long startNanos = System.nanoTime();
+    work.scannedRowCount = 0;
+    work.recordJobPoll();
+    boolean stagesJob = job != null && !zone.isHeld();
+    ZoneStager.Task task =
+        new ZoneStager.Task(
+            state,
+            read.position(),
+            work.zoneId,
+            job == null
+                ? null
+                : new ZoneStager.PendingImport(
+                    job.generation(),
+                    job.startVersion(),
+                    () -> findJob(work).filter(open -> open.id() == job.id()).isPresent()),
+            (work.isReconcileIgnored && zone.isDelayed()) || isImageLost(zone),
+            rowCount -> {
+              work.scannedRowCount = rowCount;
+              return scheduler.isOwned(work.domain) && (!stagesJob || work.isJobListed());
+            });
+    ZoneStep step = stager.planStep(task, createContext(work)).orElse(null);
+    if (step instanceof ZoneStep.Announce announce) {
+      LOG.atInfo()
+          .addKeyValue("domain", work.domain)
+          .addKeyValue("name_count", announce.image().nameCount())
+          .addKeyValue("size_bytes", announce.image().file().sizeBytes())
+          .addKeyValue("compile_ms", Duration.ofNanos(System.nanoTime() - startNanos).toMillis())
+          .log("Compiled an image");
+    }
+    if (step != null) {
+      return submitStep(work, step);
+    }
+    boolean isDue = work.scannedRowCount > 0 || (job != null && !isJobStaged);
+    return isDue ? Optional.of(work.recordFailure()) : Optional.empty();
+  }
+
+  private Optional<StagingJob> findJob(ZoneWork work) {
+    try {
+      return jobs.listJobs(database.getShard(work.domain)).stream()
+          .filter(job -> job.zoneId() == work.zoneId)
+          .findAny();
+    } catch (SQLException e) {
+      throw new SnapshotException(e);
+    }
+  }
+
+  private boolean isImageLost(ZoneState zone) {
+    return zone.image() != null
+        && store.listLostImages().stream().anyMatch(lost -> lost.imageId() == zone.image().id());
+  }
+
+  /** After a failure the scan reads the primary, because a standby may be of another history. */
+  private ZoneScan.Context createContext(ZoneWork work) {
+    boolean readsPrimary = work.failureCount > 0;
+    return new ZoneScan.Context(
+        () -> snapshots.openOnPrimary(database.getShard(work.domain)),
+        () ->
+            readsPrimary
+                ? snapshots.openOnPrimary(database.getShard(work.domain))
+                : snapshots.openPreferringStandby(database.getShard(work.domain)),
+        scanPool,
+        SCAN_THREADS + 1);
+  }
+
+  private Optional<Duration> submitStep(ZoneWork work, ZoneStep step)
+      throws ExecutionException, InterruptedException {
+    DomainState state = scheduler.addStep(work.domain, step).get();
+    work.isReconcileIgnored = ZoneStager.isReconcileIgnored(step, state);
+    boolean isIgnored =
+        step instanceof ZoneStep.Announce && state.getZone(work.zoneId).staging() == null;
+    return Optional.of(isIgnored || state.failure() != null ? work.recordFailure() : Duration.ZERO);
+  }
+}

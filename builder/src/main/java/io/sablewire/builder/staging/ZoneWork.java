@@ -1,0 +1,64 @@
+package io.sablewire.builder.staging;
+
+import io.sablewire.core.model.DnsName;
+import io.sablewire.runtime.Backoff;
+import java.time.Duration;
+import java.util.concurrent.Delayed;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** What a builder remembers about one zone between its steps. Losing it costs only time. */
+final class ZoneWork implements Delayed {
+  private static final Duration JOB_TIMEOUT = Duration.ofSeconds(3);
+
+  final DnsName domain;
+  final long zoneId;
+  long startAtNanos = System.nanoTime();
+  boolean isReconcileIgnored;
+  private final Backoff backoff = new Backoff(Duration.ofMillis(10), Duration.ofSeconds(5));
+  private @Nullable DistributionWait distribution;
+
+  // The job poller's thread shares these.
+  volatile long scannedRowCount;
+  volatile int failureCount;
+  private volatile long jobPollNanos;
+
+  ZoneWork(DnsName domain, long zoneId) {
+    this.domain = domain;
+    this.zoneId = zoneId;
+  }
+
+  /** The store has the staged image {@code imageId} at {@code position}. */
+  DistributionWait getDistribution(long imageId, long position) {
+    if (distribution == null || distribution.imageId != imageId) {
+      distribution = new DistributionWait(imageId, position, System.nanoTime());
+    }
+    return distribution;
+  }
+
+  /** Returns the delay before the next attempt. */
+  @SuppressWarnings("NonAtomicVolatileUpdate") // One thread at a time takes the zone's step.
+  Duration recordFailure() {
+    failureCount++;
+    return backoff.computeNextDelay();
+  }
+
+  void recordJobPoll() {
+    jobPollNanos = System.nanoTime();
+  }
+
+  /** Returns whether a recent poll found the zone's import job. */
+  boolean isJobListed() {
+    return System.nanoTime() - jobPollNanos < JOB_TIMEOUT.toNanos();
+  }
+
+  @Override
+  public long getDelay(TimeUnit unit) {
+    return unit.convert(startAtNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+  }
+
+  @Override
+  public int compareTo(Delayed other) {
+    return Long.signum(startAtNanos - ((ZoneWork) other).startAtNanos);
+  }
+}

@@ -1,0 +1,178 @@
+package io.sablewire.core.build;
+
+import com.google.common.base.Throwables;
+import io.sablewire.core.keys.ImageKeys;
+import io.sablewire.core.keys.KeyRange;
+import io.sablewire.core.model.Bytes;
+import io.sablewire.core.model.DnsName;
+import io.sablewire.core.model.DomainVersion;
+import io.sablewire.core.model.NameRecords;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.function.BiFunction;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+
+/**
+ * Reads the names below the apex of one generation, in order and in bounded memory. Pages are read
+ * in parallel, each from a short snapshot of its own, because an old snapshot slows every write.
+ */
+public final class ZoneScan {
+  private static final long MAX_PAGE_BYTES = 1 << 20;
+
+  /**
+   * Where and how a scan reads.
+   *
+   * @param standby opens a snapshot that may lag or be of another history
+   * @param parallelism how many pages are read ahead on {@code executor}
+   */
+  public record Context(
+      Supplier<? extends ZoneSnapshot> primary,
+      Supplier<? extends ZoneSnapshot> standby,
+      Executor executor,
+      int parallelism) {}
+
+  private record Page<T>(ZoneSnapshot.DomainRow row, KeyRange unread, long rowCount, T result) {}
+
+  private final Context context;
+  private final DnsName domain;
+  private final long generation;
+  private final DomainVersion firstVersion;
+  private final boolean isLive;
+  private final int pageRows;
+  private final Set<DomainVersion> readVersions = new HashSet<>();
+  private long rowCount;
+
+  /**
+   * No page is read at a version below {@code firstVersion}.
+   *
+   * @param isLive whether the scan ends when the generation is replaced, and may thus be deleted
+   */
+  ZoneScan(
+      Context context,
+      DnsName domain,
+      long generation,
+      boolean isLive,
+      DomainVersion firstVersion,
+      int pageRows) {
+    this.context = context;
+    this.domain = domain;
+    this.generation = generation;
+    this.firstVersion = firstVersion;
+    this.isLive = isLive;
+    this.pageRows = pageRows;
+  }
+
+  /**
+   * Converts each page on the executor, and passes the results in order to {@code consumer} until
+   * it returns false. Returns whether it took all of them.
+   */
+  <T> boolean scanNames(
+      BiFunction<KeyRange, List<NameRecords>, T> converter, Predicate<T> consumer) {
+    Deque<CompletableFuture<Page<T>>> pending = new ArrayDeque<>();
+    Bytes unsplit = ImageKeys.NAMES.from();
+    try {
+      while (!pending.isEmpty() || ImageKeys.NAMES.contains(unsplit)) {
+        while (pending.size() < context.parallelism() && ImageKeys.NAMES.contains(unsplit)) {
+          KeyRange range = new KeyRange(unsplit, findSplitKey(unsplit));
+          pending.addLast(startRead(range, converter));
+          unsplit = range.to();
+        }
+        Page<T> page = pending.removeFirst().join();
+        if (isLive && page.row().zones().stream().noneMatch(it -> it.generation() == generation)) {
+          return false;
+        }
+        if (page.unread().contains(page.unread().from())) {
+          pending.addFirst(startRead(page.unread(), converter));
+        }
+        readVersions.add(page.row().version());
+        rowCount += page.rowCount();
+        if (!consumer.test(page.result())) {
+          return false;
+        }
+      }
+      return true;
+    } catch (CompletionException e) {
+      Throwables.throwIfUnchecked(e.getCause() == null ? e : e.getCause());
+      throw e;
+    } finally {
+      pending.forEach(page -> page.cancel(false));
+    }
+  }
+
+  /** No version of a standby shows whether it has all rows of a detached generation. */
+  private Supplier<? extends ZoneSnapshot> getPreferredSnapshots() {
+    return isLive ? context.standby() : context.primary();
+  }
+
+  /** Any split is correct, and an even one is fast. */
+  private Bytes findSplitKey(Bytes from) {
+    try (ZoneSnapshot snapshot = getPreferredSnapshots().get()) {
+      return snapshot.findSplitKey(generation, new KeyRange(from, ImageKeys.NAMES.to()), pageRows);
+    }
+  }
+
+  private <T> CompletableFuture<Page<T>> startRead(
+      KeyRange range, BiFunction<KeyRange, List<NameRecords>, T> converter) {
+    return CompletableFuture.supplyAsync(() -> readPage(range, converter), context.executor());
+  }
+
+  private <T> Page<T> readPage(
+      KeyRange range, BiFunction<KeyRange, List<NameRecords>, T> converter) {
+    Page<List<NameRecords>> page =
+        readRows(range, getPreferredSnapshots())
+            .or(() -> readRows(range, context.primary()))
+            .orElseThrow();
+    T result = converter.apply(new KeyRange(range.from(), page.unread().from()), page.result());
+    return new Page<>(page.row(), page.unread(), page.rowCount(), result);
+  }
+
+  /** Returns nothing if the snapshot is that of a standby that lags. */
+  private Optional<Page<List<NameRecords>>> readRows(
+      KeyRange range, Supplier<? extends ZoneSnapshot> snapshots) {
+    try (ZoneSnapshot snapshot = snapshots.get()) {
+      ZoneSnapshot.DomainRow row = snapshot.readDomain(domain);
+      if (!snapshot.isPrimary() && row.version().number() < firstVersion.number()) {
+        return Optional.empty();
+      }
+      // The slack keeps a range whole when it has a few more rows than the split estimated.
+      ZoneSnapshot.RangeQuery query =
+          new ZoneSnapshot.RangeQuery(generation, range, pageRows + pageRows / 4);
+      ZoneSnapshot.Page page = snapshot.readRanges(List.of(query), MAX_PAGE_BYTES).getFirst();
+      KeyRange unread = new KeyRange(page.next(), range.to());
+      return Optional.of(new Page<>(row, unread, KeyDiff.countRows(page.names()), page.names()));
+    }
+  }
+
+  /**
+   * Returns the primary's version if its changes lead from {@code firstVersion} through the version
+   * of every page that was read. Otherwise the pages may mix histories.
+   */
+  Optional<DomainVersion> findLastVersion() {
+    try (ZoneSnapshot snapshot = context.primary().get()) {
+      ZoneSnapshot.DomainRow row =
+          snapshot
+              .readDomains(List.of(new ZoneSnapshot.ChangeQuery(domain, firstVersion.number())))
+              .getFirst();
+      Set<DomainVersion> unproven = new HashSet<>(readVersions);
+      unproven.remove(firstVersion);
+      ChangeHistory.Chain chain =
+          new ChangeHistory(snapshot, row, firstVersion.number())
+              .visitChanges(firstVersion, change -> unproven.remove(change.version()));
+      return chain == ChangeHistory.Chain.COMPLETE && unproven.isEmpty()
+          ? Optional.of(row.version())
+          : Optional.empty();
+    }
+  }
+
+  long getRowCount() {
+    return rowCount;
+  }
+}

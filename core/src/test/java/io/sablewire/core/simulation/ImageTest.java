@@ -1,0 +1,108 @@
+package io.sablewire.core.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sablewire.core.build.BuildLimits;
+import io.sablewire.core.build.ZoneStep;
+import io.sablewire.core.model.Change;
+import io.sablewire.core.model.DnsName;
+import io.sablewire.core.model.NameKey;
+import io.sablewire.core.model.NameRecords;
+import io.sablewire.core.model.ZoneStatus;
+import io.sablewire.core.store.BuildState;
+import io.sablewire.core.store.DomainState;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The life of a zone's image. {@link ScriptedDomain} checks the bytes after every batch. */
+class ImageTest {
+  // An overlay is counted after 50 writes, and folded if it has over 25 keys.
+  private final ScriptedDomain domain =
+      new ScriptedDomain(new BuildLimits(10, 10, 4, 1 << 20, 1 << 20, 8));
+  private final long zoneId = domain.createZone(ZoneStatus.ACTIVE);
+
+  @BeforeEach
+  void importNames() {
+    domain.commitImport(domain.stageImport(zoneId, 40));
+    domain.applyBatch();
+  }
+
+  @Test
+  void servesEditsWhileAnImportIsStagedAndKeepsThemAtTheSwitch() {
+    ModelJob job = domain.stageImport(zoneId, 30);
+    Change edit = domain.editNames(zoneId, 5, 8);
+    assertThat(domain.applyBatch().getProgress(edit)).isEqualTo(BuildState.IN_SYNC);
+
+    Change imported = domain.commitImport(job);
+    DomainState state = domain.applyBatch();
+
+    assertThat(state.getProgress(imported)).isEqualTo(BuildState.IN_SYNC);
+    assertThat(state.hasOpenWork()).isFalse();
+    assertThat(domain.getStoredKeys()).isEqualTo(domain.getExpectedKeys());
+  }
+
+  @Test
+  void holdsTheZoneWhileRoundsWriteMoreKeptNamesThanFitABatch() {
+    ModelJob job = domain.stageImport(zoneId, 60);
+    for (int i = 0; i < 25; i++) {
+      deleteName(i);
+    }
+    Change imported = domain.commitImport(job);
+    long serial = domain.getState().serial();
+    assertThat(domain.applyBatch().getProgress(imported)).isEqualTo(BuildState.DELAYED);
+    assertThat(domain.advanceZone(zoneId).serial()).isEqualTo(serial);
+    assertThat(domain.advanceZone(zoneId).getProgress(imported)).isEqualTo(BuildState.IN_SYNC);
+  }
+
+  @Test
+  void passesASuspensionOfAHeldZone() {
+    domain.importNames(zoneId, 30, 4);
+    Change suspension = domain.setStatus(zoneId, ZoneStatus.SUSPENDED);
+    assertThat(domain.applyBatch().getProgress(suspension)).isEqualTo(BuildState.IN_SYNC);
+    assertThat(domain.findServedOwner().orElseThrow().isSuspended()).isTrue();
+  }
+
+  @Test
+  void doesNotFoldAnOverlayOfFewNamesThatChangeOften() {
+    for (int i = 0; i < 5; i++) {
+      domain.editNames(zoneId, 10, 4);
+      domain.applyBatch();
+    }
+    assertThat(domain.planStep(zoneId)).isInstanceOf(ZoneStep.PostponeFold.class);
+    assertThat(domain.advanceZone(zoneId).hasOpenWork()).isFalse();
+  }
+
+  @Test
+  void foldsALargeOverlayWithoutANewVersion() {
+    for (int i = 0; i < 30; i++) {
+      deleteName(i);
+    }
+    for (int i = 0; i < 2; i++) {
+      domain.editNames(zoneId, 10, 4);
+      domain.applyBatch();
+    }
+    DomainState before = domain.getState();
+    assertThat(before.isSettled()).isTrue();
+
+    DomainState after = domain.completeZone(zoneId);
+
+    assertThat(after.version()).isEqualTo(before.version());
+    assertThat(after.getZone(zoneId).image().nameCount()).isEqualTo(20);
+  }
+
+  @Test
+  void buildsEditsOfAZoneWhoseImageIsLost() {
+    domain.loseImage(zoneId);
+    deleteName(3);
+    assertThat(domain.getState().isSettled()).isTrue();
+    assertThat(domain.getStoredKeys()).isEqualTo(domain.getExpectedKeys());
+  }
+
+  private void deleteName(int index) {
+    NameKey name = DnsName.parse("n" + index).key();
+    domain.editRecords(zoneId, Map.of(name, new NameRecords(name, List.of())));
+    domain.applyBatch();
+  }
+}
