@@ -67,11 +67,10 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Domains are flagged as failed and serve old data"
-      - alert: SablewireSweepSlow
+      - alert: SablewireFullBuildStalled
         expr: >-
-          sablewire_builder_sweep_progress_ratio < 1
-          and changes(sablewire_builder_swept_items[10m]) == 0
-          and sablewire_builder_delayed_domains > 0
+          min_over_time(sablewire_builder_delayed_domains[10m]) > 0
+          and changes(sablewire_builder_scanned_rows[10m]) == 0
         for: 5m
         labels: {severity: warning}
         annotations:

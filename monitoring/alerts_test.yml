@@ -183,34 +183,22 @@ tests:
       - expr: count(ALERTS{alertname="SablewireDomainsFailed", alertstate="firing"})
         eval_time: 25m
         exp_samples: []
-  - name: SweepSlow fires
+  - name: FullBuildStalled fires
     interval: 1m
     input_series:
       - {series: 'sablewire_builder_delayed_domains', values: 1x30}
-      - {series: 'sablewire_builder_sweep_progress_ratio', values: 0.5x30}
-      - {series: 'sablewire_builder_swept_items', values: 500x30}
+      - {series: 'sablewire_builder_scanned_rows', values: 500x30}
     promql_expr_test:
-      - expr: count(ALERTS{alertname="SablewireSweepSlow", alertstate="firing"})
+      - expr: count(ALERTS{alertname="SablewireFullBuildStalled", alertstate="firing"})
         eval_time: 25m
         exp_samples: [{value: 1}]
-  - name: SweepSlow is inactive
+  - name: FullBuildStalled is inactive
     interval: 1m
     input_series:
       - {series: 'sablewire_builder_delayed_domains', values: 1x30}
-      - {series: 'sablewire_builder_sweep_progress_ratio', values: 0.99x30}
-      - {series: 'sablewire_builder_swept_items', values: 0+500x30}
+      - {series: 'sablewire_builder_scanned_rows', values: 0+500x30}
     promql_expr_test:
-      - expr: count(ALERTS{alertname="SablewireSweepSlow", alertstate="firing"})
-        eval_time: 25m
-        exp_samples: []
-  - name: SweepSlow is inactive during a split build
-    interval: 1m
-    input_series:
-      - {series: 'sablewire_builder_delayed_domains', values: 1x30}
-      - {series: 'sablewire_builder_sweep_progress_ratio', values: 1x30}
-      - {series: 'sablewire_builder_swept_items', values: 0x30}
-    promql_expr_test:
-      - expr: count(ALERTS{alertname="SablewireSweepSlow", alertstate="firing"})
+      - expr: count(ALERTS{alertname="SablewireFullBuildStalled", alertstate="firing"})
         eval_time: 25m
         exp_samples: []
   - name: EventsUnreadable fires

@@ -188,7 +188,7 @@ class BackupCommandsTest {
     return DnsProbe.getAnswerRdata(dns.sendQuery(name, Type.A).join());
   }
 
-  /** The zone is large enough for a packed generation and a sweep. */
+  /** The zone is large enough for a packed generation and an image. */
   private void importLargeZone(String address) throws IOException {
     String text =
         IntStream.range(0, 25_000)

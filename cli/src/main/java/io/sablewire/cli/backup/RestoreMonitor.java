@@ -23,6 +23,9 @@ import java.util.Map;
  */
 final class RestoreMonitor {
   /** Above the outbox's longest delay between two events of a domain. */
+  /** The scan of a large zone writes no batch until it ends. */
+  private static final Duration SCAN_TIMEOUT = Duration.ofMinutes(30);
+
   private static final Duration STALL_TIMEOUT = Duration.ofMinutes(2);
 
   private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
@@ -35,8 +38,9 @@ final class RestoreMonitor {
   private static final class Progress {
     long pendingCount;
     long builtCount;
-    // Rises with each batch of a pending domain, so a long sweep counts as progress.
+    // Rises with each batch of a pending domain, so each step of an image counts as progress.
     long pendingBatchCount;
+    boolean hasDelayedZone;
 
     String example = "";
   }
@@ -60,7 +64,8 @@ final class RestoreMonitor {
     Stopwatch sinceReport = Stopwatch.createStarted();
     Progress previous = new Progress();
     String status = "";
-    while (sinceProgress.elapsed().compareTo(STALL_TIMEOUT) < 0) {
+    while (sinceProgress.elapsed().compareTo(previous.hasDelayedZone ? SCAN_TIMEOUT : STALL_TIMEOUT)
+        < 0) {
       Thread.sleep(POLL_INTERVAL);
       try {
         Progress progress = readProgress();
@@ -89,7 +94,7 @@ final class RestoreMonitor {
     }
     output.printf(
         "No progress for %d s: %s%nCheck the API nodes, builders and edge nodes. The builds continue without this command.%n",
-        STALL_TIMEOUT.toSeconds(), status);
+        sinceProgress.elapsed().toSeconds(), status);
     return false;
   }
 
@@ -114,6 +119,7 @@ final class RestoreMonitor {
       if (!state.isSettled()
           || state.version().number() < requireNonNull(pendingVersions.get(state.domain()))) {
         progress.pendingCount++;
+        progress.hasDelayedZone |= state.failure() == null && !state.isSettled();
         progress.pendingBatchCount += state.sequence();
         if (progress.pendingCount == 1) {
           progress.example = state.domain() + (state.failure() == null ? "" : " (failed)");

@@ -11,7 +11,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Lets a UDP thread preempt sweeps, compaction and garbage collection, within the limit of its
+ * Lets a UDP thread preempt replication, compaction and garbage collection, within the limit of its
  * {@link QueryThreadPolicy} (journal/dns-scheduling.md). Only that thread creates and calls it.
  */
 final class QueryThreadScheduler implements ReadScheduler {
@@ -47,7 +47,7 @@ final class QueryThreadScheduler implements ReadScheduler {
       }
     } else if (threadIndex == 0) {
       LOG.warn(
-          "DNS threads keep the default priority, so sweeps delay queries on a busy node: grant"
+          "DNS threads keep the default priority, so other threads delay queries on a busy node: grant"
               + " CAP_SYS_NICE or RLIMIT_NICE=35");
     }
   }

@@ -14,19 +14,19 @@ class ClusterSizeTest {
   void removesEveryStoredValueOfAMistypedOverride() {
     ClusterLayout layout =
         parseFlags(
-                "--set=builder:swep-rate=1",
-                "--set=builder:--swep-rate=2",
-                "--set=builder:sweep-rate=3",
+                "--set=builder:audi-rate=1",
+                "--set=builder:--audi-rate=2",
+                "--set=builder:audit-rate=3",
                 "--java-option=edge:-Xmx2q")
             .createLayout();
 
     assertThat(
-            parseFlags("--unset=builder:swep-rate", "--unset=edge:-Xmx2q")
+            parseFlags("--unset=builder:audi-rate", "--unset=edge:-Xmx2q")
                 .updateLayout(layout)
                 .overrides())
-        .isEqualTo(new NodeSettings(List.of("builder:sweep-rate=3"), List.of()));
-    assertThatThrownBy(() -> parseFlags("--unset=builder:sweep").updateLayout(layout))
-        .hasMessageContaining("[builder:swep-rate, builder:sweep-rate, edge:-Xmx2q]");
+        .isEqualTo(new NodeSettings(List.of("builder:audit-rate=3"), List.of()));
+    assertThatThrownBy(() -> parseFlags("--unset=builder:audit").updateLayout(layout))
+        .hasMessageContaining("[builder:audi-rate, builder:audit-rate, edge:-Xmx2q]");
   }
 
   private static ClusterSize parseFlags(String... flags) {

@@ -10,6 +10,7 @@ import io.sablewire.benchmarks.system.Programs;
 import io.sablewire.cli.client.ApiClient;
 import io.sablewire.launcher.node.Commands;
 import io.sablewire.systemtests.api.RawClient.TestZone;
+import io.sablewire.systemtests.harness.BlockedImages;
 import io.sablewire.systemtests.harness.TestCluster;
 import io.sablewire.systemtests.harness.TestShard;
 import io.sablewire.zonedb.ZoneDatabase;
@@ -46,12 +47,7 @@ class OperationsPageTest {
   static void startClusterAndBrowser() throws Exception {
     cluster =
         TestCluster.start(
-            "--small",
-            "--edges=2",
-            "--root-edges=1",
-            "--set=builder:sweep-threshold=10",
-            "--set=builder:sweep-range=10",
-            "--set=builder:sweep-rate=1");
+            "--small", "--edges=2", "--root-edges=1", "--set=builder:image-threshold=10");
     operator = RawClient.createOperator(cluster, 0);
     ChromeOptions options =
         new ChromeOptions()
@@ -136,10 +132,12 @@ class OperationsPageTest {
     assertThat(browser.findElements(By.tagName("img"))).isEmpty();
     assertThat(browser.manage().logs().get(LogType.BROWSER).getAll()).isEmpty();
 
-    TestZone oversized = startSweep();
+    BlockedImages blocked = new BlockedImages(cluster, "edge-1");
+    TestZone oversized = importLargeZone();
     waitForText(
         "flagged-zones", oversized.name() + ". .* delayed [\\d.]+% .*does not fit one batch");
     operator.send("DELETE", oversized.getPath(), "").expectStatus(200);
+    blocked.close();
 
     cluster.killNode("edge-2");
     forkHistory(zone);
@@ -197,8 +195,7 @@ class OperationsPageTest {
     }
   }
 
-  /** Imports a zone whose sweep, at one key a second, stays open for the rest of the test. */
-  private static TestZone startSweep() {
+  private static TestZone importLargeZone() {
     TestZone zone = operator.createZone();
     operator
         .send("PUT", zone.getPath() + "/zonefile", "$GENERATE 1-5000 host$ 300 A 192.0.2.1\n")

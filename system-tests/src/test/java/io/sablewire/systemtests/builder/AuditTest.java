@@ -8,8 +8,8 @@ import io.sablewire.cli.client.ApiRequest;
 import io.sablewire.cli.verify.Verifier;
 import io.sablewire.cli.verify.VerifyReport;
 import io.sablewire.core.keys.EdgeKeys;
+import io.sablewire.core.keys.ImageKeys;
 import io.sablewire.core.keys.NameValue;
-import io.sablewire.core.keys.UndoKeys;
 import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.DnsName;
 import io.sablewire.core.model.NameKey;
@@ -133,8 +133,8 @@ class AuditTest {
         value,
         EdgeKeys.getNameKey(Long.parseLong(zone.id()), DnsName.parse(formatHost(0)).key()),
         EdgeKeys.getMetadataKey(12_345),
-        // An undo key is no orphan.
-        new UndoKeys(Long.parseLong(zone.id()), 1).getValueKey(NameKey.APEX),
+        // An overlay key is no orphan.
+        ImageKeys.getOverlayKey(Long.parseLong(zone.id()), 1, NameKey.WILDCARD),
         EdgeKeys.getDomainKey(DnsName.parse("unknown.test")));
     fixture.cluster.startNode("edge-3");
     VerifyReport report = fixture.verifyCluster(Duration.ZERO);

@@ -9,30 +9,29 @@ import com.google.common.collect.Lists;
 import io.sablewire.changelog.ChangeLogProducer;
 import io.sablewire.cli.client.ApiRequest;
 import io.sablewire.cli.client.RRsetEdit;
-import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.DnsName;
 import io.sablewire.core.model.Partitions;
 import io.sablewire.core.model.Setting;
 import io.sablewire.core.store.DomainState;
-import io.sablewire.core.store.Sweep;
 import io.sablewire.runtime.KafkaTopics;
 import io.sablewire.systemtests.builder.BuilderFixture.TestZone;
+import io.sablewire.systemtests.harness.BlockedImages;
 import io.sablewire.systemtests.harness.TestCluster;
 import io.sablewire.systemtests.harness.TestShard;
 import io.sablewire.zonedb.SessionProfile;
 import io.sablewire.zonedb.Shard;
 import java.io.ByteArrayInputStream;
+import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -42,7 +41,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
-/** Builds on real processes, with a low sweep threshold and without the auditor's repairs. */
+/** Builds on real processes, with a low image threshold and without the auditor's repairs. */
 class BuilderTest {
   private static final String[] BUILDERS = {"builder-1", "builder-2"};
   private static final String OLD_ADDRESS = "192.0.2.1";
@@ -58,9 +57,7 @@ class BuilderTest {
             "--builders=2",
             "--standbys=2",
             "--set=builder:targeted-reads=standby",
-            "--set=builder:sweep-threshold=200",
-            "--set=builder:sweep-range=100",
-            "--set=builder:sweep-rate=1000",
+            "--set=builder:image-threshold=200",
             "--set=builder:audit-interval-seconds=86400");
   }
 
@@ -81,11 +78,20 @@ class BuilderTest {
     long writtenKeys = fixture.cluster.readMetric("sablewire_edge_keys_written_total", "edge-1");
 
     assertBuild(zone, fixture.setAddress(zone, formatHost(7), OLD_ADDRESS).join(), "names", 1, 0);
-    // A sweep sets the metadata flags when it opens and restores them when it closes.
-    assertBuild(zone, fixture.importHosts(zone, 500, OLD_ADDRESS), "full", 500, 2);
-    assertBuild(zone, fixture.importHosts(zone, 503, OLD_ADDRESS), "full", 503, 2 + 3);
+    assertThat(
+            fixture
+                .waitUntilInSync(zone, fixture.importHosts(zone, 500, OLD_ADDRESS))
+                .get("keys_written")
+                .asInt())
+        .isZero();
+    assertThat(
+            fixture
+                .waitUntilInSync(zone, fixture.importHosts(zone, 503, OLD_ADDRESS))
+                .get("keys_written")
+                .asInt())
+        .isEqualTo(3);
     assertThat(fixture.cluster.readMetric("sablewire_edge_keys_written_total", "edge-1"))
-        .isEqualTo(writtenKeys + 2 + 2 + 3);
+        .isEqualTo(writtenKeys + 3);
   }
 
   @Test
@@ -132,7 +138,7 @@ class BuilderTest {
       }
       assertThat(fixture.cluster.readMetric("sablewire_builder_lagging_reads_total", BUILDERS))
           .isGreaterThanOrEqualTo(laggingReads + 3);
-      // A sweep scans standbys, and must notice that they lack its start version.
+      // A scan reads standbys, and must notice that they lack its start version.
       fixture.waitUntilInSync(zone, fixture.importHosts(zone, 500, OLD_ADDRESS));
       assertThat(fixture.queryAddresses(zone, formatHost(499))).containsExactly(OLD_ADDRESS);
       fixture.assertIdentical();
@@ -231,19 +237,22 @@ class BuilderTest {
     TestZone next = fixture.createZone(previous.domain(), "second", "pending");
     assertThat(fixture.queryAddresses(previous, formatHost(0))).containsExactly(OLD_ADDRESS);
 
-    fixture.importHosts(next, 4000, NEW_ADDRESS);
-    long activation = setStatus(next, "active");
-    Set<Long> withheldZoneIds = new HashSet<>();
-    List<String> answer;
-    do {
-      withheldZoneIds.add(fixture.readState(next).withheldZoneId());
-      answer = fixture.queryAddresses(next, formatHost(0));
-    } while (answer.equals(List.of(OLD_ADDRESS)));
+    long activation;
+    try (var _ = blockImages()) {
+      fixture.importHosts(next, 4000, NEW_ADDRESS);
+      activation = setStatus(next, "active");
+      awaitCondition()
+          .until(() -> fixture.readState(next).withheldZoneId() == Long.parseLong(next.id()));
+      assertThat(fixture.queryAddresses(next, formatHost(0))).containsExactly(OLD_ADDRESS);
+    }
+    List<String> answer =
+        awaitCondition()
+            .until(
+                () -> fixture.queryAddresses(next, formatHost(0)),
+                addresses -> !addresses.equals(List.of(OLD_ADDRESS)));
 
-    // The sweep writes the first name first, so an early switch would leave the last one absent.
     assertThat(answer).containsExactly(NEW_ADDRESS);
     assertThat(fixture.queryAddresses(next, formatHost(3999))).containsExactly(NEW_ADDRESS);
-    assertThat(withheldZoneIds).contains(Long.parseLong(next.id()));
     fixture.waitUntilInSync(next, activation);
   }
 
@@ -252,10 +261,13 @@ class BuilderTest {
     TestZone previous = fixture.createZone();
     fixture.waitUntilInSync(previous, fixture.importHosts(previous, 1, OLD_ADDRESS));
     TestZone next = fixture.createZone(previous.domain(), "second", "pending");
-    fixture.importHosts(next, 3000, NEW_ADDRESS);
-    setStatus(next, "active");
-
-    long edit = fixture.setAddress(previous, formatHost(0), "192.0.2.3").join();
+    long edit;
+    try (var _ = blockImages()) {
+      fixture.importHosts(next, 3000, NEW_ADDRESS);
+      setStatus(next, "active");
+      edit = fixture.setAddress(previous, formatHost(0), "192.0.2.3").join();
+      awaitCondition().until(() -> fixture.readState(next).retainedZoneId() != 0);
+    }
 
     assertThat(
             awaitCondition()
@@ -267,64 +279,49 @@ class BuilderTest {
   }
 
   @Test
-  void resumesASweepAfterItsBuilderIsKilledAndAppliesEditsOnBothSidesOfTheCursor()
-      throws Exception {
+  void servesAHeldZoneWholeUntilAnotherBuilderReleasesItWithItsEdits() throws Exception {
     int hostCount = 8000;
     TestZone zone = fixture.createZone();
+    fixture.waitUntilInSync(zone, fixture.importHosts(zone, hostCount, "192.0.2.3"));
+    long serial = fixture.readState(zone).serial();
     String owner = findOwner(zone);
-    long importVersion = fixture.importHosts(zone, hostCount, OLD_ADDRESS);
-    Bytes passedKey = DnsName.parse(formatHost(200)).key().bytes();
-    awaitCondition()
-        .until(
-            () ->
-                fixture.readState(zone).sweeps().stream()
-                    .anyMatch(sweep -> sweep.cursor().compareTo(passedKey) > 0));
-
-    List<RRsetEdit> edits = new ArrayList<>();
-    for (int index : new int[] {0, hostCount - 2}) {
-      edits.add(RRsetEdit.replace(zone.qualify(formatHost(index)), "A", 300, NEW_ADDRESS));
-      edits.add(RRsetEdit.remove(zone.qualify(formatHost(index + 1)), "A"));
+    long editVersion;
+    try (var _ = blockImages()) {
+      long importVersion = fixture.importHosts(zone, hostCount, OLD_ADDRESS);
+      List<RRsetEdit> edits = new ArrayList<>();
+      for (int index : new int[] {0, hostCount - 2}) {
+        edits.add(RRsetEdit.replace(zone.qualify(formatHost(index)), "A", 300, NEW_ADDRESS));
+        edits.add(RRsetEdit.remove(zone.qualify(formatHost(index + 1)), "A"));
+      }
+      editVersion = fixture.api.editRRsets(zone.id(), edits).join();
+      waitUntilDelayed(zone, importVersion);
+      waitUntilDelayed(zone, editVersion);
+      for (int index : new int[] {0, 1, 2, hostCount - 1}) {
+        assertThat(fixture.queryAddresses(zone, formatHost(index))).containsExactly("192.0.2.3");
+      }
+      assertThat(fixture.readState(zone).serial()).isEqualTo(serial);
+      JsonNode status =
+          fixture.api.fetchJson(ApiRequest.get("/v1/zones/" + zone.id())).join().get("build");
+      assertThat(status.get("state").asText()).isEqualTo("delayed");
+      assertThat(status.get("reason").asText()).contains("import");
+      awaitCondition()
+          .until(() -> fixture.cluster.readMetric("sablewire_builder_delayed_domains", owner) == 1);
+      fixture.cluster.killNode(owner);
     }
-    fixture.waitUntilInSync(zone, fixture.api.editRRsets(zone.id(), edits).join());
-    assertEditsAreServed(zone, hostCount);
-    assertThat(
-            fixture.api.getChangeStatus(zone.id(), importVersion, 0).join().get("status").asText())
-        .isEqualTo("delayed");
-    fixture.waitUntilInSync(
-        zone, fixture.api.updateSettings(zone.id(), Map.of("min_ttl", 1000)).join());
-    JsonNode status =
-        fixture.api.fetchJson(ApiRequest.get("/v1/zones/" + zone.id())).join().get("build");
-    assertThat(status.get("state").asText()).isEqualTo("delayed");
-    assertThat(status.get("reason").asText()).contains("import");
-    assertThat(status.get("progress").asDouble()).isStrictlyBetween(0.0, 1.0);
-    awaitCondition()
-        .until(() -> fixture.cluster.readMetric("sablewire_builder_delayed_domains", owner) == 1);
 
-    fixture.cluster.killNode(owner);
-    Sweep interrupted = fixture.readState(zone).sweeps().getFirst();
-    awaitCondition()
-        .until(
-            () -> {
-              List<Sweep> sweeps = fixture.readState(zone).sweeps();
-              sweeps.forEach(
-                  sweep -> assertThat(sweep.cursor()).isGreaterThanOrEqualTo(interrupted.cursor()));
-              return sweeps.isEmpty();
-            });
+    JsonNode build = fixture.waitUntilInSync(zone, editVersion);
     fixture.cluster.startNode(owner);
     assertEditsAreServed(zone, hostCount);
-    assertThat(fixture.listBuilds(zone))
-        .filteredOn(build -> build.get("reason").asText().equals("import"))
-        .singleElement()
-        .satisfies(
-            build ->
-                assertThat(build.get("rows_read").asInt()).isBetween(hostCount - 1, hostCount));
+    assertThat(fixture.queryAddresses(zone, formatHost(2))).containsExactly(OLD_ADDRESS);
+    assertThat(build.get("reason").asText()).isEqualTo("import");
+    assertThat(build.get("rows_read").asInt()).isEqualTo(hostCount - 2);
   }
 
   @Test
-  void advancesMoreSweepsThanThreadsBeforeAnyOfThemCloses() throws Exception {
-    List<TestZone> zones = createZonesOnOnePartition(4);
+  void stagesMoreZonesThanThreadsWithoutTheirNamesInTheLog() throws Exception {
+    List<TestZone> zones = createZonesOnOnePartition(10);
     List<Long> versions = new ArrayList<>();
-    // The sweeps open together, however long the imports take.
+    // The zones are held together, however long the imports take.
     fixture.cluster.pauseNode("edge-1");
     try {
       for (TestZone zone : zones) {
@@ -334,30 +331,20 @@ class BuilderTest {
       fixture.cluster.resumeNode("edge-1");
     }
 
-    awaitCondition()
-        .until(
-            () ->
-                zones.stream()
-                    .map(zone -> fixture.readState(zone).sweeps())
-                    .allMatch(sweeps -> sweeps.size() == 1 && sweeps.getFirst().getProgress() > 0));
     for (int i = 0; i < zones.size(); i++) {
-      assertBuild(zones.get(i), versions.get(i), "full", 1500, 1500 + 2);
+      // The pointer, and the range of the names that it hides.
+      assertBuild(zones.get(i), versions.get(i), "full", 1500, 2);
     }
   }
 
   @Test
-  void servesEveryKindOfChangeOnThePartitionOfAnOpenSweep() throws Exception {
+  void servesEveryKindOfChangeOnThePartitionOfAHeldZone() throws Exception {
     List<TestZone> zones = createZonesOnOnePartition(2);
     TestZone giant = zones.getFirst();
     TestZone neighbor = zones.getLast();
-    // The sweep rate keeps this import open for at least a minute.
-    long importVersion = fixture.importHosts(giant, 60_000, OLD_ADDRESS);
-    try {
-      awaitCondition()
-          .until(
-              () ->
-                  fixture.readState(giant).sweeps().stream()
-                      .anyMatch(sweep -> sweep.getProgress() > 0));
+    try (var _ = blockImages()) {
+      long importVersion = fixture.importHosts(giant, 6000, OLD_ADDRESS);
+      waitUntilDelayed(giant, importVersion);
 
       fixture.waitUntilInSync(neighbor, fixture.importHosts(neighbor, 100, OLD_ADDRESS));
       fixture.waitUntilInSync(
@@ -380,15 +367,17 @@ class BuilderTest {
   }
 
   @Test
-  void purgesAnOversizedZoneWithOneRangeDeleteAndRecreatesItsDomain() throws Exception {
+  void purgesAHeldZoneWithRangeDeletesAndRecreatesItsDomain() throws Exception {
     TestZone zone = fixture.createZone();
     fixture.waitUntilInSync(zone, fixture.importHosts(zone, 500, OLD_ADDRESS));
-    fixture.importHosts(zone, 5000, NEW_ADDRESS);
-    awaitCondition().until(() -> !fixture.readState(zone).sweeps().isEmpty());
-
-    long deletion = fixture.api.deleteZone(zone.id()).join();
-    TestZone recreated = fixture.createZone(zone.domain(), "first", "active");
-    assertBuild(zone, deletion, "purge", 0, 2);
+    TestZone recreated;
+    try (var _ = blockImages()) {
+      waitUntilDelayed(zone, fixture.importHosts(zone, 5000, NEW_ADDRESS));
+      long deletion = fixture.api.deleteZone(zone.id()).join();
+      recreated = fixture.createZone(zone.domain(), "first", "active");
+      // The domain key, the zone's range, the pointer and the overlay's range.
+      assertBuild(zone, deletion, "purge", 0, 4);
+    }
     fixture.waitUntilInSync(recreated, fixture.setAddress(recreated, "www", NEW_ADDRESS).join());
     assertThat(fixture.queryAddresses(recreated, "www")).containsExactly(NEW_ADDRESS);
     assertThat(fixture.queryAddresses(recreated, formatHost(0))).isEmpty();
@@ -460,17 +449,15 @@ class BuilderTest {
   }
 
   @Test
-  void flagsASweepWhoseImportTheDatabaseHasLost() throws Exception {
+  void flagsAHeldZoneWhoseImportTheDatabaseHasLost() throws Exception {
     TestZone zone = fixture.createZone();
-    fixture.importHosts(zone, 60_000, OLD_ADDRESS);
-    // The sweep rate makes this take seconds, after which no event or outbox pass starts a build.
-    awaitCondition()
-        .until(
-            () ->
-                fixture.readState(zone).sweeps().stream()
-                    .anyMatch(sweep -> sweep.getProgress() > 0.1));
-    for (String builder : BUILDERS) {
-      fixture.cluster.killNode(builder);
+    try (var _ = blockImages()) {
+      waitUntilDelayed(zone, fixture.importHosts(zone, 6000, OLD_ADDRESS));
+      // After this, no event or outbox pass starts a build.
+      Thread.sleep(Duration.ofSeconds(6));
+      for (String builder : BUILDERS) {
+        fixture.cluster.killNode(builder);
+      }
     }
     discardChangesAfterCreation(zone);
     for (String builder : BUILDERS) {
@@ -509,6 +496,17 @@ class BuilderTest {
     acceptFork(zone);
 
     assertThat(fixture.queryAddresses(zone, "www")).isEmpty();
+  }
+
+  private static BlockedImages blockImages() throws IOException {
+    return new BlockedImages(fixture.cluster, "edge-1");
+  }
+
+  private static void waitUntilDelayed(TestZone zone, long version) {
+    awaitCondition()
+        .until(
+            () -> fixture.api.getChangeStatus(zone.id(), version, 0).join().get("status").asText(),
+            "delayed"::equals);
   }
 
   /** Leaves the history that a physical restore would. */

@@ -31,7 +31,7 @@ class StoreAvailabilityTest {
 
   @BeforeAll
   static void startCluster() {
-    fixture = new BuilderFixture("--small", "--set=builder:sweep-rate=20000");
+    fixture = new BuilderFixture("--small");
   }
 
   @AfterAll
@@ -67,7 +67,7 @@ class StoreAvailabilityTest {
   }
 
   @Test
-  void activatesACompleteZoneWhileRebuildsKeepItsSweepOpen() throws Exception {
+  void activatesACompleteZoneWhileRebuildsKeepItUnverified() throws Exception {
     TestZone zone = fixture.createZone(TestCluster.createDomainName(), "first", "pending");
     fixture.waitUntilInSync(zone, fixture.importHosts(zone, 25_000, ADDRESS));
     fixture.cluster.stopNode("builder-1");
@@ -88,8 +88,7 @@ class StoreAvailabilityTest {
                   fixture.api.rebuildZone(zone.id()).join();
                   return fixture.readState(zone);
                 },
-                current -> current.version().number() >= activation);
-    assertThat(state.sweeps()).hasSize(1);
+                current -> current.version().number() >= activation && !current.isSettled());
     assertThat(state.withheldZoneId()).isZero();
     assertThat(fixture.queryAddresses(zone, formatHost(24_999))).containsExactly(ADDRESS);
   }

@@ -149,8 +149,8 @@ class ZoneFileTransferTest {
         .hasSize(20_000);
 
     files.importText(zoneId, text);
-    // The two edited names, and the metadata key when the sweep opens and closes.
-    assertThat(files.getLastBuild(zoneId).get("keys_written").asLong()).isBetween(2L, 4L);
+    // The two edited names.
+    assertThat(files.getLastBuild(zoneId).get("keys_written").asLong()).isEqualTo(2);
     long nextGeneration = queryNumber("SELECT generation FROM zones WHERE id = " + zoneId);
     api.deleteZone(zoneId).join();
     awaitRemoval(zoneId);
