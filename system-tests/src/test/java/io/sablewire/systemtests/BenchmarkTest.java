@@ -31,6 +31,7 @@ final class BenchmarkTest {
             "headline",
             "--records=5000",
             "--burst-size=200",
+            "--duration=3",
             "--no-verify",
             "--cluster=" + TestCluster.getSharedSmall().getDirectory());
     for (String stream :

@@ -7,6 +7,7 @@ import java.io.ByteArrayInputStream;
 import java.io.InputStream;
 import java.io.SequenceInputStream;
 import java.util.Iterator;
+import java.util.function.LongToIntFunction;
 import java.util.function.ObjLongConsumer;
 import java.util.stream.LongStream;
 
@@ -18,10 +19,15 @@ public final class ZoneFileStream {
 
   /** Returns the zone's records without SOA and NS, with names in pseudorandom order. */
   public static InputStream open(SeededZone zone, int revision) {
+    return openRevisions(zone, _ -> revision);
+  }
+
+  /** Like {@link #open(SeededZone, int)}, with a revision for each record index. */
+  public static InputStream openRevisions(SeededZone zone, LongToIntFunction revisions) {
     return open(
         zone,
         (text, nameIndex) -> {
-          long address = zone.getAddress(nameIndex, revision);
+          long address = zone.getAddress(nameIndex, revisions.applyAsInt(nameIndex));
           text.append(zone.getLabel(nameIndex)).append(" A ").append(address >>> 24);
           for (int shift = 16; shift >= 0; shift -= 8) {
             text.append('.').append((address >>> shift) & 255);

@@ -59,7 +59,7 @@ public final class Report {
   }
 
   /** Marks a time on the timelines, for the JSON file only. */
-  public void addEvent(String name, double seconds) {
+  public synchronized void addEvent(String name, double seconds) {
     events.put(name, seconds);
   }
 

@@ -131,8 +131,7 @@ final class DnsScenario {
   private void measureDuringRewrite(LargeZone revision, QueryMix mix)
       throws IOException, InterruptedException {
     writeQueries(mix);
-    CompletableFuture<Window> rewrite =
-        GiantScenarios.timeRewrite(revision.importFile(run), run.markEvent("rewrite started"));
+    CompletableFuture<Window> rewrite = GiantScenarios.startRewrite(run, revision);
     Duration duration = run.options.getDuration(10);
     FutureTask<String> probe =
         new FutureTask<>(
@@ -150,8 +149,8 @@ final class DnsScenario {
                 "5000",
                 "-Q",
                 Integer.toString(run.options.getRate(DEFAULT_RATE))));
-    reportRun("sweep", mix, output);
-    run.report.addResult("sweep_lost", Long.parseLong(findValue(LOST_COUNT, output)));
+    reportRun("rewrite", mix, output);
+    run.report.addResult("rewrite_lost", Long.parseLong(findValue(LOST_COUNT, output)));
     LatencySeries latencies = new LatencySeries();
     VERBOSE_LATENCY
         .matcher(Futures.getUnchecked(probe))
@@ -164,11 +163,11 @@ final class DnsScenario {
                         ? LatencySeries.INFINITE
                         : (long) (1e9 * Double.parseDouble(line.group(1)))));
     run.report.addResult(
-        "sweep_p99_ms",
-        run.report.addLatency("query during the sweep", latencies, new Window(0, 1)).p99Ms());
+        "rewrite_p99_ms",
+        run.report.addLatency("query during the rewrite", latencies, new Window(0, 1)).p99Ms());
     double rewriteSeconds = rewrite.join().getSeconds();
     run.report.addMetric("rewrite_s", rewriteSeconds);
-    run.report.addResult("sweep_overlap", Math.min(1, rewriteSeconds / duration.toSeconds()));
+    run.report.addResult("rewrite_overlap", Math.min(1, rewriteSeconds / duration.toSeconds()));
     revision.checkRevisionServed(run);
   }
 

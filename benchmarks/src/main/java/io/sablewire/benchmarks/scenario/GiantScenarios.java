@@ -4,20 +4,25 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.util.concurrent.Futures;
 import io.sablewire.benchmarks.data.SeededZone;
+import io.sablewire.benchmarks.data.ZoneFileStream;
 import io.sablewire.benchmarks.load.ChangeStream;
 import io.sablewire.benchmarks.load.LatencySeries.Window;
 import io.sablewire.benchmarks.load.LoadDriver;
 import io.sablewire.benchmarks.load.Workload;
+import io.sablewire.benchmarks.report.NodeSnapshot;
 import io.sablewire.benchmarks.system.SablewireTarget;
 import io.sablewire.benchmarks.system.Target.AcceptedImport;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.LongToIntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -25,7 +30,7 @@ import java.util.stream.Stream;
 final class GiantScenarios {
   private static final int FLIP_RATE = 20;
   private static final int PARALLEL_IMPORT_COUNT = 8;
-  private static final int SECONDS_BEFORE_FAULT = 5;
+  private static final Duration DELAY_BEFORE_FAULT = Duration.ofSeconds(5);
   private static final Duration FAULT_DURATION = Duration.ofSeconds(5);
 
   private GiantScenarios() {}
@@ -46,18 +51,14 @@ final class GiantScenarios {
 
   private static void timeImport(BenchRun run, LargeZone giant, List<String> victims)
       throws IOException, InterruptedException {
-    long startNanos = System.nanoTime();
-    AcceptedImport accepted = giant.importFile(run);
-    run.report.addMetric("upload_s", Window.since(startNanos).getSeconds());
-    run.markEvent("upload accepted");
-    CompletableFuture<Window> window = timeRewrite(accepted, startNanos);
+    CompletableFuture<Window> window = startRewrite(run, giant);
     injectFaults(run, giant.zone(), victims);
     double seconds = window.join().getSeconds();
     run.report.addResult("visible_s", seconds);
     run.report.addResult("records_per_s", Math.round(giant.zone().recordCount() / seconds));
   }
 
-  /** Times an import, a full build in which nothing differs, and one in which everything does. */
+  /** Times an import, a rebuild, and imports in which all, none and 1% of the records differ. */
   static void runFullBuild(BenchRun run) throws IOException, InterruptedException {
     SablewireTarget sablewire = run.getSablewire();
     LargeZone giant = LargeZone.open(run, LargeZone.defineGiant(run)).getNextRevision();
@@ -73,41 +74,71 @@ final class GiantScenarios {
         "unchanged_keys_written",
         findMaximum(fetchBuilds(sablewire, zone).limit(1), "keys_written"));
 
-    run.markEvent("rewrite upload started");
-    AcceptedImport rewrite = giant.getNextRevision().importFile(run);
-    CompletableFuture<Window> rewriteWindow =
-        timeRewrite(rewrite, run.markEvent("rewrite started"));
+    LargeZone rewritten = giant.getNextRevision();
+    long imageBytes = fetchImageBytes(sablewire);
+    CompletableFuture<Window> rewrite = startRewrite(run, rewritten);
     injectFaults(run, zone, run.options.victims);
-    run.report.addResult("rewrite_s", rewriteWindow.join().getSeconds());
-    run.report.addMetric(
-        "rewrite_keys_written", findMaximum(fetchBuilds(sablewire, zone).limit(1), "keys_written"));
+    run.report.addResult("rewrite_s", rewrite.join().getSeconds());
+    run.report.addMetric("rewrite_image_bytes", fetchImageBytes(sablewire) - imageBytes);
+    rewritten.checkRevisionServed(run);
+
+    int revision = rewritten.revision();
+    int nextRevision = rewritten.getNextRevision().revision();
+    timeReimport(run, zone, "identical", _ -> revision);
+    timeReimport(run, zone, "one_percent", index -> index % 100 == 0 ? nextRevision : revision);
     run.endMeasurement();
-    giant.getNextRevision().checkRevisionServed(run);
+    // A later run on this cluster expects one whole revision.
+    rewritten.importFile(run).waitUntilVisible();
+    rewritten.checkRevisionServed(run);
   }
 
-  static CompletableFuture<Window> timeRewrite(AcceptedImport rewrite, long startNanos) {
+  private static void timeReimport(
+      BenchRun run, SeededZone zone, String name, LongToIntFunction revisions) throws IOException {
+    SablewireTarget sablewire = run.getSablewire();
+    long imageBytes = fetchImageBytes(sablewire);
+    long startNanos = run.markEvent(name + " import started");
+    sablewire.importFile(zone, ZoneFileStream.openRevisions(zone, revisions)).waitUntilVisible();
+    run.report.addResult(name + "_s", Window.since(startNanos).getSeconds());
+    run.report.addMetric(name + "_image_bytes", fetchImageBytes(sablewire) - imageBytes);
+    run.report.addMetric(
+        name + "_keys_written", findMaximum(fetchBuilds(sablewire, zone).limit(1), "keys_written"));
+  }
+
+  /** Returns the bytes of images and patches that the last edge node has downloaded. */
+  private static long fetchImageBytes(SablewireTarget sablewire) {
+    return NodeSnapshot.captureCluster(sablewire.getController().readClusterFile(), 0)
+        .values()
+        .stream()
+        .map(node -> node.samples().get("sablewire_edge_image_bytes_received_total"))
+        .filter(Objects::nonNull)
+        .toList()
+        .getLast()
+        .longValue();
+  }
+
+  /** Imports {@code revision}. The result runs from the first byte until every node serves it. */
+  static CompletableFuture<Window> startRewrite(BenchRun run, LargeZone revision) {
+    long startNanos = run.markEvent("rewrite started");
     return CompletableFuture.supplyAsync(
         () -> {
-          rewrite.waitUntilVisible();
+          try {
+            AcceptedImport accepted = revision.importFile(run);
+            run.markEvent("rewrite saved");
+            accepted.waitUntilVisible();
+          } catch (IOException | InterruptedException e) {
+            throw new CompletionException(e);
+          }
+          run.markEvent("rewrite visible");
           return Window.since(startNanos);
         },
-        Thread::startVirtualThread);
+        task -> Thread.ofPlatform().daemon().name("rewrite").start(task));
   }
 
   /** Fails each of {@code victims} in turn, choosing the nodes that work on {@code zone}. */
   static void injectFaults(BenchRun run, SeededZone zone, List<String> victims)
       throws IOException, InterruptedException {
     for (String victim : victims) {
-      Thread.sleep(run.options.getDuration(SECONDS_BEFORE_FAULT));
-      // On a zone that takes edits, the sweep may no longer be among the recent builds.
-      fetchBuilds(run.getSablewire(), zone)
-          .filter(build -> build.required("scope").asText().equals("full"))
-          .findFirst()
-          .ifPresent(
-              sweep ->
-                  run.report.addMetric(
-                      "rows_read_before_" + victim + "_fault",
-                      sweep.required("rows_read").asLong()));
+      Thread.sleep(DELAY_BEFORE_FAULT);
       new FaultInjector(run, zone).injectFault(victim, FAULT_DURATION);
     }
   }

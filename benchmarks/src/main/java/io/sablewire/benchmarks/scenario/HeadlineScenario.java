@@ -10,7 +10,6 @@ import io.sablewire.benchmarks.load.LoadDriver;
 import io.sablewire.benchmarks.load.Workload;
 import io.sablewire.benchmarks.report.SiteBreakdown;
 import io.sablewire.benchmarks.system.SablewireTarget;
-import io.sablewire.benchmarks.system.Target.AcceptedImport;
 import io.sablewire.launcher.local.ClusterFile;
 import io.sablewire.runtime.UsageException;
 import java.io.IOException;
@@ -22,11 +21,12 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
- * Steady load beside the rewrite of a giant zone and a burst. An import discards earlier record
- * edits by design, so edits to the giant start when the upload ends, and so does the timed window.
+ * Steady load beside the rewrite of a giant zone and a burst. The timed window runs from the
+ * upload's first byte until every node serves the rewrite, and for at least {@code --duration}.
  */
 final class HeadlineScenario {
   private static final Duration BURST_DELAY = Duration.ofSeconds(1);
+  private static final int MIN_WINDOW_SECONDS = 120;
 
   private HeadlineScenario() {}
 
@@ -68,22 +68,18 @@ final class HeadlineScenario {
       headlineStreams.add(
           driver.startStream("giant_settings", 30 * factor, Workload.flipSettingsOfZone(giant)));
     }
+    // A peer's reload would discard them.
+    if (run.target instanceof SablewireTarget) {
+      headlineStreams.add(
+          driver.startStream("giant_edits", 100 * factor, Workload.editRecords(_ -> giant)));
+    }
     LoadDriver burstDriver = run.createDriver();
     Workload burstWorkload = Workload.createRecords(_ -> burstZone);
     LoadScenarios.warmUpBursts(run, burstDriver, burstWorkload);
     run.waitForWarmup();
 
-    long uploadStartNanos = run.startMeasurement();
-    AcceptedImport rewrite = loaded.getNextRevision().importFile(run);
-    Window uploadWindow = Window.since(uploadStartNanos);
-    // Peers accept a file before they load it, and would discard an edit made in between.
-    if (run.target instanceof SablewireTarget) {
-      headlineStreams.add(
-          driver.startStream("giant_edits", 100 * factor, Workload.editRecords(_ -> giant)));
-    }
-    long rewriteStartNanos = run.markEvent("rewrite started");
-    CompletableFuture<Window> rewriteWindow =
-        GiantScenarios.timeRewrite(rewrite, rewriteStartNanos);
+    long startNanos = run.startMeasurement();
+    CompletableFuture<Window> rewrite = GiantScenarios.startRewrite(run, loaded.getNextRevision());
     Thread.sleep(BURST_DELAY);
     long burstStartNanos = run.markEvent("burst started");
     ChangeStream burst = burstDriver.startBurst("burst", run.options.burstSize, burstWorkload);
@@ -91,15 +87,17 @@ final class HeadlineScenario {
     burstDriver.drainStreams();
     Window burstWindow = Window.since(burstStartNanos);
     GiantScenarios.injectFaults(run, giant, run.options.victims);
-    run.report.addMetric("upload_s", uploadWindow.getSeconds());
-    run.report.addMetric("rewrite_s", rewriteWindow.join().getSeconds());
-    Window window = new Window(rewriteStartNanos, run.markEvent("rewrite and burst visible"));
+    Window rewriteWindow = rewrite.join();
+    run.report.addMetric("rewrite_s", rewriteWindow.getSeconds());
+    Thread.sleep(
+        run.options.getDuration(MIN_WINDOW_SECONDS).minusNanos(System.nanoTime() - startNanos));
+    Window window = Window.since(startNanos);
     run.endMeasurement();
 
     run.reportStreams(driver.getStreams(), window);
     LatencySeries all = BenchRun.mergeSeries(driver.getStreams(), ChangeStream::getVisibility);
     run.report.addLatency("all, during the burst", all, burstWindow);
-    run.report.addLatency("all, during the upload", all, uploadWindow);
+    run.report.addLatency("all, during the rewrite", all, rewriteWindow);
     run.report.addLatency("burst", burst.getVisibility(), window);
     SiteBreakdown breakdown = new SiteBreakdown(run.report, window);
     breakdown.reportNodes(driver.getStreams(), run.target.getDnsAddresses().size());
@@ -122,6 +120,12 @@ final class HeadlineScenario {
         headlineStreams.stream().map(stream -> stream.getVisibility().summarize(window)).toList();
     run.report.addResult(
         "p99_ms", summaries.stream().mapToDouble(Summary::p99Ms).max().orElseThrow());
+    run.report.addResult(
+        "rewrite_p99_ms",
+        headlineStreams.stream()
+            .mapToDouble(stream -> stream.getVisibility().summarize(rewriteWindow).p99Ms())
+            .max()
+            .orElseThrow());
     run.report.addResult(
         "p999_ms", summaries.stream().mapToDouble(Summary::p999Ms).max().orElseThrow());
     run.report.addResult(

@@ -43,7 +43,7 @@ public final class ScenarioOptions {
       paramLabel = "SECONDS",
       converter = CountConverter.class,
       description =
-          "Length of a timed window. Default: 30, 15 for each step of saturation, or 10 for each fault and dns query mix. In a sweep, the time before each fault; default: 5.")
+          "Length of a timed window. Default: 30, 15 for each step of saturation, or 10 for each fault and dns query mix. For headline, the least length; default: 120.")
   @Nullable Integer durationSeconds;
 
   @Option(
