@@ -478,6 +478,31 @@ paths:
                   accounts: {type: array, items: {$ref: "#/components/schemas/Account"}}
                   next_cursor: {$ref: "#/components/schemas/NextCursor"}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/accounts/{account}:
+    parameters:
+      - $ref: "#/components/parameters/Account"
+    get:
+      operationId: getAccount
+      summary: Read an account's limits and usage
+      responses:
+        "200": {$ref: "#/components/responses/AccountState"}
+        default: {$ref: "#/components/responses/Problem"}
+    patch:
+      operationId: updateAccount
+      summary: Limit or suspend an account, on every node within 5 seconds (operator)
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                suspended: {type: boolean}
+                limits: {$ref: "#/components/schemas/AccountLimits"}
+      responses:
+        "200": {$ref: "#/components/responses/AccountState"}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/accounts/{account}/tokens:
     parameters:
       - $ref: "#/components/parameters/Account"
@@ -494,7 +519,9 @@ paths:
               properties:
                 description: {type: string, maxLength: 256}
                 read_only: {type: boolean, description: Allows only GET requests}
-                zone_ids: {type: array, minItems: 1, maxItems: 100, items: {type: string}}
+                zone_ids: {$ref: "#/components/schemas/ScopeZoneIds"}
+                names: {$ref: "#/components/schemas/ScopeNames"}
+                types: {$ref: "#/components/schemas/ScopeTypes"}
                 expires_at: {type: string, format: date-time}
       responses:
         "201": {$ref: "#/components/responses/Credential"}
@@ -535,7 +562,7 @@ paths:
       operationId: createTsigKey
       summary: Create a TSIG key, and the account if necessary (operator)
       description: Only this reply contains `secret`.
-      requestBody: {$ref: "#/components/requestBodies/NewCredential"}
+      requestBody: {$ref: "#/components/requestBodies/NewTsigKey"}
       responses:
         "201": {$ref: "#/components/responses/Credential"}
         default: {$ref: "#/components/responses/Problem"}
@@ -599,7 +626,7 @@ components:
       description: Unix time in milliseconds after which the write cannot commit.
       schema: {type: integer, format: int64, minimum: 0}
   requestBodies:
-    NewCredential:
+    NewTsigKey:
       content:
         application/json:
           schema:
@@ -607,12 +634,16 @@ components:
             additionalProperties: false
             properties:
               description: {type: string, maxLength: 256}
+              zone_ids: {$ref: "#/components/schemas/ScopeZoneIds"}
+              names: {$ref: "#/components/schemas/ScopeNames"}
+              types: {$ref: "#/components/schemas/ScopeTypes"}
+              transfer_only: {type: boolean, description: Allows only zone transfers and SOA queries}
   responses:
     Problem:
       description: >-
-        RFC 9457 problem details. 400 malformed, 401 no valid token, 403 not allowed for this token, 404 not
+        RFC 9457 problem details. 400 malformed, 401 no valid token, 403 not allowed, over a quota or suspended, 404 not
         found, 408 slow body, 409 conflict, 412 If-Match failed, 413 too large, 422 invalid, 429
-        overloaded, 5xx outcome unknown.
+        overloaded or over a rate, 5xx outcome unknown.
       content:
         application/problem+json:
           schema:
@@ -638,6 +669,28 @@ components:
       content:
         application/json:
           schema: {$ref: "#/components/schemas/Zone"}
+    AccountState:
+      description: The account's limits and usage
+      content:
+        application/json:
+          schema:
+            type: object
+            additionalProperties: false
+            required: [name, suspended, limits, usage]
+            properties:
+              name: {$ref: "#/components/schemas/Identifier"}
+              suspended: {type: boolean}
+              limits: {$ref: "#/components/schemas/AccountLimits"}
+              usage:
+                type: object
+                additionalProperties: false
+                required: [zones, records]
+                properties:
+                  zones: {type: integer}
+                  records: {type: integer}
+                  uncounted_zones:
+                    type: integer
+                    description: Zones of an earlier release that `records` does not include yet. Absent if none.
     Credential:
       description: The token or TSIG key
       content:
@@ -782,6 +835,32 @@ components:
       required: [name]
       properties:
         name: {$ref: "#/components/schemas/Identifier"}
+    AccountLimits:
+      type: object
+      additionalProperties: false
+      description: A limit of null is none. A write sets the given members.
+      properties:
+        zones: {type: [integer, "null"], minimum: 0}
+        records: {type: [integer, "null"], minimum: 0}
+        requests_per_second: {type: [integer, "null"], minimum: 1}
+    ScopeZoneIds:
+      type: array
+      minItems: 1
+      maxItems: 100
+      items: {type: string}
+      description: The only zones that the credential reaches. Absent for all.
+    ScopeNames:
+      type: array
+      minItems: 1
+      maxItems: 100
+      items: {type: string}
+      description: The only names that it writes, each exact or `*.` and a suffix. Absent for all.
+    ScopeTypes:
+      type: array
+      minItems: 1
+      maxItems: 100
+      items: {type: string}
+      description: The only record types that it writes. Absent for all.
     Credential:
       type: object
       additionalProperties: false
@@ -792,7 +871,10 @@ components:
         description: {type: string}
         created_at: {type: string, format: date-time}
         read_only: {type: boolean}
-        zone_ids: {type: array, items: {type: string}, description: Absent for all zones}
+        zone_ids: {$ref: "#/components/schemas/ScopeZoneIds"}
+        names: {$ref: "#/components/schemas/ScopeNames"}
+        types: {$ref: "#/components/schemas/ScopeTypes"}
+        transfer_only: {type: boolean}
         expires_at: {type: string, format: date-time}
         token: {type: string}
         name: {type: string, description: The name of a TSIG key}

@@ -13,10 +13,12 @@ import io.sablewire.api.dnsupdate.DnsUpdateHandler;
 import io.sablewire.api.forward.ForwardOptions;
 import io.sablewire.api.http.ApiServer;
 import io.sablewire.api.http.RouteGroup;
+import io.sablewire.api.limits.DefaultLimits;
 import io.sablewire.api.operations.OperationsRoutes;
 import io.sablewire.api.operations.PartitionLagReader;
 import io.sablewire.api.operations.PropagationSampler;
 import io.sablewire.api.overload.OverloadPolicy;
+import io.sablewire.api.routes.AccountLimitRoutes;
 import io.sablewire.api.routes.AccountRoutes;
 import io.sablewire.api.routes.BuildRoutes;
 import io.sablewire.api.routes.DefaultSettings;
@@ -42,11 +44,15 @@ import io.sablewire.runtime.dns.DnsServerLimits;
 import io.sablewire.store.StoreClient;
 import io.sablewire.store.StoreOptions;
 import io.sablewire.zonedb.DatabaseOptions;
+import io.sablewire.zonedb.RequestCostChannel;
 import io.sablewire.zonedb.ZoneDatabase;
 import io.sablewire.zonedb.move.AbandonedMoveCleaner;
 import io.sablewire.zonedb.move.FormerSourceFence;
+import io.sablewire.zonedb.query.AccountPolicy;
 import io.sablewire.zonedb.query.AccountStore;
 import io.sablewire.zonedb.query.ZoneQueries;
+import io.sablewire.zonedb.usage.RecordCounter;
+import io.sablewire.zonedb.usage.UsageStore;
 import io.vertx.core.http.HttpServerOptions;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -70,6 +76,7 @@ public final class ApiCommand implements Callable<Integer> {
   @Mixin ForwardOptions forwardOptions;
   @Mixin ImportOptions importOptions;
   @Mixin DefaultSettings defaultSettings;
+  @Mixin DefaultLimits defaultLimits;
 
   @Option(
       names = "--listen",
@@ -110,6 +117,7 @@ public final class ApiCommand implements Callable<Integer> {
     // Flags are checked before the node waits for its dependencies.
     HttpServerOptions serverOptions = node.createHttpServerOptions("--listen", listenAddress);
     UnaryOperator<ZoneWriter> addDefaults = defaultSettings.createDecorator();
+    AccountPolicy defaultPolicy = defaultLimits.createPolicy();
     TokenHash operatorTokenHash = nodeOptions.getOperatorTokenHash();
     SecretCipher cipher = nodeOptions.readSecretCipher();
     StoreClient store = node.closeOnShutdown(storeOptions.createClient(nodeOptions));
@@ -123,7 +131,7 @@ public final class ApiCommand implements Callable<Integer> {
             node.startThread(
                 "source-fence-" + shard.getIndex(),
                 new FormerSourceFence(database, shard)::runChecks));
-    AccountStore accounts = new AccountStore(database, cipher);
+    AccountStore accounts = new AccountStore(database, cipher, defaultPolicy);
     node.startThread("secret-encryption", accounts.getTsigSecrets()::runEncryption);
     RevocationLog revocations = new RevocationLog(kafkaOptions);
     node.startThread("revocations", revocations::followLog);
@@ -131,6 +139,15 @@ public final class ApiCommand implements Callable<Integer> {
     Authenticator authenticator =
         new Authenticator(operatorTokenHash, accounts, revocations::isRevoked);
 
+    node.startThread(
+        "request-costs",
+        new RequestCostChannel(database, authenticator.getRateLimiter())::runExchange);
+    database.addShardListener(
+        shard -> {
+          node.startThread("usage-fold-" + shard.getIndex(), () -> UsageStore.runFolding(shard));
+          node.startThread(
+              "record-counter-" + shard.getIndex(), new RecordCounter(shard)::runCounting);
+        });
     OverloadPolicy overload = new OverloadPolicy(Ticker.systemTicker(), node.getMetrics());
     PropagationSampler writer =
         new PropagationSampler(
@@ -175,6 +192,7 @@ public final class ApiCommand implements Callable<Integer> {
             new RollbackRoutes(writer, database, importOptions.getRollbackRetention()),
             new ExplainRoutes(addDefaults.apply(writer), zones),
             new AccountRoutes(accounts, authenticator, revocations, zones),
+            new AccountLimitRoutes(accounts, authenticator, database),
             new OperationsRoutes(nodeOptions.getName(), writer, lagReader, database, store));
     PeerProbe peers = new PeerProbe(node, nodeOptions, forwardOptions.getAddresses());
     new WarmUp(node.getVertx(), database, warmUpTimeout).runRounds(peers::isOutage);

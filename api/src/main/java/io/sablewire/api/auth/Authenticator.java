@@ -2,7 +2,10 @@ package io.sablewire.api.auth;
 
 import com.github.benmanes.caffeine.cache.AsyncLoadingCache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.base.Ticker;
+import io.sablewire.api.http.ApiException;
 import io.sablewire.api.http.BlockingExecutor;
+import io.sablewire.api.limits.RequestRateLimiter;
 import io.sablewire.core.model.Bytes;
 import io.sablewire.runtime.TokenHash;
 import io.sablewire.zonedb.query.AccountStore;
@@ -12,7 +15,9 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Resolves credentials without blocking. A credential in use is reloaded in the background, so it
@@ -39,6 +44,7 @@ public final class Authenticator {
     }
   }
 
+  private final RequestRateLimiter rateLimiter = new RequestRateLimiter(Ticker.systemTicker());
   private final TokenHash operatorTokenHash;
   private final AsyncLoadingCache<Bytes, Lookup> tokensByHash;
   private final AsyncLoadingCache<String, Lookup> tsigKeysById;
@@ -74,18 +80,53 @@ public final class Authenticator {
                     .findUnexpired()
                     .map(
                         found ->
-                            new Principal(found.account(), found.scope(), createTokenCheck(hash))));
+                            new Principal(
+                                found.account(),
+                                found.scope(),
+                                createCheck(hash, tokensByHash, hash, found))));
+  }
+
+  /** Answers 403 if the credential's account is suspended, and 429 if it is over its rate. */
+  public void admitRequest(CredentialCheck check) {
+    Credential credential = check.findCredential();
+    if (credential == null) {
+      return;
+    }
+    if (credential.policy().isSuspended()) {
+      throw new ApiException(403, "Account '%s' is suspended".formatted(credential.account()));
+    }
+    Long maxRate = credential.policy().maxRequestsPerSecond();
+    if (maxRate != null && !rateLimiter.tryAdmitRequest(credential.account(), maxRate)) {
+      throw new ApiException(
+          429,
+          "Account '%s' exceeds limits.requests_per_second=%d; retry later"
+              .formatted(credential.account(), maxRate));
+    }
+  }
+
+  public RequestRateLimiter getRateLimiter() {
+    return rateLimiter;
   }
 
   public CredentialCheck createTokenCheck(Bytes tokenHash) {
-    return new CredentialCheck(tokenHash, () -> getState(tokensByHash, tokenHash));
+    return createCheck(tokenHash, tokensByHash, tokenHash, null);
   }
 
-  public CredentialCheck createTsigKeyCheck(String id) {
-    return new CredentialCheck(null, () -> getState(tsigKeysById, id));
+  public CredentialCheck createTsigKeyCheck(Credential key) {
+    return createCheck(null, tsigKeysById, key.id(), key);
   }
 
-  private static <K> CredentialCheck.State getState(AsyncLoadingCache<K, Lookup> cache, K key) {
+  private static <K> CredentialCheck createCheck(
+      @Nullable Bytes tokenHash,
+      AsyncLoadingCache<K, Lookup> cache,
+      K key,
+      @Nullable Credential initial) {
+    AtomicReference<@Nullable Credential> latest = new AtomicReference<>(initial);
+    return new CredentialCheck(tokenHash, () -> getState(cache, key, latest), latest::get);
+  }
+
+  private static <K> CredentialCheck.State getState(
+      AsyncLoadingCache<K, Lookup> cache, K key, AtomicReference<@Nullable Credential> latest) {
     CompletableFuture<Lookup> lookup = cache.get(key);
     if (lookup.state() != CompletableFuture.State.SUCCESS) {
       return CredentialCheck.State.UNKNOWN;
@@ -94,9 +135,14 @@ public final class Authenticator {
       var _ = cache.synchronous().refresh(key);
       return CredentialCheck.State.UNKNOWN;
     }
-    return lookup.resultNow().findUnexpired().isPresent()
-        ? CredentialCheck.State.VALID
-        : CredentialCheck.State.INVALID;
+    Credential credential = lookup.resultNow().findUnexpired().orElse(null);
+    if (credential == null) {
+      return CredentialCheck.State.INVALID;
+    }
+    latest.set(credential);
+    return credential.policy().isSuspended()
+        ? CredentialCheck.State.SUSPENDED
+        : CredentialCheck.State.VALID;
   }
 
   public CompletableFuture<Optional<Credential>> findTsigKey(String id) {
@@ -107,6 +153,21 @@ public final class Authenticator {
   public void evictCredential(Credential credential) {
     tokensByHash.synchronous().invalidate(credential.secret());
     tsigKeysById.synchronous().invalidate(credential.id());
+  }
+
+  /** Makes a change of the account's policy take effect on this node at once. */
+  public void evictAccount(String account) {
+    // A running lookup may be of this account, and may have read the earlier policy.
+    Predicate<CompletableFuture<Lookup>> isAffected =
+        lookup ->
+            lookup.state() != CompletableFuture.State.SUCCESS
+                || lookup
+                    .resultNow()
+                    .credential()
+                    .filter(found -> found.account().equals(account))
+                    .isPresent();
+    tokensByHash.asMap().values().removeIf(isAffected);
+    tsigKeysById.asMap().values().removeIf(isAffected);
   }
 
   private static <K> AsyncLoadingCache<K, Lookup> createCache(String name, Loader<K> loader) {

@@ -1,6 +1,8 @@
 package io.sablewire.api.auth;
 
 import io.sablewire.core.model.Bytes;
+import io.sablewire.zonedb.query.Credential;
+import io.sablewire.zonedb.query.TokenScope;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -9,14 +11,23 @@ import org.jspecify.annotations.Nullable;
  *
  * @param tokenHash lets another API node repeat the check; null unless it is of an account token
  */
-public record CredentialCheck(@Nullable Bytes tokenHash, Supplier<State> stateSupplier) {
+public record CredentialCheck(
+    @Nullable Bytes tokenHash,
+    Supplier<State> stateSupplier,
+    Supplier<@Nullable Credential> credentialSupplier) {
   public static final CredentialCheck NONE = new CredentialCheck(null, () -> State.VALID);
+
+  public CredentialCheck(@Nullable Bytes tokenHash, Supplier<State> stateSupplier) {
+    this(tokenHash, stateSupplier, () -> null);
+  }
 
   /** What a recent lookup has found. */
   public enum State {
     VALID,
     /** The credential is revoked or has expired. */
     INVALID,
+    /** Its account is suspended. */
+    SUSPENDED,
     /** There is no recent result, and a lookup is running. */
     UNKNOWN
   }
@@ -24,5 +35,18 @@ public record CredentialCheck(@Nullable Bytes tokenHash, Supplier<State> stateSu
   /** Does not block. */
   public State getState() {
     return stateSupplier.get();
+  }
+
+  /**
+   * Returns the credential as of its last lookup. Null for the operator, and for a forwarded write
+   * until {@link #getState} has returned {@code VALID}.
+   */
+  public @Nullable Credential findCredential() {
+    return credentialSupplier.get();
+  }
+
+  public TokenScope getScope() {
+    Credential credential = findCredential();
+    return credential == null ? TokenScope.UNLIMITED : credential.scope();
   }
 }

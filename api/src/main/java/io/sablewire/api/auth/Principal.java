@@ -20,7 +20,7 @@ public record Principal(@Nullable String account, TokenScope scope, CredentialCh
 
   /** Returns whether the token's limit to zones, if any, includes {@code zoneId}. */
   public boolean canAccessZone(long zoneId) {
-    return scope.zoneIds().isEmpty() || scope.zoneIds().contains(zoneId);
+    return scope.allowsZone(zoneId);
   }
 
   /** Answers 403 if the token is limited to zones. {@code action} completes "cannot ...". */

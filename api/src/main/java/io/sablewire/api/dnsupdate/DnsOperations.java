@@ -4,6 +4,7 @@ import com.google.common.base.Throwables;
 import com.google.common.base.Ticker;
 import io.sablewire.api.http.BlockingExecutor;
 import io.sablewire.api.write.RetryGuard;
+import io.sablewire.api.write.ScopeCheck;
 import io.sablewire.api.write.WriteException;
 import io.sablewire.api.write.WriteResult;
 import io.sablewire.api.write.ZoneTarget;
@@ -14,6 +15,7 @@ import io.sablewire.core.model.DnsName;
 import io.sablewire.core.model.Zone;
 import io.sablewire.runtime.dns.DnsExchange;
 import io.sablewire.zonedb.ZoneDatabase;
+import io.sablewire.zonedb.query.TokenScope;
 import io.sablewire.zonedb.query.ZoneQueries;
 import io.sablewire.zonedb.write.SignedUpdates;
 import java.io.IOException;
@@ -32,6 +34,7 @@ import org.xbill.DNS.Type;
 
 /** Executes updates, queries and zone transfers whose signature, if any, is verified. */
 public final class DnsOperations {
+  private static final String TRANSFER_ONLY_REASON = "The key is transfer-only";
   private static final int MAX_SIGNED_QUERIES = 1024;
   // Unauthenticated clients must not occupy the database connections.
   private static final int MAX_UNSIGNED_QUERIES = 32;
@@ -80,6 +83,12 @@ public final class DnsOperations {
       throw new RcodeException(Rcode.FORMERR, "AXFR requires TCP");
     }
     DnsRequest.Signer signer = request.signer();
+    if (signer != null
+        && signer.credential().getScope().isTransferOnly()
+        && type != Type.SOA
+        && type != Type.IXFR) {
+      throw new RcodeException(Rcode.REFUSED, TRANSFER_ONLY_REASON);
+    }
     return (signer == null ? unsignedQueries : signedQueries)
         .submit(signer == null ? null : signer.account(), () -> responder.answerQuery(request))
         .thenAccept(request::sendResponse);
@@ -104,6 +113,7 @@ public final class DnsOperations {
   private CompletableFuture<@Nullable Void> executeUpdate(DnsRequest request) {
     DnsRequest.Signer signer = request.requireSigner();
     DynamicUpdate update = new DynamicUpdate(request.message());
+    checkScope(signer.credential().getScope(), request.message());
     BooleanSupplier isAbandoned = createAbandonmentCheck(request.exchange(), Ticker.systemTicker());
     return submitUpdate(signer, update, isAbandoned)
         .exceptionallyCompose(
@@ -121,6 +131,27 @@ public final class DnsOperations {
                 settleFailure(request, DnsUpdateHandler.classifyFailure(failure))
                     .thenCompose(CompletableFuture::failedFuture))
         .thenAccept(_ -> request.sendResponse(Responses.createResponse(request.message())));
+  }
+
+  /** The write path checks the types that a deletion of a whole name removes. */
+  private static void checkScope(TokenScope scope, Message update) {
+    if (scope.isTransferOnly()) {
+      throw new RcodeException(Rcode.REFUSED, TRANSFER_ONLY_REASON);
+    }
+    if (scope.limitsRRsets()) {
+      update
+          .getSection(Section.UPDATE)
+          .forEach(
+              record ->
+                  ScopeCheck.checkRRset(
+                      scope, DnsName.fromName(record.getName()), record.getType()));
+    }
+  }
+
+  /** Fails with {@code failure}, once no copy of the signed {@code request} can apply. */
+  CompletableFuture<@Nullable Void> refuseRequest(DnsRequest request, Throwable failure) {
+    return settleFailure(request, DnsUpdateHandler.classifyFailure(failure))
+        .thenCompose(CompletableFuture::failedFuture);
   }
 
   /** Makes a refusal final before the client gets it. A copy may have had another outcome first. */
@@ -178,7 +209,11 @@ public final class DnsOperations {
             signer.credential());
     return locator
         .findZoneId(account, update.getDomain())
-        .thenApply(zoneId -> zoneId.orElseThrow(() -> createNotAuthError(update.getDomain())))
+        .thenApply(
+            zoneId ->
+                zoneId
+                    .filter(signer.credential().getScope()::allowsZone)
+                    .orElseThrow(() -> createNotAuthError(update.getDomain())))
         .thenCompose(
             zoneId ->
                 writer.submit(

@@ -141,12 +141,17 @@ public final class DnsUpdateHandler implements DnsHandler {
             new DnsRequest.Signer(
                 key,
                 credential.get().account(),
-                authenticator.createTsigKeyCheck(credential.get().id()),
+                authenticator.createTsigKeyCheck(credential.get()),
                 arrivalNanos);
         request = new DnsRequest(message, unsigned.exchange(), signer);
       }
     }
     if (tsigError == Rcode.NOERROR) {
+      try {
+        authenticator.admitRequest(request.requireSigner().credential());
+      } catch (ApiException e) {
+        return reportFailure(request, operations.refuseRequest(request, e));
+      }
       return runOperation(request);
     }
     DnsRequest refused = request;
@@ -203,7 +208,7 @@ public final class DnsUpdateHandler implements DnsHandler {
     int rcode =
         switch (problem.getStatus()) {
           case 401, 404 -> Rcode.NOTAUTH;
-          case 409, 413, 422 -> Rcode.REFUSED;
+          case 403, 409, 413, 422 -> Rcode.REFUSED;
           default -> Rcode.SERVFAIL;
         };
     return new RcodeException(rcode, String.valueOf(problem.getMessage()));

@@ -46,6 +46,9 @@ final class QueryResponder {
     Message denial = null;
     for (Zone zone :
         locator.listEnclosingZones(isPublic ? null : request.requireSigner().account(), name)) {
+      if (!isPublic && !request.requireSigner().credential().getScope().allowsZone(zone.id())) {
+        continue;
+      }
       Message response;
       try (ZoneSnapshot snapshot = zones.openSnapshot(zone.domain())) {
         ZoneView view =

@@ -94,6 +94,7 @@ public final class ProblemResponses {
   private static int getStatus(WriteException.Reason reason) {
     return switch (reason) {
       case UNAUTHENTICATED -> 401;
+      case FORBIDDEN, QUOTA_EXCEEDED -> 403;
       case NOT_FOUND -> 404;
       case CONFLICT, UNCONFIRMED_DELETION -> 409;
       case PRECONDITION_FAILED -> 412;

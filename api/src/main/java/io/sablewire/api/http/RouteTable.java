@@ -24,6 +24,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 
 /** Adds endpoints to a Vert.x router, behind authentication and the request limits. */
 final class RouteTable implements Routes {
@@ -36,6 +37,10 @@ final class RouteTable implements Routes {
 
   /** A request whose body takes longer than this is authenticated again. */
   private static final Duration REAUTHENTICATION_AGE = Duration.ofSeconds(1);
+
+  /** The only routes, besides those of GET, for a token that is limited to names or types. */
+  private static final Pattern RECORD_EDIT_PATH =
+      Pattern.compile(".*/(rrsets|explain|dns_records(/batch|/:record_id)?)");
 
   private record Endpoint(String method, String path, List<String> queryParameters) {}
 
@@ -173,6 +178,7 @@ final class RouteTable implements Routes {
       endpoints.add(new Endpoint(method.name(), path.replaceAll(":(\\w+)", "{$1}"), queryNames));
     }
     boolean isWrite = !method.equals(HttpMethod.GET);
+    boolean needsWholeZone = isWrite && !RECORD_EDIT_PATH.matcher(path).matches();
     router
         .route(method, path)
         // Normalization would remove the root's name, ".".
@@ -182,8 +188,13 @@ final class RouteTable implements Routes {
                 authenticateRequest(
                     context,
                     principal -> {
+                      authenticator.admitRequest(principal.credential());
                       if (isWrite && principal.scope().isReadOnly()) {
                         throw new ApiException(403, "The token is read-only");
+                      }
+                      if (needsWholeZone && principal.scope().limitsRRsets()) {
+                        throw new ApiException(
+                            403, "A token that is limited to names or types can only edit records");
                       }
                       checkQueryNames(context, queryNames);
                       MemoryLease.getLease(context).admitRequest(principal.account());

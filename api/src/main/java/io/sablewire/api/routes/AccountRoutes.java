@@ -11,6 +11,7 @@ import io.sablewire.api.http.JsonInput;
 import io.sablewire.api.http.RouteGroup;
 import io.sablewire.api.http.Routes;
 import io.sablewire.core.model.Bytes;
+import io.sablewire.core.rdata.RecordTypes;
 import io.sablewire.zonedb.query.AccountStore;
 import io.sablewire.zonedb.query.Credential;
 import io.sablewire.zonedb.query.Credential.Kind;
@@ -26,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -50,6 +52,9 @@ public final class AccountRoutes implements RouteGroup {
       String createdAt,
       @Nullable Boolean readOnly,
       @Nullable List<String> zoneIds,
+      @Nullable List<String> names,
+      @Nullable List<String> types,
+      @Nullable Boolean transferOnly,
       @Nullable String expiresAt,
       @Nullable String token,
       @Nullable String name,
@@ -64,12 +69,20 @@ public final class AccountRoutes implements RouteGroup {
           credential.description(),
           credential.createdAt().toString(),
           isToken ? scope.isReadOnly() : null,
-          scope.zoneIds().isEmpty() ? null : scope.zoneIds().stream().map(String::valueOf).toList(),
+          formatList(scope.zoneIds(), String::valueOf),
+          formatList(scope.names(), String::valueOf),
+          formatList(scope.types(), RecordTypes::formatType),
+          isToken ? null : scope.isTransferOnly(),
           scope.expiresAt() == null ? null : scope.expiresAt().toString(),
           isToken ? plaintext : null,
           isToken ? null : credential.id() + ".",
           isToken ? null : TSIG_ALGORITHM,
           isToken ? null : plaintext);
+    }
+
+    private static <T> @Nullable List<String> formatList(
+        Set<T> values, Function<T, String> formatter) {
+      return values.isEmpty() ? null : values.stream().map(formatter).toList();
     }
   }
 
@@ -140,8 +153,10 @@ public final class AccountRoutes implements RouteGroup {
     String account = getAccount(request);
     JsonInput body =
         kind == Kind.TOKEN
-            ? request.parseOptionalBody("description", "read_only", "zone_ids", "expires_at")
-            : request.parseOptionalBody("description");
+            ? request.parseOptionalBody(
+                "description", "read_only", "zone_ids", "names", "types", "expires_at")
+            : request.parseOptionalBody(
+                "description", "zone_ids", "names", "types", "transfer_only");
     JsonInput description = body.findMember("description");
     String plaintext;
     Bytes secret;

@@ -1,8 +1,11 @@
 package io.sablewire.api.write;
 
+import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.RateLimiter;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.sablewire.api.auth.CredentialCheck;
+import io.sablewire.api.limits.QuotaCheck;
+import io.sablewire.api.limits.QuotaTracker;
 import io.sablewire.api.write.WriteException.Reason;
 import io.sablewire.api.write.WriteQueue.Release;
 import io.sablewire.api.write.WriteQueue.Slice;
@@ -79,6 +82,7 @@ final class BatchCommitter {
   private final Function<WriteRequest, WriteQueue> router;
   private final ChangePublisher publisher;
   private final WriteMetrics metrics;
+  private final QuotaTracker quotaTracker;
   private final Duration requestTimeout;
   private final RateLimiter stallChecks = RateLimiter.create(4);
 
@@ -90,6 +94,7 @@ final class BatchCommitter {
       Function<WriteRequest, WriteQueue> router,
       ChangePublisher publisher,
       WriteMetrics metrics,
+      QuotaTracker quotaTracker,
       Duration requestTimeout) {
     this.database = database;
     this.shard = shard;
@@ -97,6 +102,7 @@ final class BatchCommitter {
     this.router = router;
     this.publisher = publisher;
     this.metrics = metrics;
+    this.quotaTracker = quotaTracker;
     this.requestTimeout = requestTimeout;
   }
 
@@ -249,11 +255,17 @@ final class BatchCommitter {
     Map<PendingWrite, WriteResult> saved = new LinkedHashMap<>();
     List<Runnable> unsavedReplies = new ArrayList<>();
     long nanos;
-    try (WriteTransaction transaction = new WriteTransaction(shard)) {
+    try (QuotaCheck quotas = new QuotaCheck(quotaTracker, shard.getIndex());
+        WriteTransaction transaction = new WriteTransaction(shard)) {
       if (listWrites(held).getFirst().isSlow) {
         transaction.extendIdleTimeout();
       }
-      WorkingSet rows = transaction.lockDomains(createLockRequest(listWrites(held)), lockTimeout);
+      LockRequest locks = createLockRequest(listWrites(held));
+      locks
+          .accounts()
+          .addAll(quotas.startReads(Lists.transform(listWrites(held), write -> write.request)));
+      WorkingSet rows = transaction.lockDomains(locks, lockTimeout);
+      quotas.finishReads(rows);
       nanos = metrics.lock.recordSince(startNanos);
       List<Slice> skipped = held.stream().filter(slice -> isSkipped(slice, rows)).toList();
       if (!skipped.isEmpty()) {
@@ -282,7 +294,7 @@ final class BatchCommitter {
       dropAbandonedWrites(listWrites(held));
       removeFinishedWrites(held);
       nanos = metrics.read.recordSince(nanos);
-      RequestExecutor executor = new RequestExecutor(rows);
+      RequestExecutor executor = new RequestExecutor(rows, quotas);
       executeWithinBudgets(held, write -> executeWrite(write, executor, saved, unsavedReplies));
       if (System.nanoTime() - startNanos > SLOW_WRITE_NANOS) {
         recheckCredentials(unsavedWrites);
@@ -320,6 +332,7 @@ final class BatchCommitter {
         case VALID -> {}
         case INVALID ->
             write.refuse(Reason.UNAUTHENTICATED, "The credential has expired or been revoked");
+        case SUSPENDED -> write.refuse(Reason.FORBIDDEN, "The account is suspended");
         case UNKNOWN -> unverified.add(write);
       }
     }
@@ -337,7 +350,7 @@ final class BatchCommitter {
       for (CredentialCheck.State state = credential.getState();
           state != CredentialCheck.State.VALID;
           state = credential.getState()) {
-        if (state == CredentialCheck.State.INVALID
+        if (state != CredentialCheck.State.UNKNOWN
             || System.nanoTime() - startNanos > MAX_LOOKUP_WAIT_NANOS) {
           throw new SQLTransientException(
               "A credential has state=" + state + " after the validation");

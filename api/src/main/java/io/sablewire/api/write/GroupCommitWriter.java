@@ -1,6 +1,7 @@
 package io.sablewire.api.write;
 
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.sablewire.api.limits.QuotaTracker;
 import io.sablewire.api.overload.Cost;
 import io.sablewire.api.overload.OverloadPolicy;
 import io.sablewire.api.write.WriteException.Reason;
@@ -65,6 +66,7 @@ public final class GroupCommitWriter implements ZoneWriter, AutoCloseable {
   private final Cost capacity;
   private final Duration requestTimeout;
   private final OverloadPolicy overload;
+  private final QuotaTracker quotas = new QuotaTracker();
   private final List<WriteQueue> queues = new CopyOnWriteArrayList<>();
   private final List<Thread> threads = new CopyOnWriteArrayList<>();
 
@@ -92,6 +94,7 @@ public final class GroupCommitWriter implements ZoneWriter, AutoCloseable {
     }
     WriteQueue queue = new WriteQueue(limits.commitInterval());
     queues.add(queue);
+    quotas.addShard(shard);
     BatchCommitter committer =
         new BatchCommitter(
             database,
@@ -100,6 +103,7 @@ public final class GroupCommitWriter implements ZoneWriter, AutoCloseable {
             request -> queues.get(findShard(request).getIndex()),
             publisher,
             metrics,
+            quotas,
             requestTimeout);
     startThreads(queue, committer, Pool.SHARED, limits.threadCount());
     startThreads(queue, committer, Pool.LOCK_WAIT, LOCK_WAIT_THREAD_COUNT);
@@ -135,8 +139,12 @@ public final class GroupCommitWriter implements ZoneWriter, AutoCloseable {
   }
 
   @Override
-  @SuppressWarnings("FutureReturnValueIgnored") // The callback completes the reply.
   public CompletableFuture<WriteResult> submit(WriteRequest request) {
+    return quotas.submitWrite(request, this::admitWrite);
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // The callback completes the reply.
+  private CompletableFuture<WriteResult> admitWrite(WriteRequest request) {
     int shardIndex = findShard(request).getIndex();
     PendingWrite write = new PendingWrite(request);
     if (isClosed) {
@@ -196,5 +204,6 @@ public final class GroupCommitWriter implements ZoneWriter, AutoCloseable {
       Thread.currentThread().interrupt();
     }
     threads.forEach(Thread::interrupt);
+    quotas.close();
   }
 }

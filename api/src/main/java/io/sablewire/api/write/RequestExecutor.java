@@ -7,6 +7,8 @@ import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
+import io.sablewire.api.limits.QuotaCheck;
+import io.sablewire.api.limits.QuotaTracker;
 import io.sablewire.api.write.WriteException.Reason;
 import io.sablewire.api.write.WriteRequest.AcceptHistory;
 import io.sablewire.api.write.WriteRequest.CreateZone;
@@ -67,8 +69,15 @@ final class RequestExecutor {
       ThreadLocal.withInitial(() -> new SplittableRandom(SEEDS.nextLong()));
 
   private final WorkingSet rows;
+  private final QuotaCheck quotas;
 
+  /** Creates an executor for requests of the operator, to which no quota applies. */
   RequestExecutor(WorkingSet rows) {
+    this(rows, new QuotaCheck(new QuotaTracker(), 0));
+  }
+
+  RequestExecutor(WorkingSet rows, QuotaCheck quotas) {
+    this.quotas = quotas;
     this.rows = rows;
   }
 
@@ -97,6 +106,7 @@ final class RequestExecutor {
     if (saved != null) {
       return replayResult(request, requireNonNull(request.guard().requestId()), saved);
     }
+    ScopeCheck.checkRequest(request);
     try {
       if (request instanceof RestoreZone restore) {
         return restoreZone(restore);
@@ -108,6 +118,9 @@ final class RequestExecutor {
         }
       }
       WriteResult result = computeResult(request);
+      ScopeCheck.checkResult(request, result, rows);
+      quotas.admitWrite(
+          request, () -> rows.computeUsageChange(requireNonNull(result.row()), result.records()));
       if (!(request instanceof DryRun)) {
         applyResult(request, result);
       }
@@ -317,6 +330,13 @@ final class RequestExecutor {
             && zone.status().isOwner()
             && findHiddenOwner(zone, deleted.account()) == null;
 
+    quotas.admitWrite(
+        request,
+        () ->
+            rows.computeUsageChange(
+                requireNonNull(creation.row())
+                    .withGeneration(point.generation(), point.rrsetCount()),
+                List.of()));
     if (request.skipsRecordIds()) {
       rows.skipRecordIds(creation.zone().id());
     } else {

@@ -10,6 +10,10 @@ public final class WriteException extends RuntimeException {
   public enum Reason {
     /** The credential was revoked, or expired, before the commit. */
     UNAUTHENTICATED,
+    /** The credential's limits forbid the write, or its account is suspended. */
+    FORBIDDEN,
+    /** The write would raise the account's zones or records above their limit. */
+    QUOTA_EXCEEDED,
     /** The zone does not exist, is deleted or belongs to another account. */
     NOT_FOUND,
     /**

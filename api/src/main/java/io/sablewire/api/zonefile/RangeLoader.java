@@ -7,6 +7,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.sablewire.core.keys.KeyRange;
 import io.sablewire.core.model.DnsName;
 import io.sablewire.core.model.NameRecords;
+import io.sablewire.core.model.RRset;
 import io.sablewire.zonedb.bulk.GenerationLoader;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -15,6 +16,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Merges, validates and loads the key ranges of a spill file in parallel. Thread-safe. */
@@ -36,14 +38,15 @@ final class RangeLoader {
 
   /**
    * Returns when all names are committed, or throws the error of the lowest failed range. A null
-   * {@code generation} only validates and counts.
+   * {@code generation} only validates and counts. {@code quota} gets the record count of each name.
    */
   Counts loadRecords(
       DnsName domain,
       SpillFile spillFile,
       ImportReport report,
       LiveZoneReader liveZone,
-      @Nullable GenerationLoader generation)
+      @Nullable GenerationLoader generation,
+      IntConsumer quota)
       throws SQLException, InterruptedException {
     long maxRangeCount =
         Math.min(MAX_RANGE_COUNT, spillFile.getRecordCount() / MIN_RECORDS_PER_RANGE);
@@ -69,6 +72,7 @@ final class RangeLoader {
                         new NameAssembler(domain, spillFile.mergeRuns(range), report);
                     while (index < cancelledIndex.get() && names.hasNext()) {
                       NameRecords name = requireNonNull(names.next());
+                      quota.accept(RRset.countRecords(name.rrsets()));
                       counter.countName(name);
                       if (loader != null) {
                         loader.addName(name);

@@ -100,6 +100,6 @@ final class ZoneComparison {
     slot.acquire();
     // A new report, because the import's own already has these warnings.
     return rangeLoader.loadRecords(
-        zone.domain(), file, new ImportReport(zone.domain(), false), reader, null);
+        zone.domain(), file, new ImportReport(zone.domain(), false), reader, null, _ -> {});
   }
 }

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.annotations.VisibleForTesting;
 import com.google.common.base.Stopwatch;
 import io.sablewire.api.http.ApiException;
+import io.sablewire.api.limits.ImportQuota;
 import io.sablewire.api.write.ArrivalClock;
 import io.sablewire.api.write.RetryGuard;
 import io.sablewire.api.write.WriteException;
@@ -31,6 +32,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntConsumer;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedInputStream;
 import org.jspecify.annotations.Nullable;
@@ -106,9 +108,10 @@ final class ZoneImporter implements AutoCloseable {
           domain, new CheckedInputStream(input, checksum), report, spillFile, target.isAbandoned());
       long sortedNanos = System.nanoTime();
       LiveZoneReader liveZone = LiveZoneReader.open(database, domain, target.zoneId());
+      IntConsumer quota = ImportQuota.createCounter(database, target, spillFile.getRecordCount());
       if (mode.isDryRun()) {
         RangeLoader.Counts counts =
-            rangeLoader.loadRecords(domain, spillFile, report, liveZone, null);
+            rangeLoader.loadRecords(domain, spillFile, report, liveZone, null, quota);
         writer
             .submit(
                 new WriteRequest.DryRun(
@@ -121,7 +124,7 @@ final class ZoneImporter implements AutoCloseable {
               database, target.zoneId(), spillFile.getRecordCount() >= packedRecordCount);
       try (var _ = loader.startHeartbeat()) {
         RangeLoader.Counts counts =
-            rangeLoader.loadRecords(domain, spillFile, report, liveZone, loader);
+            rangeLoader.loadRecords(domain, spillFile, report, liveZone, loader, quota);
         ZoneComparison comparison =
             new ZoneComparison(rangeLoader, spillFile, slot, liveZone, counts);
         long version =

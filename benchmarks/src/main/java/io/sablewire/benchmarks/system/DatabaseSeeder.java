@@ -140,7 +140,7 @@ final class DatabaseSeeder {
             entry.getValue().domains());
         copyRows(
             copyManager,
-            "zones (id, domain, account, status, generation, version)",
+            "zones (id, domain, account, status, generation, version, record_count, recount_token)",
             entry.getValue().zones());
         copyRows(
             copyManager,
@@ -154,7 +154,8 @@ final class DatabaseSeeder {
 
   private static void appendZone(TableRows rows, SeededZone zone, long id) {
     appendRow(rows.domains(), zone.name(), Partitions.getPartition(id), 1, zone.salt() | 1);
-    appendRow(rows.zones(), id, zone.name(), zone.account(), "active", id, 1);
+    appendRow(
+        rows.zones(), id, zone.name(), zone.account(), "active", id, 1, zone.recordCount(), 0);
     for (long nameIndex = 0; nameIndex < zone.recordCount(); nameIndex++) {
       Bytes address = Bytes.wrap(Ints.toByteArray((int) zone.getAddress(nameIndex, 0)));
       RRset rrset = new RRset(Type.A, SeededZone.TTL_SECONDS, List.of(address));

@@ -18,22 +18,25 @@ public abstract sealed class CredentialsCommand {
       description = "Creates, lists and revokes an account's API tokens. Operators only.")
   public static final class Tokens extends CredentialsCommand {
     public Tokens() {
-      super("tokens", "id", "created_at", "read_only", "expires_at", "zone_ids", "description");
+      super(
+          "tokens",
+          "id",
+          "created_at",
+          "read_only",
+          "expires_at",
+          "zone_ids",
+          "names",
+          "types",
+          "description");
     }
 
     @Command(name = "create", description = CREATE_DESCRIPTION)
     int createToken(
         @Mixin SessionOptions options,
         @Parameters(paramLabel = "ACCOUNT") String account,
-        @Mixin DescriptionOption description,
+        @Mixin CommonOptions common,
         @Option(names = "--read-only", description = "Allows only GET requests.")
             boolean isReadOnly,
-        @Option(
-                names = "--zone-id",
-                paramLabel = "ID",
-                split = ",",
-                description = "Allows only these zones. Default: all of the account.")
-            @Nullable List<String> zoneIds,
         @Option(
                 names = "--expires-at",
                 paramLabel = "TIME",
@@ -41,11 +44,10 @@ public abstract sealed class CredentialsCommand {
                     "When the token expires, such as 2030-01-31T12:00:00Z. Default: never.")
             @Nullable String expiresAt) {
       Map<String, Object> body =
-          new Fields<>()
-              .addField("description", description.text)
+          common
+              .toFields()
               .addField("expires_at", expiresAt)
               .addField("read_only", isReadOnly)
-              .addField("zone_ids", zoneIds)
               .toMap();
       return submitCredential(options, account, body);
     }
@@ -57,25 +59,68 @@ public abstract sealed class CredentialsCommand {
       description = "Creates, lists and revokes an account's RFC 2136 keys. Operators only.")
   public static final class TsigKeys extends CredentialsCommand {
     public TsigKeys() {
-      super("tsig-keys", "id", "created_at", "description");
+      super(
+          "tsig-keys",
+          "id",
+          "created_at",
+          "transfer_only",
+          "zone_ids",
+          "names",
+          "types",
+          "description");
     }
 
     @Command(name = "create", description = CREATE_DESCRIPTION)
     int createKey(
         @Mixin SessionOptions options,
         @Parameters(paramLabel = "ACCOUNT") String account,
-        @Mixin DescriptionOption description) {
-      return submitCredential(options, account, Map.of("description", description.text));
+        @Mixin CommonOptions common,
+        @Option(
+                names = "--transfer-only",
+                description = "Allows only zone transfers and SOA queries.")
+            boolean isTransferOnly) {
+      return submitCredential(
+          options, account, common.toFields().addField("transfer_only", isTransferOnly).toMap());
     }
   }
 
-  static final class DescriptionOption {
+  static final class CommonOptions {
     @Option(
         names = "--description",
         paramLabel = "TEXT",
         defaultValue = "",
         description = "What the credential is for.")
-    String text = "";
+    String description = "";
+
+    @Option(
+        names = "--zone-id",
+        paramLabel = "ID",
+        split = ",",
+        description = "Allows only these zones. Default: all of the account.")
+    @Nullable List<String> zoneIds;
+
+    @Option(
+        names = "--name",
+        paramLabel = "NAME",
+        split = ",",
+        description =
+            "Allows writes only to these names; *.SUFFIX matches all below SUFFIX. Default: all.")
+    @Nullable List<String> names;
+
+    @Option(
+        names = "--type",
+        paramLabel = "TYPE",
+        split = ",",
+        description = "Allows writes only to these record types. Default: all.")
+    @Nullable List<String> types;
+
+    Fields<Object> toFields() {
+      return new Fields<>()
+          .addField("description", description)
+          .addField("zone_ids", zoneIds)
+          .addField("names", names)
+          .addField("types", types);
+    }
   }
 
   private static final String CREATE_DESCRIPTION =
@@ -130,6 +175,6 @@ public abstract sealed class CredentialsCommand {
   }
 
   private String getPath(String account) {
-    return AccountsCommand.PATH + "/" + ApiClient.escapePathSegment(account) + "/" + collectionName;
+    return AccountsCommand.getPath(account) + "/" + collectionName;
   }
 }

@@ -91,6 +91,23 @@ public record RRset(int type, int ttl, Bytes encodedRdata) {
     return true;
   }
 
+  public int countRecords() {
+    byte[] encoded = encodedRdata.array();
+    int recordCount = 0;
+    for (int offset = 0; offset < encoded.length; offset += 2 + readLength(encoded, offset)) {
+      recordCount++;
+    }
+    return recordCount;
+  }
+
+  public static int countRecords(Collection<RRset> rrsets) {
+    int recordCount = 0;
+    for (RRset rrset : rrsets) {
+      recordCount += rrset.countRecords();
+    }
+    return recordCount;
+  }
+
   /** Returns each record's RDATA. */
   public List<Bytes> rdata() {
     List<Bytes> records = new ArrayList<>(1);

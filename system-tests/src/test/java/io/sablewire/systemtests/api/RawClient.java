@@ -138,6 +138,22 @@ record RawClient(HttpClient http, String url, String token) {
     return send(headers.length == 0 ? request : request.headers(headers));
   }
 
+  /**
+   * Calls a path below the zone in the Cloudflare API, which the OpenAPI file does not describe.
+   */
+  Reply callCloudflare(String method, TestZone zone, String suffix, String body)
+      throws IOException, InterruptedException {
+    HttpRequest request =
+        createRequest("/client/v4/zones/%032x%s".formatted(Long.parseLong(zone.id()), suffix))
+            .method(
+                method,
+                HttpRequest.BodyPublishers.ofString(
+                    body.replace('\'', '"').replace("~", zone.name())))
+            .build();
+    HttpResponse<String> response = http.send(request, HttpResponse.BodyHandlers.ofString());
+    return new Reply(response.statusCode(), response.headers(), MAPPER.readTree(response.body()));
+  }
+
   HttpRequest.Builder createRequest(String path) {
     return HttpRequest.newBuilder(URI.create(url + path))
         .timeout(TestCluster.TIMEOUT.multipliedBy(2))

@@ -17,10 +17,21 @@ record UpdateTarget(
   static final RawClient OPERATOR = RawClient.createOperator(CLUSTER, 0);
 
   static UpdateTarget create() {
-    TestZone zone = OPERATOR.createZone();
+    return create(OPERATOR.createZone(), "");
+  }
+
+  static UpdateTarget create(TestZone zone, String scope) {
+    return create(CLUSTER, zone, scope);
+  }
+
+  /** {@code scope} is the body that creates the key, with {@code ~} for the zone's name. */
+  static UpdateTarget create(TestCluster cluster, TestZone zone, String scope) {
     JsonNode key =
-        OPERATOR
-            .send("POST", "/v1/accounts/" + zone.account() + "/tsig-keys", "")
+        RawClient.createOperator(cluster, 0)
+            .send(
+                "POST",
+                "/v1/accounts/" + zone.account() + "/tsig-keys",
+                scope.replace("~", zone.name()))
             .expectStatus(201);
     return new UpdateTarget(
         zone,
@@ -28,7 +39,7 @@ record UpdateTarget(
         key.get("name").asText(),
         key.get("secret").asText(),
         DnsProbe.parseAddress(
-            CLUSTER.readFile().findNodes(Role.API).getFirst().dnsUpdateAddress()));
+            cluster.readFile().findNodes(Role.API).getFirst().dnsUpdateAddress()));
   }
 
   String getHost() {

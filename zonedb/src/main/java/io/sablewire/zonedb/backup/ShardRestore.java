@@ -308,6 +308,11 @@ public final class ShardRestore implements AutoCloseable {
 
   /** The view lists the keys whose live and staged rows differ. */
   private void createDifferenceView(MovedTable table) throws SQLException {
+    // A zone's records are counted without a new version, and earlier backups have no count.
+    List<String> columns =
+        table.columns().stream()
+            .filter(column -> !Set.of("record_count", "recount_token").contains(column))
+            .toList();
     executeSql(
         """
         CREATE TEMPORARY VIEW differing_%1$s AS
@@ -317,8 +322,8 @@ public final class ShardRestore implements AutoCloseable {
             .formatted(
                 table.name(),
                 table.formatKeys(),
-                MovedTable.joinColumns(table.columns(), column -> "live." + column),
-                MovedTable.joinColumns(table.columns(), column -> "staged." + column)));
+                MovedTable.joinColumns(columns, column -> "live." + column),
+                MovedTable.joinColumns(columns, column -> "staged." + column)));
   }
 
   private void stagePartitions(

@@ -3,6 +3,7 @@ package io.sablewire.zonedb.bulk;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.sablewire.core.model.NameRecords;
 import io.sablewire.core.model.Partitions;
+import io.sablewire.core.model.RRset;
 import io.sablewire.runtime.Backoff;
 import io.sablewire.zonedb.Pipeline;
 import io.sablewire.zonedb.SessionProfile;
@@ -48,7 +49,8 @@ public final class GenerationLoader {
    */
   private static final String UPDATE_STATE =
       """
-      UPDATE detached_generations SET state = ?, rrset_count = rrset_count + ?, updated_at = now()
+      UPDATE detached_generations SET state = ?, rrset_count = rrset_count + ?,
+        record_count = record_count + ?, updated_at = now()
       WHERE generation = ? AND state = 'importing'
       """;
 
@@ -60,6 +62,8 @@ public final class GenerationLoader {
   private @Nullable FutureTask<?> pendingWrite;
   private long rrsetCount;
   private long batchRRsetCount;
+  private long batchRecordCount;
+  private long segmentRecordCount;
 
   private GenerationLoader(ZoneDatabase database, int partition, long generation) {
     this.database = database;
@@ -81,8 +85,8 @@ public final class GenerationLoader {
                 .addFence(shard, IntStream.of(partition))
                 .addQuery(
                     """
-                    INSERT INTO detached_generations (generation, zone_id, state, rrset_count)
-                    VALUES (? * generate_zone_id(?), ?, 'importing', 0) RETURNING generation
+                    INSERT INTO detached_generations (generation, zone_id, state, rrset_count, record_count)
+                    VALUES (? * generate_zone_id(?), ?, 'importing', 0, 0) RETURNING generation
                     """,
                     row -> generation[0] = row.getLong(1),
                     isPacked ? -1 : 1,
@@ -125,7 +129,7 @@ public final class GenerationLoader {
       // One round trip, so that a paused node does not keep the row's lock.
       new Pipeline()
           .addFence(shard, IntStream.of(partition))
-          .addCommand(UPDATE_STATE, "importing", 0L, generation)
+          .addCommand(UPDATE_STATE, "importing", 0L, 0L, generation)
           .execute(connection);
     } catch (SQLException e) {
       LOG.warn("Cannot refresh generation={}: {}", generation, e.toString());
@@ -148,9 +152,11 @@ public final class GenerationLoader {
         closeSegment();
       }
       segment.addName(records);
+      segmentRecordCount += RRset.countRecords(records.rrsets());
     } else {
       batch.addRRsets(generation, records);
       batchRRsetCount += records.rrsets().size();
+      batchRecordCount += RRset.countRecords(records.rrsets());
     }
     if (batch.getByteCount() >= BATCH_BYTES || batch.getRowCount() >= BATCH_ROW_COUNT) {
       startWrite();
@@ -171,7 +177,7 @@ public final class GenerationLoader {
     Shard shard = database.getShardOfPartition(partition);
     try (Connection connection = shard.getPrimaryConnection(PROFILE)) {
       beginTransaction(shard, connection);
-      updateState(connection, "retired", 0);
+      updateState(connection, "retired", 0, 0);
       connection.commit();
     } catch (SQLException e) {
       LOG.warn("Cannot retire generation={}; it will expire: {}", generation, e.toString());
@@ -188,6 +194,8 @@ public final class GenerationLoader {
     Segment closed = segment.build();
     batch.addSegment(generation, closed);
     batchRRsetCount += closed.rrsetCount();
+    batchRecordCount += segmentRecordCount;
+    segmentRecordCount = 0;
     segment = new Segment.Builder();
   }
 
@@ -195,12 +203,14 @@ public final class GenerationLoader {
     awaitWrite();
     CopyBuffer rows = batch;
     long count = batchRRsetCount;
+    long recordCount = batchRecordCount;
+    batchRecordCount = 0;
     batch = createBatch();
     batchRRsetCount = 0;
     pendingWrite =
         new FutureTask<>(
             () -> {
-              writeBatchWithRetries(rows, count);
+              writeBatchWithRetries(rows, count, recordCount);
               return rows.getByteCount();
             });
     Thread.ofVirtual().name("import-copy").start(pendingWrite);
@@ -219,7 +229,7 @@ public final class GenerationLoader {
     }
   }
 
-  private void writeBatchWithRetries(CopyBuffer rows, long count)
+  private void writeBatchWithRetries(CopyBuffer rows, long count, long recordCount)
       throws SQLException, InterruptedException {
     long deadline = System.nanoTime() + RETRY_TIMEOUT.toNanos();
     Backoff backoff = new Backoff(Duration.ofMillis(50), Duration.ofSeconds(1));
@@ -243,7 +253,7 @@ public final class GenerationLoader {
         }
         // The row lock fences this batch against the cleaner, and the time is the heartbeat. It is
         // taken last, so that sibling loaders copy their rows meanwhile.
-        if (!updateState(connection, "importing", addedCount)) {
+        if (!updateState(connection, "importing", addedCount, addedCount == 0 ? 0 : recordCount)) {
           connection.rollback();
           break;
         }
@@ -265,12 +275,14 @@ public final class GenerationLoader {
     new Pipeline().addFence(shard, IntStream.of(partition)).execute(connection);
   }
 
-  private boolean updateState(Connection connection, String state, long addedCount)
+  private boolean updateState(
+      Connection connection, String state, long addedCount, long addedRecordCount)
       throws SQLException {
     try (PreparedStatement statement = connection.prepareStatement(UPDATE_STATE)) {
       statement.setString(1, state);
       statement.setLong(2, addedCount);
-      statement.setLong(3, generation);
+      statement.setLong(3, addedRecordCount);
+      statement.setLong(4, generation);
       return statement.executeUpdate() == 1;
     }
   }

@@ -51,6 +51,7 @@ public record MovedTable(String name, List<String> keyColumns, List<String> colu
   /** Tables that stay. The target's outbox scans the copied changes, and so has its own backlog. */
   private static final Set<String> SHARD_TABLES =
       Set.of(
+          "account_usage",
           "accounts",
           "clock_periods",
           "copied_transactions",
@@ -64,7 +65,10 @@ public record MovedTable(String name, List<String> keyColumns, List<String> colu
           "partition_move",
           "revocations",
           "setting_formats",
-          "shard_identity");
+          "shard_identity",
+          "uncounted_ranges",
+          "usage_cursor",
+          "usage_deltas");
 
   public static final String CAPTURE_PREFIX = "captured_";
 

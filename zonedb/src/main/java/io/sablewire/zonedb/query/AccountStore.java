@@ -2,6 +2,7 @@ package io.sablewire.zonedb.query;
 
 import com.google.common.collect.ImmutableSet;
 import io.sablewire.core.model.Bytes;
+import io.sablewire.core.model.DnsName;
 import io.sablewire.runtime.SecretCipher;
 import io.sablewire.zonedb.Pipeline;
 import io.sablewire.zonedb.Shard;
@@ -15,15 +16,25 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Accounts and their credentials, on shard 0. Methods block. */
 public final class AccountStore {
+  private static final int MAX_UPDATE_ATTEMPTS = 10;
+  private static final String FIND_CREDENTIAL =
+      """
+      SELECT credentials.*, suspended, max_zones, max_records, max_requests_per_second
+      FROM credentials JOIN accounts ON name = account
+      """;
+
   // A separate pool, so that slow zone queries cannot delay authentication.
   // TsigSecrets identifies earlier releases by their name for it, "accounts".
   private final Statements statements = Statements.create("credentials", 4);
   private final Shard shard;
   private final TsigSecrets tsigSecrets;
+  private final AccountPolicy defaultPolicy;
 
   /** Creates a store that can neither add a TSIG key nor find an encrypted one. */
   public AccountStore(ZoneDatabase database) {
@@ -31,6 +42,12 @@ public final class AccountStore {
   }
 
   public AccountStore(ZoneDatabase database, SecretCipher cipher) {
+    this(database, cipher, AccountPolicy.UNLIMITED);
+  }
+
+  /** {@code defaultPolicy} has the limits of the accounts that this store creates. */
+  public AccountStore(ZoneDatabase database, SecretCipher cipher, AccountPolicy defaultPolicy) {
+    this.defaultPolicy = defaultPolicy;
     shard = database.getShards().getFirst();
     tsigSecrets = new TsigSecrets(statements, shard, cipher);
   }
@@ -48,8 +65,52 @@ public final class AccountStore {
 
   /** Returns false if the account already exists. */
   public boolean createAccount(String name) throws SQLException {
-    String sql = "INSERT INTO accounts (name) VALUES (?) ON CONFLICT DO NOTHING RETURNING name";
-    return !writeRows(sql, row -> row.getString(1), name).isEmpty();
+    String sql =
+        """
+        INSERT INTO accounts (name, max_zones, max_records, max_requests_per_second)
+        SELECT ?, limits[1], limits[2], limits[3] FROM (SELECT ?::bigint[] AS limits) AS given
+        ON CONFLICT DO NOTHING RETURNING name
+        """;
+    return !writeRows(sql, row -> row.getString(1), name, defaultPolicy.toLimitArray()).isEmpty();
+  }
+
+  public Optional<AccountPolicy> findPolicy(String name) throws SQLException {
+    return findRow("SELECT * FROM accounts WHERE name = ?", AccountPolicy::readRow, name);
+  }
+
+  /**
+   * Applies {@code patch} atomically, and returns the result. Empty if there is no such account.
+   */
+  public Optional<AccountPolicy> updatePolicy(String name, UnaryOperator<AccountPolicy> patch)
+      throws SQLException {
+    String sql =
+        """
+        UPDATE accounts SET suspended = ?,
+          max_zones = limits[1], max_records = limits[2], max_requests_per_second = limits[3]
+        FROM (SELECT ?::bigint[] AS limits) AS given
+        WHERE name = ? AND suspended = ? AND ARRAY[max_zones, max_records, max_requests_per_second] = ?::bigint[]
+        RETURNING *
+        """;
+    for (int attempt = 0; attempt < MAX_UPDATE_ATTEMPTS; attempt++) {
+      AccountPolicy current = findPolicy(name).orElse(null);
+      if (current == null) {
+        return Optional.empty();
+      }
+      AccountPolicy patched = patch.apply(current);
+      List<AccountPolicy> rows =
+          writeRows(
+              sql,
+              AccountPolicy::readRow,
+              patched.isSuspended(),
+              patched.toLimitArray(),
+              name,
+              current.isSuspended(),
+              current.toLimitArray());
+      if (!rows.isEmpty()) {
+        return Optional.of(rows.getFirst());
+      }
+    }
+    throw new SQLTransientException("Account name=%s keeps changing concurrently".formatted(name));
   }
 
   /**
@@ -83,8 +144,9 @@ public final class AccountStore {
     writeRows(
         """
         INSERT INTO credentials (id, account, kind, secret, encryption_key_id, description, created_at,
-          read_only, zone_ids, expires_at)
-        VALUES (?, ?, ?, ?, nullif(?::text, ''), ?, ?, ?, ?::bigint[], nullif(?::text, '')::timestamptz)
+          read_only, zone_ids, expires_at, names, types, transfer_only)
+        VALUES (?, ?, ?, ?, nullif(?::text, ''), ?, ?, ?, ?::bigint[], nullif(?::text, '')::timestamptz,
+          ?::text[], ?::int[], ?)
         RETURNING id
         """,
         row -> row.getString(1),
@@ -99,7 +161,10 @@ public final class AccountStore {
         Timestamp.from(credential.createdAt()),
         credential.scope().isReadOnly(),
         Pipeline.toLongs(credential.scope().zoneIds(), zoneId -> zoneId),
-        Objects.toString(credential.scope().expiresAt(), ""));
+        Objects.toString(credential.scope().expiresAt(), ""),
+        Pipeline.toTexts(credential.scope().names(), name -> name),
+        Pipeline.toInts(credential.scope().types(), type -> type),
+        credential.scope().isTransferOnly());
   }
 
   public List<Credential> listCredentials(
@@ -149,14 +214,20 @@ public final class AccountStore {
   }
 
   public Optional<Credential> findToken(Bytes tokenHash) throws SQLException {
-    String sql = "SELECT * FROM credentials WHERE secret = ? AND kind = 'TOKEN'";
-    return findRow(sql, AccountStore::readCredential, tokenHash.array());
+    String sql = FIND_CREDENTIAL + "WHERE secret = ? AND kind = 'TOKEN'";
+    return findRow(
+        sql, row -> readCredential(row).withPolicy(AccountPolicy.readRow(row)), tokenHash.array());
   }
 
   /** Returns the key with its decrypted secret. The other methods return the stored bytes. */
   public Optional<Credential> findTsigKey(String id) throws SQLException {
-    String sql = "SELECT * FROM credentials WHERE id = ? AND kind = 'TSIG_KEY'";
-    return findRow(sql, row -> readCredential(row, tsigSecrets.decryptSecret(row)), id);
+    String sql = FIND_CREDENTIAL + "WHERE id = ? AND kind = 'TSIG_KEY'";
+    return findRow(
+        sql,
+        row ->
+            readCredential(row, tsigSecrets.decryptSecret(row))
+                .withPolicy(AccountPolicy.readRow(row)),
+        id);
   }
 
   /** Like {@link #readRows}, and fails afterward if a server setting can lose the commit. */
@@ -196,6 +267,11 @@ public final class AccountStore {
         new TokenScope(
             row.getBoolean("read_only"),
             ImmutableSet.copyOf((Long[]) row.getArray("zone_ids").getArray()),
-            expiresAt == null ? null : expiresAt.toInstant()));
+            expiresAt == null ? null : expiresAt.toInstant(),
+            Stream.of((String[]) row.getArray("names").getArray())
+                .map(DnsName::parse)
+                .collect(ImmutableSet.toImmutableSet()),
+            ImmutableSet.copyOf((Integer[]) row.getArray("types").getArray()),
+            row.getBoolean("transfer_only")));
   }
 }

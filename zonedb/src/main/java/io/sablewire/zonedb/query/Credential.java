@@ -7,6 +7,7 @@ import java.time.Instant;
  * An account's API token or TSIG key.
  *
  * @param secret the SHA-256 hash of a token, or the HMAC key
+ * @param policy that of the account; read only when a credential is looked up for authentication
  */
 public record Credential(
     String id,
@@ -15,7 +16,23 @@ public record Credential(
     Bytes secret,
     String description,
     Instant createdAt,
-    TokenScope scope) {
+    TokenScope scope,
+    AccountPolicy policy) {
+  public Credential(
+      String id,
+      String account,
+      Kind kind,
+      Bytes secret,
+      String description,
+      Instant createdAt,
+      TokenScope scope) {
+    this(id, account, kind, secret, description, createdAt, scope, AccountPolicy.UNLIMITED);
+  }
+
+  Credential withPolicy(AccountPolicy newPolicy) {
+    return new Credential(id, account, kind, secret, description, createdAt, scope, newPolicy);
+  }
+
   /** The protocol that accepts a credential. */
   public enum Kind {
     TOKEN,

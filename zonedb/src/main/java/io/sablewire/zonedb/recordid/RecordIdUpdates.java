@@ -65,8 +65,7 @@ public final class RecordIdUpdates {
    * keep the previous rows. No constraint can fail.
    */
   public void addWriteStatements(Pipeline pipeline) {
-    addStatements(
-        pipeline, DELETE_AND_RETAIN, Sets.union(removed, stored.keySet()), INSERT_WRITTEN);
+    addStatements(pipeline, DELETE_AND_RETAIN, getKeys(), INSERT_WRITTEN);
   }
 
   /** Adds the statements of a list, which replaces no row. */
@@ -94,5 +93,10 @@ public final class RecordIdUpdates {
             toByteArrays(keys, key -> key.name().bytes().array()),
             toInts(keys, RecordKey::type),
             toByteArrays(keys, key -> key.rdataHash().array())));
+  }
+
+  /** Returns the keys whose rows are removed or written. */
+  public Set<RecordKey> getKeys() {
+    return Sets.union(removed, stored.keySet());
   }
 }

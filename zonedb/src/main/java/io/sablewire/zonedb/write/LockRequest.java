@@ -23,6 +23,7 @@ import java.util.UUID;
  * @param signedUpdateIds ids to look for in {@link SignedUpdates}
  * @param requestIds ids to look for among the saved changes
  * @param recordIds ids whose rows of {@code record_ids} are read
+ * @param accounts accounts whose usage on this shard is read
  * @param uncertainChanges changes whose COMMIT got no reply
  */
 public record LockRequest(
@@ -37,6 +38,7 @@ public record LockRequest(
     Set<UUID> signedUpdateIds,
     Set<UUID> requestIds,
     Set<String> recordIds,
+    Set<String> accounts,
     List<Change> uncertainChanges) {
   /** An absolute name that a request to a zone reads. It may lie outside that zone. */
   public record ZoneName(long zoneId, DnsName name) {}
@@ -50,6 +52,7 @@ public record LockRequest(
         new HashSet<>(),
         new HashSet<>(),
         new ArrayList<>(),
+        new HashSet<>(),
         new HashSet<>(),
         new HashSet<>(),
         new HashSet<>(),

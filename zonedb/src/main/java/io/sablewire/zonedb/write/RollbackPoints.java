@@ -17,9 +17,10 @@ final class RollbackPoints {
   private static final String INSERT_POINTS =
       """
       INSERT INTO detached_generations
-        (state, replaced_at, generation, zone_id, replaced_version, domain, rrset_count, undo_settings)
+        (state, replaced_at, generation, zone_id, replaced_version, domain, rrset_count, undo_settings,
+          record_count)
       SELECT 'retired', now(), * FROM unnest(
-        ?::bigint[], ?::bigint[], ?::bigint[], ?::text[], ?::bigint[], ?::text[]::jsonb[])
+        ?::bigint[], ?::bigint[], ?::bigint[], ?::text[], ?::bigint[], ?::text[]::jsonb[], ?::bigint[])
       """;
 
   private static final String RELEASE_OLDEST_POINTS =
@@ -44,7 +45,7 @@ final class RollbackPoints {
   /** The row lock keeps the cleaner from releasing the point. */
   private static final String LOCK_POINT =
       """
-      SELECT generation, rrset_count, undo_settings FROM detached_generations
+      SELECT generation, rrset_count, record_count, undo_settings FROM detached_generations
       WHERE domain = (SELECT domain FROM zones WHERE id = ?) AND zone_id = ?
         AND replaced_version = ? AND replaced_at IS NOT NULL
       FOR UPDATE
@@ -82,13 +83,15 @@ final class RollbackPoints {
   static void addLock(Pipeline pipeline, LockRequest.ZoneVersion point, WorkingSet rows) {
     pipeline.addQuery(
         LOCK_POINT,
-        row ->
-            rows.rollbackPoints.put(
-                point,
-                new WorkingSet.RollbackPoint(
-                    row.getLong("generation"),
-                    row.getLong("rrset_count"),
-                    row.getString("undo_settings"))),
+        row -> {
+          rows.recordCounts.storeDetachedCount(row);
+          rows.rollbackPoints.put(
+              point,
+              new WorkingSet.RollbackPoint(
+                  row.getLong("generation"),
+                  row.getLong("rrset_count"),
+                  row.getString("undo_settings")));
+        },
         point.zoneId(),
         point.zoneId(),
         point.version());
@@ -112,7 +115,8 @@ final class RollbackPoints {
     }
   }
 
-  static void addRetention(Pipeline pipeline, List<RetainedGeneration> points) {
+  static void addRetention(
+      Pipeline pipeline, List<RetainedGeneration> points, RecordCounts counts) {
     for (RetainedGeneration point : points) {
       Change change = point.change();
       if (!change.settingNames().isEmpty()) {
@@ -134,7 +138,10 @@ final class RollbackPoints {
             toLongs(points, point -> point.change().version().number()),
             domains,
             toLongs(points, point -> point.previous().importedRRsetCount()),
-            toTexts(points, RetainedGeneration::formatUndoSettings))
+            toTexts(points, RetainedGeneration::formatUndoSettings),
+            points.stream()
+                .map(point -> counts.findExactCount(point.previous()))
+                .toArray(Long[]::new))
         .addCommand(RELEASE_OLDEST_POINTS, domains, zoneIds, MAX_POINTS_PER_ZONE);
   }
 }

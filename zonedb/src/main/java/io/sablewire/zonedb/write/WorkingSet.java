@@ -13,14 +13,17 @@ import com.google.common.collect.SetMultimap;
 import io.sablewire.core.model.Change;
 import io.sablewire.core.model.DnsName;
 import io.sablewire.core.model.DomainVersion;
+import io.sablewire.core.model.NameRecords;
 import io.sablewire.core.model.Partitions;
 import io.sablewire.core.model.RRset;
 import io.sablewire.zonedb.recordid.RecordIdUpdates;
 import io.sablewire.zonedb.recordid.RecordIdentity;
 import io.sablewire.zonedb.recordid.RecordKey;
+import io.sablewire.zonedb.usage.Usage;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -75,6 +78,8 @@ public final class WorkingSet {
   final Map<DnsName, ZoneRow> ownersByAncestor = new HashMap<>();
   final Map<RecordKey, RecordIdentity> identities = new HashMap<>();
   final Map<DnsName, Long> storedFormerSerials = new HashMap<>();
+  final Map<String, Usage> usageByAccount = new HashMap<>();
+  final RecordCounts recordCounts = new RecordCounts();
   long lockEpochMillis;
 
   final List<Change> changes = new ArrayList<>();
@@ -118,6 +123,7 @@ public final class WorkingSet {
     DnsName domain = parseDomain(row.getString("domain"));
     ZoneRow stored = ZoneRow.readRow(row, domain);
     storedZones.put(stored.zone().id(), stored);
+    recordCounts.storeLiveCount(row);
     zoneRowIds.put(stored.zone().id(), row.getString("row_id"));
     zoneIdsByDomain.put(domain, stored.zone().id());
     return stored;
@@ -166,7 +172,9 @@ public final class WorkingSet {
   }
 
   public long allocateZoneId(DnsName domain) {
-    return unusedZoneIdsByPartition.get(Partitions.getPartition(domain)).removeLast();
+    long zoneId = unusedZoneIdsByPartition.get(Partitions.getPartition(domain)).removeLast();
+    recordCounts.storeNewZone(zoneId);
+    return zoneId;
   }
 
   /** Returns false if an importing generation does not have exactly {@code rrsetCount} RRsets. */
@@ -283,7 +291,39 @@ public final class WorkingSet {
   }
 
   public void putRRsets(NameAddress address, SortedMap<Integer, RRset> rrsets) {
+    recordCounts.addRecords(address.generation(), countAddedRecords(address, rrsets.values()));
     modifiedNames.put(address, rrsets);
+  }
+
+  private int countAddedRecords(NameAddress address, Collection<RRset> rrsets) {
+    StoredName stored = requireNonNull(storedNames.get(address), "The name was not read");
+    return RRset.countRecords(rrsets)
+        - RRset.countRecords(modifiedNames.getOrDefault(address, stored.rrsets()).values());
+  }
+
+  /**
+   * Returns how the account's usage changes if {@code row} and its edited {@code names} are put.
+   */
+  public Usage computeUsageChange(ZoneRow row, List<NameRecords> names) {
+    long addedCount = 0;
+    for (NameRecords name : names) {
+      addedCount +=
+          countAddedRecords(new NameAddress(row.zone().generation(), name.name()), name.rrsets());
+    }
+    return getZoneUsage(row)
+        .add(new Usage(0, addedCount))
+        .subtract(getZoneUsage(findZone(row.zone().id())));
+  }
+
+  private Usage getZoneUsage(@Nullable ZoneRow row) {
+    return row == null || row.isDeleted()
+        ? Usage.ZERO
+        : new Usage(1, recordCounts.getCount(row).value());
+  }
+
+  /** Returns this shard's usage, before the transaction, of one of {@link LockRequest#accounts}. */
+  public Usage getUsage(String account) {
+    return requireNonNull(usageByAccount.get(account), "The usage was not read");
   }
 
   public void putAcceptedToken(DnsName domain, long token) {

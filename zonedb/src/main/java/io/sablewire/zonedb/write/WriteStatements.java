@@ -69,10 +69,11 @@ final class WriteStatements {
   private static final String UPDATE_ZONES =
       """
       UPDATE zones SET version = new.version, serial_offset = new.serial_offset,
+        record_count = zones.record_count + new.added_count,
         settings = coalesce(new.settings::jsonb, zones.settings)
       FROM (SELECT unnest(?::text[])::tid AS row_id, unnest(?::bigint[]) AS id,
         unnest(?::bigint[]) AS version, unnest(?::bigint[]) AS serial_offset,
-        unnest(?::text[]) AS settings) AS new
+        unnest(?::bigint[]) AS added_count, unnest(?::text[]) AS settings) AS new
       WHERE zones.ctid = new.row_id AND zones.id IS NOT DISTINCT FROM new.id
       """;
   private static final String UPDATE_RRSETS =
@@ -88,15 +89,17 @@ final class WriteStatements {
       """
       INSERT INTO zones
         (id, domain, account, status, settings, generation, imported_rrset_count, version,
-          serial_offset, deleted)
+          serial_offset, deleted, record_count, recount_token)
       SELECT id, domain, account, status, settings::jsonb, generation, count, version, serial_offset,
-        deleted = 1
+        deleted = 1, record_count, recount_token
       FROM unnest(?::bigint[], ?::text[], ?::text[], ?::text[], ?::text[], ?::bigint[], ?::bigint[],
-        ?::bigint[], ?::bigint[], ?::int[])
-        AS new(id, domain, account, status, settings, generation, count, version, serial_offset, deleted)
+        ?::bigint[], ?::bigint[], ?::int[], ?::bigint[], ?::bigint[])
+        AS new(id, domain, account, status, settings, generation, count, version, serial_offset, deleted,
+          record_count, recount_token)
       ON CONFLICT (id) DO UPDATE SET status = excluded.status, settings = excluded.settings,
         generation = excluded.generation, imported_rrset_count = excluded.imported_rrset_count,
-        version = excluded.version, serial_offset = excluded.serial_offset, deleted = excluded.deleted
+        version = excluded.version, serial_offset = excluded.serial_offset, deleted = excluded.deleted,
+        record_count = excluded.record_count, recount_token = excluded.recount_token
       """;
   private static final String INSERT_RRSETS =
       """
@@ -273,6 +276,7 @@ final class WriteStatements {
         toLongs(updates, row -> row.zone().id()),
         toLongs(updates, ZoneRow::version),
         toLongs(updates, ZoneRow::computeSerialOffset),
+        toLongs(updates, rows.recordCounts::getAddedCount),
         newSettings.toArray(String[]::new));
     if (!upserts.isEmpty()) {
       pipeline.addCommand(
@@ -286,7 +290,9 @@ final class WriteStatements {
           toLongs(upserts, ZoneRow::importedRRsetCount),
           toLongs(upserts, ZoneRow::version),
           toLongs(upserts, ZoneRow::computeSerialOffset),
-          toInts(upserts, row -> row.isDeleted() ? 1 : 0));
+          toInts(upserts, row -> row.isDeleted() ? 1 : 0),
+          toLongs(upserts, row -> rows.recordCounts.getCount(row).value()),
+          toLongs(upserts, row -> rows.recordCounts.getCount(row).recountToken()));
     }
   }
 
@@ -348,7 +354,7 @@ final class WriteStatements {
                 successorId,
                 rows.zoneIdsWithSkippedRecordIds.contains(successorId)));
     if (!rows.retainedGenerations.isEmpty()) {
-      RollbackPoints.addRetention(pipeline, rows.retainedGenerations);
+      RollbackPoints.addRetention(pipeline, rows.retainedGenerations, rows.recordCounts);
     }
     for (WorkingSet.RetainedGeneration point : rows.retainedGenerations) {
       if (point.undoneVersion() != 0) {

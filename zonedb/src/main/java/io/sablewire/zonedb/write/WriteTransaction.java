@@ -21,6 +21,7 @@ import io.sablewire.zonedb.Shard;
 import io.sablewire.zonedb.ZoneDatabase;
 import io.sablewire.zonedb.bulk.SegmentStore;
 import io.sablewire.zonedb.recordid.RecordIdQuery;
+import io.sablewire.zonedb.usage.UsageStore;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -52,6 +53,9 @@ public final class WriteTransaction implements AutoCloseable {
           Map.of(
               "lock_timeout",
               "1s",
+              // Without it, a trigger has each written zone counted again.
+              "sablewire.counts_records",
+              "on",
               // Releases the locks of an API node that is frozen or cut off.
               "idle_in_transaction_session_timeout",
               IDLE_TIMEOUT.toMillis() + "ms"));
@@ -73,7 +77,7 @@ public final class WriteTransaction implements AutoCloseable {
   private static final String READ_DOMAIN_ZONES =
       """
       SELECT ctid::text AS row_id, id, domain, account, status, settings, generation,
-        imported_rrset_count, version, serial_offset, deleted
+        imported_rrset_count, record_count, recount_token, version, serial_offset, deleted
       FROM zones WHERE NOT deleted AND domain = ANY (
         ARRAY(SELECT domain FROM zones WHERE id = ANY (?::bigint[])) || ?::text[])
       """;
@@ -93,7 +97,7 @@ public final class WriteTransaction implements AutoCloseable {
 
   private static final String LOCK_GENERATIONS =
       """
-      SELECT generation, zone_id, rrset_count FROM detached_generations
+      SELECT generation, zone_id, rrset_count, record_count FROM detached_generations
       WHERE generation = ANY (?::bigint[]) AND state = 'importing' FOR UPDATE
       """;
   private static final String FIND_CHANGES =
@@ -195,6 +199,7 @@ public final class WriteTransaction implements AutoCloseable {
           LOCK_GENERATIONS,
           row -> {
             rows.zoneIdsByImportingGeneration.put(row.getLong(1), row.getLong(2));
+            rows.recordCounts.storeDetachedCount(row);
             if (row.getObject(3) instanceof Long loadedCount) {
               rows.loadedCountsByGeneration.put(row.getLong(1), loadedCount);
             }
@@ -208,6 +213,9 @@ public final class WriteTransaction implements AutoCloseable {
         .forEach(compared -> EditCountQuery.addStatement(pipeline, compared, rows));
     if (!request.recordIds().isEmpty()) {
       RecordIdQuery.selectIds(request.recordIds()).addStatement(pipeline, rows.identities);
+    }
+    if (!request.accounts().isEmpty()) {
+      UsageStore.addQuery(pipeline, shard, request.accounts(), rows.usageByAccount);
     }
     SignedUpdates.addLookup(pipeline, request.signedUpdateIds(), rows);
     Object requestIds = toTexts(request.requestIds(), id -> id);

@@ -37,6 +37,7 @@ final class ZoneLockQuery implements Pipeline.RowHandler {
         LATERAL (
           SELECT 0 AS index, zone.ctid::text AS row_id, 0 AS type, 0 AS ttl, NULL::bytea AS rdata,
             zone.id, zone.domain, zone.account, zone.status, zone.settings, zone.generation,
+            zone.record_count, zone.recount_token,
             zone.imported_rrset_count, zone.version, zone.serial_offset, zone.deleted,
             locked.ctid::text AS domain_row_id, seen.version AS domain_version, seen.history_token
           FROM (SELECT ctid, version, history_token FROM domains
@@ -58,7 +59,7 @@ final class ZoneLockQuery implements Pipeline.RowHandler {
           UNION ALL
           SELECT index, rrset.ctid::text, type, ttl,
             CASE WHEN octet_length(rdata) <= %d THEN rdata END,
-            NULL, NULL, NULL, NULL, NULL, NULL, NULL, NULL, NULL, NULL, NULL, NULL, NULL
+            NULL, NULL, NULL, NULL, NULL, NULL, NULL, NULL, NULL, NULL, NULL, NULL, NULL, NULL, NULL
           FROM (SELECT generate_series(query.first_index, query.last_index) AS index) AS name,
             LATERAL (SELECT ctid, type, ttl, rdata FROM rrsets
               WHERE generation = zone.generation AND name_key = substr(?::bytea,
