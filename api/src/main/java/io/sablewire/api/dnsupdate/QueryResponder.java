@@ -95,6 +95,8 @@ final class QueryResponder {
     }
     Message response = Responses.createResponse(query);
     response.getHeader().setFlag(Flags.AA);
+    // A type that may coexist with a CNAME, such as KEY, is answered without it.
+    boolean hasType = rrsets.stream().anyMatch(rrset -> rrset.type() == type);
     for (RRset rrset : rrsets) {
       if (type == Type.NS && rrset.type() == Type.NS && !name.isApex()) {
         // Clients read a delegation from a referral, as any authoritative server returns it.
@@ -102,7 +104,7 @@ final class QueryResponder {
         addRRset(response, question.getName(), rrset, Section.AUTHORITY);
         return response;
       }
-      if (type == Type.ANY || rrset.type() == type || rrset.type() == Type.CNAME) {
+      if (type == Type.ANY || rrset.type() == type || (rrset.type() == Type.CNAME && !hasType)) {
         addRRset(response, question.getName(), rrset, Section.ANSWER);
       }
     }

@@ -513,7 +513,11 @@ final class RequestExecutor {
         (name, rrsets) -> {
           NameKey key = domain.relativize(name);
           names.add(new NameRecords(key, List.copyOf(rrsets.values())));
-          names.getLast().validate(domain);
+          names
+              .getLast()
+              .validateEdit(
+                  domain,
+                  () -> new NameRecords(key, List.copyOf(copyRRsets(row.zone(), name).values())));
         });
     return createResult(row, Kind.EDIT_RECORDS, names, types, List.of());
   }

@@ -87,8 +87,9 @@ final class ChunkParser {
       long line = chunk.firstLine() + tokenizer.getLineBreakCount();
       boolean isDirective = chunk.text()[tokenizer.getOffset()] == '$';
       boolean isIndented = tokenizer.isNextEntryIndented();
+      List<String> tokens = List.of();
       try {
-        List<String> tokens = tokenizer.readEntry();
+        tokens = tokenizer.readEntry();
         comment = tokenizer.getComment();
         attachedComment = tokenizer.getAttachedComment();
         if (isDirective) {
@@ -102,7 +103,9 @@ final class ChunkParser {
       } catch (InvalidInputException e) {
         // An earlier line may be wrong too.
         deferredRecords.forEach(Runnable::run);
-        throw ZoneFileException.addLine(line, e);
+        throw !(e instanceof ZoneFileException) && RecordLinter.hasNoBreakSpace(tokens)
+            ? new ZoneFileException(line, RecordLinter.NO_BREAK_SPACE_REASON)
+            : ZoneFileException.addLine(line, e);
       }
     }
     deferredRecords.forEach(Runnable::run);

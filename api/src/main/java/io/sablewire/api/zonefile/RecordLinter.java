@@ -46,6 +46,13 @@ final class RecordLinter {
   private static final Pattern TYPOGRAPHIC_QUOTE =
       Pattern.compile("\\xe2\\x80[\\x9c-\\x9f]|[\\x84\\x93]");
 
+  static final String NO_BREAK_SPACE_REASON =
+      "a no-break space (U+00A0) does not separate fields; replace it with a space";
+
+  /** U+00A0 in UTF-8, after any number of complete quoted strings and other characters. */
+  private static final Pattern UNQUOTED_NO_BREAK_SPACE =
+      Pattern.compile("(?s)(?:\"(?:[^\"\\\\]|\\\\.)*+\"|\\\\.|(?!\\xc2\\xa0)[^\"])*+\\xc2\\xa0");
+
   private final DnsName domain;
   private final String domainText;
   private final ImportReport report;
@@ -127,6 +134,17 @@ final class RecordLinter {
     }
   }
 
+  /**
+   * Returns whether one of {@code tokens} has a no-break space outside quotes, as text from a web
+   * page does.
+   */
+  static boolean hasNoBreakSpace(List<String> tokens) {
+    return tokens.stream()
+        .anyMatch(
+            token ->
+                token.indexOf(0xa0) >= 0 && UNQUOTED_NO_BREAK_SPACE.matcher(token).lookingAt());
+  }
+
   private static boolean endsWithText(int type) {
     return switch (type) {
       case Type.CAA, Type.URI, Type.HINFO, Type.SVCB, Type.HTTPS -> true;
@@ -139,10 +157,12 @@ final class RecordLinter {
     long line = entry.line();
     if (tokens.stream().anyMatch(token -> TYPOGRAPHIC_QUOTE.matcher(token).lookingAt())) {
       addWarning(
-          WarningCause.TYPOGRAPHIC_QUOTES,
+          WarningCause.TYPOGRAPHIC_CHARACTER,
           line,
           isStored,
           () -> "typographic quotes are part of the text; use ASCII double quotes");
+    } else if (hasNoBreakSpace(tokens)) {
+      addWarning(WarningCause.TYPOGRAPHIC_CHARACTER, line, isStored, () -> NO_BREAK_SPACE_REASON);
     } else if ((entry.type() == Type.TXT || entry.type() == Type.SPF)
         && tokens.size() > 1
         && !tokens.stream().allMatch(RecordLinter::isQuoted)) {

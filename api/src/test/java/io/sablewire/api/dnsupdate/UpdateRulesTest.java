@@ -6,13 +6,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.base.Splitter;
 import io.sablewire.api.write.WriteFixture;
 import io.sablewire.api.write.ZoneTarget;
+import io.sablewire.core.model.RRset;
 import io.sablewire.core.model.Zone;
+import io.sablewire.core.rdata.RdataCodec;
 import io.sablewire.zonedb.TestPostgres;
 import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -27,6 +30,8 @@ import org.xbill.DNS.Update;
  * is 1.
  */
 class UpdateRulesTest {
+  private static final String SIGNATURE = "A 13 3 60 20300101000000 20200101000000 1 ";
+
   private static WriteFixture fixture;
   private Zone zone;
 
@@ -73,6 +78,8 @@ class UpdateRulesTest {
           add @ NS 60 NS1                   | ttl=86400
           del @ NS 0 NS1                    | is a zone setting
           add @ SOA 60 a. b. 2 1 1 1 1      | is a zone setting
+          add www NSEC 60 @ A RRSIG NSEC    | signed zones
+          add www RRSIG 60 A 13 3 60 20300101000000 20200101000000 1 @ AAAA | signed zones
           add @ CDS 60 1 13 9 ab            | algorithm=13
           """)
   void refusesTheWholeMessage(String commands, String expectedReason) throws Exception {
@@ -92,6 +99,27 @@ class UpdateRulesTest {
     sendUpdate(second);
 
     assertThat(listStoredTypes()).containsExactlyInAnyOrder("CNAME", "KEY");
+  }
+
+  @Test
+  void editsAndDeletesBesideASignatureThatAnEarlierReleaseStored() throws Exception {
+    sendUpdate("add www TXT 60 x");
+    fixture.queryTexts(
+        zone,
+        "UPDATE rrsets SET type = ?, rdata = ? WHERE generation = ? RETURNING 1",
+        Type.RRSIG,
+        new RRset(
+                Type.RRSIG,
+                60,
+                List.of(RdataCodec.parse(Type.RRSIG, SIGNATURE + zone.domain() + " AAAA")))
+            .encodedRdata()
+            .array(),
+        zone.generation());
+
+    sendUpdate("add www A 60 192.0.2.1");
+    assertThat(listStoredTypes()).containsExactlyInAnyOrder("A", "RRSIG");
+    sendUpdate("del www RRSIG 0 " + SIGNATURE + "@ AAAA");
+    assertThat(listStoredTypes()).containsExactly("A");
   }
 
   /** Each command is {@code add|del NAME TYPE TTL RDATA}. */

@@ -138,6 +138,21 @@ class MisreadRecordsTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "a_60 A 192.0.2.1",
+        "a 60 IN_A 192.0.2.1",
+        "a 60 TXT \"x\"_\"y\"",
+        "a 60 TXT _\"x\""
+      })
+  void refusesNoBreakSpaceOutsideQuotes(String text) throws Exception {
+    assertThatThrownBy(() -> parseFile(text.replace('_', (char) 0xa0), 4096))
+        .hasMessageStartingWith("Zone file line 1: a no-break space");
+    assertThat(parseFile("a 60 TXT \"x_y\"".replace('_', (char) 0xa0), 4096).report().getWarnings())
+        .isEmpty();
+  }
+
   @Test
   void readsTheOctalWildcardOfRoute53() throws Exception {
     assertThat(
