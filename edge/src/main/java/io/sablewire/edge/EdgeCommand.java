@@ -16,6 +16,7 @@ import io.sablewire.edge.replication.CpuMeter;
 import io.sablewire.edge.replication.DigestCoordinator;
 import io.sablewire.edge.replication.EdgeMetrics;
 import io.sablewire.edge.replication.KafkaUpstream;
+import io.sablewire.edge.replication.LogEndProber;
 import io.sablewire.edge.replication.LossDetector;
 import io.sablewire.edge.replication.NodeStatus;
 import io.sablewire.edge.replication.ParentUpstream;
@@ -102,6 +103,9 @@ public final class EdgeCommand implements Callable<Integer> {
             store,
             new CpuMeter(responder::getUdpCpuNanos),
             metrics);
+    Path ageFile = directory.resolve("last-current");
+    status.getDataAge().loadAge(ageFile);
+    node.startThread("data-age", () -> status.getDataAge().runSaves(ageFile));
     Subtree subtree = new Subtree(status, options.maxChildCount, metrics);
     ReportedHeads reportedHeads = new ReportedHeads(status, frames);
     PriorityLog priorityLog = new PriorityLog(Ticker.systemTicker());
@@ -218,6 +222,7 @@ public final class EdgeCommand implements Callable<Integer> {
         new LossDetector(status, subtree, peers, reportedHeads, writer)::runChecks);
     node.startThread(
         "root-announcer", () -> new RootAnnouncer(status, writer).runAnnouncements(peers));
+    node.startThread("log-end", new LogEndProber(kafka, peers, status)::runProbes);
     return new KafkaUpstream(kafka, writer, peers, options.peers, status, metrics);
   }
 }

@@ -1,6 +1,7 @@
 package io.sablewire.store;
 
 import com.google.common.base.Ticker;
+import com.google.common.collect.ImmutableMap;
 import java.time.Duration;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -14,9 +15,14 @@ public final class LagTracker {
   private static final long RESOLUTION_NANOS = Duration.ofMillis(10).toNanos();
   private static final int MAX_SAMPLE_COUNT = 4096;
 
+  /** A lag is overstated by at most one part in this many, or by the resolution. */
+  private static final int PRECISION_DIVISOR = 64;
+
+  private record Interval(long startNanos, long endNanos) {}
+
   private final Ticker ticker;
-  // Maps the highest position of each interval to the start of that interval.
-  private final NavigableMap<Long, Long> firstSeenNanos = new TreeMap<>();
+  // By the highest position that became known in each interval.
+  private final NavigableMap<Long, Interval> intervals = new TreeMap<>();
 
   public LagTracker(Ticker ticker) {
     this.ticker = ticker;
@@ -27,30 +33,49 @@ public final class LagTracker {
     if (position <= getHeadPosition()) {
       return;
     }
-    long seenNanos = ticker.read();
-    Map.Entry<Long, Long> last = firstSeenNanos.lastEntry();
-    if (last != null && seenNanos - last.getValue() < RESOLUTION_NANOS) {
-      seenNanos = firstSeenNanos.pollLastEntry().getValue();
+    long nowNanos = ticker.read();
+    long startNanos = nowNanos;
+    Map.Entry<Long, Interval> last = intervals.lastEntry();
+    if (last != null && nowNanos - last.getValue().startNanos() < RESOLUTION_NANOS) {
+      startNanos = intervals.pollLastEntry().getValue().startNanos();
     }
-    firstSeenNanos.put(position, seenNanos);
-    if (firstSeenNanos.size() > MAX_SAMPLE_COUNT) {
-      // Merging the two oldest intervals can overstate a long lag, but never understates it.
-      long oldestNanos = firstSeenNanos.pollFirstEntry().getValue();
-      firstSeenNanos.put(firstSeenNanos.firstKey(), oldestNanos);
+    intervals.put(position, new Interval(startNanos, nowNanos));
+    if (intervals.size() > MAX_SAMPLE_COUNT) {
+      mergeIntervals(nowNanos);
+    }
+  }
+
+  /** Merges neighbors that are short for their age. About 3,000 remain of a year's samples. */
+  private void mergeIntervals(long nowNanos) {
+    Map.Entry<Long, Interval> previous = null;
+    for (Map.Entry<Long, Interval> entry : ImmutableMap.copyOf(intervals).entrySet()) {
+      long endNanos = entry.getValue().endNanos();
+      if (previous != null
+          && endNanos - previous.getValue().startNanos()
+              <= (nowNanos - endNanos) / PRECISION_DIVISOR) {
+        intervals.remove(previous.getKey());
+        previous =
+            Map.entry(entry.getKey(), new Interval(previous.getValue().startNanos(), endNanos));
+        intervals.put(previous.getKey(), previous.getValue());
+      } else {
+        previous = entry;
+      }
     }
   }
 
   /** Forgets the positions of a previous log. */
   public synchronized void clear() {
-    firstSeenNanos.clear();
+    intervals.clear();
   }
 
   public synchronized long getHeadPosition() {
-    return firstSeenNanos.isEmpty() ? 0 : firstSeenNanos.lastKey();
+    return intervals.isEmpty() ? 0 : intervals.lastKey();
   }
 
   public synchronized Duration getLag(long position) {
-    Map.Entry<Long, Long> next = firstSeenNanos.higherEntry(position);
-    return next == null ? Duration.ZERO : Duration.ofNanos(ticker.read() - next.getValue());
+    Map.Entry<Long, Interval> next = intervals.higherEntry(position);
+    return next == null
+        ? Duration.ZERO
+        : Duration.ofNanos(ticker.read() - next.getValue().startNanos());
   }
 }

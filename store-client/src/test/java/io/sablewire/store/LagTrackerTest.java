@@ -30,6 +30,20 @@ final class LagTrackerTest {
   }
 
   @Test
+  void reportsEveryLagWithinTwoPercentAfterALongUptime() {
+    int headPosition = 1_000_000;
+    for (int position = 1; position <= headPosition; position++) {
+      tracker.recordHead(position);
+      nowMillis += 20;
+    }
+
+    for (int distance = 1; distance < headPosition; distance += distance / 10 + 1) {
+      assertThat(tracker.getLag(headPosition - distance).toMillis())
+          .isBetween(distance * 20L, distance * 20L * 102 / 100);
+    }
+  }
+
+  @Test
   void keepsGrowingAfterOldSamplesAreDropped() {
     for (int position = 1; position <= 20_000; position++) {
       tracker.recordHead(position);

@@ -45,6 +45,7 @@ public final class NodeStatus {
   final HostAndPort address;
   private final boolean isRoot;
   private final CpuMeter cpuMeter;
+  private final DataAge dataAge;
   private final AtomicLongMap<String> buildsByScope = AtomicLongMap.create();
   private final LagTracker receiptTracker = new LagTracker(Ticker.systemTicker());
   private volatile @Nullable Heartbeat parentHeartbeat;
@@ -65,11 +66,16 @@ public final class NodeStatus {
     this.isRoot = isRoot;
     this.store = store;
     this.cpuMeter = cpuMeter;
+    dataAge = new DataAge(Ticker.systemTicker(), () -> isOutdated() ? -1 : getPosition());
+    metrics.addGauge(
+        "data_age_seconds",
+        "Time since the node last knew that it was current.",
+        () -> dataAge.getAge().toMillis() / 1e3);
     metrics.addGauge("position", "Edge-log records applied.", this::getPosition);
     metrics.addGauge(
         "lag_seconds",
-        "Age of the oldest known record that is not applied, or time without a parent.",
-        () -> getLag(getPosition()).toMillis() / 1e3);
+        "Age of the oldest known record that is not applied, or time without a path to the log.",
+        () -> getReportedLag().toMillis() / 1e3);
     metrics.addGauge(
         "path_delay_seconds",
         "Link and forwarding delays from the root.",
@@ -81,6 +87,19 @@ public final class NodeStatus {
         "query_cpu_ratio",
         "Share of the cores that UDP queries use.",
         () -> cpuMeter.measureUsage().queryPercent() / 100.0);
+  }
+
+  public DataAge getDataAge() {
+    return dataAge;
+  }
+
+  /** A relay below a degraded parent gets heartbeats, but may not learn of new records. */
+  private Duration getReportedLag() {
+    Heartbeat heartbeat = parentHeartbeat;
+    Duration lag = getLag(getPosition());
+    return heartbeat != null && heartbeat.getIsDegraded() && heartbeat.hasLogEndPosition()
+        ? Comparators.max(lag, dataAge.getAge())
+        : lag;
   }
 
   boolean isRoot() {
@@ -126,6 +145,7 @@ public final class NodeStatus {
   void forgetPositions() {
     lagTracker.clear();
     receiptTracker.clear();
+    dataAge.forgetPositions();
     digest = Digest.getDefaultInstance();
   }
 
@@ -136,6 +156,11 @@ public final class NodeStatus {
     heartbeatNanos = System.nanoTime();
     parentHeartbeat = heartbeat;
     lagTracker.recordHead(heartbeat.getHeadPosition());
+    if (heartbeat.hasLogEndPosition()) {
+      dataAge.recordLogEnd(
+          heartbeat.getLogEndPosition(),
+          newQueueDelay.plusNanos(heartbeat.getLogEndAgeNanos() + linkDelayMicros * 1000L));
+    }
   }
 
   void recordReceivedPosition(long position) {
@@ -210,7 +235,8 @@ public final class NodeStatus {
   }
 
   Heartbeat createHeartbeat() {
-    return Heartbeat.newBuilder()
+    return dataAge
+        .addLogEnd(Heartbeat.newBuilder())
         .setHeadPosition(Math.max(lagTracker.getHeadPosition(), getPosition()))
         .addAllPath(getAncestors())
         .addPath(name)
@@ -224,6 +250,7 @@ public final class NodeStatus {
     // Read before the position, so that a position of a previous log is never reported for a later
     // one.
     long logId = store.getLogId();
+    long currentEpochMillis = System.currentTimeMillis() - dataAge.getAge().toMillis();
     long position = getPosition();
     CpuMeter.Usage cpuUsage = cpuMeter.measureUsage();
     return Site.newBuilder()
@@ -233,6 +260,7 @@ public final class NodeStatus {
         .setLagMillis(getLag(position).toMillis())
         .setApplyLagMillis(receiptTracker.getLag(position).toMillis())
         .setPathDelayMicros(pathDelayMicros)
+        .setCurrentEpochMillis(currentEpochMillis)
         .setHasFreeSlot(hasFreeSlot)
         .setIsReachable(true)
         .setLogId(logId)
