@@ -39,10 +39,13 @@ class RandomHistoryTest {
         .contains("sweep", "extended sweep", "split build", "withheld owner");
   }
 
-  /** Every rule but the two that already have the narrowest scope. */
+  /** Every rule but those that already have the narrowest scope. */
   static Stream<String> listNarrowableRules() {
     return ScopeMinimalityTest.listRules().stream()
-        .filter(rule -> !Set.of("edit_records", "description").contains(rule));
+        .filter(
+            rule ->
+                !Set.of("edit_records", "description", "soa_serial", "notify_targets")
+                    .contains(rule));
   }
 
   @ParameterizedTest
