@@ -1,5 +1,11 @@
 package io.sablewire.api.cloudflare;
 
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterators;
+import com.google.common.collect.PeekingIterator;
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
 import io.sablewire.core.build.ZoneSnapshot;
 import io.sablewire.core.keys.KeyRange;
 import io.sablewire.core.model.Bytes;
@@ -10,8 +16,10 @@ import io.sablewire.core.model.Zone;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,15 +33,20 @@ record MatchIndex(long generation, DomainVersion version, List<Bucket> buckets) 
   private static final int BUCKET_SIZE = 200;
 
   private static final int UNCOUNTED = -1;
+  private static final ImmutableList<Bucket> UNCOUNTED_ZONE =
+      ImmutableList.of(new Bucket(MatchScanner.WHOLE_ZONE, UNCOUNTED, 0));
+  private static final int BUCKET_OVERHEAD_BYTES = 120;
 
   /** Above this many changed names, counting the zone again is about as fast. */
   private static final int MAX_CHANGED_NAME_COUNT = 20_000;
 
-  record Bucket(KeyRange range, int matchCount) {}
+  /**
+   * {@code markedCount} is the number of matches that the marker of {@link #countMatches} accepted.
+   */
+  record Bucket(KeyRange range, int matchCount, int markedCount) {}
 
   static MatchIndex createUncounted(Zone zone, DomainVersion version) {
-    return new MatchIndex(
-        zone.generation(), version, List.of(new Bucket(MatchScanner.WHOLE_ZONE, UNCOUNTED)));
+    return new MatchIndex(zone.generation(), version, UNCOUNTED_ZONE);
   }
 
   /**
@@ -54,7 +67,7 @@ record MatchIndex(long generation, DomainVersion version, List<Bucket> buckets) 
       Bytes name = names.ceiling(bucket.range().from());
       updated.add(
           name != null && bucket.range().contains(name)
-              ? new Bucket(bucket.range(), UNCOUNTED)
+              ? new Bucket(bucket.range(), UNCOUNTED, 0)
               : bucket);
     }
     return new MatchIndex(generation, target, updated);
@@ -94,8 +107,12 @@ record MatchIndex(long generation, DomainVersion version, List<Bucket> buckets) 
         || change.kind() == Change.Kind.UPDATE_STATUS;
   }
 
-  /** Counts the uncounted buckets in a snapshot of this version, until {@code isExpired}. */
-  MatchIndex countMatches(MatchScanner scanner, BooleanSupplier isExpired) {
+  /**
+   * Counts the uncounted buckets in a snapshot of this version, until {@code isExpired}. {@code
+   * marker} gets each of their matches once.
+   */
+  MatchIndex countMatches(
+      MatchScanner scanner, BooleanSupplier isExpired, Predicate<DnsRecord> marker) {
     if (isCounted()) {
       return this;
     }
@@ -109,36 +126,68 @@ record MatchIndex(long generation, DomainVersion version, List<Bucket> buckets) 
       Bytes end = bucket.range().to();
       while (!start.equals(end) && !isExpired.getAsBoolean()) {
         MatchScanner.Batch batch = scanner.readBatch(new KeyRange(start, end));
-        addBuckets(counted, start, batch);
+        addBuckets(counted, start, batch, marker);
         start = batch.next();
       }
       if (!start.equals(end)) {
-        counted.add(new Bucket(new KeyRange(start, end), UNCOUNTED));
+        counted.add(new Bucket(new KeyRange(start, end), UNCOUNTED, 0));
       }
     }
     return new MatchIndex(generation, version, counted);
   }
 
-  private static void addBuckets(List<Bucket> buckets, Bytes batchStart, MatchScanner.Batch batch) {
-    List<DnsRecord> matches = batch.matches();
+  private static void addBuckets(
+      List<Bucket> buckets,
+      Bytes batchStart,
+      MatchScanner.Batch batch,
+      Predicate<DnsRecord> marker) {
+    PeekingIterator<DnsRecord> matches = Iterators.peekingIterator(batch.matches().iterator());
     Bytes start = batchStart;
     int rrsetCount = 0;
-    int firstMatchIndex = 0;
-    int matchIndex = 0;
+    int matchCount = 0;
+    int markedCount = 0;
     for (NameRecords name : batch.names()) {
-      if (Math.max(rrsetCount, matchIndex - firstMatchIndex) >= BUCKET_SIZE) {
-        buckets.add(
-            new Bucket(new KeyRange(start, name.name().bytes()), matchIndex - firstMatchIndex));
+      if (Math.max(rrsetCount, matchCount) >= BUCKET_SIZE) {
+        buckets.add(new Bucket(new KeyRange(start, name.name().bytes()), matchCount, markedCount));
         start = name.name().bytes();
         rrsetCount = 0;
-        firstMatchIndex = matchIndex;
+        matchCount = 0;
+        markedCount = 0;
       }
       rrsetCount += name.rrsets().size();
-      while (matchIndex < matches.size() && matches.get(matchIndex).name().equals(name.name())) {
-        matchIndex++;
+      while (matches.hasNext()
+          && Objects.requireNonNull(matches.peek()).name().equals(name.name())) {
+        matchCount++;
+        markedCount += marker.test(Objects.requireNonNull(matches.next())) ? 1 : 0;
       }
     }
-    buckets.add(new Bucket(new KeyRange(start, batch.next()), matchIndex - firstMatchIndex));
+    buckets.add(new Bucket(new KeyRange(start, batch.next()), matchCount, markedCount));
+  }
+
+  long sumMatches() {
+    return buckets.stream().mapToLong(Bucket::matchCount).sum();
+  }
+
+  long sumMarked() {
+    return buckets.stream().mapToLong(Bucket::markedCount).sum();
+  }
+
+  RangeSet<Bytes> findUncountedKeys() {
+    RangeSet<Bytes> keys = TreeRangeSet.create();
+    buckets.stream()
+        .filter(bucket -> bucket.matchCount() == UNCOUNTED)
+        .forEach(bucket -> keys.add(Range.closedOpen(bucket.range().from(), bucket.range().to())));
+    return keys;
+  }
+
+  int estimateBytes() {
+    return buckets.stream()
+        .mapToInt(bucket -> BUCKET_OVERHEAD_BYTES + bucket.range().from().length())
+        .sum();
+  }
+
+  MatchIndex discardCounts() {
+    return new MatchIndex(generation, version, UNCOUNTED_ZONE);
   }
 
   boolean isCounted() {
@@ -147,7 +196,7 @@ record MatchIndex(long generation, DomainVersion version, List<Bucket> buckets) 
 
   /** Reads a page in canonical order or its reverse from a snapshot of this counted version. */
   ListQuery.Page<DnsRecord> readPage(MatchScanner scanner, RecordQuery query) {
-    long totalCount = buckets.stream().mapToLong(Bucket::matchCount).sum();
+    long totalCount = sumMatches();
     ListQuery.Slice slice = query.slice();
     long first = query.isDescending() ? totalCount - slice.offset() - slice.size() : slice.offset();
     long end = first + slice.size();

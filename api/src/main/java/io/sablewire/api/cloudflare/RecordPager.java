@@ -11,7 +11,6 @@ import io.sablewire.core.model.Zone;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,7 +23,6 @@ final class RecordPager {
   private static final int SMALL_ZONE_RRSET_COUNT = 500;
 
   private static final long MAX_CACHE_BYTES = 64 << 20;
-  private static final int ENTRY_OVERHEAD_BYTES = 160;
   private static final Duration CACHE_TIMEOUT = Duration.ofMinutes(15);
 
   private record ListKey(
@@ -38,48 +36,35 @@ final class RecordPager {
     }
   }
 
-  private final Cache<ListKey, MatchIndex> indexes =
-      createCache(
-          index ->
-              index.buckets().stream()
-                  .mapToInt(bucket -> ENTRY_OVERHEAD_BYTES + bucket.range().from().length())
-                  .sum());
-  private final Cache<ListKey, SortedWindow> windows =
-      createCache(
-          window ->
-              window.entries().stream()
-                  .mapToInt(
-                      entry ->
-                          ENTRY_OVERHEAD_BYTES
-                              + entry.sortKey().length()
-                              + entry.key().name().bytes().length())
-                  .sum());
-
-  private static <V> Cache<ListKey, V> createCache(ToIntFunction<V> sizeInBytes) {
-    return CacheBuilder.newBuilder()
-        .concurrencyLevel(1)
-        .maximumWeight(MAX_CACHE_BYTES)
-        .expireAfterAccess(CACHE_TIMEOUT)
-        .<ListKey, V>weigher(
-            (key, value) ->
-                key.toString().length() + ENTRY_OVERHEAD_BYTES + sizeInBytes.applyAsInt(value))
-        .build();
-  }
-
-  /** Call this before the snapshot is opened, so that the index is not newer than the snapshot. */
-  @Nullable MatchIndex findIndex(Zone zone, RecordQuery query) {
-    return indexes.getIfPresent(ListKey.create(zone, query));
+  /** What earlier requests have learned about a list. Only a list with an order has a window. */
+  record State(MatchIndex index, @Nullable SortedWindow window) {
+    int estimateBytes() {
+      return window == null ? index.estimateBytes() : window.estimateBytes();
+    }
   }
 
   /**
-   * A page, without comments and tags; or null if the index is not yet counted and a new snapshot
-   * must continue.
+   * A page without comments and tags, or null if a new snapshot must continue to count from {@code
+   * state}.
    */
-  record Progress(ListQuery.@Nullable Page<DnsRecord> page, @Nullable MatchIndex index) {}
+  record Progress(ListQuery.@Nullable Page<DnsRecord> page, @Nullable State state) {}
+
+  private final Cache<ListKey, State> states =
+      CacheBuilder.newBuilder()
+          .concurrencyLevel(1)
+          .maximumWeight(MAX_CACHE_BYTES)
+          .expireAfterAccess(CACHE_TIMEOUT)
+          .<ListKey, State>weigher((key, state) -> key.toString().length() + state.estimateBytes())
+          .build();
+
+  /** Call this before the snapshot is opened, so that the state is not newer than the snapshot. */
+  @Nullable State findState(Zone zone, RecordQuery query) {
+    return states.getIfPresent(ListKey.create(zone, query));
+  }
 
   /**
-   * Selects the page from the scanner's snapshot, in which {@code zone} has {@code version}. Counts
-   * for at most {@code timeout}.
+   * Selects the page from the scanner's snapshot, in which {@code zone} has {@code version}.
+   * Without an order, it counts for at most {@code timeout}.
    */
   Progress selectPage(
       ZoneSnapshot snapshot,
@@ -87,11 +72,9 @@ final class RecordPager {
       Zone zone,
       DomainVersion version,
       RecordQuery query,
-      @Nullable MatchIndex knownIndex,
+      @Nullable State known,
       Duration timeout) {
-    ListKey key = ListKey.create(zone, query);
-    SortedWindow knownWindow = windows.getIfPresent(key);
-    if (knownIndex == null && knownWindow == null) {
+    if (known == null) {
       NameKey name = query.name();
       KeyRange range =
           name == null
@@ -110,22 +93,21 @@ final class RecordPager {
             query.list().sortAndSlice(matches, RecordQuery.DEFAULT_PAGE_SIZE), null);
       }
     }
+    MatchIndex index =
+        known == null
+            ? MatchIndex.createUncounted(zone, version)
+            : known.index().applyChanges(snapshot, zone, version);
     if (!query.order().isEmpty()) {
-      SortedWindow window = SortedWindow.locatePage(scanner, query, version, knownWindow);
-      if (knownWindow == null
-          || !knownWindow.version().equals(version)
-          || knownWindow.offset() != window.offset()) {
-        windows.put(key, window);
-      }
+      SortedWindow window =
+          SortedWindow.locatePage(scanner, query, index, known == null ? null : known.window());
+      states.put(ListKey.create(zone, query), new State(window.index(), window));
       return new Progress(window.readPage(scanner, query.slice()), null);
     }
     Stopwatch stopwatch = Stopwatch.createStarted();
-    MatchIndex index =
-        (knownIndex == null
-                ? MatchIndex.createUncounted(zone, version)
-                : knownIndex.applyChanges(snapshot, zone, version))
-            .countMatches(scanner, () -> stopwatch.elapsed().compareTo(timeout) > 0);
-    indexes.put(key, index);
-    return new Progress(index.isCounted() ? index.readPage(scanner, query) : null, index);
+    index =
+        index.countMatches(scanner, () -> stopwatch.elapsed().compareTo(timeout) > 0, _ -> false);
+    State state = new State(index, null);
+    states.put(ListKey.create(zone, query), state);
+    return new Progress(index.isCounted() ? index.readPage(scanner, query) : null, state);
   }
 }

@@ -82,7 +82,7 @@ final class RecordReader {
 
   /** Reads one page. A long count uses several snapshots, because an old one slows every write. */
   Listing readListing(Zone zone, RecordQuery query) {
-    MatchIndex index = pager.findIndex(zone, query);
+    RecordPager.State state = pager.findState(zone, query);
     for (int attempt = 1; attempt <= MAX_COUNT_SNAPSHOTS; attempt++) {
       try (PostgresSnapshot snapshot = zones.openSnapshot(zone.domain())) {
         ZoneSnapshot.DomainRow row = snapshot.readDomain(zone.domain());
@@ -91,7 +91,7 @@ final class RecordReader {
         MatchScanner scanner = new MatchScanner(snapshot, current, query);
         RecordPager.Progress progress =
             pager.selectPage(
-                snapshot, scanner, current, row.version(), query, index, COUNT_TIMEOUT);
+                snapshot, scanner, current, row.version(), query, state, COUNT_TIMEOUT);
         ListQuery.Page<DnsRecord> page = progress.page();
         if (page != null) {
           return createListing(
@@ -100,7 +100,7 @@ final class RecordReader {
               page,
               findObsoleteKeys(snapshot, zone, scanner.getAbsentKeys()));
         }
-        index = progress.index();
+        state = progress.state();
       }
     }
     throw new ApiException(429, "The zone's records are still being counted; retry to continue");

@@ -778,9 +778,13 @@ class CloudflareRecordsTest {
     // This page straddles the end of the first sorted window.
     assertThat(listLabels("order=name&per_page=3&page=16667"))
         .containsExactly("h149999", "h150000", "h150001");
+    createAddress("a", "192.0.2.1", 60);
+    createAddress("h150000x", "192.0.2.1", 60);
+    assertThat(listLabels("order=name&per_page=4&page=12501"))
+        .containsExactly("h150000", "h150000x", "h150001", "h150002");
     assertThat(listLabels("order=type&direction=desc&per_page=2"))
         .containsExactly("one-more", "h160000");
-    assertThat(listLabels("order=name&per_page=2")).containsExactly("h100001", "h100002");
+    assertThat(listLabels("order=name&per_page=2")).containsExactly("a", "h100001");
   }
 
   @ParameterizedTest
@@ -813,10 +817,11 @@ class CloudflareRecordsTest {
     assertThat(listLabels("per_page=1&page=1000" + filter)).containsExactly("i1999");
   }
 
-  @Test
-  void laterPagesDoNotReadTheRestOfTheZone() throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"", "&order=name"})
+  void laterPagesDoNotReadTheRestOfTheZone(String order) throws Exception {
     importZone("$GENERATE 1000-2999 h$ 60 A 192.0.2.1");
-    assertThat(listLabels("per_page=1")).containsExactly("h1000");
+    assertThat(listLabels("per_page=1" + order)).containsExactly("h1000");
     // Without a version, only a scan of the zone could notice these rows.
     fixture.queryTexts(
         zone,
@@ -824,7 +829,7 @@ class CloudflareRecordsTest {
         zone.id());
     createAddress("h1000x", "192.0.2.1", 60);
 
-    JsonNode response = fetchJson("GET", recordsPath + "?per_page=1&page=2", "");
+    JsonNode response = fetchJson("GET", recordsPath + "?per_page=1&page=2" + order, "");
 
     assertThat(extractLabels(response)).containsExactly("h1000x");
     assertThat(response.at("/result_info/total_count").asInt()).isEqualTo(2001);
