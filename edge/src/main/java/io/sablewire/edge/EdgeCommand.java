@@ -9,6 +9,7 @@ import io.sablewire.edge.replica.CachedFrameReplay;
 import io.sablewire.edge.replica.EdgeStore;
 import io.sablewire.edge.replica.FrameCache;
 import io.sablewire.edge.replica.ImageMaintenance;
+import io.sablewire.edge.replica.ImageStatus;
 import io.sablewire.edge.replica.RocksSettings;
 import io.sablewire.edge.replica.StarvationMonitor;
 import io.sablewire.edge.replication.CheckpointInstaller;
@@ -29,7 +30,11 @@ import io.sablewire.edge.replication.RootAnnouncer;
 import io.sablewire.edge.replication.SiteFile;
 import io.sablewire.edge.replication.Subtree;
 import io.sablewire.edge.replication.TieBreaker;
+import io.sablewire.edge.replication.TreeTopology;
 import io.sablewire.edge.replication.Upstream;
+import io.sablewire.edge.transfer.DiskReserve;
+import io.sablewire.edge.transfer.ImageTransfers;
+import io.sablewire.edge.transfer.ReplicaDemand;
 import io.sablewire.runtime.KafkaOptions;
 import io.sablewire.runtime.KafkaTopics;
 import io.sablewire.runtime.Node;
@@ -91,6 +96,11 @@ public final class EdgeCommand implements Callable<Integer> {
     node.startThread("replay", replay::runReplay);
     node.addReadinessCheck("caught_up", () -> store.canAnswer() || store.isReady());
     node.addReadinessCheck("store_filled", () -> store.canAnswer() || store.isFilled());
+    node.addReadinessCheck(
+        "images_present",
+        () ->
+            store.answersFromPreviousLog()
+                || !store.getImageStatus().incompleteDomains().containsValue(ImageStatus.NO_PIN));
     new DomainRoutes(store).registerRoutes(node);
     DnsResponder responder = new DnsResponder(store, node.getMetrics());
     startDnsServer(node, responder);
@@ -127,6 +137,22 @@ public final class EdgeCommand implements Callable<Integer> {
     services.add(
         new ReplicationService(
             status, subtree, reportedHeads, frames, priorityLog, upstream, checkpoints));
+    ImageTransfers transfers =
+        new ImageTransfers(
+            store.getImages(),
+            new ReplicaDemand(store),
+            new TreeTopology(status, subtree, upstream),
+            transport,
+            new ImageTransfers.Limits(
+                directory.resolve("image-downloads"),
+                DiskReserve.create(directory),
+                options.imageMegabytesPerSecond << 20,
+                status::isLagging),
+            node.getMetrics());
+    services.add(transfers);
+    if (kafka.isConfigured()) {
+      services.add(transfers.createUploadService(appendOptions.readToken()));
+    }
     Server server =
         transport.startServer(
             options.storeAddress,
@@ -142,6 +168,8 @@ public final class EdgeCommand implements Callable<Integer> {
     ImageMaintenance imageMaintenance = new ImageMaintenance(store, status::isLagging);
     node.startThread("image-cleanup", imageMaintenance::runCleanup);
     node.startThread("image-scrub", imageMaintenance::runScrub);
+    node.startThread("image-fetcher", transfers::runDownloads);
+    node.startThread("image-sender", transfers::runSender);
     Replicator replicator =
         new Replicator(
             upstream, status, frames, priorityLog, subtree, reportedHeads, installer, metrics);

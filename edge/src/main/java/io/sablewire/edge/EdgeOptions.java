@@ -87,6 +87,12 @@ final class EdgeOptions {
   long checkpointMegabytesPerSecond = Math.min(500, 24 * CORE_COUNT);
 
   @Option(
+      names = "--image-megabytes-per-second",
+      paramLabel = "MIB",
+      description = "Total rate at which images are sent to peers. Default: ${DEFAULT-VALUE}.")
+  long imageMegabytesPerSecond = Math.min(1000, 32 * CORE_COUNT);
+
+  @Option(
       names = "--digest-interval-seconds",
       paramLabel = "SECONDS",
       description = "On a root: time between digest rounds of 16 MiB. Default: ${DEFAULT-VALUE}.")
@@ -125,6 +131,7 @@ final class EdgeOptions {
     checkMinimum("--cache-megabytes", cacheMegabytes, 8);
     checkMinimum("--frame-retention-megabytes", frameRetentionMegabytes, 1);
     checkMinimum("--checkpoint-megabytes-per-second", checkpointMegabytesPerSecond, 1);
+    checkMinimum("--image-megabytes-per-second", imageMegabytesPerSecond, 1);
     checkMinimum("--digest-interval-seconds", digestIntervalSeconds, 1);
     checkMinimum("--append-interval-millis", appendIntervalMillis, 0);
     checkMinimum("--dns-threads", dnsThreadCount, 1);

@@ -4,6 +4,7 @@ import com.google.common.base.Ticker;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Sets;
 import com.google.common.net.HostAndPort;
+import com.google.protobuf.ByteString;
 import io.grpc.Channel;
 import io.grpc.ManagedChannel;
 import io.grpc.StatusRuntimeException;
@@ -12,6 +13,7 @@ import io.sablewire.store.proto.StoreGrpc;
 import io.sablewire.store.proto.StoreRpc.AppliedPosition;
 import io.sablewire.store.proto.StoreRpc.AuditReport;
 import io.sablewire.store.proto.StoreRpc.ForgetSiteRequest;
+import io.sablewire.store.proto.StoreRpc.IncompleteDomain;
 import io.sablewire.store.proto.StoreRpc.Report;
 import io.sablewire.store.proto.StoreRpc.Site;
 import java.time.Duration;
@@ -43,12 +45,6 @@ public final class ClusterMonitor implements AutoCloseable {
   /** Reads leave a root that is silent for this long, or this far behind another root. */
   private static final Duration FAILOVER_TIMEOUT = Timeouts.scaleMillis(300);
 
-  /** A relay that falls further behind is too slow to set the pace of bulk writes. */
-  private static final Duration MAX_PACED_APPLY_LAG = Duration.ofSeconds(2);
-
-  /** Bulk writes may use all of a node's cores while queries use less than this share. */
-  private static final int MIN_PACED_QUERY_CPU_PERCENT = 25;
-
   /**
    * Each root sends each client at most this many site entries, so that the traffic does not grow
    * with clients times sites. Changes of the serving count and positions are still prompt.
@@ -58,6 +54,7 @@ public final class ClusterMonitor implements AutoCloseable {
   /** For this long after {@link #requestAllSites}, every heartbeat lists the sites. */
   private static final Duration LOAD_WATCH_TIME = Duration.ofSeconds(5);
 
+  private static final Duration PIN_POLL_INTERVAL = Duration.ofMillis(20);
   private static final long MAINTENANCE_PERIOD_MILLIS = Timeouts.scaleMillis(100).toMillis();
   private static final Comparator<Site> SITE_PRECEDENCE =
       Comparator.comparing(Site::getIsReachable).thenComparingLong(Site::getPosition);
@@ -91,8 +88,9 @@ public final class ClusterMonitor implements AutoCloseable {
   // When each recently disconnected node, which may still answer, begins to count as unreachable.
   private final Map<String, Long> reconnectDeadlineNanos = new HashMap<>();
 
-  // The cluster's position before those nodes disconnected.
+  // The cluster's position, and its exceptions, before those nodes disconnected.
   private long confirmedPosition = -1;
+  private List<IncompleteDomain> confirmedIncompleteDomains = List.of();
   private long loadWatchEndNanos = System.nanoTime();
   private boolean isClosed;
 
@@ -251,47 +249,90 @@ public final class ClusterMonitor implements AutoCloseable {
     }
   }
 
-  /** Completes once every reachable node serves {@code position}, or after {@code timeout}. */
-  CompletableFuture<SyncStatus> awaitPosition(long position, Duration timeout) {
+  /**
+   * Completes once every reachable node serves {@code position} for {@code domain}, or for every
+   * domain if it is null, or after {@code timeout}.
+   */
+  CompletableFuture<SyncStatus> awaitPosition(
+      @Nullable ByteString domain, long position, Duration timeout) {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    CompletableFuture<Boolean> wait;
     synchronized (lock) {
-      if (getClusterPosition() >= position) {
-        return CompletableFuture.completedFuture(getSyncStatus(position));
+      if (getClusterPosition() < position) {
+        watchedRoots.forEach(root -> root.requestPosition(position));
+        wait = waiters.addWaiter(position, timeout);
+      } else if (getPinPosition(listIncompleteDomains(), domain) < position) {
+        long delayNanos = Math.min(timeout.toNanos(), PIN_POLL_INTERVAL.toNanos());
+        wait =
+            new CompletableFuture<Boolean>()
+                .completeOnTimeout(false, delayNanos, TimeUnit.NANOSECONDS);
+      } else {
+        return CompletableFuture.completedFuture(getSyncStatus(domain, position));
       }
-      watchedRoots.forEach(root -> root.requestPosition(position));
-      return waiters
-          .addWaiter(position, timeout)
-          .thenApply(
-              _ -> {
-                synchronized (lock) {
-                  return getSyncStatus(position);
-                }
-              });
+    }
+    return wait.thenCompose(
+        _ -> {
+          long remainingNanos = deadlineNanos - System.nanoTime();
+          return remainingNanos > 0
+              ? awaitPosition(domain, position, Duration.ofNanos(remainingNanos))
+              : CompletableFuture.completedFuture(getSyncStatus(domain, position));
+        });
+  }
+
+  /** Includes those of the nodes that have just disconnected. A domain may be listed twice. */
+  private List<IncompleteDomain> listIncompleteDomains() {
+    List<IncompleteDomain> domains =
+        new ArrayList<>(reconnectDeadlineNanos.isEmpty() ? List.of() : confirmedIncompleteDomains);
+    for (RootConnection root : watchedRoots) {
+      if (root.report != null) {
+        domains.addAll(root.report.getIncompleteDomainsList());
+      }
+    }
+    return domains;
+  }
+
+  /** Returns the lowest position of {@code domain}, or of any if it is null, in {@code domains}. */
+  private static long getPinPosition(List<IncompleteDomain> domains, @Nullable ByteString domain) {
+    long position = Long.MAX_VALUE;
+    for (IncompleteDomain incomplete : domains) {
+      if (domain == null || domain.equals(incomplete.getDomain())) {
+        position = Math.min(position, incomplete.getPosition());
+      }
+    }
+    return position;
+  }
+
+  private SyncStatus getSyncStatus(@Nullable ByteString domain, long position) {
+    synchronized (lock) {
+      long inSyncCount = 0;
+      for (RootConnection root : watchedRoots) {
+        Report report = root.report;
+        if (report != null && report.getLogId() >= logId) {
+          inSyncCount += countNodesInSync(report, root.sites, domain, position);
+        }
+      }
+      return new SyncStatus(
+          Math.min(getClusterPosition(), getPinPosition(listIncompleteDomains(), domain))
+              >= position,
+          (int) Math.max(0, Math.min(inSyncCount - duplicateCount, knownCount)),
+          knownCount,
+          Math.max(0, knownCount - countServingNodes()));
     }
   }
 
-  private SyncStatus getSyncStatus(long position) {
-    long inSyncCount = 0;
-    for (RootConnection root : watchedRoots) {
-      Report report = root.report;
-      if (report != null && report.getLogId() >= logId) {
-        inSyncCount +=
-            report.getSubtreePosition() >= position
-                ? report.getServingCount()
-                : root.sites.stream()
-                    .filter(
-                        site ->
-                            isAnswering(site)
-                                && !site.getIsOutdated()
-                                && site.getPosition() >= position)
-                    .limit(Math.max(0, report.getServingCount() - 1))
-                    .count();
-      }
+  /** Sites do not name their incomplete domains, so the count may be too low during a pin. */
+  private static long countNodesInSync(
+      Report report, List<Site> sites, @Nullable ByteString domain, long position) {
+    boolean isPinned = getPinPosition(report.getIncompleteDomainsList(), domain) < position;
+    if (report.getSubtreePosition() >= position && !isPinned) {
+      return report.getServingCount();
     }
-    return new SyncStatus(
-        getClusterPosition() >= position,
-        (int) Math.max(0, Math.min(inSyncCount - duplicateCount, knownCount)),
-        knownCount,
-        Math.max(0, knownCount - countServingNodes()));
+    return sites.stream()
+        .filter(
+            site -> isAnswering(site) && !site.getIsOutdated() && site.getPosition() >= position)
+        .filter(site -> !isPinned || site.getMissingLiveImages().getImageIdsCount() == 0)
+        .limit(Math.max(0, report.getServingCount() - 1))
+        .count();
   }
 
   private int countServingNodes() {
@@ -404,7 +445,7 @@ public final class ClusterMonitor implements AutoCloseable {
     return computeLoad(listSites());
   }
 
-  static StoreLoad computeLoad(List<Site> knownSites) {
+  private static StoreLoad computeLoad(List<Site> knownSites) {
     List<Site> sites = knownSites.stream().filter(ClusterMonitor::isAnswering).toList();
     List<Site> rootSites = sites.stream().filter(site -> site.getParent().isEmpty()).toList();
     long[] lagMillis = sites.stream().mapToLong(Site::getLagMillis).sorted().toArray();
@@ -416,16 +457,7 @@ public final class ClusterMonitor implements AutoCloseable {
             sites.isEmpty()
                 ? 0
                 : Math.max(lagMillis[lastIndex / 2], applyLagMillis[lastIndex * 9 / 10])),
-        sites.stream()
-            .filter(site -> !site.getParent().isEmpty())
-            .map(site -> Duration.ofMillis(site.getApplyLagMillis()))
-            .filter(lag -> lag.compareTo(MAX_PACED_APPLY_LAG) <= 0)
-            .max(Comparator.naturalOrder()),
-        rootSites.stream().mapToLong(Site::getCompactionDebtBytes).max().orElse(0),
-        sites.stream()
-            .filter(site -> site.getQueryCpuPercent() >= MIN_PACED_QUERY_CPU_PERCENT)
-            .mapToInt(Site::getCpuPercent)
-            .max());
+        rootSites.stream().mapToLong(Site::getCompactionDebtBytes).max().orElse(0));
   }
 
   /**
@@ -540,6 +572,7 @@ public final class ClusterMonitor implements AutoCloseable {
       clusterPosition = getClusterPosition();
       if (reconnectDeadlineNanos.isEmpty()) {
         confirmedPosition = clusterPosition;
+        confirmedIncompleteDomains = listIncompleteDomains();
       }
     }
     waiters.releaseWaiters(clusterPosition);

@@ -5,7 +5,9 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.UnsafeByteOperations;
+import io.sablewire.core.keys.ImageKeys;
 import io.sablewire.core.store.EdgeBatch;
+import io.sablewire.core.store.Mutation;
 import io.sablewire.store.format.Frames;
 import io.sablewire.store.format.LogIdentity;
 import io.sablewire.store.format.StoreCodec;
@@ -76,6 +78,15 @@ public abstract sealed class EdgeLogWriter implements AutoCloseable
     return LogEntry.newBuilder().setPayload(record.toByteString()).build();
   }
 
+  private static boolean putsImagePointer(EdgeBatch batch) {
+    for (Mutation mutation : batch.mutations()) {
+      if (mutation instanceof Mutation.Put && ImageKeys.ALL_POINTER_KEYS.contains(mutation.key())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   private static void encodeBatch(EdgeBatch batch, long builtAtMillis, List<LogEntry> entries) {
     byte[] payload = StoreCodec.encodeRecord(batch, builtAtMillis);
     checkArgument(
@@ -87,11 +98,17 @@ public abstract sealed class EdgeLogWriter implements AutoCloseable
     // All builders compute the same key for a domain. 0 stands for no domain.
     int orderKey = ORDER_HASH.hashBytes(batch.domain().key().bytes().array()).asInt() | 1;
     LogEntry.Builder entry = LogEntry.newBuilder().setOrderKey(orderKey);
-    if (payload.length <= MAX_SMALL_BATCH_BYTES) {
+    boolean putsPointer = putsImagePointer(batch);
+    // Small batches share frames of the first format version.
+    if (payload.length <= MAX_SMALL_BATCH_BYTES && !putsPointer) {
       entries.add(entry.setPayload(UnsafeByteOperations.unsafeWrap(payload)).build());
       return;
     }
-    List<byte[]> frames = Frames.encodeFrames(payload, ThreadLocalRandom.current().nextLong());
+    List<byte[]> frames =
+        Frames.encodeFrames(
+            payload,
+            ThreadLocalRandom.current().nextLong(),
+            putsPointer ? Frames.IMAGE_FORMAT_VERSION : Frames.FORMAT_VERSION);
     entry.setFramePayloadBytes(payload.length / frames.size());
     frames.forEach(
         frame -> entries.add(entry.setFrame(UnsafeByteOperations.unsafeWrap(frame)).build()));

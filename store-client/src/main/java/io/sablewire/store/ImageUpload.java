@@ -13,6 +13,7 @@ import io.sablewire.core.keys.ImageFile;
 import io.sablewire.runtime.Timeouts;
 import io.sablewire.runtime.Token;
 import io.sablewire.store.format.FileIds;
+import io.sablewire.store.image.ImageManifest;
 import io.sablewire.store.proto.ImageUploadsGrpc;
 import io.sablewire.store.proto.ImageUploadsGrpc.ImageUploadsStub;
 import io.sablewire.store.proto.TransferRpc.UploadReply;
@@ -28,19 +29,16 @@ import org.jspecify.annotations.Nullable;
  * behind. After a {@link StoreUnavailableException}, start a new upload. Not thread-safe.
  */
 public final class ImageUpload extends OutputStream {
-  /** The largest data of one request. */
-  public static final int MAX_DATA_BYTES = 256 << 10;
-
   private static final Duration ACCEPT_TIMEOUT = Timeouts.scaleMillis(3000);
   private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(20);
   private static final Duration COMMIT_TIMEOUT = Duration.ofMinutes(2);
-  private static final int SEND_BUFFER_BYTES = 8 * MAX_DATA_BYTES;
+  private static final int SEND_BUFFER_BYTES = 8 * ImageManifest.CHUNK_BYTES;
 
   private final HostAndPort address;
   private final ManagedChannel channel;
   private final Runnable onFailure;
   private final Call call = new Call();
-  private byte[] buffer = new byte[MAX_DATA_BYTES];
+  private byte[] buffer = new byte[ImageManifest.CHUNK_BYTES];
   private int bufferedBytes;
 
   private ImageUpload(HostAndPort address, ManagedChannel channel, Runnable onFailure) {
@@ -101,7 +99,7 @@ public final class ImageUpload extends OutputStream {
             UploadRequest.newBuilder()
                 .setData(UnsafeByteOperations.unsafeWrap(buffer, 0, bufferedBytes))
                 .build());
-    buffer = new byte[MAX_DATA_BYTES];
+    buffer = new byte[ImageManifest.CHUNK_BYTES];
     bufferedBytes = 0;
   }
 

@@ -217,7 +217,13 @@ public final class StoreClient implements StoreReader, AutoCloseable {
    * timeout}.
    */
   public CompletableFuture<SyncStatus> awaitPosition(long position, Duration timeout) {
-    return monitor.awaitPosition(position, timeout);
+    return monitor.awaitPosition(null, position, timeout);
+  }
+
+  /** Like {@link #awaitPosition(long, Duration)}, but other domains' images may be missing. */
+  public CompletableFuture<SyncStatus> awaitPosition(
+      DnsName domain, long position, Duration timeout) {
+    return monitor.awaitPosition(StoreCodec.encodeDomain(domain), position, timeout);
   }
 
   /**

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.sablewire.core.model.DnsName;
 import io.sablewire.core.store.EdgeBatch;
+import io.sablewire.core.store.Mutation;
 import io.sablewire.store.format.Frames;
 import io.sablewire.store.format.StoreCodec;
 import io.sablewire.store.proto.LogFormat.Fragment;
@@ -56,6 +57,27 @@ final class KafkaLogWriterOrderTest {
             createProducer(Duration.ofMillis(3)),
             createProducer(Duration.ZERO)),
         interval);
+  }
+
+  @Test
+  void givesOnlyTheFramesOfABatchWithAnImagePointerTheirOwnVersion() {
+    Mutation pointer = TestBatches.createPointerPut("giant.test");
+    List<Mutation> fragmented = new ArrayList<>(TestBatches.createPuts(1, 600, 1000));
+    fragmented.add(pointer);
+    List<List<Mutation>> batches =
+        List.of(
+            TestBatches.createPuts(1, 1, 8),
+            List.of(pointer),
+            TestBatches.createPuts(1, 100, 1000),
+            fragmented);
+    try (KafkaLogWriter writer = createWriter(Duration.ZERO)) {
+      for (List<Mutation> mutations : batches) {
+        writer.append(List.of(TestBatches.createBatch("giant.test", 1, mutations))).join();
+      }
+    }
+
+    assertThat(log).extracting(Frames::getFormatVersion).containsExactly(1, 3, 1, 3, 3);
+    assertThat(Frames.decodeFrame(log.get(1)).getBatchesList()).hasSize(1);
   }
 
   @Test

@@ -6,8 +6,11 @@ import com.google.common.base.Stopwatch;
 import com.google.common.net.HostAndPort;
 import io.grpc.Server;
 import io.grpc.stub.StreamObserver;
+import io.sablewire.core.model.DnsName;
 import io.sablewire.runtime.Token;
+import io.sablewire.store.format.StoreCodec;
 import io.sablewire.store.proto.StoreGrpc.StoreImplBase;
+import io.sablewire.store.proto.StoreRpc.IncompleteDomain;
 import io.sablewire.store.proto.StoreRpc.Report;
 import io.sablewire.store.proto.StoreRpc.Site;
 import io.sablewire.store.proto.StoreRpc.WatchRequest;
@@ -125,6 +128,38 @@ final class SyncStatusTest {
       first.setReport(0, 11, relay);
 
       waitForStatus(client, 11, new SyncStatus(true, 1, 2, 1));
+      assertThat(stopwatch.elapsed()).isGreaterThanOrEqualTo(ClusterMonitor.UNREACHABLE_TIMEOUT);
+    }
+  }
+
+  @Test
+  void holdsUpAPinnedDomainAloneAlsoJustAfterItsRelayHasDisconnected() throws InterruptedException {
+    DnsName giant = DnsName.parse("giant.test");
+    Site.Builder relay = Site.newBuilder().setName("relay").setParent("root-1").setPosition(10);
+    relay.getMissingLiveImagesBuilder().addImageIds(1);
+    first.setReport(0, 10, markAnswering(relay.build()).build());
+    first.report =
+        first.report.toBuilder()
+            .addIncompleteDomains(
+                IncompleteDomain.newBuilder()
+                    .setDomain(StoreCodec.encodeDomain(giant))
+                    .setPosition(7))
+            .build();
+    try (StoreClient client = new StoreClient(List.of(first.address), transport)) {
+      SyncStatus inSync = new SyncStatus(true, 2, 2, 0);
+      waitForStatus(client, 7, inSync);
+      assertThat(client.awaitPosition(DnsName.parse("other.test"), 10, LONG_TIMEOUT).join())
+          .isEqualTo(inSync);
+      assertThat(client.awaitPosition(giant, 7, LONG_TIMEOUT).join()).isEqualTo(inSync);
+      assertThat(client.awaitPosition(giant, 8, Duration.ofMillis(50)).join())
+          .isEqualTo(new SyncStatus(false, 1, 2, 0));
+      assertThat(client.awaitPosition(8, Duration.ZERO).join().isInSync()).isFalse();
+      Stopwatch stopwatch = Stopwatch.createStarted();
+
+      first.setReport(0, 10, relay.build());
+
+      assertThat(client.awaitPosition(giant, 8, LONG_TIMEOUT).join())
+          .isEqualTo(new SyncStatus(true, 1, 2, 1));
       assertThat(stopwatch.elapsed()).isGreaterThanOrEqualTo(ClusterMonitor.UNREACHABLE_TIMEOUT);
     }
   }

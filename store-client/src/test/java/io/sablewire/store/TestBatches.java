@@ -2,6 +2,8 @@ package io.sablewire.store;
 
 import io.sablewire.core.keys.EdgeKeys;
 import io.sablewire.core.keys.ImageFile;
+import io.sablewire.core.keys.ImagePointer;
+import io.sablewire.core.keys.KeyValue;
 import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.DnsName;
 import io.sablewire.core.model.DomainVersion;
@@ -75,6 +77,17 @@ public final class TestBatches {
             new Mutation.Delete(createKey(1, 3)),
             new Mutation.DeleteRange(EdgeKeys.getZoneRange(2))),
         List.of(build));
+  }
+
+  /** Returns a pointer of zone 1 to a file that does not exist. */
+  public static ImagePointer createImagePointer(String domain, long imageId, boolean isLive) {
+    ImageFile file = new ImageFile(Bytes.wrap(new byte[ImageFile.HASH_BYTES]), 1000);
+    return new ImagePointer(DnsName.parse(domain), 1, imageId, file, isLive);
+  }
+
+  public static Mutation createPointerPut(String domain) {
+    KeyValue entry = createImagePointer(domain, 1, true).encode();
+    return new Mutation.Put(entry.key(), entry.value());
   }
 
   /** Returns a name key; they ascend with {@code index}. */

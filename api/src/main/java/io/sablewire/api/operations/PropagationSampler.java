@@ -179,7 +179,9 @@ public final class PropagationSampler implements ZoneWriter {
                 result ->
                     switch (result.states().getFirst().getProgress(change)) {
                       case IN_SYNC ->
-                          store.awaitPosition(result.position(), TIMEOUT).thenApply(_ -> true);
+                          store
+                              .awaitPosition(change.domain(), result.position(), TIMEOUT)
+                              .thenApply(_ -> true);
                       case PENDING -> CompletableFuture.completedFuture(true);
                       // These have their own gauges, and no latency yet.
                       case DELAYED, FAILED -> CompletableFuture.completedFuture(false);

@@ -142,7 +142,10 @@ public final class StatusReader {
     if (status.state() != BuildState.IN_SYNC) {
       return status;
     }
-    return store.awaitPosition(result.get().position(), MIN_REPORT_TIMEOUT).join().isInSync()
+    return store
+            .awaitPosition(state.domain(), result.get().position(), MIN_REPORT_TIMEOUT)
+            .join()
+            .isInSync()
         ? status
         : new BuildStatus(BuildState.PENDING, "Not every edge node has applied the build", 0);
   }
@@ -212,7 +215,7 @@ public final class StatusReader {
                 _ -> visiblePosition.getAsLong());
         Duration remaining =
             Comparators.max(MIN_REPORT_TIMEOUT, timeout.minus(stopwatch.elapsed()));
-        SyncStatus sync = store.awaitPosition(position, remaining).join();
+        SyncStatus sync = store.awaitPosition(state.domain(), position, remaining).join();
         return new ChangeStatus(
             sync.isInSync() ? BuildState.IN_SYNC : BuildState.PENDING,
             sync.inSyncCount(),

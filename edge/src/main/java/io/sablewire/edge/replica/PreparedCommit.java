@@ -94,7 +94,7 @@ final class PreparedCommit implements AutoCloseable {
           && (byteCount > byteLimit
               || decodedBytes > MAX_DECODED_BYTES
               || !holdsOnlyBatches(record)
-              || Frames.getFormatVersion(frame) != Frames.FORMAT_VERSION)) {
+              || !Frames.hasSupportedVersion(frame))) {
         break;
       }
       frameCount++;
@@ -190,13 +190,12 @@ final class PreparedCommit implements AutoCloseable {
   }
 
   private void checkFormatVersion(byte[] frame) {
-    if (Frames.getFormatVersion(frame) != Frames.FORMAT_VERSION) {
+    if (!Frames.hasSupportedVersion(frame)) {
       // Skipping it would diverge from the nodes that can read it.
       throw new ReplicaException(
           ReplicaException.Kind.UNSUPPORTED_FORMAT,
-          "Frame at position=%d has formatVersion=%d, but this program supports %d: upgrade it"
-              .formatted(
-                  cursor.position() + 1, Frames.getFormatVersion(frame), Frames.FORMAT_VERSION));
+          "Frame at position=%d has formatVersion=%d, which this program does not support: upgrade it"
+              .formatted(cursor.position() + 1, Frames.getFormatVersion(frame)));
     }
   }
 

@@ -172,6 +172,11 @@ public final class NodeStatus {
     return receiptTracker.getLag(position - 1);
   }
 
+  /** Returns how long the parent's last heartbeat waited on its way; zero without a parent. */
+  Duration getQueueDelay() {
+    return parentHeartbeat == null ? Duration.ZERO : queueDelay;
+  }
+
   int getPathDelayMicros() {
     return pathDelayMicros;
   }

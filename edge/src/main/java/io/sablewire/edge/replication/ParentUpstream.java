@@ -325,6 +325,12 @@ public final class ParentUpstream implements Upstream {
   }
 
   @Override
+  public List<HostAndPort> listSourceAddresses() {
+    ParentLink current = link;
+    return current == null ? List.of() : List.of(current.parent.address());
+  }
+
+  @Override
   public void close() {
     cancelSearch();
     closeLinks("the node is stopping");

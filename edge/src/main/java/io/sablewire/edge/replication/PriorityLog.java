@@ -4,8 +4,11 @@ import static java.util.stream.Collectors.toSet;
 
 import com.google.common.base.Ticker;
 import com.google.protobuf.ByteString;
+import io.sablewire.core.keys.ImageKeys;
+import io.sablewire.store.format.StoreCodec;
 import io.sablewire.store.proto.LogFormat.Batch;
 import io.sablewire.store.proto.LogFormat.LogRecord;
+import io.sablewire.store.proto.LogFormat.Write;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -60,7 +63,8 @@ public final class PriorityLog {
                 batch ->
                     (isBackfill && isNewDomain(batch))
                         || batch.getWritesCount() > MAX_BATCH_WRITES
-                        || batch.getSerializedSize() > MAX_BATCH_BYTES)
+                        || batch.getSerializedSize() > MAX_BATCH_BYTES
+                        || needsFrameVersion(batch))
             .map(batch -> batch.getState().getDomain())
             .collect(toSet());
     LogRecord.Builder builder = LogRecord.newBuilder();
@@ -87,6 +91,17 @@ public final class PriorityLog {
       batchCount += isNewDomain(batch) ? 0 : 1;
     }
     return Math.max(batchCount, previousBatchCount) > MAX_BATCHES_PER_SECOND;
+  }
+
+  /** A child without image support must stop at such a batch's frame, and not apply it early. */
+  private static boolean needsFrameVersion(Batch batch) {
+    for (Write write : batch.getWritesList()) {
+      if (write.hasPutValue()
+          && ImageKeys.ALL_POINTER_KEYS.contains(StoreCodec.decodeBytes(write.getKey()))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static boolean isNewDomain(Batch batch) {

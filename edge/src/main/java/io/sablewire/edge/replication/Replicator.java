@@ -37,6 +37,7 @@ public final class Replicator {
   private final DigestChecker digestChecker;
   private final EdgeMetrics metrics;
   private final Backoff backoff = new Backoff(Duration.ofMillis(50), Duration.ofSeconds(2));
+  private final ImageBarrier imageBarrier = new ImageBarrier();
   private long applyStartNanos;
   // Null while the replica serves.
   private @Nullable StartupBarrier barrier;
@@ -113,7 +114,9 @@ public final class Replicator {
     }
     if (barrier != null
         && barrier.checkReady(store.getCursor().position(), status.isLagging())
-        && hasAllKnownRecords()) {
+        && hasAllKnownRecords()
+        && imageBarrier.checkReady(
+            store.getImageStatus().incompleteDomains().size(), System.nanoTime())) {
       barrier = null;
       store.startServing();
       subtree.publishChange();

@@ -2,9 +2,11 @@ package io.sablewire.edge.replication;
 
 import com.google.common.cache.CacheBuilder;
 import com.google.common.math.IntMath;
+import io.sablewire.edge.replica.ImageStatus;
 import io.sablewire.runtime.Timeouts;
 import io.sablewire.store.ClusterMonitor;
 import io.sablewire.store.proto.StoreRpc.AppliedPosition;
+import io.sablewire.store.proto.StoreRpc.IncompleteDomain;
 import io.sablewire.store.proto.StoreRpc.Report;
 import io.sablewire.store.proto.StoreRpc.Site;
 import java.time.Duration;
@@ -25,8 +27,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Aggregates the status of this node and its descendants, and pushes it to the parent and to store
- * clients. Progress travels as one position and one count, whatever the size of the subtree; only
- * heartbeats list the sites. Thread-safe.
+ * clients. Progress travels as one position, one count and the few domains whose images are
+ * missing, whatever the size of the subtree; only heartbeats list the sites. Thread-safe.
  */
 public final class Subtree {
   static final Duration HEARTBEAT_PERIOD = Timeouts.scaleMillis(100);
@@ -112,6 +114,7 @@ public final class Subtree {
       long lastPosition = lastReport.getSubtreePosition();
       return report.getServingCount() != lastReport.getServingCount()
           || report.getSubtreePosition() < lastPosition
+          || !report.getIncompleteDomainsList().equals(lastReport.getIncompleteDomainsList())
           || (report.getSubtreePosition() > lastPosition && lastPosition < requestedPosition);
     }
 
@@ -133,6 +136,8 @@ public final class Subtree {
   // A root remembers the sites that it has seen, to report them as unreachable.
   private final Map<String, Site> rememberedSites =
       CacheBuilder.newBuilder().maximumSize(MAX_REMEMBERED_SITES).<String, Site>build().asMap();
+
+  private ImageReporter imageReporter = new ImageReporter(ImageStatus.COMPLETE, false);
 
   private volatile int childCount;
 
@@ -285,6 +290,8 @@ public final class Subtree {
     long position = applied.getPosition();
     long subtreePosition = status.isOutdated() ? 0 : isServing ? position : Long.MAX_VALUE;
     int servingCount = isServing ? 1 : 0;
+    List<IncompleteDomain> incompleteDomains =
+        new ArrayList<>(isServing ? getImageReporter().incompleteDomains : List.of());
     for (Child child : children.values()) {
       long childPosition =
           child.isUnverified && child.report.getServingCount() > 0
@@ -292,14 +299,27 @@ public final class Subtree {
               : child.report.getSubtreePosition();
       subtreePosition = Math.min(subtreePosition, childPosition);
       servingCount += child.report.getServingCount();
+      incompleteDomains.addAll(child.report.getIncompleteDomainsList());
     }
-    return Report.newBuilder()
-        .setPosition(position)
-        .setSubtreePosition(subtreePosition)
-        .setServingCount(servingCount)
-        .setLogId(applied.getLogId())
-        .setFrameChecksum(applied.getFrameChecksum())
-        .build();
+    Report.Builder report =
+        Report.newBuilder()
+            .setPosition(position)
+            .setSubtreePosition(subtreePosition)
+            .setServingCount(servingCount)
+            .setLogId(applied.getLogId())
+            .setFrameChecksum(applied.getFrameChecksum());
+    ImageReporter.addIncompleteDomains(report, incompleteDomains);
+    return report.build();
+  }
+
+  /** The result covers every position that the caller has read before. */
+  @SuppressWarnings("ReferenceEquality") // Comparing the content would cost as much as encoding it.
+  private ImageReporter getImageReporter() {
+    ImageStatus images = status.store.getImageStatus();
+    if (images != imageReporter.status) {
+      imageReporter = new ImageReporter(images, status.isRoot());
+    }
+    return imageReporter;
   }
 
   private Report addSites(Report report) {
@@ -309,7 +329,8 @@ public final class Subtree {
   /** Lists this node, its descendants and, on a root, the other sites that it remembers. */
   synchronized Collection<Site> listSites() {
     Map<String, Site> sites = new LinkedHashMap<>();
-    sites.put(status.name, status.createSite(hasFreeSlot()));
+    Site localSite = status.createSite(hasFreeSlot());
+    sites.put(status.name, getImageReporter().addMissingImages(localSite));
     for (Child child : children.values()) {
       child.sites.forEach(site -> sites.putIfAbsent(site.getName(), site));
     }

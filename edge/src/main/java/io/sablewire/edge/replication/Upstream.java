@@ -55,6 +55,11 @@ public interface Upstream extends AutoCloseable {
   /** Returns the known store addresses of roots. Thread-safe. */
   List<HostAndPort> listRootAddresses();
 
+  /** Returns the parent, if there is one, or on a root all roots. Thread-safe. */
+  default List<HostAndPort> listSourceAddresses() {
+    return listRootAddresses();
+  }
+
   /** Returns the sites that other roots report to this one; none on a relay. Thread-safe. */
   default List<Site> listPeerSites() {
     return List.of();

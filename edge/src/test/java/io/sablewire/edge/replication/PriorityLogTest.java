@@ -33,6 +33,19 @@ final class PriorityLogTest {
   }
 
   @Test
+  void omitsABatchThatPutsAnImagePointer() throws InvalidProtocolBufferException {
+    byte[] record =
+        StoreCodec.encodeRecord(
+            TestBatches.createBatch(
+                "giant.test", 2, List.of(TestBatches.createPointerPut("giant.test"))));
+    PriorityLog log = new PriorityLog(Ticker.systemTicker());
+
+    log.recordBatches(1, LogRecord.parseFrom(record).getBatchesList());
+
+    assertThat(log.findNextRecord(0)).isNull();
+  }
+
+  @Test
   void recordsNothingWhileEditsExceedTheRate() throws InvalidProtocolBufferException {
     AtomicLong seconds = new AtomicLong();
     PriorityLog log =

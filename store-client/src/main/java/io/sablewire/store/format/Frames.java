@@ -28,6 +28,12 @@ public final class Frames {
   /** Marks a restart frame, at which a release that cannot restart its replica must stop. */
   private static final int RESTART_FORMAT_VERSION = 2;
 
+  /**
+   * Marks the frames of a batch that puts an image pointer, at which a release without images must
+   * stop. Their payload is that of {@link #FORMAT_VERSION}.
+   */
+  public static final int IMAGE_FORMAT_VERSION = 3;
+
   /** The size of each fragment of a larger batch, except the last. */
   public static final int FRAGMENT_BYTES = 500 << 10;
 
@@ -45,6 +51,10 @@ public final class Frames {
 
   /** Wraps an encoded {@link LogRecord}. */
   public static byte[] encodeFrame(byte[] payload) {
+    return encodeFrame(payload, FORMAT_VERSION);
+  }
+
+  private static byte[] encodeFrame(byte[] payload, int formatVersion) {
     checkArgument(
         payload.length <= MAX_PAYLOAD_BYTES, "payload length=%s is too large", payload.length);
     byte[] body =
@@ -53,15 +63,19 @@ public final class Frames {
             : Zstd.compress(payload, COMPRESSION_LEVEL);
     boolean isCompressed = body.length < payload.length;
     ByteBuffer frame = ByteBuffer.allocate(HEADER_BYTES + Math.min(body.length, payload.length));
-    frame.putInt(0).put((byte) FORMAT_VERSION).put((byte) (isCompressed ? 1 : 0));
+    frame.putInt(0).put((byte) formatVersion).put((byte) (isCompressed ? 1 : 0));
     frame.putInt(payload.length).put(isCompressed ? body : payload);
     return frame.putInt(0, computeChecksum(frame.array())).array();
   }
 
   /** Wraps an encoded {@link LogRecord} of any size in one frame, or in fragments. */
   public static List<byte[]> encodeFrames(byte[] payload, long transferId) {
+    return encodeFrames(payload, transferId, FORMAT_VERSION);
+  }
+
+  public static List<byte[]> encodeFrames(byte[] payload, long transferId, int formatVersion) {
     if (payload.length <= MAX_PAYLOAD_BYTES) {
-      return List.of(encodeFrame(payload));
+      return List.of(encodeFrame(payload, formatVersion));
     }
     List<byte[]> frames = new ArrayList<>();
     for (int offset = 0; offset < payload.length; offset += FRAGMENT_BYTES) {
@@ -72,16 +86,16 @@ public final class Frames {
               .setIndex(frames.size())
               .setIsLast(offset + length == payload.length)
               .setData(UnsafeByteOperations.unsafeWrap(payload, offset, length));
-      frames.add(encodeFrame(LogRecord.newBuilder().setFragment(fragment).build().toByteArray()));
+      frames.add(
+          encodeFrame(
+              LogRecord.newBuilder().setFragment(fragment).build().toByteArray(), formatVersion));
     }
     return frames;
   }
 
   /** Returns the frame that begins the log {@code logId}, with an empty and unfilled store. */
   public static byte[] encodeRestartFrame(long logId) {
-    byte[] frame = encodeFrame(Longs.toByteArray(logId));
-    frame[VERSION_OFFSET] = RESTART_FORMAT_VERSION;
-    return ByteBuffer.wrap(frame).putInt(0, computeChecksum(frame)).array();
+    return encodeFrame(Longs.toByteArray(logId), RESTART_FORMAT_VERSION);
   }
 
   /** Returns the log id of an intact restart frame, and 0 for any other intact frame. */
@@ -113,6 +127,12 @@ public final class Frames {
     return Byte.toUnsignedInt(frame[VERSION_OFFSET]);
   }
 
+  /** Returns whether an intact frame has a version that {@link #decodeFrame} accepts. */
+  public static boolean hasSupportedVersion(byte[] frame) {
+    int version = getFormatVersion(frame);
+    return version == FORMAT_VERSION || version == IMAGE_FORMAT_VERSION;
+  }
+
   /** Returns an upper bound on the bytes that decoding an intact frame yields. */
   public static int getPayloadBytes(byte[] frame) {
     return Math.clamp(
@@ -122,10 +142,10 @@ public final class Frames {
   /**
    * Unwraps a frame.
    *
-   * @throws FormatException if it is not a valid frame of {@link #FORMAT_VERSION}
+   * @throws FormatException if it is not a valid frame of a supported version
    */
   public static LogRecord decodeFrame(byte[] frame) {
-    if (!isIntact(frame) || getFormatVersion(frame) != FORMAT_VERSION) {
+    if (!isIntact(frame) || !hasSupportedVersion(frame)) {
       throw new FormatException(
           "Frame of length=%d has a wrong checksum or format version".formatted(frame.length));
     }

@@ -1,0 +1,114 @@
+package io.sablewire.edge.transfer;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.io.Closeable;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+
+/**
+ * A large file that is written within the {@link DiskReserve}. It is flushed in the background as
+ * it grows, because one large fsync would delay all others on the disk. Not thread-safe.
+ */
+final class BulkFile implements Closeable {
+  private static final int FLUSH_BYTES = 32 << 20;
+
+  final Path path;
+  final FileChannel channel;
+
+  private final DiskReserve reserve;
+  private Future<?> flush = CompletableFuture.completedFuture(true);
+  private long writtenBytes;
+  private long nextCheckBytes;
+
+  BulkFile(Path path, DiskReserve reserve) throws IOException {
+    this.path = path;
+    this.reserve = reserve;
+    channel = FileChannel.open(path, CREATE, READ, WRITE);
+  }
+
+  void writeBytes(long offset, ByteBuffer bytes) throws IOException {
+    if (writtenBytes >= nextCheckBytes) {
+      nextCheckBytes = writtenBytes + FLUSH_BYTES;
+      reserve.checkSpace(bytes.remaining());
+      if (writtenBytes > 0 && flush.isDone()) {
+        awaitFlush();
+        startFlush();
+      }
+    }
+    writtenBytes += bytes.remaining();
+    for (long position = offset; bytes.hasRemaining(); ) {
+      position += channel.write(bytes, position);
+    }
+  }
+
+  static byte[] readBytes(FileChannel channel, long offset, int length) throws IOException {
+    ByteBuffer bytes = ByteBuffer.allocate(length);
+    while (bytes.hasRemaining()) {
+      if (channel.read(bytes, offset + bytes.position()) < 0) {
+        throw new EOFException("The file ends at offset=" + (offset + bytes.position()));
+      }
+    }
+    return bytes.array();
+  }
+
+  private void startFlush() {
+    FutureTask<Boolean> task =
+        new FutureTask<>(
+            () -> {
+              channel.force(false);
+              return true;
+            });
+    flush = task;
+    Thread.ofPlatform().name("bulk-flush").daemon().start(task);
+  }
+
+  /** Makes all bytes durable. */
+  void syncFile() throws IOException {
+    awaitFlush();
+    channel.force(true);
+  }
+
+  /** Returns a stream that writes from offset 0. */
+  OutputStream openStream() {
+    return new OutputStream() {
+      private long position;
+
+      @Override
+      public void write(int value) throws IOException {
+        write(new byte[] {(byte) value});
+      }
+
+      @Override
+      public void write(byte[] bytes, int offset, int length) throws IOException {
+        writeBytes(position, ByteBuffer.wrap(bytes, offset, length));
+        position += length;
+      }
+    };
+  }
+
+  /** Throws if a background flush has failed, which a later fsync would not report again. */
+  private void awaitFlush() throws IOException {
+    try {
+      Uninterruptibles.getUninterruptibly(flush);
+    } catch (ExecutionException e) {
+      throw new IOException("Cannot flush path=%s: %s".formatted(path, e.getCause()), e);
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    channel.close();
+  }
+}

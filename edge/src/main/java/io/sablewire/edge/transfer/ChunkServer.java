@@ -1,0 +1,268 @@
+package io.sablewire.edge.transfer;
+
+import com.google.common.collect.Lists;
+import com.google.common.net.HostAndPort;
+import com.google.common.util.concurrent.RateLimiter;
+import com.google.protobuf.UnsafeByteOperations;
+import io.grpc.Status;
+import io.grpc.stub.ServerCallStreamObserver;
+import io.grpc.stub.StreamObserver;
+import io.sablewire.core.keys.ImageFile;
+import io.sablewire.runtime.ThreadPriority;
+import io.sablewire.store.format.FileIds;
+import io.sablewire.store.format.FormatException;
+import io.sablewire.store.image.ImageManifest;
+import io.sablewire.store.proto.TransferRpc.ExchangeReply;
+import io.sablewire.store.proto.TransferRpc.ExchangeRequest;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Serves slices of complete files, and of those that this node is downloading. One thread of low
+ * priority serves all peers in turn, under one rate limit, and shares no lock with an event loop.
+ */
+final class ChunkServer {
+  private static final Logger LOG = LoggerFactory.getLogger(ChunkServer.class);
+  private static final int MAX_SESSIONS = 1024;
+  private static final int MAX_QUEUED_REQUESTS = 64;
+  private static final int LAGGING_RATE_DIVISOR = 8;
+  private static final Duration ANNOUNCEMENT_INTERVAL = Duration.ofMillis(20);
+  private static final Duration IDLE_POLL_TIMEOUT = Duration.ofMinutes(1);
+
+  /** Without it, the limiter would allow a burst of one second's bytes after an idle time. */
+  private static final Duration RAMP_UP_PERIOD = Duration.ofMillis(200);
+
+  /** The downloads of this node, whose verified chunks it serves. */
+  final Map<ImageFile, PartialFile> partialFiles = new ConcurrentHashMap<>();
+
+  private final SharedFiles files;
+  private final Topology topology;
+  private final RateLimiter bytesLimiter;
+  private final BooleanSupplier isLagging;
+  private final IntConsumer sentBytesListener;
+  private final Set<Session> sessions = ConcurrentHashMap.newKeySet();
+  private final Semaphore wakeups = new Semaphore(0);
+
+  ChunkServer(
+      SharedFiles files,
+      Topology topology,
+      long bytesPerSecond,
+      BooleanSupplier isLagging,
+      IntConsumer sentBytesListener) {
+    this.files = files;
+    this.topology = topology;
+    this.isLagging = isLagging;
+    this.sentBytesListener = sentBytesListener;
+    bytesLimiter = RateLimiter.create((double) bytesPerSecond, RAMP_UP_PERIOD);
+  }
+
+  /** Starts an {@code Exchange} call. */
+  StreamObserver<ExchangeRequest> openSession(StreamObserver<ExchangeReply> responses) {
+    Session session = new Session((ServerCallStreamObserver<ExchangeReply>) responses);
+    if (sessions.size() < MAX_SESSIONS) {
+      sessions.add(session);
+      session.responses.request(MAX_QUEUED_REQUESTS);
+    } else {
+      session.endCall(
+          Status.UNAVAILABLE.withDescription("maxSessions=" + MAX_SESSIONS + " reached"));
+    }
+    return session;
+  }
+
+  /** Serves the sessions until interrupted. */
+  void runSender() throws InterruptedException {
+    ThreadPriority.lowerCurrentThread();
+    while (!Thread.interrupted()) {
+      wakeups.drainPermits();
+      boolean isBusy = false;
+      for (Session session : sessions) {
+        isBusy |= session.serveNextRequest();
+      }
+      if (!isBusy) {
+        Duration timeout = sessions.isEmpty() ? IDLE_POLL_TIMEOUT : ANNOUNCEMENT_INTERVAL;
+        var _ = wakeups.tryAcquire(timeout.toNanos(), TimeUnit.NANOSECONDS);
+      }
+    }
+  }
+
+  private final class Session implements StreamObserver<ExchangeRequest> {
+    private final ServerCallStreamObserver<ExchangeReply> responses;
+    // Flow control bounds it.
+    private final Queue<ExchangeRequest> requests = new ConcurrentLinkedQueue<>();
+    private volatile boolean hasCallerLeft;
+    // Only the sender uses the fields below.
+    private @Nullable ImageFile file;
+    // Either the complete file, or that of partial.
+    private @Nullable FileChannel channel;
+    private @Nullable PartialFile partial;
+    private int announcedCount;
+    private long nextAnnouncementNanos = System.nanoTime();
+
+    Session(ServerCallStreamObserver<ExchangeReply> responses) {
+      this.responses = responses;
+      responses.disableAutoRequest();
+      responses.setOnReadyThreshold(4 * ImageManifest.CHUNK_BYTES);
+      responses.setOnReadyHandler(wakeups::release);
+      responses.setOnCancelHandler(this::onCompleted);
+    }
+
+    @Override
+    public void onNext(ExchangeRequest request) {
+      requests.add(request);
+      wakeups.release();
+    }
+
+    @Override
+    public void onError(Throwable error) {
+      onCompleted();
+    }
+
+    @Override
+    public void onCompleted() {
+      hasCallerLeft = true;
+      wakeups.release();
+    }
+
+    /** Sends at most one reply, and returns whether it has taken a request. */
+    boolean serveNextRequest() {
+      ExchangeRequest request = null;
+      try {
+        if (hasCallerLeft) {
+          endCall(Status.OK);
+        } else if (responses.isReady()) {
+          request = requests.poll();
+          if (request != null) {
+            responses.request(1);
+            serveRequest(request);
+          } else if (file != null && System.nanoTime() - nextAnnouncementNanos >= 0) {
+            ExchangeReply reply = addAnnouncements(file, ExchangeReply.newBuilder()).build();
+            if (reply.getHasAllChunks() || reply.getNewChunksCount() > 0) {
+              responses.onNext(reply);
+            }
+          }
+        }
+      } catch (FormatException e) {
+        endCall(Status.INVALID_ARGUMENT.withDescription(e.getMessage()));
+      } catch (IOException e) {
+        if (file != null && channel != null) {
+          files.requestScrub(file);
+        }
+        endCall(Status.UNAVAILABLE.withDescription(e.toString()));
+      }
+      return request != null;
+    }
+
+    private void serveRequest(ExchangeRequest request) throws IOException {
+      ExchangeReply.Builder reply = ExchangeReply.newBuilder();
+      if (file == null) {
+        file = FileIds.decode(request.getSubscription().getFile());
+        reply
+            .setIsRoot(topology.isRoot())
+            .addAllPeerAddresses(
+                Lists.transform(
+                    topology.listPeerAddresses(request.getSubscription().getPathDelayMicros()),
+                    HostAndPort::toString));
+      } else if (request.getReportsWrongBytes()) {
+        endCall(Status.OK);
+        files.requestScrub(file);
+        return;
+      } else {
+        reply.setSlice(UnsafeByteOperations.unsafeWrap(readSlice(file, request)));
+      }
+      responses.onNext(addAnnouncements(file, reply).build());
+    }
+
+    private byte[] readSlice(ImageFile subscribed, ExchangeRequest request) throws IOException {
+      int length = request.getLength();
+      long offset = request.getOffset();
+      if (length == 0) {
+        return new byte[0];
+      }
+      if (channel == null
+          || length < 0
+          || length > ImageManifest.CHUNK_BYTES
+          || offset < 0
+          || offset > subscribed.sizeBytes() - length) {
+        throw new FormatException(
+            "The node has announced no slice at offset=%d of length=%d".formatted(offset, length));
+      }
+      bytesLimiter.acquire(isLagging.getAsBoolean() ? LAGGING_RATE_DIVISOR * length : length);
+      byte[] slice = BulkFile.readBytes(channel, offset, length);
+      sentBytesListener.accept(length);
+      return slice;
+    }
+
+    private ExchangeReply.Builder addAnnouncements(
+        ImageFile subscribed, ExchangeReply.Builder reply) throws IOException {
+      nextAnnouncementNanos = System.nanoTime() + ANNOUNCEMENT_INTERVAL.toNanos();
+      PartialFile current = partialFiles.get(subscribed);
+      if (channel == null || (partial != null && !partial.equals(current))) {
+        FileChannel complete = tryOpenFile(files.findFile(subscribed));
+        if (complete != null) {
+          replaceSource(complete, null);
+          return reply.setHasAllChunks(true);
+        }
+        if (partial != null) {
+          replaceSource(null, null);
+          throw new IOException("The node's own download has ended");
+        }
+        channel = current == null ? null : tryOpenFile(current.getPath());
+        partial = channel == null ? null : current;
+      }
+      if (partial != null) {
+        reply.addAllNewChunks(partial.listChunksAfter(announcedCount));
+        announcedCount += reply.getNewChunksCount();
+      }
+      return reply;
+    }
+
+    /** Returns null if the file was just installed or deleted. */
+    private static @Nullable FileChannel tryOpenFile(@Nullable Path path) throws IOException {
+      try {
+        return path == null ? null : FileChannel.open(path);
+      } catch (NoSuchFileException e) {
+        return null;
+      }
+    }
+
+    private void replaceSource(@Nullable FileChannel newChannel, @Nullable PartialFile newPartial) {
+      try {
+        if (channel != null) {
+          channel.close();
+        }
+      } catch (IOException e) {
+        LOG.warn("Cannot close a file that was being served", e);
+      }
+      channel = newChannel;
+      partial = newPartial;
+    }
+
+    private void endCall(Status status) {
+      sessions.remove(this);
+      replaceSource(null, null);
+      if (file != null && requests.stream().anyMatch(ExchangeRequest::getReportsWrongBytes)) {
+        files.requestScrub(file);
+      }
+      if (status.isOk()) {
+        responses.onCompleted();
+      } else {
+        responses.onError(status.asException());
+      }
+    }
+  }
+}

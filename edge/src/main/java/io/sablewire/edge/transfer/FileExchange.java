@@ -1,0 +1,47 @@
+package io.sablewire.edge.transfer;
+
+import io.sablewire.core.keys.ImageFile;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.function.BooleanSupplier;
+import java.util.function.IntConsumer;
+
+/**
+ * Downloads files that end with a manifest, whatever their content, and has {@code server} offer
+ * their chunks meanwhile. Thread-safe.
+ */
+record FileExchange(
+    ChunkServer server,
+    Topology topology,
+    PeerChannels channels,
+    WorkDirectory workDirectory,
+    IntConsumer receivedBytesListener) {
+  /** Takes a complete, verified file. Its chunks are offered until this returns. */
+  interface Installer {
+    void installFile(BulkFile output) throws IOException;
+  }
+
+  /**
+   * Completes {@code file} at {@code path}. After a {@link Download.NoSourceException} or an
+   * interrupt, a later call resumes. Any other failure deletes the path, to free the disk.
+   */
+  void downloadFile(ImageFile file, Path path, BooleanSupplier isCancelled, Installer installer)
+      throws IOException, InterruptedException {
+    try (BulkFile output = workDirectory.openFile(path)) {
+      PartialFile partial = new PartialFile(file, output);
+      workDirectory.reserve.checkSpace(partial.estimateMissingBytes());
+      server.partialFiles.put(file, partial);
+      try {
+        new Download(partial, topology, channels, receivedBytesListener).fetchPieces(isCancelled);
+        installer.installFile(output);
+      } finally {
+        server.partialFiles.remove(file, partial);
+      }
+    } catch (IOException e) {
+      if (!(e instanceof Download.NoSourceException) && !Thread.currentThread().isInterrupted()) {
+        WorkDirectory.deleteFile(path);
+      }
+      throw e;
+    }
+  }
+}
