@@ -57,6 +57,9 @@ class ReleaseTest {
     runProgram("tar", "-xf", archive.toString(), "-C" + data);
     runRelease("local", "up", "--small", "--base-port=" + cluster.getBasePort());
     replaceClusterData(data);
+    if (archive.endsWith("9b5ac332.tar.gz")) {
+      assertHalfRewrittenZoneIsRebuilt();
+    }
     runRelease("local", "up");
 
     String accountToken = JSON.readTree(data.resolve("token.json").toFile()).get("token").asText();
@@ -112,6 +115,21 @@ class ReleaseTest {
       assertThat(resolveRecords(dns, "deleted.test", Type.MX)).hasSize(1);
       cluster.assertVerified();
     }
+  }
+
+  /** That release's builder was stopped while it changed h100 to h399 from .1 to .2, in place. */
+  private void assertHalfRewrittenZoneIsRebuilt() throws Exception {
+    for (String node : List.of("log-1", "edge-1", "api-1")) {
+      runRelease("local", "start", node);
+    }
+    DnsProbe dns = new DnsProbe(cluster.readFile().findNode("edge-1").dnsAddress());
+    dns.waitUntil("www.release.test", Type.A, reply -> reply.getRcode() == Rcode.NOERROR, TIMEOUT);
+    for (String name : List.of("h100.swept.test", "h399.swept.test")) {
+      assertThat(dns.sendQuery(name, Type.A).join().getRcode()).isEqualTo(Rcode.SERVFAIL);
+    }
+    runRelease("local", "start", "builder-1");
+    dns.waitUntil("h100.swept.test", Type.A, reply -> reply.getRcode() != Rcode.SERVFAIL, TIMEOUT);
+    assertThat(resolveRecords(dns, "h399.swept.test", Type.A)).containsExactly("30 192.0.2.2");
   }
 
   private void assertTokenLimits(Path data) throws IOException {
