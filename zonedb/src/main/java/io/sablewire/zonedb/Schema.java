@@ -44,6 +44,10 @@ final class Schema {
     void run() throws SQLException, InterruptedException;
   }
 
+  private interface FlywayAction {
+    void run(Flyway flyway) throws SQLException;
+  }
+
   private final ShardDirectory directory;
 
   Schema(ShardDirectory directory) {
@@ -67,7 +71,7 @@ final class Schema {
           UUID deploymentId = findDeploymentId(shards).orElseGet(UUID::randomUUID);
           SessionProfile profile = createMigrationProfile(shards);
           for (Shard shard : shards) {
-            runFlyway(shard, profile);
+            migrateShard(shard, profile);
             registerSettings(shard);
             deploymentId = registerShard(shard, deploymentId, lostShards.contains(shard));
           }
@@ -86,6 +90,11 @@ final class Schema {
           int addedCount = directory.getStoredAddresses().size();
           missing.removeIf(index -> addedCount > 0 && index >= addedCount);
           loadMap(missing);
+          for (Shard shard : directory.getShards()) {
+            if (addedCount == 0 || shard.getIndex() < addedCount) {
+              checkNoPendingMigration(shard);
+            }
+          }
         });
   }
 
@@ -231,21 +240,45 @@ final class Schema {
             "lock_timeout", "1200ms", "sablewire.format_upgrade_time", Long.toString(upgradeTime)));
   }
 
-  private static void runFlyway(Shard shard, SessionProfile profile) throws SQLException {
+  /** On an older schema, this program's statements would fail like those of a malformed domain. */
+  private static void checkNoPendingMigration(Shard shard) throws SQLException {
+    runFlyway(
+        shard,
+        SessionProfile.DEFAULT,
+        flyway -> {
+          if (flyway.info().pending().length > 0) {
+            throw new SQLException(
+                "shard=%d has the schema of an earlier release: start an API node of this one"
+                    .formatted(shard.getIndex()),
+                "57P03");
+          }
+        });
+  }
+
+  private static void migrateShard(Shard shard, SessionProfile profile) throws SQLException {
+    runFlyway(
+        shard,
+        profile,
+        flyway -> {
+          // Migrating takes a lock even if nothing is pending, and a frozen node would keep it.
+          if (!flyway.validateWithResult().validationSuccessful) {
+            StalledBackups.terminateSessions(shard);
+            try (Connection connection = shard.getPrimaryConnection()) {
+              new Pipeline().addCommand(Autovacuums.formatCancellation("%")).execute(connection);
+            }
+            flyway.migrate();
+          }
+        });
+  }
+
+  private static void runFlyway(Shard shard, SessionProfile profile, FlywayAction action)
+      throws SQLException {
     try {
-      Flyway flyway =
+      action.run(
           Flyway.configure()
               .dataSource(shard.createPrimaryDataSource(profile))
               .placeholderReplacement(false)
-              .load();
-      // Migrating takes a lock even if nothing is pending, and a frozen node would keep it.
-      if (!flyway.validateWithResult().validationSuccessful) {
-        StalledBackups.terminateSessions(shard);
-        try (Connection connection = shard.getPrimaryConnection()) {
-          new Pipeline().addCommand(Autovacuums.formatCancellation("%")).execute(connection);
-        }
-        flyway.migrate();
-      }
+              .load());
     } catch (FlywayException e) {
       for (Throwable cause : Throwables.getCausalChain(e)) {
         if (cause instanceof SQLException error && SqlErrors.isTransient(error)) {

@@ -20,6 +20,7 @@ import java.sql.Statement;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.FutureTask;
 import java.util.stream.Stream;
@@ -69,6 +70,42 @@ class ZoneDatabaseTest {
         statement.execute("UPDATE shard_identity SET format_version = 99");
       }
       assertThatThrownBy(database::awaitSchema).hasMessageContaining("format_version=99");
+    }
+  }
+
+  @Test
+  void waitsForTheLastMigrationOfThisRelease() throws Exception {
+    String url = createUrl();
+    migrateSchema(url);
+    try (ZoneDatabase database = ZoneDatabase.open(List.of(url))) {
+      database.awaitPrimaries();
+      try (Connection connection = database.getShard(0).getPrimaryConnection()) {
+        new Pipeline()
+            .addCommand(
+                """
+                CREATE TABLE last_migration AS
+                SELECT * FROM flyway_schema_history ORDER BY installed_rank DESC LIMIT 1""")
+            .execute(connection);
+        new Pipeline()
+            .addCommand(
+                "DELETE FROM flyway_schema_history WHERE version = (SELECT version FROM last_migration)")
+            .execute(connection);
+        CompletableFuture<Boolean> schema = new CompletableFuture<>();
+        Thread.ofPlatform()
+            .daemon()
+            .start(
+                new FutureTask<>(
+                    () -> {
+                      database.awaitSchema();
+                      return schema.complete(true);
+                    }));
+        await().during(Duration.ofSeconds(3)).until(() -> !schema.isDone());
+
+        new Pipeline()
+            .addCommand("INSERT INTO flyway_schema_history TABLE last_migration")
+            .execute(connection);
+        assertThat(schema).succeedsWithin(Duration.ofMinutes(1));
+      }
     }
   }
 
