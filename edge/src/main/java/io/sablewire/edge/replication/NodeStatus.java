@@ -44,7 +44,6 @@ public final class NodeStatus {
 
   final HostAndPort address;
   private final boolean isRoot;
-  private final CpuMeter cpuMeter;
   private final DataAge dataAge;
   private final AtomicLongMap<String> buildsByScope = AtomicLongMap.create();
   private final LagTracker receiptTracker = new LagTracker(Ticker.systemTicker());
@@ -65,7 +64,6 @@ public final class NodeStatus {
     this.address = address;
     this.isRoot = isRoot;
     this.store = store;
-    this.cpuMeter = cpuMeter;
     dataAge = new DataAge(Ticker.systemTicker(), () -> isOutdated() ? -1 : getPosition());
     metrics.addGauge(
         "data_age_seconds",
@@ -84,9 +82,7 @@ public final class NodeStatus {
     metrics.addGauge(
         "compaction_debt_bytes", "Pending compaction.", store::estimateCompactionDebtBytes);
     metrics.addGauge(
-        "query_cpu_ratio",
-        "Share of the cores that UDP queries use.",
-        () -> cpuMeter.measureUsage().queryPercent() / 100.0);
+        "query_cpu_ratio", "Share of the cores that UDP queries use.", cpuMeter::measureRatio);
   }
 
   public DataAge getDataAge() {
@@ -257,7 +253,6 @@ public final class NodeStatus {
     long logId = store.getLogId();
     long currentEpochMillis = System.currentTimeMillis() - dataAge.getAge().toMillis();
     long position = getPosition();
-    CpuMeter.Usage cpuUsage = cpuMeter.measureUsage();
     return Site.newBuilder()
         .setName(name)
         .setAddress(address.toString())
@@ -273,8 +268,6 @@ public final class NodeStatus {
         .setIsOutdated(isOutdated())
         .setIsServing(store.isReady())
         .setCompactionDebtBytes(store.estimateCompactionDebtBytes())
-        .setCpuPercent(cpuUsage.totalPercent())
-        .setQueryCpuPercent(cpuUsage.queryPercent())
         .setDigest(digest)
         .putAllBuildsByScope(isRoot ? buildsByScope.asMap() : Map.of())
         .build();

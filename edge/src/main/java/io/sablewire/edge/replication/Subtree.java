@@ -140,6 +140,7 @@ public final class Subtree {
   private ImageReporter imageReporter = new ImageReporter(ImageStatus.COMPLETE, false);
 
   private volatile int childCount;
+  private volatile List<Site> heartbeatSites = List.of();
 
   public Subtree(NodeStatus status, int maxChildCount, EdgeMetrics metrics) {
     this.status = status;
@@ -157,6 +158,14 @@ public final class Subtree {
     watchers.add(watcher);
     watcher.sendReport(addSites(createReport()));
     return watcher;
+  }
+
+  /**
+   * Returns the sites of the last heartbeat. It takes no lock, so a thread of low priority cannot
+   * delay the replication thread.
+   */
+  List<Site> getHeartbeatSites() {
+    return heartbeatSites;
   }
 
   int getChildCount() {
@@ -279,6 +288,7 @@ public final class Subtree {
     }
     Report shortReport = createReport();
     Report report = addSites(shortReport);
+    heartbeatSites = report.getSitesList();
     watchers.forEach(
         watcher -> watcher.sendReport(watcher.needsSites(report) ? report : shortReport));
   }

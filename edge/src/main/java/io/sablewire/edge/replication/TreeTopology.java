@@ -1,6 +1,5 @@
 package io.sablewire.edge.replication;
 
-import com.google.common.collect.Iterables;
 import com.google.common.net.HostAndPort;
 import io.sablewire.edge.transfer.Topology;
 import io.sablewire.store.proto.StoreRpc.Site;
@@ -54,7 +53,7 @@ public record TreeTopology(NodeStatus status, Subtree subtree, Upstream upstream
   @Override
   public List<HostAndPort> listPeerAddresses(int pathDelayMicros) {
     Map<String, Long> distances = new HashMap<>();
-    for (Site site : Iterables.concat(subtree.listSites(), upstream.listPeerSites())) {
+    for (Site site : subtree.getHeartbeatSites()) {
       if (site.getIsReachable() && !site.getParent().isEmpty()) {
         distances.put(
             site.getAddress(),

@@ -34,7 +34,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Serves slices of complete files, and of those that this node is downloading. One thread of low
- * priority serves all peers in turn, under one rate limit, and shares no lock with an event loop.
+ * priority serves all peers in turn, under one rate limit.
  */
 final class ChunkServer {
   private static final Logger LOG = LoggerFactory.getLogger(ChunkServer.class);

@@ -9,7 +9,6 @@ import io.grpc.stub.StreamObserver;
 import io.sablewire.core.keys.ImageFile;
 import io.sablewire.core.model.Bytes;
 import io.sablewire.edge.replica.ImageDirectory;
-import io.sablewire.runtime.ThreadPriority;
 import io.sablewire.store.format.FileIds;
 import io.sablewire.store.format.FormatException;
 import io.sablewire.store.image.DamagedImageException;
@@ -89,7 +88,6 @@ final class UploadService extends ImageUploadsImplBase {
     }
 
     void runUpload() {
-      ThreadPriority.lowerCurrentThread();
       Path path = workDirectory.createTemporaryPath();
       try {
         try (BulkFile output = workDirectory.openFile(path)) {

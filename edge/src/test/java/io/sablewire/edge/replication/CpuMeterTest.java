@@ -8,7 +8,6 @@ import org.junit.jupiter.api.Test;
 
 class CpuMeterTest {
   private long nowNanos;
-  private long totalCpuNanos;
   private long queryCpuNanos;
   private final CpuMeter meter =
       new CpuMeter(
@@ -18,22 +17,20 @@ class CpuMeterTest {
               return nowNanos;
             }
           },
-          () -> totalCpuNanos,
           () -> queryCpuNanos,
           4);
 
-  private CpuMeter.Usage measureAfter(int millis, int totalCpuMillis, int queryCpuMillis) {
+  private double measureAfter(int millis, int queryCpuMillis) {
     nowNanos += Duration.ofMillis(millis).toNanos();
-    totalCpuNanos += Duration.ofMillis(totalCpuMillis).toNanos();
     queryCpuNanos += Duration.ofMillis(queryCpuMillis).toNanos();
-    return meter.measureUsage();
+    return meter.measureRatio();
   }
 
   @Test
   void reportsTheLastPeriodAsAShareOfAllCores() {
-    assertThat(measureAfter(100, 300, 200)).isEqualTo(new CpuMeter.Usage(75, 50));
-    assertThat(measureAfter(10, 40, 0)).isEqualTo(new CpuMeter.Usage(75, 50));
-    assertThat(measureAfter(90, 0, 0)).isEqualTo(new CpuMeter.Usage(10, 0));
-    assertThat(measureAfter(100, 410, 400)).isEqualTo(new CpuMeter.Usage(100, 100));
+    assertThat(measureAfter(100, 200)).isEqualTo(0.5);
+    assertThat(measureAfter(10, 0)).isEqualTo(0.5);
+    assertThat(measureAfter(90, 0)).isEqualTo(0.0);
+    assertThat(measureAfter(100, 400)).isEqualTo(1.0);
   }
 }
