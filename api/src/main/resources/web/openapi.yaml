@@ -239,6 +239,63 @@ paths:
             text/dns:
               schema: {type: string}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/zones/{id}/history:
+    parameters:
+      - $ref: "#/components/parameters/Id"
+    get:
+      operationId: listHistory
+      summary: List a zone's retained changes, oldest first, also after its deletion
+      description: >-
+        With `name` or `type`, a change has only its matching RRsets, and is left out if it lists none.
+        A page may be empty before the last.
+      parameters:
+        - {name: name, in: query, schema: {type: string}}
+        - {name: type, in: query, schema: {type: string}}
+        - {name: since_version, in: query, description: Only later changes, schema: {type: integer, format: int64, minimum: 0}}
+        - $ref: "#/components/parameters/Cursor"
+        - $ref: "#/components/parameters/Limit"
+      responses:
+        "200":
+          description: One page
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [changes, next_cursor]
+                properties:
+                  changes: {type: array, items: {$ref: "#/components/schemas/HistoryChange"}}
+                  next_cursor: {$ref: "#/components/schemas/NextCursor"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/zones/{id}/revert:
+    parameters:
+      - $ref: "#/components/parameters/Id"
+    post:
+      operationId: revertZone
+      summary: Save the records of an earlier version as a new version
+      description: Settings and the status stay. Answers 409 if those records are no longer known.
+      parameters:
+        - name: allow_mass_deletion
+          in: query
+          description: Confirms a revert that removes most RRsets, which otherwise answers 409.
+          schema: {type: boolean}
+        - $ref: "#/components/parameters/IfMatch"
+        - $ref: "#/components/parameters/IdempotencyKey"
+        - $ref: "#/components/parameters/Deadline"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [version]
+              properties:
+                version: {$ref: "#/components/schemas/Version"}
+                allow_mass_deletion: {type: boolean, description: The same as the query parameter}
+      responses:
+        "200": {$ref: "#/components/responses/Version"}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/zones/{id}/rollback:
     parameters:
       - $ref: "#/components/parameters/Id"
@@ -761,6 +818,71 @@ components:
           minItems: 1
           description: RDATA in zone file syntax, with fully qualified names
           items: {type: string, examples: [192.0.2.1]}
+    RRsetValue:
+      type: [object, "null"]
+      description: Null if the RRset does not exist
+      additionalProperties: false
+      required: [ttl, records]
+      properties:
+        ttl: {type: integer}
+        records: {type: array, items: {type: string}}
+    HistoryChange:
+      type: object
+      additionalProperties: false
+      required: [version, time, kind, actor, rrsets, counts, settings, status, restored_version]
+      properties:
+        version: {$ref: "#/components/schemas/Version"}
+        time: {type: string, format: date-time}
+        kind:
+          type: string
+          enum: [create_zone, edit_records, update_settings, update_status, import, rollback, revert, rebuild,
+            delete_zone, restore, accept_history, unknown]
+        actor:
+          type: object
+          additionalProperties: false
+          required: [credential_id, address, interface]
+          properties:
+            credential_id:
+              type: [string, "null"]
+              description: The id of a token or TSIG key, `operator`, or a database role
+            address: {type: [string, "null"], description: The peer of the client's connection}
+            interface: {type: string, enum: [http, cloudflare, rfc2136, sql, system, unknown]}
+        rrsets:
+          type: [array, "null"]
+          description: The RRsets that differ; null if they are not listed, as for a large import
+          items:
+            type: object
+            additionalProperties: false
+            required: [name, type, before, after]
+            properties:
+              name: {type: string}
+              type: {type: string}
+              before: {$ref: "#/components/schemas/RRsetValue"}
+              after: {$ref: "#/components/schemas/RRsetValue"}
+        counts:
+          type: [object, "null"]
+          description: The RRsets of a change that does not list them, if known
+          additionalProperties: false
+          required: [added, changed, removed]
+          properties:
+            added: {type: integer, format: int64}
+            changed: {type: integer, format: int64}
+            removed: {type: integer, format: int64}
+        settings:
+          type: object
+          description: The settings that differ, by name
+          additionalProperties: {type: object, required: [before, after]}
+        status:
+          type: [object, "null"]
+          additionalProperties: false
+          required: [before, after]
+          properties:
+            before: {type: [string, "null"]}
+            after: {$ref: "#/components/schemas/ZoneStatus"}
+        restored_version:
+          type: [integer, "null"]
+          format: int64
+          description: The version whose records a revert or a rollback has restored
     RRsetUpdate:
       type: object
       additionalProperties: false

@@ -8,8 +8,7 @@ ALTER TABLE shard_identity ADD COLUMN history_retention_seconds bigint NOT NULL 
 -- The time partitions are a ring of 8 tables, each for a sixth of the retention, which expire by
 -- TRUNCATE. Their names are fixed, so moves and backups treat them like other tables.
 --
--- A block has consecutive versions of one zone. Each entry is its milliseconds after started_at
--- (4 bytes), the length of its details (4 bytes), and those details.
+-- A block has consecutive versions of one zone, each as encode_history_entry returns it.
 DO $$
 BEGIN
   FOR slot IN 0..7 LOOP
@@ -46,6 +45,13 @@ LANGUAGE sql STABLE
 RETURN coalesce(details, '\x00'::bytea || convert_to(
   CASE WHEN kind = 'rebuild' AND previous_token = 0 THEN 'restore' ELSE kind END, 'UTF8'));
 
+-- The milliseconds after the block's started_at (4 bytes), the length of details (1 byte, or 255 and
+-- 4 bytes), and details. The milliseconds are inverted if details omit the previous entry's header.
+CREATE FUNCTION encode_history_entry(offset_ms int, details bytea) RETURNS bytea LANGUAGE sql IMMUTABLE
+RETURN int4send(offset_ms) || CASE WHEN octet_length(details) < 255
+  THEN set_byte('\x00', 0, octet_length(details))
+  ELSE '\xff'::bytea || int4send(octet_length(details)) END || details;
+
 -- Returns the statement that stores the rows of the query change_rows as blocks of about 32 KiB.
 -- table_prefix selects a restore's copies of the tables. The statement ends with an empty select list.
 CREATE FUNCTION format_block_insert(table_prefix text, change_rows text) RETURNS text
@@ -58,16 +64,23 @@ LANGUAGE sql IMMUTABLE AS $function$
         floor(date_part('epoch', created_at) / 86400) AS day
       FROM (%s) AS change, (SELECT history_retention_seconds FROM shard_identity LIMIT 1) AS shard),
     numbered AS (
-      SELECT *, version - row_number() OVER run AS run_id,
+      SELECT *, substring(details FOR 2 + get_byte(details, 1)) AS header,
+        version - row_number() OVER run AS run_id,
         sum(octet_length(details)) OVER run / 32768 AS chunk_index,
         min(created_at) OVER (run ROWS BETWEEN UNBOUNDED PRECEDING AND UNBOUNDED FOLLOWING) AS started_at
       FROM entries WINDOW run AS (PARTITION BY domain, zone_id, slot, day ORDER BY version)),
+    compared AS (
+      SELECT *, (date_part('epoch', created_at - started_at) * 1000)::int AS offset_ms,
+        (header, run_id, chunk_index) = (lag(header) OVER run, lag(run_id) OVER run, lag(chunk_index) OVER run)
+          AS repeats_header
+      FROM numbered WINDOW run AS (PARTITION BY domain, zone_id, slot, day ORDER BY version)),
     blocks AS MATERIALIZED (
       SELECT slot, min(version) AS first_version, max(version) AS last_version, zone_id, started_at,
         max(created_at) AS ended_at, domain,
-        string_agg(int4send((date_part('epoch', created_at - started_at) * 1000)::int)
-          || int4send(octet_length(details)) || details, '' ORDER BY version) AS entries
-      FROM numbered GROUP BY domain, zone_id, slot, started_at, run_id, chunk_index),
+        string_agg(CASE WHEN repeats_header
+          THEN encode_history_entry(~offset_ms, substring(details FROM octet_length(header) + 1))
+          ELSE encode_history_entry(offset_ms, details) END, '' ORDER BY version) AS entries
+      FROM compared GROUP BY domain, zone_id, slot, started_at, run_id, chunk_index),
     %s SELECT$$,
     change_rows,
     string_agg(format($$slot%s AS (
@@ -136,7 +149,7 @@ BEGIN
   END LOOP;
   RETURN QUERY
     SELECT version, later.zone_id, date_trunc('milliseconds', created_at),
-      int4send(0) || int4send(octet_length(details)) || details
+      encode_history_entry(0, details)
     FROM (
       SELECT version, changes.zone_id, created_at,
         get_history_details(details, kind, previous_token) AS details,
@@ -153,17 +166,19 @@ $$;
 -- passed as JSON, because an argument of their row type would keep migrations from altering it.
 CREATE FUNCTION encode_settings_details(old_zone jsonb, new_zone jsonb) RETURNS bytea
 LANGUAGE sql STABLE AS $$
-  SELECT '\x0305'::bytea || substring(int2send(octet_length(role_name)::int2) FROM 2) || role_name
-    || coalesce(substring(inet_send(inet_client_addr()) FROM 4), '\x00')
-    || substring(int8send(version + (new_zone ->> 'serial_offset')::bigint) FROM 5) || '\x01'::bytea
+  SELECT set_byte(set_byte('\x03000500', 1, 2 + octet_length(role_name || address)), 3, 2 * octet_length(role_name))
+    || role_name || address
+    || substring(int8send(serial) FROM 5) || '\x01'::bytea
     || convert_to(jsonb_build_object(
-      'serial_step', version - (old_zone ->> 'version')::bigint,
+      'serial_step', serial - (old_zone ->> 'version')::bigint - (old_zone ->> 'serial_offset')::bigint,
       'settings', (
         SELECT coalesce(jsonb_object_agg(key, jsonb_build_array(old_values -> key, new_values -> key)), '{}')
         FROM jsonb_object_keys(old_values || new_values) AS key
         WHERE old_values -> key IS DISTINCT FROM new_values -> key))::text, 'UTF8')
-  FROM (SELECT convert_to(session_user::text, 'UTF8'), (new_zone ->> 'version')::bigint,
-    old_zone -> 'settings', new_zone -> 'settings') AS given(role_name, version, old_values, new_values)
+  FROM (SELECT convert_to(session_user::text, 'UTF8'),
+    coalesce(substring(inet_send(inet_client_addr()) FROM 5), ''),
+    (new_zone ->> 'version')::bigint + (new_zone ->> 'serial_offset')::bigint,
+    old_zone -> 'settings', new_zone -> 'settings') AS given(role_name, address, serial, old_values, new_values)
 $$;
 
 DO $$

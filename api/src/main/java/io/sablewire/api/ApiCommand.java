@@ -11,6 +11,7 @@ import io.sablewire.api.dnsupdate.DatagramShedder;
 import io.sablewire.api.dnsupdate.DnsOperations;
 import io.sablewire.api.dnsupdate.DnsUpdateHandler;
 import io.sablewire.api.forward.ForwardOptions;
+import io.sablewire.api.history.HistoryRoutes;
 import io.sablewire.api.http.ApiServer;
 import io.sablewire.api.http.RouteGroup;
 import io.sablewire.api.limits.DefaultLimits;
@@ -190,6 +191,7 @@ public final class ApiCommand implements Callable<Integer> {
             zoneFiles,
             new CloudflareRoutes(addDefaults.apply(writer), database, registry, zoneFiles),
             new RollbackRoutes(writer, database, importOptions.getRollbackRetention()),
+            new HistoryRoutes(writer, database),
             new ExplainRoutes(addDefaults.apply(writer), zones),
             new AccountRoutes(accounts, authenticator, revocations, zones),
             new AccountLimitRoutes(accounts, authenticator, database),

@@ -1,8 +1,10 @@
 package io.sablewire.api.auth;
 
 import io.sablewire.core.model.Bytes;
+import io.sablewire.zonedb.history.Actor;
 import io.sablewire.zonedb.query.Credential;
 import io.sablewire.zonedb.query.TokenScope;
+import java.net.InetAddress;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -10,15 +12,35 @@ import org.jspecify.annotations.Nullable;
  * Repeats a request's authentication when its write is about to commit.
  *
  * @param tokenHash lets another API node repeat the check; null unless it is of an account token
+ * @param actor who the history names as the author of the write
  */
 public record CredentialCheck(
     @Nullable Bytes tokenHash,
     Supplier<State> stateSupplier,
-    Supplier<@Nullable Credential> credentialSupplier) {
+    Supplier<@Nullable Credential> credentialSupplier,
+    Actor actor) {
   public static final CredentialCheck NONE = new CredentialCheck(null, () -> State.VALID);
 
   public CredentialCheck(@Nullable Bytes tokenHash, Supplier<State> stateSupplier) {
     this(tokenHash, stateSupplier, () -> null);
+  }
+
+  public CredentialCheck(
+      @Nullable Bytes tokenHash,
+      Supplier<State> stateSupplier,
+      Supplier<@Nullable Credential> credentialSupplier) {
+    this(tokenHash, stateSupplier, credentialSupplier, Actor.SYSTEM);
+  }
+
+  public CredentialCheck withActor(Actor newActor) {
+    return new CredentialCheck(tokenHash, stateSupplier, credentialSupplier, newActor);
+  }
+
+  /** Names the client that has authenticated with this credential on this node. */
+  public CredentialCheck withClient(@Nullable InetAddress address, Actor.Interface via) {
+    Credential credential = findCredential();
+    return withActor(
+        new Actor(credential == null ? Actor.OPERATOR_ID : credential.id(), address, via));
   }
 
   /** What a recent lookup has found. */

@@ -15,6 +15,7 @@ import io.sablewire.core.model.DnsName;
 import io.sablewire.core.model.Zone;
 import io.sablewire.runtime.dns.DnsExchange;
 import io.sablewire.zonedb.ZoneDatabase;
+import io.sablewire.zonedb.history.Actor;
 import io.sablewire.zonedb.query.TokenScope;
 import io.sablewire.zonedb.query.ZoneQueries;
 import io.sablewire.zonedb.write.SignedUpdates;
@@ -115,14 +116,14 @@ public final class DnsOperations {
     DynamicUpdate update = new DynamicUpdate(request.message());
     checkScope(signer.credential().getScope(), request.message());
     BooleanSupplier isAbandoned = createAbandonmentCheck(request.exchange(), Ticker.systemTicker());
-    return submitUpdate(signer, update, isAbandoned)
+    return submitUpdate(request, update, isAbandoned)
         .exceptionallyCompose(
             failure -> {
               // The cached zone id may belong to a zone that was deleted and created again.
               if (Throwables.getRootCause(failure) instanceof WriteException e
                   && e.getReason() == WriteException.Reason.NOT_FOUND) {
                 locator.evictZoneId(signer.account(), update.getDomain());
-                return submitUpdate(signer, update, isAbandoned);
+                return submitUpdate(request, update, isAbandoned);
               }
               return CompletableFuture.failedFuture(failure);
             })
@@ -199,14 +200,18 @@ public final class DnsOperations {
   }
 
   private CompletableFuture<WriteResult> submitUpdate(
-      DnsRequest.Signer signer, DynamicUpdate update, BooleanSupplier isAbandoned) {
+      DnsRequest request, DynamicUpdate update, BooleanSupplier isAbandoned) {
+    DnsRequest.Signer signer = request.requireSigner();
     String account = signer.account();
     RetryGuard guard =
         new RetryGuard(
             null,
             update.getSignature().deadlineEpochMillis(),
             signer.arrivalNanos(),
-            signer.credential());
+            signer
+                .credential()
+                .withClient(
+                    request.exchange().getRemoteAddress().getAddress(), Actor.Interface.RFC2136));
     return locator
         .findZoneId(account, update.getDomain())
         .thenApply(

@@ -27,9 +27,12 @@ import io.sablewire.core.model.RRset;
 import io.sablewire.core.model.Zone;
 import io.sablewire.core.model.ZoneSettings;
 import io.sablewire.core.model.ZoneStatus;
+import io.sablewire.zonedb.history.Actor;
+import io.sablewire.zonedb.history.HistoryCodec;
 import io.sablewire.zonedb.write.RequestId;
 import io.sablewire.zonedb.write.ZoneRow;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -44,7 +47,7 @@ import java.util.function.Supplier;
  * enums that it holds, needs a new {@link #PATH}: nodes of different versions then do not connect.
  */
 final class ForwardCodec {
-  static final String PATH = "/v1/forwarded-writes/4";
+  static final String PATH = "/v1/forwarded-writes/5";
 
   private static final int MAX_PATCH_COUNT = 16;
   private static final int MAX_RDATA_BYTES = 4096;
@@ -95,6 +98,7 @@ final class ForwardCodec {
     writeBytes(
         output,
         Objects.requireNonNullElse(target.guard().credential().tokenHash(), Bytes.EMPTY).array());
+    writeBytes(output, HistoryCodec.encodeActor(target.guard().actor()));
     output
         .writeLong(target.zoneId())
         .writeLong(target.ifMatchVersion() == null ? -1 : target.ifMatchVersion())
@@ -117,7 +121,8 @@ final class ForwardCodec {
     byte[] tokenHash = readBytes(input);
     CredentialCheck credential =
         tokenHash.length == 0 ? CredentialCheck.NONE : tokenChecks.apply(Bytes.wrap(tokenHash));
-    RetryGuard guard = new RetryGuard(id, deadlineEpochMillis, null, credential);
+    Actor actor = HistoryCodec.decodeActor(ByteBuffer.wrap(readBytes(input)));
+    RetryGuard guard = new RetryGuard(id, deadlineEpochMillis, null, credential.withActor(actor));
     long zoneId = input.readLong();
     long version = input.readLong();
     String account = input.readBoolean() ? readText(input) : null;

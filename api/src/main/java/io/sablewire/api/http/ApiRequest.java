@@ -5,13 +5,17 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Strings;
 import com.google.common.primitives.Longs;
+import io.sablewire.api.auth.CredentialCheck;
 import io.sablewire.api.auth.Principal;
 import io.sablewire.api.write.RetryGuard;
 import io.sablewire.api.write.ZoneTarget;
+import io.sablewire.zonedb.history.Actor;
 import io.sablewire.zonedb.write.RequestId;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpHeaders;
+import io.vertx.core.net.SocketAddress;
 import io.vertx.ext.web.RoutingContext;
+import java.net.InetAddress;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
@@ -108,8 +112,20 @@ public final class ApiRequest {
 
   /** Returns the guard of a write with this request's deadlines and credential. */
   public RetryGuard createRetryGuard(@Nullable RequestId requestId) {
-    return new RetryGuard(
-        requestId, getDeadlineEpochMillis(), arrivalNanos, principal.credential());
+    return new RetryGuard(requestId, getDeadlineEpochMillis(), arrivalNanos, identifyClient());
+  }
+
+  /** The address is the connection's peer, because a client can forge any header. */
+  private CredentialCheck identifyClient() {
+    SocketAddress peer = context.request().connection().remoteAddress();
+    String address = peer == null ? null : peer.hostAddress();
+    return principal
+        .credential()
+        .withClient(
+            address == null ? null : InetAddress.ofLiteral(address),
+            context.get(Dialect.CONTEXT_KEY) == null
+                ? Actor.Interface.HTTP
+                : Actor.Interface.CLOUDFLARE);
   }
 
   /** Returns the zone in the path, with the client's account and {@code If-Match} as conditions. */

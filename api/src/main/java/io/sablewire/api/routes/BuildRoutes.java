@@ -129,7 +129,9 @@ public final class BuildRoutes implements RouteGroup {
     if (!isFlagged && ForkRoutes.findForks(database, List.of(state)).isEmpty()) {
       throw new ApiException(409, "The history of domain=%s has not forked".formatted(domain));
     }
-    WriteRequest acceptance = new WriteRequest.AcceptHistory(domain, state.version());
+    WriteRequest acceptance =
+        new WriteRequest.AcceptHistory(
+            domain, state.version(), request.createRetryGuard(null).restartTimeout());
     return ApiResponse.ofVersion(202, writer.submit(acceptance).join().getVersion());
   }
 }

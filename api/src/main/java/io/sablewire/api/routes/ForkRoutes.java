@@ -5,6 +5,7 @@ import io.sablewire.api.http.ApiRequest;
 import io.sablewire.api.http.ApiResponse;
 import io.sablewire.api.http.RouteGroup;
 import io.sablewire.api.http.Routes;
+import io.sablewire.api.write.RetryGuard;
 import io.sablewire.api.write.WriteRequest;
 import io.sablewire.api.write.ZoneWriter;
 import io.sablewire.core.build.ChangeHistory;
@@ -43,12 +44,13 @@ public record ForkRoutes(ZoneWriter writer, ZoneDatabase database, StoreClient s
     DnsName cursor = request.getQueryOption("cursor", DnsName::parse);
     List<DomainState> states = store.listStates(store.getHeadPosition(), cursor, PAGE_SIZE);
     List<DomainState> forks = findForks(database, states);
+    RetryGuard guard = request.createRetryGuard(null).restartTimeout();
     CompletableFuture.allOf(
             forks.stream()
                 .map(
                     state ->
                         writer.submit(
-                            new WriteRequest.AcceptHistory(state.domain(), state.version())))
+                            new WriteRequest.AcceptHistory(state.domain(), state.version(), guard)))
                 .toArray(CompletableFuture<?>[]::new))
         .join();
     return new ApiResponse(

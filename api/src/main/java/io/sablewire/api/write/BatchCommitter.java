@@ -289,6 +289,9 @@ final class BatchCommitter {
       postponeSlices(held, ownerLocks::lacksLock);
       List<PendingWrite> unsavedWrites = listUnsavedWrites(held, rows);
       transaction.readNames(listAddresses(unsavedWrites, rows));
+      if (unsavedWrites.size() == 1) {
+        HistoryRecorder.readRecentChanges(unsavedWrites.getFirst().request, rows, transaction);
+      }
       postponeSlices(held, write -> detectSlowWrite(write, rows));
       // Under the domain locks, so whatever a client sends after leaving follows the other writes.
       dropAbandonedWrites(listWrites(held));

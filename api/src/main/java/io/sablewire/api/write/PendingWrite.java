@@ -7,6 +7,7 @@ import io.sablewire.api.write.WriteRequest.DryRun;
 import io.sablewire.api.write.WriteRequest.EditNames;
 import io.sablewire.api.write.WriteRequest.PatchRRsets;
 import io.sablewire.api.write.WriteRequest.RRsetPatch;
+import io.sablewire.zonedb.history.RRsetChange;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -57,9 +58,11 @@ final class PendingWrite {
             request.getEventCount(),
             REQUEST_OVERHEAD_BYTES + nameCount * NAME_OVERHEAD_BYTES + countDataBytes(request));
     // A batch reads names before it executes requests, so a generation switch cannot share one.
+    // Nor can a revert, which must find all earlier writes in the stored history.
     isIsolated =
         request instanceof WriteRequest.SwitchGeneration
             || request instanceof WriteRequest.RollBack
+            || request instanceof WriteRequest.Revert
             || request instanceof WriteRequest.RestoreZone;
   }
 
@@ -71,6 +74,8 @@ final class PendingWrite {
       }
     } else if (request instanceof EditNames edit) {
       byteCount = edit.requestBytes();
+    } else if (request instanceof WriteRequest.Revert revert) {
+      byteCount = revert.changes().stream().mapToLong(RRsetChange::estimateBytes).sum();
     } else if (request instanceof DryRun dryRun) {
       byteCount = countDataBytes(dryRun.request());
     }

@@ -19,6 +19,7 @@ import io.sablewire.api.write.WriteRequest.PatchRRsets;
 import io.sablewire.api.write.WriteRequest.RRsetPatch;
 import io.sablewire.api.write.WriteRequest.Rebuild;
 import io.sablewire.api.write.WriteRequest.RestoreZone;
+import io.sablewire.api.write.WriteRequest.Revert;
 import io.sablewire.api.write.WriteRequest.RollBack;
 import io.sablewire.api.write.WriteRequest.SwitchGeneration;
 import io.sablewire.api.write.WriteRequest.UpdateZone;
@@ -86,6 +87,8 @@ final class RequestExecutor {
     return switch (request) {
       case PatchRRsets patch -> Lists.transform(patch.patches(), RRsetPatch::name);
       case EditNames edit -> edit.names();
+      case Revert revert ->
+          Lists.transform(revert.changes(), change -> revert.domain().resolve(change.name()));
       case DryRun dryRun -> getNames(dryRun.request());
       case CreateZone _, AcceptHistory _, UpdateZone _, DeleteZone _ -> List.of();
       case Rebuild _, SwitchGeneration _, RollBack _, RestoreZone _ -> List.of();
@@ -174,6 +177,7 @@ final class RequestExecutor {
       case DeleteZone delete -> createResult(getZone(delete).toTombstone(), Kind.DELETE_ZONE);
       case Rebuild rebuild -> createResult(getZone(rebuild), Kind.REBUILD);
       case PatchRRsets patch -> patchRRsets(getZone(patch), patch.patches());
+      case Revert revert -> patchRRsets(getZone(revert), RevertStep.createPatches(revert, rows));
       case EditNames edit -> editNames(getZone(edit), edit);
       case DryRun dryRun -> computeResult(dryRun.request());
     };
@@ -227,12 +231,13 @@ final class RequestExecutor {
         rows.skipRecordIds(change.zoneId());
       }
     }
-    storeResult(result, request instanceof RollBack rollback ? rollback.version() : 0);
+    storeResult(request, result, request instanceof RollBack rollback ? rollback.version() : 0);
   }
 
   /** {@code undoneVersion} is the version that the change rolls back, or 0. */
-  private void storeResult(WriteResult result, long undoneVersion) {
+  private void storeResult(WriteRequest request, WriteResult result, long undoneVersion) {
     Change change = result.change();
+    rows.getHistory().putDetails(change, HistoryRecorder.describeChange(request, result, rows));
     rows.appendChange(change);
     ZoneRow row = result.row();
     if (row == null) {
@@ -342,21 +347,21 @@ final class RequestExecutor {
     } else {
       checkRecordIdCount(zone.id(), request.version());
     }
-    storeResult(creation, 0);
+    storeResult(request, creation, 0);
     // The deleted zone's secondaries must take the restored one as newer.
     rows.putZone(requireNonNull(creation.row()).withSerial(zone.serial()));
     rows.attachRollbackPoint(point);
     rows.moveRecordIds(zone.id(), creation.zone().id());
     List<Change> precedingChanges = Lists.newArrayList(creation.change());
     WriteResult result = rollBack(requireNonNull(creation.row()), point);
-    storeResult(result, request.version());
+    storeResult(request, result, request.version());
     if (becomesOwner) {
       precedingChanges.add(result.change());
       result =
           createResult(
               requireNonNull(result.row()).withState(zone.status(), result.zone().settings()),
               Kind.UPDATE_STATUS);
-      storeResult(result, 0);
+      storeResult(request, result, 0);
     }
     RequestId requestId = request.guard().requestId();
     if (requestId != null) {

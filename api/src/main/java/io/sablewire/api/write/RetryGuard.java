@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
 import io.sablewire.api.auth.CredentialCheck;
+import io.sablewire.zonedb.history.Actor;
 import io.sablewire.zonedb.write.RequestId;
 import java.nio.ByteBuffer;
 import java.security.SecureRandom;
@@ -34,6 +35,16 @@ public record RetryGuard(
 
   public RetryGuard(@Nullable RequestId requestId, long deadlineEpochMillis) {
     this(requestId, deadlineEpochMillis, null, CredentialCheck.NONE);
+  }
+
+  public Actor actor() {
+    return credential.actor();
+  }
+
+  /** Returns the guard of a write that follows a long preparation. */
+  public RetryGuard restartTimeout() {
+    return new RetryGuard(
+        requestId, deadlineEpochMillis, ArrivalClock.getShared().getArrivalNanos(), credential);
   }
 
   /** Returns the start of the timeout of a request that is submitted now. */

@@ -6,6 +6,8 @@ import io.sablewire.core.model.DnsName;
 import io.sablewire.core.model.DomainVersion;
 import io.sablewire.core.model.RRset;
 import io.sablewire.core.model.ZoneStatus;
+import io.sablewire.zonedb.history.ImportDifferences;
+import io.sablewire.zonedb.history.RRsetChange;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -114,10 +116,10 @@ public sealed interface WriteRequest {
   }
 
   /** Overrides a forked history: raises the version above {@code edgeVersion} and rebuilds. */
-  record AcceptHistory(DnsName domain, DomainVersion edgeVersion) implements DomainWrite {
-    @Override
-    public RetryGuard guard() {
-      return RetryGuard.NONE;
+  record AcceptHistory(DnsName domain, DomainVersion edgeVersion, RetryGuard guard)
+      implements DomainWrite {
+    public AcceptHistory(DnsName domain, DomainVersion edgeVersion) {
+      this(domain, edgeVersion, RetryGuard.NONE);
     }
   }
 
@@ -142,11 +144,27 @@ public sealed interface WriteRequest {
       long generation,
       long rrsetCount,
       ObjectNode settings,
-      @Nullable EditLimit editLimit)
+      @Nullable EditLimit editLimit,
+      @Nullable ImportDifferences differences)
       implements ZoneWrite {
+    public SwitchGeneration(
+        ZoneTarget target,
+        long generation,
+        long rrsetCount,
+        ObjectNode settings,
+        @Nullable EditLimit editLimit) {
+      this(target, generation, rrsetCount, settings, editLimit, null);
+    }
+
     public SwitchGeneration(
         ZoneTarget target, long generation, long rrsetCount, ObjectNode settings) {
       this(target, generation, rrsetCount, settings, null);
+    }
+
+    /** Without its differences, the history neither lists nor counts the import's RRsets. */
+    public SwitchGeneration withDifferences(ImportDifferences newDifferences) {
+      return new SwitchGeneration(
+          target, generation, rrsetCount, settings, editLimit, newDifferences);
     }
   }
 
@@ -184,6 +202,24 @@ public sealed interface WriteRequest {
     public RestoreZone(ZoneTarget target, DnsName domain, long version, boolean restoresStatus) {
       this(target, domain, version, restoresStatus, false);
     }
+  }
+
+  /**
+   * Gives the zone the records of {@code version} by an edit.
+   *
+   * @param changes what has changed from {@code version} to {@code comparedVersion}
+   * @param size the zone's size at {@code version}; null if a mass deletion is confirmed
+   */
+  record Revert(
+      ZoneTarget target,
+      DnsName domain,
+      long version,
+      long comparedVersion,
+      List<RRsetChange> changes,
+      @Nullable Size size)
+      implements ZoneWrite {
+    /** Unless it {@code isExact}, {@code rrsetCount} is a lower bound. */
+    public record Size(long rrsetCount, boolean isExact) {}
   }
 
   /** Replaces or deletes whole RRsets. Each name and type may appear once. */

@@ -26,10 +26,13 @@ import io.sablewire.core.model.PartitionMap;
 import io.sablewire.core.model.Zone;
 import io.sablewire.runtime.Token;
 import io.sablewire.zonedb.TestPostgres;
+import io.sablewire.zonedb.history.Actor;
+import io.sablewire.zonedb.history.ZoneHistory;
 import io.sablewire.zonedb.query.AccountStore;
 import io.vertx.core.Vertx;
 import io.vertx.core.http.HttpServer;
 import io.vertx.ext.web.Router;
+import java.net.InetAddress;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -115,6 +118,26 @@ class ForwardingTest {
     assertFailure(
         new PatchRRsets(new ZoneTarget(zone.id(), null, 701L), edit.patches()),
         Reason.PRECONDITION_FAILED);
+  }
+
+  @Test
+  void storesTheActorThatTheEntryNodeHasSeen() throws Exception {
+    Actor actor = new Actor("id", InetAddress.ofLiteral("2001:db8::7"), Actor.Interface.HTTP);
+    RetryGuard guard =
+        new RetryGuard(
+            RetryGuard.generateRequestId(),
+            RetryGuard.NO_DEADLINE,
+            null,
+            CredentialCheck.NONE.withActor(actor));
+    ZoneTarget target = new ZoneTarget(zone.id(), null).withGuard(guard);
+
+    WriteResult result =
+        writer.submit(new PatchRRsets(target, createEdit(zone, "www", 1).patches())).join();
+
+    assertThat(owner.events).containsExactly(result.change());
+    assertThat(new ZoneHistory(entry.database).readPage(zone.id(), 1, 1).getChanges())
+        .map(change -> change.details().actor())
+        .containsExactly(actor);
   }
 
   @Test

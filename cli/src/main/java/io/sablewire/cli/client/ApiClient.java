@@ -1,5 +1,7 @@
 package io.sablewire.cli.client;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Streams;
 import com.google.common.io.ByteSource;
@@ -156,6 +158,16 @@ public final class ApiClient implements AutoCloseable {
       throws IOException {
     ApiRequest request = createImportRequest(zoneId, query);
     return transport.uploadRepeatably(request, zoneFile).requireSuccess(request).parseJson();
+  }
+
+  /** Blocks like an upload, for as long as the node is alive, because it may copy a giant zone. */
+  public JsonNode revertZone(String zoneId, long version, boolean allowsMassDeletion)
+      throws IOException {
+    String path = getZonePath(zoneId) + "/revert?allow_mass_deletion=" + allowsMassDeletion;
+    ApiRequest request =
+        new ApiRequest("POST", path, null).withHeader("Content-Type", "application/json");
+    ByteSource body = ByteSource.wrap("{\"version\":%d}".formatted(version).getBytes(UTF_8));
+    return transport.uploadRepeatably(request, body).requireSuccess(request).parseJson();
   }
 
   private static ApiRequest createImportRequest(String zoneId, Map<String, String> query) {

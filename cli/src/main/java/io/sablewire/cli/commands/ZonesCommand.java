@@ -17,6 +17,8 @@ import picocli.CommandLine.Parameters;
     subcommands = {
       ZoneFileCommands.Import.class,
       ZoneFileCommands.Export.class,
+      HistoryCommands.History.class,
+      HistoryCommands.Revert.class,
       RollbackCommands.ListPoints.class,
       RollbackCommands.Rollback.class
     })

@@ -7,8 +7,10 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.base.CharMatcher;
 import com.google.common.base.Strings;
 import com.google.common.collect.Maps;
+import com.google.common.primitives.UnsignedBytes;
 import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.NameKey;
 import io.sablewire.core.model.RRset;
@@ -23,6 +25,7 @@ import java.net.InetAddress;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -35,8 +38,9 @@ import org.jspecify.annotations.Nullable;
  * it too.
  *
  * <pre>
- * details = kind interface credential_id address serial(4 bytes) (0 | rrset_count+1 rrset*) json?
+ * details = header serial(4 bytes) (0 | rrset_count+1 rrset*) json?
  *         | 0 kind_label
+ * header  = kind(1 byte) actor_length(1 byte) interface (id_length * 2 + is_hex) credential_id address
  * rrset   = delta(previous name, name) (type * 4 + has_before * 2 + has_after)
  *           (ttl rdata)? (ttl delta(RDATA before, RDATA after))?
  * delta   = (shared_prefix_length * 2 + has_shared_suffix) shared_suffix_length? middle
@@ -51,6 +55,7 @@ public final class HistoryCodec {
       Maps.uniqueIndex(List.of(HistoryKind.values()), kind -> kind.code);
   private static final Map<Integer, Actor.Interface> INTERFACES =
       Maps.uniqueIndex(List.of(Actor.Interface.values()), via -> via.code);
+  private static final CharMatcher HEX_DIGITS = CharMatcher.anyOf("0123456789abcdef");
   private static final byte[] EMPTY = {};
 
   /** Above the encoded size of the numbers of an actor, or of one RRset. */
@@ -108,25 +113,38 @@ public final class HistoryCodec {
 
   /** Also the form in which a forwarded write or a stored job carries its actor. */
   public static byte[] encodeActor(Actor actor) {
-    byte[] credentialId = Strings.nullToEmpty(actor.credentialId()).getBytes(UTF_8);
+    String id = Strings.nullToEmpty(actor.credentialId());
+    boolean isHex = id.length() % 2 == 0 && HEX_DIGITS.matchesAllOf(id);
+    byte[] idBytes = isHex ? HexFormat.of().parseHex(id) : id.getBytes(UTF_8);
     byte[] address = actor.address() == null ? EMPTY : actor.address().getAddress();
-    ByteBuffer output = ByteBuffer.allocate(MAX_HEADER_BYTES + credentialId.length);
-    output.put((byte) actor.via().code);
-    writeString(output, credentialId);
-    writeString(output, address);
+    ByteBuffer output = ByteBuffer.allocate(MAX_HEADER_BYTES + idBytes.length);
+    output.position(1).put((byte) actor.via().code);
+    writeNumber(output, idBytes.length * 2 + (isHex ? 1 : 0));
+    output.put(idBytes).put(address).put(0, UnsignedBytes.checkedCast(output.position() - 1));
     return Arrays.copyOf(output.array(), output.position());
   }
 
   public static Actor decodeActor(ByteBuffer input) {
+    int length = Byte.toUnsignedInt(input.get());
+    int endIndex = input.position() + length;
     Actor.Interface via = INTERFACES.getOrDefault((int) input.get(), Actor.Interface.UNKNOWN);
-    String credentialId = Strings.emptyToNull(new String(readString(input), UTF_8));
-    byte[] address = readString(input);
+    int idHeader = readNumber(input);
+    byte[] idBytes = readBytes(input, idHeader / 2);
+    String id = idHeader % 2 == 1 ? HexFormat.of().formatHex(idBytes) : new String(idBytes, UTF_8);
+    byte[] address = readBytes(input, endIndex - input.position());
     try {
       return new Actor(
-          credentialId, address.length == 0 ? null : InetAddress.getByAddress(address), via);
+          Strings.emptyToNull(id),
+          address.length == 0 ? null : InetAddress.getByAddress(address),
+          via);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /** Returns the prefix of {@code details} that the next entry of a block may omit. */
+  static byte[] copyHeader(byte[] details) {
+    return Arrays.copyOf(details, Math.min(details.length, 2 + Byte.toUnsignedInt(details[1])));
   }
 
   private static List<RRsetChange> readRRsets(ByteBuffer input, int count) {
@@ -267,7 +285,11 @@ public final class HistoryCodec {
   }
 
   private static byte[] readString(ByteBuffer input) {
-    byte[] value = new byte[readNumber(input)];
+    return readBytes(input, readNumber(input));
+  }
+
+  static byte[] readBytes(ByteBuffer input, int length) {
+    byte[] value = new byte[length];
     input.get(value);
     return value;
   }

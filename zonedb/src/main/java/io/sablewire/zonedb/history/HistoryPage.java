@@ -3,6 +3,7 @@ package io.sablewire.zonedb.history;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
+import com.google.common.primitives.Bytes;
 import io.sablewire.zonedb.Pipeline;
 import java.nio.ByteBuffer;
 import java.sql.ResultSet;
@@ -67,11 +68,18 @@ public final class HistoryPage {
     long zoneId = row.getLong("zone_id");
     Instant startTime = row.getTimestamp("started_at").toInstant();
     ByteBuffer block = ByteBuffer.wrap(entries);
+    byte[] header = {};
     for (long version = row.getLong("first_version"); block.hasRemaining(); version++) {
-      Instant time = startTime.plusMillis(block.getInt());
-      int length = block.getInt();
-      ByteBuffer details = block.slice(block.position(), length);
-      block.position(block.position() + length);
+      int offsetMillis = block.getInt();
+      int length = Byte.toUnsignedInt(block.get());
+      byte[] details = HistoryCodec.readBytes(block, length < 255 ? length : block.getInt());
+      if (offsetMillis < 0) {
+        offsetMillis = ~offsetMillis;
+        details = Bytes.concat(header, details);
+      } else {
+        header = HistoryCodec.copyHeader(details);
+      }
+      Instant time = startTime.plusMillis(offsetMillis);
       if (version > lastReadVersion) {
         hasGap |= hasVersionsBetween(lastReadVersion, version);
         lastReadVersion = version;
@@ -83,8 +91,8 @@ public final class HistoryPage {
   }
 
   /** A restore that skips no version hides the change that had its version. */
-  private ChangeDetails decodeDetails(long version, ByteBuffer encoded) {
-    ChangeDetails details = HistoryCodec.decodeDetails(encoded);
+  private ChangeDetails decodeDetails(long version, byte[] encoded) {
+    ChangeDetails details = HistoryCodec.decodeDetails(ByteBuffer.wrap(encoded));
     return details.kind() == HistoryKind.RESTORE && isUndone(version - 1)
         ? new ChangeDetails(HistoryKind.RESTORE, Actor.SYSTEM, List.of())
         : details;

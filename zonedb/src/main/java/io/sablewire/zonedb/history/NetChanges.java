@@ -26,15 +26,23 @@ public final class NetChanges {
   /** Appends changes that follow those added so far. */
   public void addChanges(Collection<RRsetChange> later) {
     for (RRsetChange change : later) {
-      Key key = new Key(change.name(), change.type());
-      RRsetChange earlier = changes.get(key);
-      RRsetChange merged =
+      RRsetChange earlier = changes.get(new Key(change.name(), change.type()));
+      replaceChange(
           earlier == null
               ? change
-              : new RRsetChange(change.name(), change.type(), earlier.before(), change.after());
-      changes.put(key, merged);
-      byteCount += merged.estimateBytes() - (earlier == null ? 0 : earlier.estimateBytes());
+              : new RRsetChange(change.name(), change.type(), earlier.before(), change.after()));
     }
+  }
+
+  /** Sets both values of one RRset. */
+  public void replaceChange(RRsetChange change) {
+    RRsetChange replaced = changes.put(new Key(change.name(), change.type()), change);
+    byteCount += change.estimateBytes() - (replaced == null ? 0 : replaced.estimateBytes());
+  }
+
+  /** Returns all RRsets that were changed, in canonical order. */
+  public Collection<RRsetChange> getAll() {
+    return changes.values();
   }
 
   public long estimateBytes() {

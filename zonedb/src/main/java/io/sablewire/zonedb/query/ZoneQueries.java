@@ -120,7 +120,11 @@ public final class ZoneQueries {
   public Optional<Change> findChange(DnsName domain, long version) throws SQLException {
     return findRow(
         Partitions.getPartition(domain),
-        "SELECT * FROM changes WHERE domain = ? AND version = ?",
+        """
+        SELECT version, history_token, previous_token, zone_id, kind, name_keys, types, setting_names,
+          zone_status
+        FROM changes WHERE domain = ? AND version = ?
+        """,
         row -> Rows.readChange(row, domain),
         domain.toString(),
         version);

@@ -100,6 +100,7 @@ public final class WorkingSet {
   final Map<Long, Long> zoneIdsByRetiredGeneration = new LinkedHashMap<>();
   final List<RetainedGeneration> retainedGenerations = new ArrayList<>();
 
+  private final HistoryRows history = new HistoryRows();
   private final BiMap<String, DnsName> domainsByText = HashBiMap.create();
 
   WorkingSet() {}
@@ -156,8 +157,27 @@ public final class WorkingSet {
 
   /** Returns a mutable copy of the RRsets of a name that was read, by type. */
   public SortedMap<Integer, RRset> copyRRsets(NameAddress address) {
+    return new TreeMap<>(getRRsets(address));
+  }
+
+  /** Like {@link #copyRRsets}, but the caller must not modify the result. */
+  public SortedMap<Integer, RRset> getRRsets(NameAddress address) {
     StoredName stored = requireNonNull(storedNames.get(address), "The name was not read");
-    return new TreeMap<>(modifiedNames.getOrDefault(address, stored.rrsets()));
+    return modifiedNames.getOrDefault(address, stored.rrsets());
+  }
+
+  /** Returns whether the name was read. */
+  public boolean hasName(NameAddress address) {
+    return storedNames.containsKey(address);
+  }
+
+  public HistoryRows getHistory() {
+    return history;
+  }
+
+  /** Returns whether one of {@link LockRequest#generations} can still become live. */
+  public boolean isImporting(long generation) {
+    return zoneIdsByImportingGeneration.containsKey(generation);
   }
 
   /** Returns the size of the RDATA that was read at {@code addresses}. */

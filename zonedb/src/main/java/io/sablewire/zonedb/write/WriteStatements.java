@@ -53,16 +53,16 @@ final class WriteStatements {
       """
       INSERT INTO changes
         (domain, version, history_token, previous_token, zone_id, kind, name_keys, types, setting_names,
-          zone_status, request_id, request_fingerprint)
+          zone_status, request_id, request_fingerprint, details)
       SELECT domain, version, token, previous, zone_id, kind, coalesce(names::bytea[], ARRAY[name]),
         coalesce(types::int[], ARRAY[type]), coalesce(settings::text[], '{}'), zone_status,
-        request_id::uuid, CASE WHEN request_id IS NOT NULL THEN fingerprint END
+        request_id::uuid, CASE WHEN request_id IS NOT NULL THEN fingerprint END, details
       FROM (SELECT unnest(?::text[]) AS domain, unnest(?::bigint[]) AS version,
         unnest(?::bigint[]) AS token, unnest(?::bigint[]) AS previous, unnest(?::bigint[]) AS zone_id,
         unnest(?::text[]) AS kind, unnest(?::text[]) AS names, unnest(?::bytea[]) AS name,
         unnest(?::text[]) AS types, unnest(?::int[]) AS type, unnest(?::text[]) AS settings,
         unnest(?::text[]) AS zone_status,
-        unnest(?::text[]) AS request_id, unnest(?::int[]) AS fingerprint) AS new
+        unnest(?::text[]) AS request_id, unnest(?::int[]) AS fingerprint, unnest(?::bytea[]) AS details) AS new
       """;
 
   // IS NOT DISTINCT FROM keeps the planner from using the primary key.
@@ -222,7 +222,8 @@ final class WriteStatements {
                     : formatArray(change.settingNames(), name -> name)),
         toOptionalTexts(changes, change -> Objects.toString(change.status(), null)),
         toOptionalTexts(requestIds, found -> found.map(id -> id.id().toString()).orElse(null)),
-        toInts(requestIds, found -> found.map(RequestId::getStoredFingerprint).orElse(0)));
+        toInts(requestIds, found -> found.map(RequestId::getStoredFingerprint).orElse(0)),
+        toByteArrays(changes, rows.getHistory()::getEncodedDetails));
   }
 
   /** Returns a {@code text[]} parameter whose elements may be null. */

@@ -283,6 +283,10 @@ public final class WriteTransaction implements AutoCloseable {
     }
   }
 
+  void executeQueries(Pipeline queries) throws SQLException {
+    queries.execute(connection);
+  }
+
   private void readMissingNames(Collection<NameAddress> addresses) throws SQLException {
     List<NameAddress> queries =
         addresses.stream().filter(name -> !rows.storedNames.containsKey(name)).distinct().toList();

@@ -1,0 +1,104 @@
+package io.sablewire.api.history;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.primitives.Longs;
+import io.sablewire.api.http.ApiRequest;
+import io.sablewire.api.http.ApiResponse;
+import io.sablewire.api.http.JsonInput;
+import io.sablewire.api.http.RouteGroup;
+import io.sablewire.api.http.Routes;
+import io.sablewire.api.routes.ZoneAccess;
+import io.sablewire.api.write.ZoneTarget;
+import io.sablewire.api.write.ZoneWriter;
+import io.sablewire.core.model.DnsName;
+import io.sablewire.core.model.NameKey;
+import io.sablewire.core.rdata.RecordTypes;
+import io.sablewire.zonedb.ZoneDatabase;
+import io.sablewire.zonedb.history.ZoneHistory;
+import io.sablewire.zonedb.query.ZoneQueries;
+import io.sablewire.zonedb.query.ZoneRow;
+import io.vertx.core.http.HttpMethod;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.util.Objects;
+
+/** Lists a zone's history, and reverts to one of its versions. */
+public final class HistoryRoutes implements RouteGroup {
+  private static final String ALLOW_MASS_DELETION = "allow_mass_deletion";
+
+  private final ZoneQueries zones;
+  private final ZoneHistory history;
+  private final ZoneReverter reverter;
+
+  public HistoryRoutes(ZoneWriter writer, ZoneDatabase database) {
+    zones = new ZoneQueries(database);
+    history = new ZoneHistory(database);
+    reverter = new ZoneReverter(writer, database);
+  }
+
+  @Override
+  public void registerRoutes(Routes routes) {
+    routes.addBlocking(
+        HttpMethod.GET,
+        "/v1/zones/:id/history",
+        this::listChanges,
+        "name",
+        "type",
+        "since_version",
+        "cursor",
+        "limit");
+    routes.addBlocking(
+        HttpMethod.POST, "/v1/zones/:id/revert", this::revertZone, ALLOW_MASS_DELETION);
+  }
+
+  private ApiResponse listChanges(ApiRequest request) throws SQLException {
+    ZoneRow row = ZoneAccess.readZoneOrTombstone(zones, request);
+    DnsName domain = row.zone().domain();
+    NameKey name =
+        request.getQueryParameter("name", text -> domain.relativize(DnsName.parse(text)));
+    Integer type = request.getQueryParameter("type", RecordTypes::parseType);
+    Long sinceVersion =
+        request.getQueryParameter("since_version", text -> parseNumber(text, "a version"));
+    Long cursor =
+        request.getQueryOption(
+            "cursor", text -> parseNumber(text, "the next_cursor of a previous page"));
+    long afterVersion =
+        Math.max(
+            Objects.requireNonNullElse(sinceVersion, 0L), Objects.requireNonNullElse(cursor, 0L));
+    return ApiResponse.ok(
+        new HistoryLister(history, row.zone(), name, type)
+            .listChanges(afterVersion, row.zoneVersion(), request.getLimit()));
+  }
+
+  private ApiResponse revertZone(ApiRequest request)
+      throws IOException, SQLException, InterruptedException {
+    ZoneTarget target = request.getZoneTarget();
+    // The copy of a saved request gets its reply even if the zone has been deleted since.
+    ZoneRow row = ZoneAccess.readZoneOrTombstone(zones, request);
+    if (row.isDeleted() && !zones.isRequestSaved(target.zoneId(), target.guard().requestId())) {
+      throw ZoneAccess.createNotFoundError(request);
+    }
+    JsonInput body = request.parseBody("version", ALLOW_MASS_DELETION);
+    long version = body.getMember("version").getNonNegativeLong();
+    boolean allowsMassDeletion =
+        body.isMemberTrue(ALLOW_MASS_DELETION)
+            || Objects.equals(
+                request.getQueryParameter(ALLOW_MASS_DELETION, HistoryRoutes::parseBoolean), true);
+    return ApiResponse.ofVersion(
+        200, reverter.revertZone(target, row.zone(), version, allowsMassDeletion));
+  }
+
+  private static boolean parseBoolean(String text) {
+    checkArgument(text.equals("true") || text.equals("false"), "expected true or false");
+    return text.equals("true");
+  }
+
+  private static long parseNumber(String text, String expected) {
+    Long number = Longs.tryParse(text);
+    if (number == null || number < 0) {
+      throw new IllegalArgumentException("expected " + expected);
+    }
+    return number;
+  }
+}
