@@ -1,5 +1,6 @@
 package io.sablewire.cli.client;
 
+import com.google.common.collect.ImmutableMultiset;
 import com.google.common.net.HostAndPort;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -89,10 +90,15 @@ public final class DnsProbe {
     }
   }
 
-  /** Polls until the answer section holds exactly {@code expectedRdata}, in order. */
+  /** Polls until the answer section holds exactly {@code expectedRdata}, in any order. */
   public Message waitUntilAnswer(
       String name, int type, List<String> expectedRdata, Duration timeout) {
     return waitUntil(
-        name, type, response -> getAnswerRdata(response).equals(expectedRdata), timeout);
+        name,
+        type,
+        response ->
+            ImmutableMultiset.copyOf(getAnswerRdata(response))
+                .equals(ImmutableMultiset.copyOf(expectedRdata)),
+        timeout);
   }
 }

@@ -2,6 +2,7 @@ package io.sablewire.edge.dns;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.concurrent.ThreadLocalRandom;
 import org.xbill.DNS.DClass;
 import org.xbill.DNS.ExtendedFlags;
 import org.xbill.DNS.Section;
@@ -91,19 +92,32 @@ final class ResponseEncoder {
   private boolean writeEntry(Response.Entry entry, int maxBytes) {
     int entryStart = buffer.position();
     int previousCount = recordCounts[entry.section()];
+    // Addresses begin at a random record, because many clients use only the first.
+    int length = entry.rrset().encodedRdata().length();
+    int type = entry.rrset().type();
+    int pivot =
+        type == Type.A || type == Type.AAAA ? ThreadLocalRandom.current().nextInt(length) : 0;
     boolean fits =
-        entry
-            .rrset()
-            .visitRecords(
-                (records, start, end) -> {
-                  writeRecord(entry, records, start, end);
-                  return buffer.position() <= maxBytes;
-                });
+        writeRecords(entry, pivot, length, maxBytes) && writeRecords(entry, 0, pivot, maxBytes);
     if (!fits) {
       buffer.position(entryStart);
       recordCounts[entry.section()] = previousCount;
     }
     return fits;
+  }
+
+  /** Writes the records whose last byte in the encoded RDATA is from {@code from} to {@code to}. */
+  private boolean writeRecords(Response.Entry entry, int from, int to, int maxBytes) {
+    return from == to
+        || entry
+            .rrset()
+            .visitRecords(
+                (records, start, end) -> {
+                  if (end > from && end <= to) {
+                    writeRecord(entry, records, start, end);
+                  }
+                  return buffer.position() <= maxBytes;
+                });
   }
 
   private void writeRecord(Response.Entry entry, byte[] records, int start, int end) {

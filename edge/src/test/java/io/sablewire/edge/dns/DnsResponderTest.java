@@ -3,6 +3,14 @@ package io.sablewire.edge.dns;
 import static io.sablewire.edge.dns.AnswerCase.createQuery;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sablewire.core.keys.EdgeKeys;
+import io.sablewire.core.model.DnsName;
+import io.sablewire.core.model.DomainVersion;
+import io.sablewire.core.plan.ScopeKind;
+import io.sablewire.core.store.BuildRecord;
+import io.sablewire.core.store.DomainState;
+import io.sablewire.core.store.ZoneState;
+import io.sablewire.core.store.ZoneSync;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -10,11 +18,13 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.xbill.DNS.ExtendedFlags;
 import org.xbill.DNS.Flags;
 import org.xbill.DNS.GenericEDNSOption;
@@ -52,6 +62,47 @@ class DnsResponderTest {
   private static void appendRecords(StringBuilder zone, String format, int count) {
     for (int index = 0; index < count; index++) {
       zone.append(format.formatted(index >> 8, index & 0xff, index + 1)).append('\n');
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"A 192.0.2.", "AAAA 2001:db8::"})
+  void rotatesAddresses(String prefix) throws IOException {
+    StringBuilder zone = new StringBuilder();
+    appendRecords(zone, "@ 5 " + prefix + "%3$d", 4);
+    fixture.addZone("pool", "{}", zone.toString());
+    Set<String> orders = new HashSet<>();
+    for (int i = 0; i < 200; i++) {
+      Message response = fixture.sendQuery("pool.", prefix.startsWith("AAAA") ? Type.AAAA : Type.A);
+      orders.add(
+          response.getSection(Section.ANSWER).stream()
+              .map(record -> record.rdataToString().replaceFirst(".*[.:]", ""))
+              .collect(Collectors.joining()));
+    }
+    assertThat(orders).containsExactlyInAnyOrder("1234", "2341", "3412", "4123");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void answersFromAHeldZoneOnlyIfItsKeysAreOfOneVersion(boolean isComplete) throws IOException {
+    // An earlier release set all three flags of a zone that it was rewriting, as this one has.
+    BuildRecord build = new BuildRecord(1, 2, ScopeKind.FULL, "", 0, 2, 0, 0, 0);
+    ZoneState held = ZoneState.createDefault(1).withSync(new ZoneSync.Held(0, build, isComplete));
+    fixture.store.state =
+        new DomainState(
+            DnsName.parse("z"),
+            new DomainVersion(2, 2),
+            2,
+            2,
+            EdgeKeys.FORMAT_VERSION,
+            List.of(1L),
+            List.of(held),
+            null,
+            null,
+            1);
+    for (String name : List.of("z.", "absent.z.")) {
+      assertThat(fixture.sendQuery(name, Type.A).getRcode() != Rcode.SERVFAIL)
+          .isEqualTo(isComplete);
     }
   }
 
