@@ -2,14 +2,21 @@ package io.sablewire.edge.dns;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.sablewire.core.keys.EdgeKeys;
 import io.sablewire.core.model.DnsName;
+import io.sablewire.core.model.DomainVersion;
+import io.sablewire.core.plan.ScopeKind;
+import io.sablewire.core.store.BuildRecord;
 import io.sablewire.core.store.DomainState;
 import io.sablewire.core.store.EdgeBatch;
 import io.sablewire.core.store.Failure;
+import io.sablewire.core.store.PendingActivation;
+import io.sablewire.core.store.ZoneState;
+import io.sablewire.core.store.ZoneSync;
 import io.sablewire.edge.replica.EdgeStore;
 import io.sablewire.edge.replica.RocksSettings;
-import io.sablewire.store.TestBatches;
 import io.sablewire.store.format.Frames;
 import io.sablewire.store.format.StoreCodec;
 import java.io.IOException;
@@ -49,6 +56,7 @@ final class MissingDomainTest {
     assertThat(queryRcode("www.child.shop.test.")).isEqualTo(Rcode.SERVFAIL);
     assertThat(queryRcode("www.other.shop.test.")).isEqualTo(Rcode.REFUSED);
 
+    applyHeldActivation(2, false);
     reopenStore();
     assertThat(queryRcode("www.child.shop.test.")).isEqualTo(Rcode.SERVFAIL);
 
@@ -59,6 +67,9 @@ final class MissingDomainTest {
   @Test
   void servesTheLastBuiltVersionOfADomainWithoutAnOwner() throws IOException {
     applyState(1, FAILURE);
+    assertThat(queryRcode("www.child.shop.test.")).isEqualTo(Rcode.REFUSED);
+
+    applyHeldActivation(2, true);
     assertThat(queryRcode("www.child.shop.test.")).isEqualTo(Rcode.REFUSED);
   }
 
@@ -72,14 +83,35 @@ final class MissingDomainTest {
         .forEach(Uninterruptibles::joinUninterruptibly);
   }
 
+  private void applyHeldActivation(long version, boolean isPreviousOwnerKnown) {
+    BuildRecord build = new BuildRecord(7, 2, ScopeKind.FULL, "", 0, 2, 0, 0, 0);
+    ZoneState zone = ZoneState.createDefault(7).withSync(new ZoneSync.Held(0, build, false));
+    applyState(
+        version, List.of(zone), new PendingActivation(7, 2, 2, 0, isPreviousOwnerKnown), null);
+  }
+
   private void applyState(long version, @Nullable Failure failure) {
+    applyState(version, List.of(), null, failure);
+  }
+
+  private void applyState(
+      long version,
+      List<ZoneState> zones,
+      @Nullable PendingActivation activation,
+      @Nullable Failure failure) {
     batchId++;
     DomainState state =
-        StoreCodec.decodeState(
-            StoreCodec.encodeState(TestBatches.createState(CHILD.toString(), batchId, failure))
-                .toBuilder()
-                .setVersion(version)
-                .build());
+        new DomainState(
+            CHILD,
+            new DomainVersion(version, version),
+            batchId,
+            batchId,
+            EdgeKeys.FORMAT_VERSION,
+            Lists.transform(zones, ZoneState::zoneId),
+            zones,
+            activation,
+            failure,
+            version);
     byte[] payload =
         StoreCodec.encodeRecord(new EdgeBatch(batchId - 1, state, List.of(), List.of()));
     store.applyFrames(List.of(Frames.encodeFrame(payload)), _ -> {});

@@ -7,13 +7,13 @@ import com.google.protobuf.ByteString;
 import io.sablewire.core.keys.EdgeKeys;
 import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.DnsName;
+import io.sablewire.core.model.DomainVersion;
 import io.sablewire.core.model.Partitions;
 import io.sablewire.core.store.BatchGuard;
 import io.sablewire.core.store.DomainState;
 import io.sablewire.core.store.EdgeBatch;
 import io.sablewire.core.store.Failure;
 import io.sablewire.core.store.Mutation;
-import io.sablewire.store.TestBatches;
 import io.sablewire.store.format.Frames;
 import io.sablewire.store.format.StoreCodec;
 import io.sablewire.store.proto.LogFormat.Batch;
@@ -191,13 +191,17 @@ final class GuardShortcutTest {
     long batchId = ++lastBatchId;
     Failure failure = hasOpenWork ? new Failure("malformed row", false) : null;
     DomainState state =
-        StoreCodec.decodeState(
-            StoreCodec.encodeState(
-                    TestBatches.createState(parent.domain().toString(), batchId, failure))
-                .toBuilder()
-                .setVersion(parent.version().number() + 1)
-                .setSequence(parent.sequence() + 1)
-                .build());
+        new DomainState(
+            parent.domain(),
+            new DomainVersion(parent.version().number() + 1, batchId),
+            batchId,
+            parent.sequence() + 1,
+            EdgeKeys.FORMAT_VERSION,
+            List.of(),
+            List.of(),
+            null,
+            failure,
+            parent.serial() + 1);
     Mutation put =
         new Mutation.Put(
             EdgeKeys.getDomainKey(parent.domain()), Bytes.wrap(Longs.toByteArray(batchId)));
