@@ -16,7 +16,6 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -104,16 +103,17 @@ final class GiantScenarios {
         name + "_keys_written", findMaximum(fetchBuilds(sablewire, zone).limit(1), "keys_written"));
   }
 
-  /** Returns the bytes of images and patches that the last edge node has downloaded. */
+  /** Returns the bytes of images and patches that all edge nodes have downloaded. */
   private static long fetchImageBytes(SablewireTarget sablewire) {
     return NodeSnapshot.captureCluster(sablewire.getController().readClusterFile(), 0)
         .values()
         .stream()
-        .map(node -> node.samples().get("sablewire_edge_image_bytes_received_total"))
-        .filter(Objects::nonNull)
-        .toList()
-        .getLast()
-        .longValue();
+        .mapToLong(
+            node ->
+                node.samples()
+                    .getOrDefault("sablewire_edge_image_bytes_received_total", 0.0)
+                    .longValue())
+        .sum();
   }
 
   /** Imports {@code revision}. The result runs from the first byte until every node serves it. */

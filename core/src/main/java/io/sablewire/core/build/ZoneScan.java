@@ -8,8 +8,11 @@ import io.sablewire.core.model.DnsName;
 import io.sablewire.core.model.DomainVersion;
 import io.sablewire.core.model.NameRecords;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -77,13 +80,18 @@ public final class ZoneScan {
   <T> boolean scanNames(
       BiFunction<KeyRange, List<NameRecords>, T> converter, Predicate<T> consumer) {
     Deque<CompletableFuture<Page<T>>> pending = new ArrayDeque<>();
-    Bytes unsplit = ImageKeys.NAMES.from();
+    Iterator<KeyRange> ranges = Collections.emptyIterator();
+    CompletableFuture<List<KeyRange>> nextRanges = startSplit(ImageKeys.NAMES.from());
     try {
-      while (!pending.isEmpty() || ImageKeys.NAMES.contains(unsplit)) {
-        while (pending.size() < context.parallelism() && ImageKeys.NAMES.contains(unsplit)) {
-          KeyRange range = new KeyRange(unsplit, findSplitKey(unsplit));
-          pending.addLast(startRead(range, converter));
-          unsplit = range.to();
+      while (!pending.isEmpty() || ranges.hasNext() || nextRanges != null) {
+        while (pending.size() < context.parallelism() && (ranges.hasNext() || nextRanges != null)) {
+          if (nextRanges != null && !ranges.hasNext()) {
+            List<KeyRange> split = nextRanges.join();
+            ranges = split.iterator();
+            Bytes end = split.getLast().to();
+            nextRanges = ImageKeys.NAMES.contains(end) ? startSplit(end) : null;
+          }
+          pending.addLast(startRead(ranges.next(), converter));
         }
         Page<T> page = pending.removeFirst().join();
         if (isLive && page.row().zones().stream().noneMatch(it -> it.generation() == generation)) {
@@ -112,11 +120,22 @@ public final class ZoneScan {
     return isLive ? context.standby() : context.primary();
   }
 
-  /** Any split is correct, and an even one is fast. */
-  private Bytes findSplitKey(Bytes from) {
+  private CompletableFuture<List<KeyRange>> startSplit(Bytes from) {
+    return CompletableFuture.supplyAsync(() -> splitRanges(from), context.executor());
+  }
+
+  /** Cuts the next ranges of about a page. Any cut is correct, and an even one is fast. */
+  private List<KeyRange> splitRanges(Bytes start) {
+    List<KeyRange> ranges = new ArrayList<>();
     try (ZoneSnapshot snapshot = getPreferredSnapshots().get()) {
-      return snapshot.findSplitKey(generation, new KeyRange(from, ImageKeys.NAMES.to()), pageRows);
+      for (Bytes from = start;
+          ranges.size() < 2 * context.parallelism() && ImageKeys.NAMES.contains(from);
+          from = ranges.getLast().to()) {
+        KeyRange rest = new KeyRange(from, ImageKeys.NAMES.to());
+        ranges.add(new KeyRange(from, snapshot.findSplitKey(generation, rest, pageRows)));
+      }
     }
+    return ranges;
   }
 
   private <T> CompletableFuture<Page<T>> startRead(
