@@ -23,10 +23,10 @@ import java.util.Map;
  */
 final class RestoreMonitor {
   /** Above the outbox's longest delay between two events of a domain. */
+  private static final Duration STALL_TIMEOUT = Duration.ofMinutes(2);
+
   /** The scan of a large zone writes no batch until it ends. */
   private static final Duration SCAN_TIMEOUT = Duration.ofMinutes(30);
-
-  private static final Duration STALL_TIMEOUT = Duration.ofMinutes(2);
 
   private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
   private static final Duration REPORT_INTERVAL = Duration.ofSeconds(10);
