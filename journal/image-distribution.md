@@ -30,13 +30,16 @@ One of three roots had the file, and roots could send at four times a relay's ra
 | --- | --- | --- | --- | --- | --- | --- |
 | 8, 369 MB, 64 MiB/s | 5.5 | 6.2, 7.2, 7.2 | 0.88, 1.03 | 4.1 | 1.4 | 0.6% |
 | 48, 106 MB, 8 MiB/s | 12.6 | 14.8, 17.5, 17.7 | 0.88, 1.27 | 7.5 | 3.4 | 5% |
+| The same, repeated | 12.6 | 15.0, 17.4, 19.4 | 1.06, 1.17 | 7.6 | 6.4 | 3% |
 | The same; one of each region's two first-level relays sends at a 30th of the rate | 12.6 | 15.8, 19.9, 20.2 | 0.94, 1.37 | 9.4 | 2.7 | 6% |
 | The same without slow relays; the floor for a preferred peer is 128 KiB/s | 12.6 | 13.8, 16.7, 17.0 | 0.92, 1.15 | 7.6 | 3.3 | 4% |
 | The same, and a near peer is preferred however much slower it is | 12.6 | 16.3, 18.1, 21.2 | 1.11, 1.37 | 6.7 | 6.2 | 4% |
 | 144, 37 MB, 3 MiB/s | 11.7 | 22.3, 24.8, 25.0 | 1.08, 1.40 | 12.3 | 2.6 | 16% |
 
-Each node uploads about one copy. **A long link carries about three, not one.** My guess was that the scaled-down rates kept near peers below the floor of 1 MiB/s; the fourth row refutes it.
-The likely cause, not measured, is that several nodes of a region request the same chunk before any has it. Announcing requested chunks would be the next step.
+Each node uploads about one copy. **A region of 12 or 36 relays receives 3 to 6 copies, not one.** The roots send it about 1.4; the rest comes from far relays.
+That figure differs twofold between equal runs, so the two variants of the preference rule show no effect.
+I guessed that several nodes of a region request the same chunk before any has it, and had nodes announce their requests to far peers. Two runs gave 8.7 and 3.3 copies,
+on a machine so overloaded that they took 70 to 80 s. That proves nothing, so the change was dropped. The cause is unknown; measure it on separate machines.
 The last row has only 140 chunks, each of which takes 20 times as long as at full size, so it probably overstates the duplicates and the time.
 
 The first row used 14 s of CPU for each GB that a node received and sent on, including the JIT compiler. The goal is 10 s for 1.1 GB, with TLS.
