@@ -1050,11 +1050,12 @@ components:
           items:
             type: object
             additionalProperties: false
-            required: [name, parent, position, lag_ms, reachable, serving]
+            required: [name, parent, position, lag_ms, data_age_ms, reachable, serving]
             properties:
               name: {type: string}
               parent: {type: [string, "null"]}
               position: {type: integer, format: int64}
               lag_ms: {type: integer, format: int64}
+              data_age_ms: {type: [integer, "null"], format: int64, description: Time since the node was last known to be current.}
               reachable: {type: boolean}
               serving: {type: boolean}

@@ -26,6 +26,7 @@ public final class OperationsRoutes implements RouteGroup {
       @Nullable String parent,
       long position,
       long lagMs,
+      @Nullable Long dataAgeMs,
       boolean reachable,
       boolean serving) {
     static EdgeBody from(Site site) {
@@ -34,8 +35,9 @@ public final class OperationsRoutes implements RouteGroup {
           site.getParent().isEmpty() ? null : site.getParent(),
           site.getPosition(),
           site.getLagMillis(),
+          computeDataAgeMillis(site),
           site.getIsReachable(),
-          site.getIsServing());
+          ClusterMonitor.isAnswering(site));
     }
   }
 
@@ -90,6 +92,27 @@ public final class OperationsRoutes implements RouteGroup {
                     .filter(ClusterMonitor::isAnswering)
                     .forEach(site -> gauge.call(site.getLagMillis() / 1e3, site.getName())))
         .register(metrics);
+    GaugeWithCallback.builder()
+        .name("sablewire_site_data_age_seconds")
+        .help("Time since each edge node was last known to be current, also if it is unreachable")
+        .labelNames("site")
+        .callback(
+            gauge -> {
+              for (Site site : store.listSites()) {
+                Long ageMillis = computeDataAgeMillis(site);
+                if (ageMillis != null) {
+                  gauge.call(ageMillis / 1e3, site.getName());
+                }
+              }
+            })
+        .register(metrics);
+  }
+
+  /** Returns null if the node has reported no time. The age grows while it is unreachable. */
+  private static @Nullable Long computeDataAgeMillis(Site site) {
+    return site.getCurrentEpochMillis() == 0
+        ? null
+        : Math.max(0, System.currentTimeMillis() - site.getCurrentEpochMillis());
   }
 
   @Override

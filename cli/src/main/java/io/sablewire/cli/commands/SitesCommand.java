@@ -24,7 +24,8 @@ public final class SitesCommand {
                     "parent",
                     "reachable",
                     "serving",
-                    "lag_ms"));
+                    "lag_ms",
+                    "data_age_ms"));
   }
 
   @Command(
