@@ -96,6 +96,15 @@ final class NodeMonitor<T> {
     return ordinal;
   }
 
+  /** Returns the first node after {@code nodeIndex} that is not silent, or the next if all are. */
+  int findNextAnsweringNode(int nodeIndex) {
+    int index = silentNodes.nextClearBit(nodeIndex + 1);
+    if (index >= nodes.size()) {
+      index = silentNodes.nextClearBit(0);
+    }
+    return index < nodes.size() ? index : (nodeIndex + 1) % nodes.size();
+  }
+
   boolean isSilent(int nodeIndex) {
     return silentNodes.get(nodeIndex);
   }

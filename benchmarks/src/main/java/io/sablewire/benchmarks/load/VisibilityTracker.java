@@ -182,7 +182,7 @@ final class VisibilityTracker implements AutoCloseable {
     int queryCount = 1;
     if (watch.confirmedNodes.isEmpty() && (!hasRemoteNodes || watch.requiredNodeCount == 1)) {
       // While any one node lacks the change, so does the slowest: one query per interval suffices.
-      watch.nextNodeIndex = (watch.nextNodeIndex + 1) % nodeCount;
+      watch.nextNodeIndex = monitor.findNextAnsweringNode(watch.nextNodeIndex);
       sendPoll(watch, watch.nextNodeIndex);
     } else {
       queryCount = queryUnconfirmedNodes(watch);

@@ -180,6 +180,24 @@ final class LoadDriverTest {
   }
 
   @Test
+  void readsBackFromTheNodesThatAnswer() throws Exception {
+    edges.getFirst().isCatchingUp = true;
+    // More nodes than a change has polls before its timeout.
+    for (int i = 0; i < 500; i++) {
+      edges.add(new FakeEdge());
+      edges.getLast().isCatchingUp = true;
+    }
+    startDriver(Duration.ofSeconds(4), this::writeToAllEdges);
+    runChanges(newNames);
+    while (findings.getCounts().getOrDefault(Kind.NODE_NOT_ANSWERING, 0L) < 501) {
+      Thread.sleep(10);
+    }
+
+    assertThat(driver.readBackRegisters()).isEqualTo(CHANGE_COUNT);
+    assertThat(findings.getCounts()).doesNotContainKey(Kind.LOST_CHANGE);
+  }
+
+  @Test
   void measuresAndChecksNodesThroughSiteProbe() throws Exception {
     try (SiteProbe probe =
             new SiteProbe(
