@@ -78,12 +78,23 @@ public record NodeProcess(NodeContext context) {
   /** Configures the node, and returns the shell script that runs it in the foreground. */
   public Path prepareScript(boolean isBootstrap) throws Exception {
     waitForFreePorts();
+    flushConfiguration();
     List<String> command =
         Commands.concatenate(
             TestNetwork.createHostPrefix(context.node()),
             RoleDriver.create(context).prepareCommand(isBootstrap));
     return PrivateFiles.write(
         resolveStateFile(".sh"), "exec " + Commands.quoteForShell(command) + "\n");
+  }
+
+  /**
+   * The user has copied these files, and after a power loss the node's data is useless without
+   * them.
+   */
+  private void flushConfiguration() throws IOException {
+    for (Path directory : List.of(context.clusterDirectory(), context.getDirectory())) {
+      PrivateFiles.flushFiles(directory);
+    }
   }
 
   /** Starts the node in its own session, unless it is running. */

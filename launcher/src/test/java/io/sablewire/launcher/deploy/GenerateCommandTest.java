@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sablewire.launcher.local.ClusterFile;
 import io.sablewire.launcher.node.ClusterLayout;
+import io.sablewire.launcher.node.FlushRecorder;
 import io.sablewire.launcher.node.NodeProcess;
 import io.sablewire.launcher.node.NodeSpec;
 import io.sablewire.launcher.node.Role;
@@ -74,6 +75,25 @@ class GenerateCommandTest {
     assertThat(runGenerate(HOSTS, "--allow-insecure")).isZero();
     assertThat(copy).hasContent(otherKey + key);
     assertThat(output.resolve("hosts/a/nodes/edge-1/encryption-key")).doesNotExist();
+  }
+
+  @Test
+  void flushesACopiedConfigurationBeforeANodeStarts() throws Throwable {
+    runGenerate(
+        "database 127.0.0.1\nlog 127.0.0.1\napi 127.0.0.1\nbuilder 127.0.0.1 admin=29987\nedge 127.0.0.1\n",
+        "--small");
+    Path host = output.resolve("hosts/127.0.0.1");
+    HostNodes nodes = CommandLine.populateCommand(new HostNodes(), "--dir=" + host, "builder");
+
+    assertThat(
+            FlushRecorder.listFlushedPaths(
+                output, () -> nodes.openNodes().processes().getFirst().prepareScript(false)))
+        .contains(
+            host.resolve("layout.json"),
+            host.resolve("nodes/builder-1/cluster-token"),
+            host.resolve("nodes/builder-1/ca.pem"),
+            host.resolve("nodes"),
+            host.getParent());
   }
 
   @Test

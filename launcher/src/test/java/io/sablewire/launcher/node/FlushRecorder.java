@@ -7,10 +7,11 @@ import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.function.Executable;
 
 /** Observes the calls of {@code FileChannel.force}. */
-final class FlushRecorder {
+public final class FlushRecorder {
   private FlushRecorder() {}
 
-  static List<Path> listFlushedPaths(Path temporaryDirectory, Executable action) throws Throwable {
+  public static List<Path> listFlushedPaths(Path temporaryDirectory, Executable action)
+      throws Throwable {
     Path recordingFile = temporaryDirectory.resolve("flushes.jfr");
     try (Recording recording = new Recording()) {
       recording.enable("jdk.FileForce").withoutThreshold();
