@@ -3,6 +3,7 @@ package io.sablewire.runtime;
 import com.google.common.base.Throwables;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
+import java.util.function.IntPredicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.kafka.clients.admin.Admin;
@@ -19,7 +20,8 @@ public final class DamagedBatches {
   /** Kafka throws a plain {@link KafkaException}, which names the partition only in its message. */
   private static final Pattern MESSAGE =
       Pattern.compile(
-          "(?:Record batch for partition|corrupt message when fetching offset \\d+ for topic-partition) (\\S+)-(\\d+)");
+          "(?:Record (?:batch )?for partition|corrupt message when fetching offset \\d+ for topic-partition"
+              + "|when fetching the next record from) (\\S+)-(\\d+)");
 
   private DamagedBatches() {}
 
@@ -35,11 +37,19 @@ public final class DamagedBatches {
     }
     TopicPartition partition =
         new TopicPartition(matcher.group(1), Integer.parseInt(matcher.group(2)));
+    return tryMoveLeadership(kafka, partition, _ -> true);
+  }
+
+  /** Makes the next in-sync replica the leader, if the current one's id {@code isDamaged}. */
+  public static boolean tryMoveLeadership(
+      KafkaOptions kafka, TopicPartition partition, IntPredicate isDamaged)
+      throws InterruptedException {
     try (Admin admin = Admin.create(kafka.createAdminProperties("damaged-batch"))) {
       TopicPartitionInfo info =
           KafkaTopics.describePartitions(admin, partition.topic()).get(partition.partition());
       List<Integer> inSyncIds = info.isr().stream().map(broker -> broker.id()).sorted().toList();
       if (info.leader() == null
+          || !isDamaged.test(info.leader().id())
           || inSyncIds.size() < 2
           || admin.listPartitionReassignments().reassignments().get().containsKey(partition)) {
         return false;

@@ -18,12 +18,33 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** One flipped bit in the leader's copy of a Kafka batch, while both followers are intact. */
 class DamagedBatchTest {
-  @Test
-  void readsTheBatchFromAnotherBroker() throws Exception {
+  /**
+   * A byte of a batch, counted from its end if negative, and the bit to flip. Kafka's checksum
+   * covers only the payload.
+   */
+  enum Field {
+    PAYLOAD(-5, 1),
+    BASE_OFFSET(5, 1),
+    LENGTH(9, 1),
+    MAGIC(16, 4);
+
+    final int position;
+    final int mask;
+
+    Field(int position, int mask) {
+      this.position = position;
+      this.mask = mask;
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void readsTheBatchFromAnotherBroker(Field field) throws Exception {
     try (TestCluster cluster =
             TestCluster.start(
                 "--small", "--brokers=3", "--set=builder:audit-interval-seconds=10000");
@@ -44,12 +65,13 @@ class DamagedBatchTest {
       cluster.stopNode("api-1");
       new RevocationLog(cluster.readFile().createKafkaOptions()).appendKeys(Set.of("revoked"));
       damageLastBatch(
+          field,
           cluster,
           admin,
           KafkaTopics.CHANGES,
           Partitions.getIndex(DnsName.parse("shop.test"), KafkaTopics.CHANGE_PARTITION_COUNT));
-      damageLastBatch(cluster, admin, KafkaTopics.EDGE_LOG, 0);
-      damageLastBatch(cluster, admin, KafkaTopics.REVOCATIONS, 0);
+      damageLastBatch(field, cluster, admin, KafkaTopics.EDGE_LOG, 0);
+      damageLastBatch(field, cluster, admin, KafkaTopics.REVOCATIONS, 0);
 
       cluster.startAll();
 
@@ -65,8 +87,8 @@ class DamagedBatchTest {
     }
   }
 
-  private static void damageLastBatch(TestCluster cluster, Admin admin, String topic, int partition)
-      throws Exception {
+  private static void damageLastBatch(
+      Field field, TestCluster cluster, Admin admin, String topic, int partition) throws Exception {
     int leaderId = KafkaTopics.describePartitions(admin, topic).get(partition).leader().id();
     String segment = "%s-%d/%020d.log".formatted(topic, partition, 0);
     try (Stream<Path> paths = Files.walk(cluster.getDataDirectory("log-" + leaderId));
@@ -74,11 +96,16 @@ class DamagedBatchTest {
             new RandomAccessFile(
                 paths.filter(path -> path.endsWith(segment)).findAny().orElseThrow().toFile(),
                 "rw")) {
-      long offset = file.length() - 5;
+      long batchPosition = 0;
+      for (long next = 0; next < file.length(); next += 12 + file.readInt()) {
+        batchPosition = next;
+        file.seek(next + 8);
+      }
+      long offset = (field.position < 0 ? file.length() : batchPosition) + field.position;
       file.seek(offset);
       int value = file.read();
       file.seek(offset);
-      file.write(value ^ 1);
+      file.write(value ^ field.mask);
     }
   }
 }

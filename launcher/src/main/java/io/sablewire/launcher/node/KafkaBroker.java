@@ -29,6 +29,7 @@ public final class KafkaBroker {
     restart.waitForFreeSpace();
     restart.installExitProcedures();
     KafkaPatches.deferIndexFlushes();
+    KafkaPatches.checkBatchHeaders();
     CriticalThreads.startThread(
         "segment-truncator", new SegmentTruncator(topicDirectory, Duration.ofSeconds(5)));
     ClusterLayout layout = ClusterLayout.read(Path.of(arguments[2]));
@@ -66,6 +67,9 @@ public final class KafkaBroker {
           "partition-recovery",
           new PartitionRecovery(
               context.node().number(), options.createAdminProperties("partition-recovery")));
+      CriticalThreads.startThread(
+          "damaged-batches",
+          () -> BatchHeaders.moveDamagedPartitions(options, context.node().number()));
       if (layout.hasSeveralHosts()) {
         new SlowDiskMonitor(context.getDataDirectory()).startThreads();
         new QuorumMonitor(context.node().findPort("client")).startThread();

@@ -3,6 +3,7 @@ package io.sablewire.launcher.node;
 import static com.google.common.base.Preconditions.checkState;
 import static java.lang.constant.ConstantDescs.CD_Enum;
 import static java.lang.constant.ConstantDescs.CD_int;
+import static java.lang.constant.ConstantDescs.CD_long;
 import static java.lang.constant.ConstantDescs.CD_void;
 import static java.lang.constant.ConstantDescs.MTD_void;
 
@@ -117,6 +118,28 @@ final class KafkaPatches {
       Label end = code.newLabel();
       code.dup().aload(0).if_acmpeq(end).pop().aconst_null().labelBinding(end);
     }
+  }
+
+  /** Passes the result of every read of a log through {@link BatchHeaders#checkRead}. */
+  static void checkBatchHeaders() throws IOException, IllegalAccessException {
+    String packageName = IndexEntry.class.getPackageName();
+    ClassDesc resultType = ClassDesc.of(packageName, "FetchDataInfo");
+    MethodTypeDesc checkType =
+        MethodTypeDesc.of(resultType, resultType, ClassDesc.of(packageName, "LocalLog"), CD_long);
+    byte[] bytes =
+        transformMethod(
+            readClass(packageName + ".LocalLog"),
+            "read",
+            (code, element) -> {
+              if (element instanceof ReturnInstruction) {
+                code.aload(0)
+                    .lload(1)
+                    .invokestatic(
+                        ClassDesc.of(BatchHeaders.class.getName()), "checkRead", checkType);
+              }
+              code.with(element);
+            });
+    MethodHandles.privateLookupIn(IndexEntry.class, MethodHandles.lookup()).defineClass(bytes);
   }
 
   private static byte[] readClass(String name) throws IOException {
