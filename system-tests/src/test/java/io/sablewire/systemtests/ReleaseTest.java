@@ -82,12 +82,15 @@ class ReleaseTest {
         .endsWith("192.0.2.2");
     assertThat(dns.sendQuery("deleted.test", Type.MX).join().getRcode()).isEqualTo(Rcode.REFUSED);
     cluster.assertVerified();
-    // The first release had neither backups nor rollback points.
+    assertUsage(1, 9);
+
+// The first release had neither backups nor rollback points.
     boolean hasBackup = !archive.endsWith("0.1.0.tar.gz");
     if (hasBackup) {
       runRelease("zones", "rollback", "deleted.test", "--wait");
       assertThat(resolveRecords(dns, "deleted.test", Type.MX))
           .containsExactly("30 10 mail.deleted.test.");
+ assertUsage(2, 15);
       assertTokenLimits(data);
     }
 
@@ -110,7 +113,16 @@ class ReleaseTest {
       assertTokenLimits(data);
       runRelease("zones", "rollback", "deleted.test", "--wait");
       assertThat(resolveRecords(dns, "deleted.test", Type.MX)).hasSize(1);
+ assertUsage(2, 13);
       cluster.assertVerified();
+    }
+  }
+
+  private void assertUsage(int zoneCount, int recordCount) {
+    try (ApiClient api = cluster.createApiClient()) {
+      assertThat(api.fetchJson(ApiRequest.get("/v1/accounts/customer")).join().toString())
+          .contains("\"limits\":{\"zones\":null,\"records\":null,\"requests_per_second\":null}")
+          .contains("\"usage\":{\"zones\":%d,\"records\":%d}".formatted(zoneCount, recordCount));
     }
   }
 

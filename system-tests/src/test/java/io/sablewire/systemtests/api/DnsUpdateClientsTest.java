@@ -32,9 +32,7 @@ class DnsUpdateClientsTest {
   /** Pebble, the ACME test server, validates the challenge against the edge node. */
   @Test
   void issuesWildcardCertificateWithCertbot() throws Exception {
-    runCommand(
-        "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=pebble"
-            + " -addext subjectAltName=IP:127.0.0.1 -keyout key.pem -out certificate.pem");
+    UpdateTarget key = createChallengeKey();
     Files.writeString(
         directory.resolve("rfc2136.ini"),
         """
@@ -45,7 +43,7 @@ class DnsUpdateClientsTest {
         dns_rfc2136_algorithm = HMAC-SHA256
         """
             .formatted(
-                target.getHost(), target.address().getPort(), target.keyName(), target.secret()));
+                key.getHost(), key.address().getPort(), key.keyName(), key.secret()));
     try (PortRange ports = PortRange.reserve()) {
       Process pebble = startPebble(ports.getBasePort());
       try {
@@ -67,6 +65,30 @@ class DnsUpdateClientsTest {
         .contains("DNS:*." + zone.name());
     // Two challenges were added and removed.
     assertThat(OPERATOR.getVersion(zone)).isEqualTo(5);
+    assertThat(OPERATOR.listRRsets(zone)).isEmpty();
+  }
+
+  /** With these flags, lego asks no name server but the edge node. */
+  @Test
+  void issuesCertificateWithLego() throws Exception {
+    UpdateTarget key = createChallengeKey();
+    String edgeAddress = CLUSTER.readFile().findNodes(Role.EDGE).getFirst().dnsAddress();
+    try (PortRange ports = PortRange.reserve()) {
+      Process pebble = startPebble(ports.getBasePort());
+      try {
+        runCommand(
+            ("LEGO_CA_CERTIFICATES=certificate.pem RFC2136_NAMESERVER=%s:%d RFC2136_TSIG_KEY=%s"
+                    + " RFC2136_TSIG_SECRET=%s RFC2136_TSIG_ALGORITHM=hmac-sha256. RFC2136_POLLING_INTERVAL=5"
+                    + " lego --server https://127.0.0.1:%d/dir --accept-tos --email a@example.test --path lego"
+                    + " --dns rfc2136 --dns.resolvers %s --dns.disable-cp -d %s run")
+                .formatted(key.getHost(), key.address().getPort(), key.keyName(), key.secret(), ports.getBasePort(), edgeAddress, zone.name()));
+      } finally {
+        pebble.destroyForcibly().waitFor();
+      }
+    }
+
+    assertThat(directory.resolve("lego/certificates/%s.crt".formatted(zone.name()))).isNotEmptyFile();
+    assertThat(OPERATOR.getVersion(zone)).isEqualTo(3);
     assertThat(OPERATOR.listRRsets(zone)).isEmpty();
   }
 
@@ -133,7 +155,15 @@ class DnsUpdateClientsTest {
     assertThat(OPERATOR.listRRsets(zone)).isEmpty();
   }
 
-  private Process startPebble(int port) throws IOException {
+  private UpdateTarget createChallengeKey() {
+    return UpdateTarget.create(zone, "{'zone_ids':['%s'],'names':['_acme-challenge.~'],'types':['TXT']}".formatted(zone.id()));
+  }
+
+  private Process startPebble(int port) throws Exception {
+    runCommand(
+        "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=pebble"
+            + " -addext subjectAltName=IP:127.0.0.1 -keyout key.pem -out certificate.pem");
+
     Files.writeString(
         directory.resolve("pebble.json"),
         """

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import io.sablewire.zonedb.usage.RecordCounter;
 import io.sablewire.core.model.DnsName;
 import io.sablewire.zonedb.Pipeline;
 import io.sablewire.zonedb.TestPostgres;
@@ -67,6 +68,12 @@ class ShardRestoreTest {
     saveKeyedWrite();
     restoreDump(database);
     assertThat(queryNumbers(database, REQUEST_IDS)).containsExactly(1);
+  }
+
+  @Test
+  void keepsZoneWhoseRecordsWereCountedAfterTheBackup() throws Exception {
+    assertThat(new RecordCounter(database.getShard(0)).countBatch()).isTrue();
+    assertThat(restoreDump(database)).isZero();
   }
 
   @Test
