@@ -78,11 +78,7 @@ public final class QuotaTracker implements AutoCloseable {
     if (usage == null) {
       return writer.submit(request);
     }
-    boolean readsFirst =
-        pollers.size() > 1
-            && (!usage.isLoaded
-                || replacesGeneration(request)
-                || (request instanceof WriteRequest.CreateZone && isNearQuota(request, usage)));
+    boolean readsFirst = pollers.size() > 1 && needsNewReadings(request, usage);
     CompletableFuture<WriteResult> reply = new CompletableFuture<>();
     var _ =
         (readsFirst ? submitAfterRead(request, usage, writer) : writer.submit(request))
@@ -101,6 +97,14 @@ public final class QuotaTracker implements AutoCloseable {
                   }
                 });
     return reply;
+  }
+
+  private static boolean needsNewReadings(WriteRequest request, AccountUsage usage) {
+    // An account that comes near its quota, as when that is lowered, has not been polled closely.
+    boolean isPolledClosely = usage.isNearQuota && !(request instanceof WriteRequest.CreateZone);
+    return (isNearQuota(request, usage) && !isPolledClosely)
+        || !usage.isLoaded
+        || replacesGeneration(request);
   }
 
   /** The callers of a {@link ZoneWriter} expect its exceptions without a wrapper. */
@@ -126,6 +130,10 @@ public final class QuotaTracker implements AutoCloseable {
   /** Returns null if no quota can apply: to the operator, or to an account without one. */
   @Nullable AccountUsage findUsage(WriteRequest request) {
     CredentialCheck check = request.guard().credential();
+    if (check.findCredential() == null) {
+      // Resolves the token of a forwarded write if it is cached.
+      var _ = check.getState();
+    }
     Credential credential = check.findCredential();
     if (credential != null) {
       return credential.policy().hasQuota() ? accounts.get(credential.account()) : null;

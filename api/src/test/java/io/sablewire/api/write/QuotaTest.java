@@ -38,22 +38,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Two API nodes on two shards. The account alice may have 3 zones and 10 records. */
 class QuotaTest {
-  private static final Credential CREDENTIAL =
-      new Credential(
-          "id",
-          "alice",
-          Credential.Kind.TOKEN,
-          Bytes.EMPTY,
-          "",
-          Instant.EPOCH,
-          TokenScope.UNLIMITED,
-          new AccountPolicy(false, 3L, 10L, null));
-  private static final RetryGuard GUARD =
+  private volatile AccountPolicy policy = new AccountPolicy(false, 3L, 10L, null);
+  private final RetryGuard guard =
       new RetryGuard(
           null,
           RetryGuard.NO_DEADLINE,
           null,
-          new CredentialCheck(null, () -> CredentialCheck.State.VALID, () -> CREDENTIAL));
+          new CredentialCheck(null, () -> CredentialCheck.State.VALID, this::createCredential));
 
   private final ZoneDatabase database = TestPostgres.openDatabase(2);
   @AutoClose private final WriteFixture first = new WriteFixture(database);
@@ -81,6 +72,15 @@ class QuotaTest {
     second.assertRefused(setAddresses(zone, 0, 1), QUOTA_EXCEEDED, "limits.records=10");
     first.execute(setAddresses(remoteZone, 0, 9));
     second.execute(setAddresses(zone, 0, 1));
+  }
+
+  @Test
+  void readsOtherShardsOnceQuotaIsLowered() throws Exception {
+    policy = new AccountPolicy(false, null, 1_000_000_000L, null);
+    first.execute(setAddresses(zone, 0, 1));
+    second.execute(setAddresses(remoteZone, 0, 9));
+    policy = new AccountPolicy(false, null, 10L, null);
+    first.assertRefused(setAddresses(zone, 1, 1), QUOTA_EXCEEDED, "it has 10");
   }
 
   @Test
@@ -152,6 +152,18 @@ class QuotaTest {
     assertThat(readUsage().zoneCount()).isBetween(3L, 2L + nodeCount);
   }
 
+  private Credential createCredential() {
+    return new Credential(
+        "id",
+        "alice",
+        Credential.Kind.TOKEN,
+        Bytes.EMPTY,
+        "",
+        Instant.EPOCH,
+        TokenScope.UNLIMITED,
+        policy);
+  }
+
   private String findDomain(int shardIndex, String prefix) {
     for (int index = 0; ; index++) {
       String name = "%s-%d.test".formatted(prefix, index);
@@ -163,14 +175,14 @@ class QuotaTest {
 
   private CreateZone createZone(int shardIndex, String prefix) throws Exception {
     DnsName domain = DnsName.parse(findDomain(shardIndex, prefix));
-    return new CreateZone(domain, "alice", ZoneStatus.PENDING, parseJson("{}"), false, GUARD);
+    return new CreateZone(domain, "alice", ZoneStatus.PENDING, parseJson("{}"), false, guard);
   }
 
-  private static ZoneTarget createTarget(Zone target) {
-    return new ZoneTarget(target.id(), "alice").withGuard(GUARD);
+  private ZoneTarget createTarget(Zone target) {
+    return new ZoneTarget(target.id(), "alice").withGuard(guard);
   }
 
-  private static PatchRRsets setAddresses(Zone target, int nameIndex, int recordCount) {
+  private PatchRRsets setAddresses(Zone target, int nameIndex, int recordCount) {
     return new PatchRRsets(
         createTarget(target), List.of(createAddresses(target, nameIndex, recordCount)));
   }
