@@ -14,8 +14,8 @@ ALTER TABLE zones ALTER COLUMN recount_token SET DEFAULT generate_recount_token(
 -- The exact number of records of an import or a rollback point, or null if it is unknown.
 ALTER TABLE detached_generations ADD COLUMN record_count bigint;
 
--- The tables below are derived from this shard's zones by triggers, so a move or a restore copies
--- none of them. Together, account_usage and usage_deltas sum the zones that are not deleted.
+-- The tables below are derived from this shard's zones, so a move or a restore copies none of them.
+-- Together, account_usage, usage_deltas and usage_edits sum the zones that are not deleted.
 CREATE TABLE account_usage (
   account text COLLATE "C" NOT NULL,
   partition smallint NOT NULL,
@@ -25,7 +25,8 @@ CREATE TABLE account_usage (
   PRIMARY KEY (account, partition)
 ) WITH (fillfactor = 70);
 
--- Writers only insert, so they never wait for each other. UsageStore folds the rows into account_usage.
+-- Filled by triggers. Writers only insert, so they never wait for each other.
+-- UsageStore folds the rows into account_usage.
 CREATE TABLE usage_deltas (
   LIKE account_usage,
   transaction_id xid8 NOT NULL DEFAULT pg_current_xact_id()
@@ -33,7 +34,18 @@ CREATE TABLE usage_deltas (
 CREATE INDEX usage_deltas_by_account ON usage_deltas (account, transaction_id);
 CREATE INDEX usage_deltas_by_transaction ON usage_deltas (transaction_id) WHERE partition >= 0;
 
--- The deltas of all earlier transactions are folded. Scans start here, and so skip the dead rows that
+-- What a group commit's edits added to record_count. One row of arrays costs an edit far less than a
+-- trigger and a row of its own. It is not compressed, and is folded like usage_deltas.
+CREATE TABLE usage_edits (
+  accounts text[] COLLATE "C" NOT NULL,
+  partitions int[] NOT NULL,
+  record_counts bigint[] NOT NULL,
+  transaction_id xid8 PRIMARY KEY DEFAULT pg_current_xact_id()
+) WITH (vacuum_truncate = false, toast_tuple_target = 8160);
+ALTER TABLE usage_edits ALTER accounts SET STORAGE EXTERNAL, ALTER partitions SET STORAGE EXTERNAL,
+  ALTER record_counts SET STORAGE EXTERNAL;
+
+-- The rows of all earlier transactions are folded. Scans start here, and so skip the dead rows that
 -- a long snapshot retains.
 CREATE TABLE usage_cursor (
   is_singleton boolean PRIMARY KEY DEFAULT true CHECK (is_singleton),
@@ -90,7 +102,8 @@ BEGIN
 END
 $$;
 
-CREATE TRIGGER usage_update AFTER UPDATE ON zones FOR EACH ROW
+-- A statement that sets record_count and none of these columns must write usage_edits itself.
+CREATE TRIGGER usage_update AFTER UPDATE OF account, deleted, recount_token ON zones FOR EACH ROW
   WHEN (OLD.record_count <> NEW.record_count OR OLD.recount_token <> NEW.recount_token
     OR OLD.deleted <> NEW.deleted OR OLD.account <> NEW.account)
   EXECUTE FUNCTION record_zone_update();

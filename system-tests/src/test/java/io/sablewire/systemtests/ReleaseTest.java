@@ -84,13 +84,13 @@ class ReleaseTest {
     cluster.assertVerified();
     assertUsage(1, 9);
 
-// The first release had neither backups nor rollback points.
+    // The first release had neither backups nor rollback points.
     boolean hasBackup = !archive.endsWith("0.1.0.tar.gz");
     if (hasBackup) {
       runRelease("zones", "rollback", "deleted.test", "--wait");
       assertThat(resolveRecords(dns, "deleted.test", Type.MX))
           .containsExactly("30 10 mail.deleted.test.");
- assertUsage(2, 15);
+      assertUsage(2, 15);
       assertTokenLimits(data);
     }
 
@@ -113,7 +113,7 @@ class ReleaseTest {
       assertTokenLimits(data);
       runRelease("zones", "rollback", "deleted.test", "--wait");
       assertThat(resolveRecords(dns, "deleted.test", Type.MX)).hasSize(1);
- assertUsage(2, 13);
+      assertUsage(2, 13);
       cluster.assertVerified();
     }
   }

@@ -215,7 +215,12 @@ class UsageTest {
     for (Shard shard : database.getShards()) {
       UsageStore.foldDeltas(shard);
       try (Connection connection = shard.getPrimaryConnection()) {
-        assertThat(Pipeline.queryRows(connection, "TABLE usage_deltas", _ -> true)).isEmpty();
+        assertThat(
+                Pipeline.queryRows(
+                    connection,
+                    "SELECT FROM usage_deltas UNION ALL SELECT FROM usage_edits",
+                    _ -> true))
+            .isEmpty();
       }
     }
     assertThat(readUsage()).isEqualTo(new Usage(zoneCount, recordCount));

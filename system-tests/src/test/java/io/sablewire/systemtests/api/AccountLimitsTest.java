@@ -71,12 +71,16 @@ class AccountLimitsTest {
       node.send("POST", "/v1/zones", "{'name':'third.test'}").expectProblem(403, "limits.zones=2");
     }
     // The node that does not own the zone forwards these once it has connected to the owner.
-    await().atMost(TestCluster.TIMEOUT).until(() -> {
-      for (RawClient node : nodes) {
-        node.patchRRsets(zone, ADDRESS, "Idempotency-Key", UUID.randomUUID().toString()).expectProblem(403, "limits.records=100");
-      }
-      return CLUSTER.readMetric("sablewire_write_forwarded_total", "api-1", "api-2") > 0;
-    });
+    await()
+        .atMost(TestCluster.TIMEOUT)
+        .until(
+            () -> {
+              for (RawClient node : nodes) {
+                node.patchRRsets(zone, ADDRESS, "Idempotency-Key", UUID.randomUUID().toString())
+                    .expectProblem(403, "limits.records=100");
+              }
+              return CLUSTER.readMetric("sablewire_write_forwarded_total", "api-1", "api-2") > 0;
+            });
     assertThat(createCloudflareRecord().expectStatus(403).toString()).contains("limits.records");
     assertThat(runUpdate("add new.~ A 192.0.2.1")).contains("REFUSED");
     assertThat(runUpdate("del h1.~;add new.~ A 192.0.2.1")).isEmpty();

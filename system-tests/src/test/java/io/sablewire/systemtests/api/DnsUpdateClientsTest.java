@@ -12,7 +12,6 @@ import io.sablewire.systemtests.api.RawClient.TestZone;
 import io.sablewire.systemtests.harness.CommandResult;
 import io.sablewire.systemtests.harness.PortRange;
 import io.sablewire.systemtests.harness.TestCluster;
-import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -42,8 +41,7 @@ class DnsUpdateClientsTest {
         dns_rfc2136_secret = %s
         dns_rfc2136_algorithm = HMAC-SHA256
         """
-            .formatted(
-                key.getHost(), key.address().getPort(), key.keyName(), key.secret()));
+            .formatted(key.getHost(), key.address().getPort(), key.keyName(), key.secret()));
     try (PortRange ports = PortRange.reserve()) {
       Process pebble = startPebble(ports.getBasePort());
       try {
@@ -81,13 +79,21 @@ class DnsUpdateClientsTest {
                     + " RFC2136_TSIG_SECRET=%s RFC2136_TSIG_ALGORITHM=hmac-sha256. RFC2136_POLLING_INTERVAL=5"
                     + " lego --server https://127.0.0.1:%d/dir --accept-tos --email a@example.test --path lego"
                     + " --dns rfc2136 --dns.resolvers %s --dns.disable-cp -d %s run")
-                .formatted(key.getHost(), key.address().getPort(), key.keyName(), key.secret(), ports.getBasePort(), edgeAddress, zone.name()));
+                .formatted(
+                    key.getHost(),
+                    key.address().getPort(),
+                    key.keyName(),
+                    key.secret(),
+                    ports.getBasePort(),
+                    edgeAddress,
+                    zone.name()));
       } finally {
         pebble.destroyForcibly().waitFor();
       }
     }
 
-    assertThat(directory.resolve("lego/certificates/%s.crt".formatted(zone.name()))).isNotEmptyFile();
+    assertThat(directory.resolve("lego/certificates/%s.crt".formatted(zone.name())))
+        .isNotEmptyFile();
     assertThat(OPERATOR.getVersion(zone)).isEqualTo(3);
     assertThat(OPERATOR.listRRsets(zone)).isEmpty();
   }
@@ -156,7 +162,9 @@ class DnsUpdateClientsTest {
   }
 
   private UpdateTarget createChallengeKey() {
-    return UpdateTarget.create(zone, "{'zone_ids':['%s'],'names':['_acme-challenge.~'],'types':['TXT']}".formatted(zone.id()));
+    return UpdateTarget.create(
+        zone,
+        "{'zone_ids':['%s'],'names':['_acme-challenge.~'],'types':['TXT']}".formatted(zone.id()));
   }
 
   private Process startPebble(int port) throws Exception {

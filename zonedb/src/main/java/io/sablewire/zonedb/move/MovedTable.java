@@ -68,7 +68,8 @@ public record MovedTable(String name, List<String> keyColumns, List<String> colu
           "shard_identity",
           "uncounted_ranges",
           "usage_cursor",
-          "usage_deltas");
+          "usage_deltas",
+          "usage_edits");
 
   public static final String CAPTURE_PREFIX = "captured_";
 

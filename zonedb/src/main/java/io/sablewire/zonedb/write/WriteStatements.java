@@ -9,6 +9,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Lists;
 import io.sablewire.core.model.Change;
 import io.sablewire.core.model.DnsName;
+import io.sablewire.core.model.Partitions;
 import io.sablewire.core.model.RRset;
 import io.sablewire.core.model.Zone;
 import io.sablewire.core.model.ZoneSettings;
@@ -76,6 +77,8 @@ final class WriteStatements {
         unnest(?::bigint[]) AS added_count, unnest(?::text[]) AS settings) AS new
       WHERE zones.ctid = new.row_id AND zones.id IS NOT DISTINCT FROM new.id
       """;
+  private static final String INSERT_USAGE_EDITS =
+      "INSERT INTO usage_edits VALUES (?::text[], ?::int[], ?::bigint[])";
   private static final String UPDATE_RRSETS =
       """
       UPDATE rrsets SET ttl = new.ttl, rdata = new.rdata
@@ -279,6 +282,15 @@ final class WriteStatements {
         toLongs(updates, ZoneRow::computeSerialOffset),
         toLongs(updates, rows.recordCounts::getAddedCount),
         newSettings.toArray(String[]::new));
+    // A trigger records the usage of the upserts.
+    List<ZoneRow> resized =
+        updates.stream().filter(row -> rows.recordCounts.getAddedCount(row) != 0).toList();
+    addPart(
+        INSERT_USAGE_EDITS,
+        resized.isEmpty() ? 0 : 1,
+        toTexts(resized, ZoneRow::account),
+        toInts(resized, row -> Partitions.getPartition(row.zone().id())),
+        toLongs(resized, rows.recordCounts::getAddedCount));
     if (!upserts.isEmpty()) {
       pipeline.addCommand(
           UPSERT_ZONES,

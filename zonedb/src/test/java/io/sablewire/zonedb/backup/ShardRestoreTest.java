@@ -4,11 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
-import io.sablewire.zonedb.usage.RecordCounter;
 import io.sablewire.core.model.DnsName;
 import io.sablewire.zonedb.Pipeline;
 import io.sablewire.zonedb.TestPostgres;
 import io.sablewire.zonedb.ZoneDatabase;
+import io.sablewire.zonedb.usage.RecordCounter;
 import io.sablewire.zonedb.write.StalledSessions;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -51,7 +51,9 @@ class RecordCounterTest {
   @Test
   void keepsEditAfterItsSnapshotAndAppliesOneOfTwoCounts() throws Exception {
     RecordCounter.Batch batch = requireNonNull(counter.readBatch());
-    executeSql(ADD_RECORD + "UPDATE zones SET record_count = record_count + 1 WHERE id = 1");
+    executeSql(
+        ADD_RECORD
+            + "UPDATE zones SET record_count = record_count + 1, deleted = false WHERE id = 1");
     counter.storeBatch(batch);
     counter.storeBatch(batch);
     assertThat(countAll()).isEqualTo(new Usage(2500, 5001));
@@ -80,16 +82,29 @@ class RecordCounterTest {
   @Test
   void foldsDeltaThatCommitsAfterALaterOne() throws Exception {
     countAll();
-    executeSql("BEGIN; UPDATE zones SET record_count = 3 WHERE id = 1");
+    executeSql("BEGIN; UPDATE zones SET record_count = 3, recount_token = 0 WHERE id = 1");
     try (Connection other = database.getShard(0).getPrimaryConnection();
         Statement statement = other.createStatement()) {
-      statement.execute("UPDATE zones SET record_count = 3 WHERE id = 2");
+      statement.execute("UPDATE zones SET record_count = 3, recount_token = 0 WHERE id = 2");
     }
     UsageStore.foldDeltas(database.getShard(0));
     executeSql("COMMIT");
     assertThat(readUsage()).isEqualTo(new Usage(2500, 5002));
-    assertThat(UsageStore.foldDeltas(database.getShard(0))).isEqualTo(1);
+    UsageStore.foldDeltas(database.getShard(0));
     assertThat(readUsage()).isEqualTo(new Usage(2500, 5002));
+  }
+
+  @Test
+  void foldsBacklogInSeveralTransactions() throws Exception {
+    countAll();
+    for (int index = 0; index < 600; index++) {
+      executeSql("INSERT INTO usage_edits VALUES ('{acme,other}', '{1,2}', '{1,5}')");
+    }
+    executeSql("INSERT INTO usage_deltas SELECT 'acme', 1, 0, 1, 0 FROM generate_series(1, 50000)");
+    for (boolean hasMore = true; hasMore; ) {
+      hasMore = UsageStore.foldDeltas(database.getShard(0));
+      assertThat(readUsage()).isEqualTo(new Usage(2500, 55_600));
+    }
   }
 
   private Usage countAll() throws SQLException {
