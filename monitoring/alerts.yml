@@ -104,6 +104,7 @@ groups:
       - alert: SablewireSiteLagging
         expr: >-
           max by (site) (sablewire_site_lag_seconds) > 10
+          or max by (site) (sablewire_site_data_age_seconds and sablewire_site_serving == 1) > 10
         for: 2m
         labels: {severity: warning}
         annotations:

@@ -285,6 +285,15 @@ tests:
       - expr: count(ALERTS{alertname="SablewireSiteLagging", alertstate="firing"})
         eval_time: 25m
         exp_samples: [{value: 1}]
+  - name: SiteLagging fires without news of the log
+    interval: 1m
+    input_series:
+      - {series: 'sablewire_site_data_age_seconds{site="edge-1"}', values: 0+60x30}
+      - {series: 'sablewire_site_serving{site="edge-1"}', values: 1x30}
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="SablewireSiteLagging", alertstate="firing"})
+        eval_time: 25m
+        exp_samples: [{value: 1}]
   - name: SiteLagging is inactive
     interval: 1m
     input_series:
