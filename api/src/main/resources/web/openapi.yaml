@@ -695,6 +695,9 @@ components:
               names: {$ref: "#/components/schemas/ScopeNames"}
               types: {$ref: "#/components/schemas/ScopeTypes"}
               transfer_only: {type: boolean, description: Allows only zone transfers and SOA queries}
+              name: {type: string, description: "The name of a partner's key. Default: the id"}
+              algorithm: {$ref: "#/components/schemas/TsigAlgorithm"}
+              secret: {type: string, contentEncoding: base64, description: "16 to 256 bytes. Default: a new secret"}
   responses:
     Problem:
       description: >-
@@ -1000,8 +1003,9 @@ components:
         expires_at: {type: string, format: date-time}
         token: {type: string}
         name: {type: string, description: The name of a TSIG key}
-        algorithm: {const: hmac-sha256}
+        algorithm: {$ref: "#/components/schemas/TsigAlgorithm"}
         secret: {type: string, contentEncoding: base64}
+    TsigAlgorithm: {enum: [hmac-sha1, hmac-sha224, hmac-sha256, hmac-sha384, hmac-sha512], default: hmac-sha256}
     Cluster:
       type: object
       additionalProperties: false

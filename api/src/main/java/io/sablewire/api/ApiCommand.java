@@ -29,6 +29,8 @@ import io.sablewire.api.routes.RRsetRoutes;
 import io.sablewire.api.routes.RollbackRoutes;
 import io.sablewire.api.routes.ZoneRoutes;
 import io.sablewire.api.status.StatusReader;
+import io.sablewire.api.transfer.Notifier;
+import io.sablewire.api.transfer.TransferOptions;
 import io.sablewire.api.write.WriteOptions;
 import io.sablewire.api.write.WritePath;
 import io.sablewire.api.write.ZoneWriter;
@@ -76,6 +78,7 @@ public final class ApiCommand implements Callable<Integer> {
   @Mixin WriteOptions writeOptions;
   @Mixin ForwardOptions forwardOptions;
   @Mixin ImportOptions importOptions;
+  @Mixin TransferOptions transferOptions;
   @Mixin DefaultSettings defaultSettings;
   @Mixin DefaultLimits defaultLimits;
 
@@ -91,7 +94,8 @@ public final class ApiCommand implements Callable<Integer> {
       names = "--dns-update-listen",
       paramLabel = "HOST:PORT",
       converter = AddressConverter.class,
-      description = "UDP and TCP address for RFC 2136 updates and AXFR. Default: none.")
+      description =
+          "UDP and TCP address for RFC 2136 updates, transfers and NOTIFY. Default: none.")
   @Nullable HostAndPort dnsUpdateAddress;
 
   @Option(
@@ -119,6 +123,7 @@ public final class ApiCommand implements Callable<Integer> {
     HttpServerOptions serverOptions = node.createHttpServerOptions("--listen", listenAddress);
     UnaryOperator<ZoneWriter> addDefaults = defaultSettings.createDecorator();
     AccountPolicy defaultPolicy = defaultLimits.createPolicy();
+    UnaryOperator<ZoneWriter> checkAddresses = transferOptions.createAddressCheck();
     TokenHash operatorTokenHash = nodeOptions.getOperatorTokenHash();
     SecretCipher cipher = nodeOptions.readSecretCipher();
     StoreClient store = node.closeOnShutdown(storeOptions.createClient(nodeOptions));
@@ -176,6 +181,7 @@ public final class ApiCommand implements Callable<Integer> {
 
     node.startThread(
         "revocation-reconciler", new RevocationReconciler(revocations, accounts)::runChecks);
+    ZoneWriter settingsWriter = checkAddresses.apply(addDefaults.apply(writer));
     ZoneQueries zones = new ZoneQueries(database);
     StatusReader statusReader = new StatusReader(store, zones);
     AccountRegistry registry = new AccountRegistry(accounts);
@@ -185,14 +191,14 @@ public final class ApiCommand implements Callable<Integer> {
     List<RouteGroup> groups =
         List.of(
             new RRsetRoutes(writer, zones),
-            new ZoneRoutes(addDefaults.apply(writer), zones, statusReader, registry),
+            new ZoneRoutes(settingsWriter, zones, statusReader, registry),
             new BuildRoutes(writer, database, zones, store, statusReader),
             new ForkRoutes(writer, database, store),
             zoneFiles,
-            new CloudflareRoutes(addDefaults.apply(writer), database, registry, zoneFiles),
+            new CloudflareRoutes(settingsWriter, database, registry, zoneFiles),
             new RollbackRoutes(writer, database, importOptions.getRollbackRetention()),
             new HistoryRoutes(writer, database),
-            new ExplainRoutes(addDefaults.apply(writer), zones),
+            new ExplainRoutes(settingsWriter, zones),
             new AccountRoutes(accounts, authenticator, revocations, zones),
             new AccountLimitRoutes(accounts, authenticator, database),
             new OperationsRoutes(nodeOptions.getName(), writer, lagReader, database, store));
@@ -211,16 +217,26 @@ public final class ApiCommand implements Callable<Integer> {
     new ConnectivityMonitor(database, kafkaOptions.startLinkMonitor(node), server)
         .start(node, peers);
     if (dnsUpdateAddress != null) {
-      DnsOperations operations = new DnsOperations(writer, database, zoneFiles.getSpooler());
+      DnsOperations operations = new DnsOperations(writer, database, node.getMetrics());
+      InetSocketAddress address =
+          new InetSocketAddress(dnsUpdateAddress.getHost(), dnsUpdateAddress.getPort());
       node.closeOnShutdown(
           new DnsServer(
-              new InetSocketAddress(dnsUpdateAddress.getHost(), dnsUpdateAddress.getPort()),
+              address,
               DnsServerLimits.createDefault(),
               new DatagramShedder(
                   new DnsUpdateHandler(
                       authenticator, operations, server::getRefusalReason, node.getMetrics()),
                   overload,
                   node.getMetrics())));
+      Notifier notifier =
+          node.closeOnShutdown(
+              new Notifier(
+                  address.getAddress(), transferOptions.createAddressPolicy(), node.getMetrics()));
+      database.addShardListener(
+          shard ->
+              node.startThread(
+                  "notifier-" + shard.getIndex(), () -> notifier.runNotifications(shard)));
     }
   }
 }

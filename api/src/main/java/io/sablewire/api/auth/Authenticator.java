@@ -47,7 +47,7 @@ public final class Authenticator {
   private final RequestRateLimiter rateLimiter = new RequestRateLimiter(Ticker.systemTicker());
   private final TokenHash operatorTokenHash;
   private final AsyncLoadingCache<Bytes, Lookup> tokensByHash;
-  private final AsyncLoadingCache<String, Lookup> tsigKeysById;
+  private final AsyncLoadingCache<String, Lookup> tsigKeysByName;
 
   /** Creates an authenticator that accepts only the operator token. */
   public Authenticator(TokenHash operatorTokenHash, AccountStore accounts) {
@@ -60,8 +60,9 @@ public final class Authenticator {
     this.operatorTokenHash = operatorTokenHash;
     tokensByHash =
         createCache("token lookup", hash -> accounts.findToken(hash).filter(isRevoked.negate()));
-    tsigKeysById =
-        createCache("TSIG key lookup", id -> accounts.findTsigKey(id).filter(isRevoked.negate()));
+    tsigKeysByName =
+        createCache(
+            "TSIG key lookup", name -> accounts.findTsigKey(name).filter(isRevoked.negate()));
   }
 
   public CompletableFuture<Optional<Principal>> authenticateToken(String token) {
@@ -113,7 +114,7 @@ public final class Authenticator {
   }
 
   public CredentialCheck createTsigKeyCheck(Credential key) {
-    return createCheck(null, tsigKeysById, key.id(), key);
+    return createCheck(null, tsigKeysByName, key.getKeyName(), key);
   }
 
   private static <K> CredentialCheck createCheck(
@@ -135,7 +136,14 @@ public final class Authenticator {
       var _ = cache.synchronous().refresh(key);
       return CredentialCheck.State.UNKNOWN;
     }
-    Credential credential = lookup.resultNow().findUnexpired().orElse(null);
+    // A key's name may pass to another key.
+    Credential previous = latest.get();
+    Credential credential =
+        lookup
+            .resultNow()
+            .findUnexpired()
+            .filter(found -> previous == null || found.id().equals(previous.id()))
+            .orElse(null);
     if (credential == null) {
       return CredentialCheck.State.INVALID;
     }
@@ -145,14 +153,14 @@ public final class Authenticator {
         : CredentialCheck.State.VALID;
   }
 
-  public CompletableFuture<Optional<Credential>> findTsigKey(String id) {
-    return tsigKeysById.get(id).thenApply(Lookup::credential);
+  public CompletableFuture<Optional<Credential>> findTsigKey(String name) {
+    return tsigKeysByName.get(name).thenApply(Lookup::credential);
   }
 
   /** Makes a revocation take effect on this node at once. */
   public void evictCredential(Credential credential) {
     tokensByHash.synchronous().invalidate(credential.secret());
-    tsigKeysById.synchronous().invalidate(credential.id());
+    tsigKeysByName.synchronous().invalidate(credential.getKeyName());
   }
 
   /** Makes a change of the account's policy take effect on this node at once. */
@@ -167,7 +175,7 @@ public final class Authenticator {
                     .filter(found -> found.account().equals(account))
                     .isPresent();
     tokensByHash.asMap().values().removeIf(isAffected);
-    tsigKeysById.asMap().values().removeIf(isAffected);
+    tsigKeysByName.asMap().values().removeIf(isAffected);
   }
 
   private static <K> AsyncLoadingCache<K, Lookup> createCache(String name, Loader<K> loader) {

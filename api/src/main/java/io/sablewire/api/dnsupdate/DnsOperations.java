@@ -2,6 +2,7 @@ package io.sablewire.api.dnsupdate;
 
 import com.google.common.base.Throwables;
 import com.google.common.base.Ticker;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.sablewire.api.http.BlockingExecutor;
 import io.sablewire.api.write.RetryGuard;
 import io.sablewire.api.write.ScopeCheck;
@@ -9,20 +10,14 @@ import io.sablewire.api.write.WriteException;
 import io.sablewire.api.write.WriteResult;
 import io.sablewire.api.write.ZoneTarget;
 import io.sablewire.api.write.ZoneWriter;
-import io.sablewire.api.zonefile.ZoneSpool;
-import io.sablewire.api.zonefile.ZoneSpooler;
 import io.sablewire.core.model.DnsName;
-import io.sablewire.core.model.Zone;
 import io.sablewire.runtime.dns.DnsExchange;
 import io.sablewire.zonedb.ZoneDatabase;
 import io.sablewire.zonedb.history.Actor;
 import io.sablewire.zonedb.query.TokenScope;
 import io.sablewire.zonedb.query.ZoneQueries;
 import io.sablewire.zonedb.write.SignedUpdates;
-import java.io.IOException;
-import java.sql.SQLException;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -39,31 +34,27 @@ public final class DnsOperations {
   private static final int MAX_SIGNED_QUERIES = 1024;
   // Unauthenticated clients must not occupy the database connections.
   private static final int MAX_UNSIGNED_QUERIES = 32;
-  private static final int MAX_TRANSFERS = 8;
   private static final int MAX_REFUSALS = 4096;
-  private static final Duration TRANSFER_GRACE_PERIOD = Duration.ofSeconds(30);
 
   /** By then a UDP client has retransmitted or left. It is longer than a database failover. */
   private static final Duration CLIENT_TIMEOUT = Duration.ofSeconds(5);
 
   private final ZoneWriter writer;
-  private final ZoneSpooler spooler;
+  private final TransferResponder transfers;
   private final ZoneLocator locator;
   private final QueryResponder responder;
   private final BlockingExecutor signedQueries = new BlockingExecutor("query", MAX_SIGNED_QUERIES);
   private final BlockingExecutor unsignedQueries =
       new BlockingExecutor("unsigned query", MAX_UNSIGNED_QUERIES);
-  private final BlockingExecutor transfers =
-      new BlockingExecutor("transfer", MAX_TRANSFERS, /* hasFixedShares= */ true);
 
   private final BlockingExecutor refusals = new BlockingExecutor("update refusal", MAX_REFUSALS);
   private final SignedUpdates signedUpdates;
 
-  public DnsOperations(ZoneWriter writer, ZoneDatabase database, ZoneSpooler spooler) {
+  public DnsOperations(ZoneWriter writer, ZoneDatabase database, PrometheusRegistry metrics) {
     ZoneQueries zones = new ZoneQueries(database);
     signedUpdates = new SignedUpdates(database);
     this.writer = writer;
-    this.spooler = spooler;
+    transfers = new TransferResponder(database, metrics);
     locator = new ZoneLocator(zones);
     responder = new QueryResponder(zones, locator);
   }
@@ -77,8 +68,7 @@ public final class DnsOperations {
       return executeUpdate(request);
     }
     if (request.exchange().isTcp() && (type == Type.AXFR || type == Type.IXFR)) {
-      String account = request.requireSigner().account();
-      return transfers.submit(account, () -> transferZone(request, account));
+      return transfers.submitTransfer(request);
     }
     if (type == Type.AXFR) {
       throw new RcodeException(Rcode.FORMERR, "AXFR requires TCP");
@@ -224,18 +214,6 @@ public final class DnsOperations {
                 writer.submit(
                     update.createRequest(
                         new ZoneTarget(zoneId, account, null, isAbandoned, guard))));
-  }
-
-  private @Nullable Void transferZone(DnsRequest request, String account)
-      throws SQLException, IOException {
-    DnsName domain = DnsName.fromName(request.message().getQuestion().getName());
-    Zone zone =
-        locator.findZone(account, List.of(domain)).orElseThrow(() -> createNotAuthError(domain));
-    try (ZoneSpool spool =
-        spooler.spoolZone(domain, zone.id()).orElseThrow(() -> createNotAuthError(domain))) {
-      new ZoneTransfer(request, TRANSFER_GRACE_PERIOD).sendZone(spool);
-    }
-    return null;
   }
 
   private static RcodeException createNotAuthError(DnsName domain) {

@@ -134,7 +134,9 @@ public final class DnsUpdateHandler implements DnsHandler {
     if (credential.isPresent()) {
       TSIG key =
           new TSIG(
-              TSIG.HMAC_SHA256, message.getTSIG().getName(), credential.get().secret().array());
+              TSIG.algorithmToName(credential.get().identity().algorithm()),
+              message.getTSIG().getName(),
+              credential.get().secret().array());
       tsigError = key.verify(message, wire, null);
       if (tsigError == Rcode.NOERROR || tsigError == Rcode.BADTIME) {
         DnsRequest.Signer signer =

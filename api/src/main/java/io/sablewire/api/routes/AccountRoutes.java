@@ -39,7 +39,6 @@ import org.jspecify.annotations.Nullable;
 public final class AccountRoutes implements RouteGroup {
   private static final Pattern IDENTIFIER = Pattern.compile("[A-Za-z0-9_][A-Za-z0-9._@:+-]{0,127}");
   private static final Pattern DESCRIPTION = Pattern.compile("[^\\p{Cc}\\p{Cs}]{0,256}");
-  private static final String TSIG_ALGORITHM = "hmac-sha256";
 
   private record AccountBody(String name) {}
 
@@ -75,8 +74,8 @@ public final class AccountRoutes implements RouteGroup {
           isToken ? null : scope.isTransferOnly(),
           scope.expiresAt() == null ? null : scope.expiresAt().toString(),
           isToken ? plaintext : null,
-          isToken ? null : credential.id() + ".",
-          isToken ? null : TSIG_ALGORITHM,
+          isToken ? null : credential.getKeyName() + ".",
+          isToken ? null : credential.identity().algorithm(),
           isToken ? null : plaintext);
     }
 
@@ -156,7 +155,14 @@ public final class AccountRoutes implements RouteGroup {
             ? request.parseOptionalBody(
                 "description", "read_only", "zone_ids", "names", "types", "expires_at")
             : request.parseOptionalBody(
-                "description", "zone_ids", "names", "types", "transfer_only");
+                "description",
+                "zone_ids",
+                "names",
+                "types",
+                "transfer_only",
+                "name",
+                "algorithm",
+                "secret");
     JsonInput description = body.findMember("description");
     String plaintext;
     Bytes secret;
@@ -164,19 +170,24 @@ public final class AccountRoutes implements RouteGroup {
       plaintext = Secrets.generateToken();
       secret = Secrets.hashToken(plaintext);
     } else {
-      secret = Secrets.generateSecret();
+      secret = TsigKeyParser.parseOrGenerateSecret(body);
       plaintext = Base64.getEncoder().encodeToString(secret.array());
     }
     Credential credential =
         new Credential(
-            Secrets.generateIdentifier(),
-            account,
-            kind,
-            secret,
-            description == null ? "" : description.parseText(AccountRoutes::parseDescription),
-            Instant.now().truncatedTo(ChronoUnit.SECONDS),
-            scopeParser.parseScope(body, account));
-    store.addCredential(credential);
+                Secrets.generateIdentifier(),
+                account,
+                kind,
+                secret,
+                description == null ? "" : description.parseText(AccountRoutes::parseDescription),
+                Instant.now().truncatedTo(ChronoUnit.SECONDS),
+                scopeParser.parseScope(body, account))
+            .withIdentity(TsigKeyParser.parseIdentity(body));
+    if (!store.addCredential(credential)) {
+      throw new ApiException(
+          409, "A TSIG key with name=%s already exists".formatted(credential.getKeyName()));
+    }
+    authenticator.evictCredential(credential);
     return new ApiResponse(201, CredentialBody.from(credential, plaintext));
   }
 

@@ -131,7 +131,10 @@ public final class BuildRoutes implements RouteGroup {
     }
     WriteRequest acceptance =
         new WriteRequest.AcceptHistory(
-            domain, state.version(), request.createRetryGuard(null).restartTimeout());
+            domain,
+            state.version(),
+            state.serial(),
+            request.createRetryGuard(null).restartTimeout());
     return ApiResponse.ofVersion(202, writer.submit(acceptance).join().getVersion());
   }
 }

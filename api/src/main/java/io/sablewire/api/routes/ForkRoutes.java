@@ -50,7 +50,8 @@ public record ForkRoutes(ZoneWriter writer, ZoneDatabase database, StoreClient s
                 .map(
                     state ->
                         writer.submit(
-                            new WriteRequest.AcceptHistory(state.domain(), state.version(), guard)))
+                            new WriteRequest.AcceptHistory(
+                                state.domain(), state.version(), state.serial(), guard)))
                 .toArray(CompletableFuture<?>[]::new))
         .join();
     return new ApiResponse(

@@ -33,6 +33,7 @@ import io.sablewire.core.model.NameKey;
 import io.sablewire.core.model.NameRecords;
 import io.sablewire.core.model.Partitions;
 import io.sablewire.core.model.RRset;
+import io.sablewire.core.model.Setting;
 import io.sablewire.core.model.Zone;
 import io.sablewire.core.model.ZoneSettings;
 import io.sablewire.core.model.ZoneStatus;
@@ -404,7 +405,7 @@ final class RequestExecutor {
     ZoneRow row =
         rows.getLiveZones(request.domain()).stream()
             .max(Comparator.comparing(candidate -> candidate.zone().status().isOwner()))
-            .map(candidate -> candidate.skipToVersion(number))
+            .map(candidate -> SerialPolicy.acceptFork(candidate, request, number))
             .orElse(null);
     Change change =
         new Change(
@@ -545,9 +546,22 @@ final class RequestExecutor {
             List.copyOf(types),
             settings,
             kind == Kind.CREATE_ZONE || kind == Kind.UPDATE_STATUS ? row.zone().status() : null);
+    checkNotifyTargets(row.zone(), change);
     long serial = SerialPolicy.computeSerial(rows, row.zone(), change);
     return new WriteResult(
         change, row.withVersion(change.version().number()).withSerial(serial), names);
+  }
+
+  /** Secondaries could not give the answers of a zone that is flattened. */
+  private static void checkNotifyTargets(Zone zone, Change change) {
+    if ((change.kind() == Kind.CREATE_ZONE
+            || change.settingNames().contains(Setting.FLATTEN_CNAMES.toString())
+            || change.settingNames().contains(Setting.NOTIFY_TARGETS.toString()))
+        && !zone.settings().getValue(Setting.NOTIFY_TARGETS, Setting.Input.NONE).isEmpty()
+        && zone.settings().getValue(Setting.FLATTEN_CNAMES, Setting.Input.QUERY).booleanValue()) {
+      throw new InvalidInputException(
+          "A zone with flatten_cnames cannot be transferred, so it cannot have notify_targets");
+    }
   }
 
   /** Token 0 is reserved for version 0. */

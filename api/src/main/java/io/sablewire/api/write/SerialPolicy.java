@@ -23,7 +23,9 @@ final class SerialPolicy {
             previous == null ? change.version().number() : previous.zone().serial() + 1);
     if (previous == null || change.settingNames().contains(Setting.SOA_SERIAL.toString())) {
       OptionalLong requested = findRequestedSerial(zone);
-      if (requested.isPresent()) {
+      // A file that keeps its serial must not look newer once the zone is 2^31 changes further.
+      if (requested.isPresent()
+          && (previous == null || !requested.equals(findRequestedSerial(previous.zone())))) {
         // A migrated serial may be 2^31 or more above a counter that started here.
         boolean isLocalCounter =
             previous == null
@@ -42,6 +44,15 @@ final class SerialPolicy {
       }
     }
     return serial;
+  }
+
+  /** Returns {@code row} at {@code version}, which follows the versions that a fork has lost. */
+  static ZoneRow acceptFork(ZoneRow row, WriteRequest.AcceptHistory request, long version) {
+    ZoneRow skipped = row.skipToVersion(version);
+    long edgeSerial = request.edgeSerial() + version - request.edgeVersion().number();
+    return row.zone().status().isOwner()
+        ? skipped.withSerial(Serials.selectNewer(skipped.zone().serial(), edgeSerial))
+        : skipped;
   }
 
   private static OptionalLong findRequestedSerial(Zone zone) {

@@ -116,10 +116,10 @@ public sealed interface WriteRequest {
   }
 
   /** Overrides a forked history: raises the version above {@code edgeVersion} and rebuilds. */
-  record AcceptHistory(DnsName domain, DomainVersion edgeVersion, RetryGuard guard)
+  record AcceptHistory(DnsName domain, DomainVersion edgeVersion, long edgeSerial, RetryGuard guard)
       implements DomainWrite {
     public AcceptHistory(DnsName domain, DomainVersion edgeVersion) {
-      this(domain, edgeVersion, RetryGuard.NONE);
+      this(domain, edgeVersion, edgeVersion.number(), RetryGuard.NONE);
     }
   }
 

@@ -12,22 +12,32 @@ import org.jspecify.annotations.Nullable;
 
 /** Bounds the running transfers of one kind. One account gets at most half of the slots. */
 public final class TransferSlots {
-  private static final Duration QUEUE_TIMEOUT = Duration.ofSeconds(20);
+  private static final Duration DEFAULT_QUEUE_TIMEOUT = Duration.ofSeconds(20);
   private static final int ACCOUNT_STRIPE_COUNT = 1 << 16;
 
   private final String kind;
+  private final Duration queueTimeout;
   private final Semaphore slots;
   private final Striped<Semaphore> accountSlots;
 
   public TransferSlots(String kind, int slotCount) {
+    this(kind, slotCount, DEFAULT_QUEUE_TIMEOUT);
+  }
+
+  public TransferSlots(String kind, int slotCount, Duration queueTimeout) {
     this.kind = kind;
+    this.queueTimeout = queueTimeout;
     slots = new Semaphore(slotCount, true);
     accountSlots = Striped.lazyWeakSemaphore(ACCOUNT_STRIPE_COUNT, Math.max(1, slotCount / 2));
   }
 
   /** Waits for a slot and runs {@code transfer}, or answers 429. */
   public <T> T runTransfer(Principal principal, Callable<T> transfer) throws Exception {
-    try (Slot slot = createSlot(principal.account())) {
+    return runTransfer(principal.account(), transfer);
+  }
+
+  public <T> T runTransfer(@Nullable String account, Callable<T> transfer) throws Exception {
+    try (Slot slot = createSlot(account)) {
       slot.acquire();
       return transfer.call();
     }
@@ -51,7 +61,7 @@ public final class TransferSlots {
     void acquire() throws InterruptedException {
       for (; acquiredCount < semaphores.size(); acquiredCount++) {
         Semaphore semaphore = semaphores.get(acquiredCount);
-        if (!semaphore.tryAcquire(QUEUE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)) {
+        if (!semaphore.tryAcquire(queueTimeout.toMillis(), TimeUnit.MILLISECONDS)) {
           throw new ApiException(429, "Too many %ss are in progress; retry later".formatted(kind));
         }
       }

@@ -7,6 +7,7 @@ import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.DnsName;
 import io.sablewire.core.model.RRset;
 import io.sablewire.core.rdata.RdataCodec;
+import io.sablewire.zonedb.transfer.ZoneStream;
 import java.util.List;
 import java.util.function.Consumer;
 import org.xbill.DNS.Type;
@@ -17,14 +18,14 @@ final class ZoneExporter {
 
   private ZoneExporter() {}
 
-  static void writeZone(ZoneSpool spool, Consumer<byte[]> output) {
-    DnsName domain = spool.getZone().domain();
-    ApexSettings apex = ApexSettings.from(spool.getZone().settings());
-    Bytes soa = ApexSettings.withSerial(apex.soa().rdata().getFirst(), spool.getZone().serial());
+  static void writeZone(ZoneStream stream, Consumer<byte[]> output) {
+    DnsName domain = stream.getZone().domain();
+    ApexSettings apex = ApexSettings.from(stream.getZone().settings());
+    Bytes soa = ApexSettings.withSerial(apex.soa().rdata().getFirst(), stream.getZone().serial());
     StringBuilder text = new StringBuilder("$ORIGIN ").append(domain).append('\n');
     appendRRset(text, domain.toString(), new RRset(Type.SOA, apex.soa().ttl(), List.of(soa)));
     appendRRset(text, domain.toString(), apex.nameservers());
-    spool.forEachName(
+    stream.forEachName(
         records -> {
           if (text.length() >= CHUNK_BYTES) {
             output.accept(text.toString().getBytes(US_ASCII));

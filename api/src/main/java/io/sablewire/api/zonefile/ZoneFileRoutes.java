@@ -19,6 +19,8 @@ import io.sablewire.zonedb.ZoneDatabase;
 import io.sablewire.zonedb.bulk.GenerationCleaner;
 import io.sablewire.zonedb.query.ZoneQueries;
 import io.sablewire.zonedb.query.ZoneRow;
+import io.sablewire.zonedb.transfer.VersionLostException;
+import io.sablewire.zonedb.transfer.ZoneStream;
 import io.vertx.core.Context;
 import io.vertx.core.Future;
 import io.vertx.core.http.HttpHeaders;
@@ -49,19 +51,15 @@ public final class ZoneFileRoutes implements RouteGroup {
 
   private final ZoneQueries zones;
   private final ZoneImporter importer;
-  private final ZoneSpooler spooler;
+  private final ZoneDatabase database;
   private final BlockingExecutor executor = new BlockingExecutor("zone file", MAX_WAITING_COUNT);
   private final TransferSlots importSlots = new TransferSlots("import", MAX_RUNNING_IMPORT_COUNT);
   private final TransferSlots exportSlots = new TransferSlots("export", MAX_RUNNING_EXPORT_COUNT);
 
-  private ZoneFileRoutes(ZoneDatabase database, ZoneImporter importer, SpillSpace space) {
+  private ZoneFileRoutes(ZoneDatabase database, ZoneImporter importer) {
     this.importer = importer;
     zones = new ZoneQueries(database);
-    spooler = new ZoneSpooler(database, space);
-  }
-
-  public ZoneSpooler getSpooler() {
-    return spooler;
+    this.database = database;
   }
 
   /** Creates the routes, and starts to remove replaced generations and deleted zones. */
@@ -77,7 +75,7 @@ public final class ZoneFileRoutes implements RouteGroup {
         new SpillSpace(Files.createDirectories(dataDirectory), (long) options.spillSpaceMib << 20);
     GaugeWithCallback.builder()
         .name("sablewire_api_spill_bytes")
-        .help("Disk space that running zone file imports and exports use")
+        .help("Disk space that running zone file imports use")
         .callback(callback -> callback.call((double) space.getUsedBytes()))
         .register(node.getMetrics());
     database.addShardListener(
@@ -88,7 +86,7 @@ public final class ZoneFileRoutes implements RouteGroup {
           node.startThread("generation-cleaner-" + shard.getIndex(), cleaner::runCleanup);
         });
     return new ZoneFileRoutes(
-        database, node.closeOnShutdown(new ZoneImporter(database, writer, space, options)), space);
+        database, node.closeOnShutdown(new ZoneImporter(database, writer, space, options)));
   }
 
   @Override
@@ -207,12 +205,14 @@ public final class ZoneFileRoutes implements RouteGroup {
               return exportSlots.runTransfer(
                   request.getPrincipal(),
                   () -> {
-                    try (ZoneSpool spool =
-                        spooler
-                            .spoolZone(zone.domain(), zone.id())
-                            .orElseThrow(() -> ZoneAccess.createNotFoundError(zone.id()))) {
+                    ZoneStream stream =
+                        ZoneStream.openZone(database, zone.domain(), zone.id())
+                            .orElseThrow(() -> ZoneAccess.createNotFoundError(zone.id()));
+                    try (stream) {
                       new DownloadStream(context.request(), contentType)
-                          .writeBody(output -> ZoneExporter.writeZone(spool, output));
+                          .writeBody(output -> ZoneExporter.writeZone(stream, output));
+                    } catch (VersionLostException e) {
+                      throw new ApiException(503, e.getMessage() + "; retry");
                     }
                     return zone;
                   });

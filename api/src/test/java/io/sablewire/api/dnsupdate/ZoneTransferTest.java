@@ -5,18 +5,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sablewire.api.auth.CredentialCheck;
 import io.sablewire.api.write.WriteFixture;
-import io.sablewire.api.zonefile.SpillSpace;
-import io.sablewire.api.zonefile.ZoneSpool;
-import io.sablewire.api.zonefile.ZoneSpooler;
 import io.sablewire.core.model.DnsName;
 import io.sablewire.runtime.dns.DnsExchange;
 import io.sablewire.zonedb.TestPostgres;
+import io.sablewire.zonedb.transfer.ZoneStream;
 import java.net.InetSocketAddress;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.xbill.DNS.DClass;
 import org.xbill.DNS.Message;
 import org.xbill.DNS.Record;
@@ -56,7 +52,7 @@ class ZoneTransferTest {
   }
 
   @Test
-  void abortsTransferToStalledClient(@TempDir Path directory) throws Exception {
+  void abortsTransferToStalledClient() throws Exception {
     DnsName domain = DnsName.parse("example.test");
     TSIG key = new TSIG(TSIG.HMAC_SHA256, domain.toName(), new byte[32]);
     Message query = Message.newQuery(Record.newRecord(domain.toName(), Type.AXFR, DClass.IN));
@@ -66,14 +62,13 @@ class ZoneTransferTest {
         new DnsRequest(
             query, exchange, new DnsRequest.Signer(key, "account", CredentialCheck.NONE, 0));
 
-    try (WriteFixture fixture = new WriteFixture(TestPostgres.openDatabase(1));
-        ZoneSpool spool =
-            new ZoneSpooler(fixture.database, new SpillSpace(directory, 1 << 20))
-                .spoolZone(domain, fixture.createZone("example.test").id())
-                .orElseThrow()) {
+    try (WriteFixture fixture = new WriteFixture(TestPostgres.openDatabase(1))) {
+      ZoneStream stream =
+          ZoneStream.openZone(fixture.database, domain, fixture.createZone("example.test").id())
+              .orElseThrow();
       ZoneTransfer transfer = new ZoneTransfer(request, Duration.ofMillis(10));
 
-      assertThatThrownBy(() -> transfer.sendZone(spool))
+      assertThatThrownBy(() -> transfer.sendZone(stream))
           .isInstanceOf(RcodeException.class)
           .hasMessageContaining("less than 1 MB/s");
       assertThat(exchange.idleSuspension).isGreaterThan(Duration.ofMillis(10));

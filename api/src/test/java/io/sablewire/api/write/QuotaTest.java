@@ -24,6 +24,7 @@ import io.sablewire.zonedb.ZoneDatabase;
 import io.sablewire.zonedb.query.AccountPolicy;
 import io.sablewire.zonedb.query.Credential;
 import io.sablewire.zonedb.query.TokenScope;
+import io.sablewire.zonedb.query.TsigIdentity;
 import io.sablewire.zonedb.usage.Usage;
 import io.sablewire.zonedb.usage.UsageStore;
 import java.time.Duration;
@@ -161,7 +162,8 @@ class QuotaTest {
         "",
         Instant.EPOCH,
         TokenScope.UNLIMITED,
-        policy);
+        policy,
+        TsigIdentity.DEFAULT);
   }
 
   private String findDomain(int shardIndex, String prefix) {

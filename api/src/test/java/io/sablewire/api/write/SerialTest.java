@@ -4,6 +4,7 @@ import static io.sablewire.api.write.WriteFixture.parseJson;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.sablewire.core.model.DomainVersion;
 import io.sablewire.core.model.Zone;
 import io.sablewire.core.model.ZoneStatus;
 import io.sablewire.zonedb.TestPostgres;
@@ -90,9 +91,19 @@ class SerialTest {
   }
 
   @Test
+  void continuesTheSerialThatTheEdgeHasFromALostHistory() throws Exception {
+    Zone zone = fixture.createZone("forked.test");
+    fixture.execute(
+        new WriteRequest.AcceptHistory(
+            zone.domain(), new DomainVersion(5, 5), 9000, RetryGuard.NONE));
+    assertThat(readSerial(zone)).isGreaterThan(9000);
+  }
+
+  @Test
   void letsAProductRaiseButNotSetTheSerial() throws Exception {
     Zone zone = fixture.createZone("product.test");
     setSerial(zone, 1000);
+    fixture.createZone("product.test", "bob", ZoneStatus.PENDING);
     String sql = "SELECT update_zone_settings(?, ?::jsonb)";
     fixture.queryTexts(zone, sql, zone.id(), "{\"soa_ttl\": 5}");
     assertThat(readSerial(zone)).isEqualTo(1001);

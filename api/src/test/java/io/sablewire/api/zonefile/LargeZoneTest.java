@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.primitives.Ints;
 import io.sablewire.api.write.WriteFixture;
+import io.sablewire.api.write.WriteRequest;
 import io.sablewire.api.write.WriteRequest.DeleteZone;
 import io.sablewire.api.write.WriteRequest.PatchRRsets;
 import io.sablewire.api.write.WriteRequest.RRsetPatch;
@@ -17,6 +18,9 @@ import io.sablewire.core.model.NameRecords;
 import io.sablewire.core.model.RRset;
 import io.sablewire.core.model.Zone;
 import io.sablewire.zonedb.TestPostgres;
+import io.sablewire.zonedb.bulk.GenerationCleaner;
+import io.sablewire.zonedb.transfer.VersionLostException;
+import io.sablewire.zonedb.transfer.ZoneStream;
 import java.io.ByteArrayInputStream;
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -24,17 +28,13 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Random;
 import java.util.TreeMap;
-import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -43,14 +43,13 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.xbill.DNS.Type;
 
-/** Parallel imports, and copies that take one snapshot for each page, on a real database. */
+/** Parallel imports, and streams of several pages, on a real database. */
 class LargeZoneTest {
-  private static final int NAME_COUNT = 50_000;
+  private static final int NAME_COUNT = 110_000;
 
   private WriteFixture fixture;
   private SpillSpace space;
   private ZoneImporter importer;
-  private ZoneSpooler spooler;
   private Zone zone;
   private ZoneTarget target;
 
@@ -62,7 +61,6 @@ class LargeZoneTest {
     options.threadCount = 4;
     options.packedRecordCount = 100;
     importer = new ZoneImporter(fixture.database, fixture.writer, space, options);
-    spooler = new ZoneSpooler(fixture.database, space);
     zone = fixture.createZone("large.test");
     target = new ZoneTarget(zone.id(), null);
   }
@@ -92,9 +90,7 @@ class LargeZoneTest {
     ParsedZone expected = ParsedZone.parse("large.test", text.getBytes(US_ASCII), 1 << 20);
 
     assertThat(importText(text).recordCount()).isEqualTo(expected.recordCount());
-    try (ZoneSpool spool = spooler.spoolZone(zone.domain(), zone.id()).orElseThrow()) {
-      assertThat(readNames(spool)).isEqualTo(expected.names());
-    }
+    assertThat(readNames(openStream())).isEqualTo(expected.names());
   }
 
   @Test
@@ -104,22 +100,11 @@ class LargeZoneTest {
   }
 
   @Test
-  void copyContinuesAfterTheFailureOfALaterSnapshot() throws Exception {
+  void streamContinuesAfterItsSessionsAreTerminated() throws Exception {
     importText(generateNames(0));
-    AtomicInteger pageCount = new AtomicInteger();
-    BooleanSupplier endsSnapshot =
-        () -> {
-          if (pageCount.incrementAndGet() == 2) {
-            terminateExportSessions();
-          }
-          return pageCount.get() == 1;
-        };
-
-    try (ZoneSpool spool =
-        spooler.spoolZone(zone.domain(), zone.id(), endsSnapshot).orElseThrow()) {
-      assertThat(readNames(spool)).hasSize(NAME_COUNT);
-    }
-    assertThat(pageCount).hasValueGreaterThan(2);
+    ZoneStream stream = openStream();
+    terminateExportSessions();
+    assertThat(readNames(stream)).hasSize(NAME_COUNT);
   }
 
   private void terminateExportSessions() {
@@ -127,17 +112,17 @@ class LargeZoneTest {
         """
         SELECT pg_terminate_backend(pid, 60000) FROM pg_stat_activity
         WHERE datname = current_database() AND application_name LIKE 'sablewire-export%'
-          AND state = 'idle in transaction'
         """;
     try {
-      assertThat(fixture.queryTexts(zone, sql)).containsExactly("t");
+      assertThat(fixture.queryTexts(zone, sql)).containsOnly("t");
     } catch (SQLException e) {
       throw new IllegalStateException(e);
     }
   }
 
-  @Test
-  void copyEqualsOneVersionWhileWritersEditPackedNames() throws Exception {
+  @ParameterizedTest
+  @ValueSource(longs = {50_000, 1 << 30})
+  void streamEqualsOneVersionWhileWritersEditPackedNames(long maxOverlayBytes) throws Exception {
     importText(generateNames(0));
     TreeMap<NameKey, NameRecords> model = new TreeMap<>();
     for (int i = 0; i < NAME_COUNT; i++) {
@@ -162,10 +147,13 @@ class LargeZoneTest {
       try {
         Random random = new Random(4);
         for (int i = 0; i < 5; i++) {
-          try (ZoneSpool spool =
-              spoolWithAction(() -> editNames(random, patchesByVersion)).orElseThrow()) {
-            copiesByVersion.put(spool.getVersion(), readNames(spool));
+          ZoneStream stream = openStream();
+          List<NameRecords> names = new ArrayList<>();
+          for (int j = 0; j < 30; j++) {
+            editNames(random, patchesByVersion);
           }
+          stream.forEachName(names::add, maxOverlayBytes);
+          copiesByVersion.put(stream.getVersion(), names);
         }
       } finally {
         isRunning.set(false);
@@ -175,6 +163,8 @@ class LargeZoneTest {
       }
     }
     assertThat(copiesByVersion).hasSize(5);
+    // The first stream may be of the imported version.
+    patchesByVersion.put(2L, List.of());
     patchesByVersion.forEach(
         (version, patches) -> {
           patches.forEach(patch -> applyPatch(model, patch));
@@ -190,49 +180,68 @@ class LargeZoneTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void copyRestartsAfterAnImportOrExpiredChanges(boolean isImport) throws Exception {
+  void streamKeepsItsVersionAcrossImportsAndTheDeletion(boolean isLarge) throws Exception {
     importText(generateNames(0));
-    AtomicInteger callCount = new AtomicInteger();
-    Callable<?> action =
-        () -> {
-          if (callCount.incrementAndGet() > 1) {
-            return callCount;
-          }
-          if (isImport) {
-            return importText(generateNames(1));
-          }
-          fixture.execute(new PatchRRsets(target, List.of(createPatch(0, 1))));
-          fixture.queryTexts(zone, "DELETE FROM changes RETURNING 1");
-          return fixture.execute(new PatchRRsets(target, List.of(createPatch(1, 1))));
-        };
-    try (ZoneSpool spool = spoolWithAction(action).orElseThrow()) {
-      List<NameRecords> names = readNames(spool);
-      assertThat(names).hasSize(NAME_COUNT);
-      assertThat(names.getFirst().rrsets()).containsExactly(createPatch(0, 1).rrset());
+    ZoneStream stream = openStream();
+    List<NameRecords> expected = readNames(stream);
+
+    fixture.execute(new PatchRRsets(target, List.of(createPatch(9, 1), createPatch(99, -1))));
+    importText(generateNames(isLarge ? 1 : 0) + "z 60 A 0.0.0.9");
+    fixture.execute(new PatchRRsets(target, List.of(createPatch(98, 2), createPatch(99, 2))));
+
+    assertThat(readNames(stream).equals(expected)).as("first pass").isTrue();
+    importText(generateNames(isLarge ? 2 : 0));
+    fixture.execute(new DeleteZone(target));
+    cleanGenerations();
+    assertThat(readNames(stream).equals(expected)).as("second pass").isTrue();
+
+    stream.close();
+    cleanGenerations();
+    assertThat(fixture.queryTexts(zone, "SELECT count(*) FROM name_segments")).containsExactly("0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"expired", "rolled back", "deletion", "not retained"})
+  void streamFailsIfItsVersionIsLost(String cause) throws Exception {
+    importText(generateNames(0));
+    ZoneStream stream = openStream();
+    switch (cause) {
+      case "expired" -> {
+        fixture.execute(new PatchRRsets(target, List.of(createPatch(9, 1))));
+        fixture.queryTexts(zone, "DELETE FROM changes RETURNING 1");
+      }
+      case "rolled back" -> {
+        long version = importText(generateNames(1)).version();
+        fixture.execute(new WriteRequest.RollBack(target, version));
+        fixture.execute(new PatchRRsets(target, List.of(createPatch(9, 1))));
+        importText(generateNames(2));
+      }
+      case "deletion" -> {
+        long version = fixture.execute(new DeleteZone(target)).getVersion();
+        fixture.execute(new WriteRequest.RestoreZone(target, zone.domain(), version, true));
+      }
+      default -> {
+        importText(generateNames(1));
+        fixture.queryTexts(
+            zone, "UPDATE generation_leases SET renewed_at = '2000-01-01' RETURNING 1");
+        cleanGenerations();
+      }
     }
+    assertThatThrownBy(() -> readNames(stream))
+        .isInstanceOf(VersionLostException.class)
+        .hasMessageContaining(cause);
   }
 
-  @Test
-  void copyEndsIfTheZoneIsReplacedRepeatedlyOrDeleted() throws Exception {
-    importText(generateNames(0));
-    assertThatThrownBy(() -> spoolWithAction(() -> importText(generateNames(1))))
-        .hasMessageContaining("changes faster than it can be copied");
-    assertThat(spoolWithAction(() -> fixture.execute(new DeleteZone(target)))).isEmpty();
+  /** Deletes every generation that is neither live nor leased. */
+  private void cleanGenerations() throws Exception {
+    GenerationCleaner cleaner =
+        new GenerationCleaner(
+            fixture.database.getShard(zone.id()), GenerationCleaner.IMPORT_EXPIRY);
+    while (cleaner.cleanBatch() > 0) {}
   }
 
-  /** Runs {@code action} after every page, and then starts a new snapshot. */
-  private Optional<ZoneSpool> spoolWithAction(Callable<?> action) throws Exception {
-    return spooler.spoolZone(
-        zone.domain(),
-        zone.id(),
-        () -> {
-          try {
-            action.call();
-            return true;
-          } catch (Exception e) {
-            throw new IllegalStateException(e);
-          }
-        });
+  private ZoneStream openStream() throws SQLException {
+    return ZoneStream.openZone(fixture.database, zone.domain(), zone.id()).orElseThrow();
   }
 
   /** Creates, replaces and deletes names in one write, and returns its version. */
@@ -274,9 +283,9 @@ class LargeZoneTest {
         new ZoneImporter.Mode(false, false, true, false));
   }
 
-  private static List<NameRecords> readNames(ZoneSpool spool) {
+  private static List<NameRecords> readNames(ZoneStream stream) {
     List<NameRecords> names = new ArrayList<>();
-    spool.forEachName(names::add);
+    stream.forEachName(names::add);
     return names;
   }
 }

@@ -62,6 +62,7 @@ public abstract sealed class CredentialsCommand {
       super(
           "tsig-keys",
           "id",
+          "name",
           "created_at",
           "transfer_only",
           "zone_ids",
@@ -78,9 +79,32 @@ public abstract sealed class CredentialsCommand {
         @Option(
                 names = "--transfer-only",
                 description = "Allows only zone transfers and SOA queries.")
-            boolean isTransferOnly) {
+            boolean isTransferOnly,
+        @Option(
+                names = "--key-name",
+                paramLabel = "NAME",
+                description = "The name of a partner's key. Default: the id.")
+            @Nullable String keyName,
+        @Option(names = "--algorithm", paramLabel = "NAME", description = "Default: hmac-sha256.")
+            @Nullable String algorithm,
+        @Option(
+                names = "--secret",
+                paramLabel = "BASE64",
+                arity = "0..1",
+                interactive = true,
+                description =
+                    "The secret of a partner's key; without a value it is read from the terminal. Default: a new one.")
+            @Nullable String secret) {
       return submitCredential(
-          options, account, common.toFields().addField("transfer_only", isTransferOnly).toMap());
+          options,
+          account,
+          common
+              .toFields()
+              .addField("transfer_only", isTransferOnly)
+              .addField("name", keyName)
+              .addField("algorithm", algorithm)
+              .addField("secret", secret)
+              .toMap());
     }
   }
 

@@ -84,6 +84,7 @@ public final class ShardRestore implements AutoCloseable {
     createStagingTable("changes");
     createStagingTable("signed_updates");
     long formatUpgradeTime = 0;
+    List<Integer> partitionsWithoutSerials = new ArrayList<>();
     for (ShardDump dump : dumps) {
       if (!schemaVersion.canLoad(dump.schemaVersion())) {
         throw new UsageException(
@@ -93,6 +94,9 @@ public final class ShardRestore implements AutoCloseable {
       String history =
           shadowTable(tools, directory.resolve(dump.formatFileName()), "flyway_schema_history");
       formatUpgradeTime = Math.max(formatUpgradeTime, FormatUpgrade.readTime(connection));
+      if (!queryValue(Boolean.class, RestoreSerialSql.HAS_SERIALS)) {
+        partitionsWithoutSerials.addAll(dump.partitions());
+      }
       executeSql("DROP TABLE " + history);
     }
     for (ShardDump dump : dumps) {
@@ -116,11 +120,16 @@ public final class ShardRestore implements AutoCloseable {
     for (MovedTable table : tables) {
       executeSql("ANALYZE staged_" + table.name());
     }
+    new Pipeline()
+        .addCommand(
+            RestoreSerialSql.ADD_SERIALS,
+            Pipeline.toInts(partitionsWithoutSerials, partition -> partition))
+        .execute(connection);
     executeSql(RestoreSql.ARCHIVE_STAGED_CHANGES);
     executeSql(RestoreSql.FIND_ALTERED_DOMAINS);
     executeSql(RestoreSql.OMIT_LIVE_SIGNED_UPDATES);
     executeSql(
-        "CREATE TEMPORARY TABLE edge_versions (LIKE domains INCLUDING DEFAULTS, has_split_build boolean)");
+        "CREATE TEMPORARY TABLE edge_versions (LIKE domains INCLUDING DEFAULTS, has_split_build boolean, serial bigint)");
     executeSql(
         "CREATE TEMPORARY TABLE unbuilt_versions (name text COLLATE \"C\", partition smallint, version bigint)");
   }
@@ -156,14 +165,15 @@ public final class ShardRestore implements AutoCloseable {
     new Pipeline()
         .addCommand(
             """
-            INSERT INTO edge_versions (name, partition, version, history_token, has_split_build)
-            SELECT * FROM unnest(?::text[], ?::int[], ?::bigint[], ?::bigint[], ?::text[]::boolean[])
+            INSERT INTO edge_versions (name, partition, version, history_token, has_split_build, serial)
+            SELECT * FROM unnest(?::text[], ?::int[], ?::bigint[], ?::bigint[], ?::text[]::boolean[], ?::bigint[])
             """,
             Pipeline.toTexts(rows, DomainState::domain),
             Pipeline.toInts(rows, state -> Partitions.getPartition(state.domain())),
             Pipeline.toLongs(rows, state -> state.version().number()),
             Pipeline.toLongs(rows, state -> state.version().historyToken()),
-            Pipeline.toTexts(rows, state -> state.splitBuild() != null))
+            Pipeline.toTexts(rows, state -> state.splitBuild() != null),
+            Pipeline.toLongs(rows, DomainState::serial))
         .execute(connection);
   }
 
@@ -203,6 +213,7 @@ public final class ShardRestore implements AutoCloseable {
       }
     }
     executeSql(RestoreSql.SELECT_DOMAINS);
+    executeSql(RestoreSerialSql.RAISE_STAGED_SERIALS);
     executeSql(RestoreSql.DELETE_ROWS);
     executeSql(RestoreSql.INSERT_ROWS);
     executeSql(RestoreSql.REPLACE_HISTORY);
@@ -214,6 +225,7 @@ public final class ShardRestore implements AutoCloseable {
     executeSql(RestoreSql.INSERT_REQUEST_IDS.formatted(changeColumns));
     executeSql(RestoreSql.INSERT_SIGNED_UPDATES);
     executeSql(RestoreSql.APPEND_CHANGES);
+    executeSql(RestoreSerialSql.STORE_FORMER_SERIALS);
     if (shard.getIndex() == 0) {
       executeSql(RestoreSql.OMIT_REVOKED_CREDENTIALS);
       if (!addsCredentials) {

@@ -5,6 +5,7 @@ import io.sablewire.zonedb.ExpiryClock;
 import io.sablewire.zonedb.Pipeline;
 import io.sablewire.zonedb.SessionProfile;
 import io.sablewire.zonedb.Shard;
+import io.sablewire.zonedb.transfer.GenerationLease;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -98,6 +99,11 @@ public final class GenerationCleaner {
     try (Connection connection = shard.getUnconfirmedConnection(PROFILE)) {
       // Committed first, because a write that trims rollback points may wait for these rows.
       releaseExpiredPoints(connection);
+      new Pipeline()
+          .addCommand(
+              "DELETE FROM generation_leases WHERE renewed_at < ?",
+              ExpiryClock.readCutoff(connection, GenerationLease.EXPIRY))
+          .execute(connection);
       OffsetDateTime importCutoff = ExpiryClock.readCutoff(connection, importExpiry);
       connection.setAutoCommit(false);
       List<Retired> generations = lockGenerations(connection, importCutoff);
@@ -169,6 +175,8 @@ public final class GenerationCleaner {
               SELECT generation, zone_id, state, xmin::text::bigint AS row_version FROM detached_generations
               WHERE (state = 'retired' OR updated_at < ?)
                 AND zone_id & 255 = ANY ((SELECT get_owned_partitions())::int[])
+                AND NOT EXISTS (SELECT FROM generation_leases AS lease
+                  WHERE lease.generation = detached_generations.generation OFFSET 0)
               AND replaced_at IS NULL ORDER BY generation LIMIT ? FOR UPDATE SKIP LOCKED),
             expired AS (
               UPDATE detached_generations SET state = 'retired'

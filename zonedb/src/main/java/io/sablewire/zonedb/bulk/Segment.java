@@ -8,7 +8,6 @@ import io.sablewire.core.model.ZoneTraits;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Iterator;
 import java.util.List;
 
 /**
@@ -21,15 +20,6 @@ import java.util.List;
 public record Segment(NameKey lastKey, int rrsetCount, ZoneTraits traits, Bytes names) {
   /** Four such rows fit in a page, and each stays below the TOAST threshold of 2,032 bytes. */
   static final int TARGET_BYTES = 1_900;
-
-  /** Consumes {@code names} until their encoding reaches {@code targetBytes}. */
-  public static byte[] encodeNames(Iterator<NameRecords> names, int targetBytes) {
-    Builder builder = new Builder();
-    while (names.hasNext() && builder.output.position() < targetBytes) {
-      builder.addName(names.next());
-    }
-    return builder.build().names().array();
-  }
 
   public static List<NameRecords> decodeNames(byte[] encoded) {
     List<NameRecords> names = new ArrayList<>(96);

@@ -136,35 +136,42 @@ public final class AccountStore {
     return readRows(sql, row -> row.getString(1), afterName, limit);
   }
 
-  /** Stores {@code credential} and creates its account if necessary. */
-  public void addCredential(Credential credential) throws SQLException {
+  /**
+   * Stores {@code credential} and creates its account if necessary. Returns false if its key name
+   * is in use.
+   */
+  public boolean addCredential(Credential credential) throws SQLException {
     boolean isTsigKey = credential.kind() == Credential.Kind.TSIG_KEY;
     String encryptionKeyId = isTsigKey ? tsigSecrets.requireKeys() : "";
     createAccount(credential.account());
-    writeRows(
-        """
+    return !writeRows(
+            """
         INSERT INTO credentials (id, account, kind, secret, encryption_key_id, description, created_at,
-          read_only, zone_ids, expires_at, names, types, transfer_only)
+          read_only, zone_ids, expires_at, names, types, transfer_only, key_name, algorithm)
         VALUES (?, ?, ?, ?, nullif(?::text, ''), ?, ?, ?, ?::bigint[], nullif(?::text, '')::timestamptz,
-          ?::text[], ?::int[], ?)
-        RETURNING id
+          ?::text[], ?::int[], ?, nullif(?::text, ''), ?)
+        ON CONFLICT (coalesce(key_name, id COLLATE "C")) WHERE kind = 'TSIG_KEY' DO NOTHING RETURNING id
         """,
-        row -> row.getString(1),
-        credential.id(),
-        credential.account(),
-        credential.kind().name(),
-        isTsigKey
-            ? tsigSecrets.encryptSecret(credential.account(), credential.id(), credential.secret())
-            : credential.secret().array(),
-        encryptionKeyId,
-        credential.description(),
-        Timestamp.from(credential.createdAt()),
-        credential.scope().isReadOnly(),
-        Pipeline.toLongs(credential.scope().zoneIds(), zoneId -> zoneId),
-        Objects.toString(credential.scope().expiresAt(), ""),
-        Pipeline.toTexts(credential.scope().names(), name -> name),
-        Pipeline.toInts(credential.scope().types(), type -> type),
-        credential.scope().isTransferOnly());
+            row -> row.getString(1),
+            credential.id(),
+            credential.account(),
+            credential.kind().name(),
+            isTsigKey
+                ? tsigSecrets.encryptSecret(
+                    credential.account(), credential.id(), credential.secret())
+                : credential.secret().array(),
+            encryptionKeyId,
+            credential.description(),
+            Timestamp.from(credential.createdAt()),
+            credential.scope().isReadOnly(),
+            Pipeline.toLongs(credential.scope().zoneIds(), zoneId -> zoneId),
+            Objects.toString(credential.scope().expiresAt(), ""),
+            Pipeline.toTexts(credential.scope().names(), name -> name),
+            Pipeline.toInts(credential.scope().types(), type -> type),
+            credential.scope().isTransferOnly(),
+            Objects.toString(credential.identity().name(), ""),
+            credential.identity().algorithm())
+        .isEmpty();
   }
 
   public List<Credential> listCredentials(
@@ -220,14 +227,15 @@ public final class AccountStore {
   }
 
   /** Returns the key with its decrypted secret. The other methods return the stored bytes. */
-  public Optional<Credential> findTsigKey(String id) throws SQLException {
-    String sql = FIND_CREDENTIAL + "WHERE id = ? AND kind = 'TSIG_KEY'";
+  public Optional<Credential> findTsigKey(String keyName) throws SQLException {
+    String sql =
+        FIND_CREDENTIAL + "WHERE coalesce(key_name, id COLLATE \"C\") = ? AND kind = 'TSIG_KEY'";
     return findRow(
         sql,
         row ->
             readCredential(row, tsigSecrets.decryptSecret(row))
                 .withPolicy(AccountPolicy.readRow(row)),
-        id);
+        keyName);
   }
 
   /** Like {@link #readRows}, and fails afterward if a server setting can lose the commit. */
@@ -258,20 +266,21 @@ public final class AccountStore {
   private static Credential readCredential(ResultSet row, Bytes secret) throws SQLException {
     Timestamp expiresAt = row.getTimestamp("expires_at");
     return new Credential(
-        row.getString("id"),
-        row.getString("account"),
-        Credential.Kind.valueOf(row.getString("kind")),
-        secret,
-        row.getString("description"),
-        row.getTimestamp("created_at").toInstant(),
-        new TokenScope(
-            row.getBoolean("read_only"),
-            ImmutableSet.copyOf((Long[]) row.getArray("zone_ids").getArray()),
-            expiresAt == null ? null : expiresAt.toInstant(),
-            Stream.of((String[]) row.getArray("names").getArray())
-                .map(DnsName::parse)
-                .collect(ImmutableSet.toImmutableSet()),
-            ImmutableSet.copyOf((Integer[]) row.getArray("types").getArray()),
-            row.getBoolean("transfer_only")));
+            row.getString("id"),
+            row.getString("account"),
+            Credential.Kind.valueOf(row.getString("kind")),
+            secret,
+            row.getString("description"),
+            row.getTimestamp("created_at").toInstant(),
+            new TokenScope(
+                row.getBoolean("read_only"),
+                ImmutableSet.copyOf((Long[]) row.getArray("zone_ids").getArray()),
+                expiresAt == null ? null : expiresAt.toInstant(),
+                Stream.of((String[]) row.getArray("names").getArray())
+                    .map(DnsName::parse)
+                    .collect(ImmutableSet.toImmutableSet()),
+                ImmutableSet.copyOf((Integer[]) row.getArray("types").getArray()),
+                row.getBoolean("transfer_only")))
+        .withIdentity(new TsigIdentity(row.getString("key_name"), row.getString("algorithm")));
   }
 }

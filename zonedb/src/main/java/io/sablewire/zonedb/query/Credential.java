@@ -2,6 +2,7 @@ package io.sablewire.zonedb.query;
 
 import io.sablewire.core.model.Bytes;
 import java.time.Instant;
+import java.util.Objects;
 
 /**
  * An account's API token or TSIG key.
@@ -17,7 +18,8 @@ public record Credential(
     String description,
     Instant createdAt,
     TokenScope scope,
-    AccountPolicy policy) {
+    AccountPolicy policy,
+    TsigIdentity identity) {
   public Credential(
       String id,
       String account,
@@ -26,11 +28,31 @@ public record Credential(
       String description,
       Instant createdAt,
       TokenScope scope) {
-    this(id, account, kind, secret, description, createdAt, scope, AccountPolicy.UNLIMITED);
+    this(
+        id,
+        account,
+        kind,
+        secret,
+        description,
+        createdAt,
+        scope,
+        AccountPolicy.UNLIMITED,
+        TsigIdentity.DEFAULT);
   }
 
   Credential withPolicy(AccountPolicy newPolicy) {
-    return new Credential(id, account, kind, secret, description, createdAt, scope, newPolicy);
+    return new Credential(
+        id, account, kind, secret, description, createdAt, scope, newPolicy, identity);
+  }
+
+  public Credential withIdentity(TsigIdentity newIdentity) {
+    return new Credential(
+        id, account, kind, secret, description, createdAt, scope, policy, newIdentity);
+  }
+
+  /** Returns the name of a TSIG key, without the final dot. */
+  public String getKeyName() {
+    return Objects.requireNonNullElse(identity.name(), id);
   }
 
   /** The protocol that accepts a credential. */

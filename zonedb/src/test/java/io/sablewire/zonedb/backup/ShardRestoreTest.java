@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.sablewire.core.model.DnsName;
+import io.sablewire.core.model.DomainVersion;
+import io.sablewire.core.store.DomainState;
 import io.sablewire.zonedb.Pipeline;
 import io.sablewire.zonedb.TestPostgres;
 import io.sablewire.zonedb.ZoneDatabase;
@@ -74,6 +76,66 @@ class ShardRestoreTest {
   void keepsZoneWhoseRecordsWereCountedAfterTheBackup() throws Exception {
     assertThat(new RecordCounter(database.getShard(0)).countBatch()).isTrue();
     assertThat(restoreDump(database)).isZero();
+  }
+
+  @Test
+  void continuesTheSerialsOfTheShardAndOfTheEdge() throws Exception {
+    String serials = "SELECT version + serial_offset FROM zones";
+    saveKeyedWrite();
+    executeSql("UPDATE zones SET serial_offset = 5000");
+    restoreDump(database);
+    assertThat(queryNumbers(database, serials).getFirst()).isGreaterThan(5002);
+
+    DomainState served =
+        new DomainState(
+            DnsName.parse("a."),
+            new DomainVersion(9, 9),
+            1,
+            1,
+            1,
+            List.of(),
+            List.of(),
+            null,
+            null,
+            null,
+            List.of(),
+            2026120101);
+    try (ZoneDatabase empty = TestPostgres.openDatabase(1);
+        ShardRestore restore = new ShardRestore(empty.getShard(0))) {
+      restore.stageDumps(List.of(dump), tools, directory);
+      restore.stageEdgeVersions(List.of(served));
+      // The test's rows are in partition 0, whatever their name.
+      restore.executeSql("UPDATE edge_versions SET partition = 0");
+      restore.replaceDomains(true);
+      assertThat(queryNumbers(empty, serials).getFirst()).isGreaterThan(2026120101);
+    }
+  }
+
+  @Test
+  void keepsTheSerialOfAnOwnerThatTheBackupLacks() throws Exception {
+    executeSql(
+        "INSERT INTO domains VALUES ('b.', 0, 1, 1); INSERT INTO zones (id, domain, account, status, generation, version, serial_offset) VALUES (768, 'b.', 'acme', 'active', 768, 1, 5000)");
+    restoreDump(database);
+    assertThat(
+            queryNumbers(database, "SELECT former_serial FROM domains WHERE name = 'b.'")
+                .getFirst())
+        .isGreaterThanOrEqualTo(5001);
+  }
+
+  @Test
+  void keepsTheSerialOfABackupThatPredatesSerialOffsets() throws Exception {
+    executeSql(
+        "UPDATE domains SET version = 40; DELETE FROM flyway_schema_history WHERE version = '27'");
+    directory = Files.createDirectory(directory.resolve("older"));
+    try (DatabaseDump dumper = new DatabaseDump()) {
+      dumper.exportSnapshots(database.getShards());
+      dump = dumper.writeDump(database.getShard(0), tools, directory);
+    }
+    try (ZoneDatabase empty = TestPostgres.openDatabase(1)) {
+      restoreDump(empty);
+      assertThat(queryNumbers(empty, "SELECT version + serial_offset FROM zones"))
+          .containsExactly(40);
+    }
   }
 
   @Test
