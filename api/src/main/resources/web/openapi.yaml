@@ -200,6 +200,10 @@ paths:
         - $ref: "#/components/parameters/IfMatch"
         - $ref: "#/components/parameters/IdempotencyKey"
         - $ref: "#/components/parameters/Deadline"
+        - name: Prefer
+          in: header
+          description: With `respond-async`, answers 202 once the file is loaded.
+          schema: {type: string}
       requestBody:
         required: true
         content:
@@ -210,24 +214,12 @@ paths:
           description: The import is saved, unless it is a dry run
           content:
             application/json:
-              schema:
-                type: object
-                required: [version, record_count, skipped]
-                properties:
-                  version: {$ref: "#/components/schemas/Version"}
-                  record_count: {type: integer, format: int64}
-                  dry_run: {type: boolean}
-                  rrsets:
-                    type: object
-                    properties:
-                      added: {type: integer, format: int64}
-                      changed: {type: integer, format: int64}
-                      removed: {type: integer, format: int64}
-                      unchanged: {type: integer, format: int64}
-                  mass_deletion: {type: boolean, description: Whether it needs `allow_mass_deletion`}
-                  skipped: {type: array, items: {type: object}}
-                  warning_count: {type: integer, format: int64}
-                  warnings: {type: array, items: {type: object}}
+              schema: {$ref: "#/components/schemas/ImportResult"}
+        "202":
+          description: The file is loaded, but not yet saved
+          content:
+            application/json:
+              schema: {type: object, required: [import_id], properties: {import_id: {type: string}}}
         default: {$ref: "#/components/responses/Problem"}
     get:
       operationId: exportZoneFile
@@ -295,6 +287,47 @@ paths:
                 allow_mass_deletion: {type: boolean, description: The same as the query parameter}
       responses:
         "200": {$ref: "#/components/responses/Version"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/zones/{id}/imports:
+    parameters:
+      - $ref: "#/components/parameters/Id"
+    get:
+      operationId: listImports
+      summary: List the zone's newest 100 imports and large rollbacks of the last 24 hours
+      responses:
+        "200":
+          description: The jobs, newest first
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [imports]
+                properties:
+                  imports: {type: array, items: {$ref: "#/components/schemas/ImportJob"}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/zones/{id}/imports/{import_id}:
+    parameters:
+      - $ref: "#/components/parameters/Id"
+      - {name: import_id, in: path, required: true, schema: {type: string}}
+    get:
+      operationId: getImport
+      summary: Get the state of an import
+      responses:
+        "200":
+          description: The job
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/ImportJob"}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      operationId: cancelImport
+      summary: Cancel an import; answers 409 after its commit
+      responses:
+        "200":
+          description: The job, which is cancelled or had failed
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/ImportJob"}
         default: {$ref: "#/components/responses/Problem"}
   /v1/zones/{id}/rollback:
     parameters:
@@ -757,6 +790,45 @@ components:
         application/json:
           schema: {$ref: "#/components/schemas/Credential"}
   schemas:
+    ImportResult:
+      type: object
+      required: [version, record_count, skipped]
+      properties:
+        version: {$ref: "#/components/schemas/Version"}
+        start_version: {type: integer, format: int64, description: The edits after this version were kept}
+        record_count: {type: integer, format: int64}
+        dry_run: {type: boolean}
+        rrsets:
+          type: object
+          properties:
+            added: {type: integer, format: int64}
+            changed: {type: integer, format: int64}
+            removed: {type: integer, format: int64}
+            unchanged: {type: integer, format: int64}
+        mass_deletion: {type: boolean, description: Whether it needs `allow_mass_deletion`}
+        skipped: {type: array, items: {type: object}}
+        warning_count: {type: integer, format: int64}
+        warnings: {type: array, items: {type: object}}
+        kept_edit_count: {type: integer, format: int64, description: RRsets that edits addressed during the import}
+        kept_settings: {type: array, items: {type: string}, description: Settings of the file that edits had set}
+        conflict_count: {type: integer, format: int64}
+        conflicts:
+          type: array
+          description: The first 100 names that kept their records, because an edit contradicts the file.
+          items: {type: object, properties: {name: {type: string}, reason: {type: string}}}
+    ImportJob:
+      type: object
+      required: [import_id, state, progress, created_at]
+      properties:
+        import_id: {type: string}
+        state: {type: string, enum: [staging, committed, cancelled, failed]}
+        phase: {type: string, enum: [reading, loading, distributing, committing]}
+        progress: {type: number, minimum: 0, maximum: 1}
+        created_at: {type: string, format: date-time}
+        version: {$ref: "#/components/schemas/Version"}
+        kept_edit_count: {type: integer, format: int64}
+        result: {$ref: "#/components/schemas/ImportResult"}
+        error: {type: object, properties: {status: {type: integer}, detail: {type: string}}}
     Version: {type: integer, format: int64, description: The version of the zone's domain}
     NextCursor:
       type: [string, "null"]

@@ -186,7 +186,8 @@ public final class ApiCommand implements Callable<Integer> {
     StatusReader statusReader = new StatusReader(store, zones);
     AccountRegistry registry = new AccountRegistry(accounts);
     ZoneFileRoutes zoneFiles =
-        ZoneFileRoutes.start(node, database, writer, dataDirectory, importOptions);
+        ZoneFileRoutes.start(
+            node, database, writer, dataDirectory, importOptions, authenticator::createTokenCheck);
     // The router tries routes in order, so the most frequent ones come first.
     List<RouteGroup> groups =
         List.of(
@@ -196,7 +197,7 @@ public final class ApiCommand implements Callable<Integer> {
             new ForkRoutes(writer, database, store),
             zoneFiles,
             new CloudflareRoutes(settingsWriter, database, registry, zoneFiles),
-            new RollbackRoutes(writer, database, importOptions.getRollbackRetention()),
+            new RollbackRoutes(writer, zoneFiles.getJobs(), database, importOptions.getRollbackRetention()),
             new HistoryRoutes(writer, database),
             new ExplainRoutes(settingsWriter, zones),
             new AccountRoutes(accounts, authenticator, revocations, zones),

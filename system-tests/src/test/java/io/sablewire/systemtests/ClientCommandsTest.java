@@ -289,7 +289,7 @@ final class ClientCommandsTest {
         "\nCOMP_WORDS=(sablewire zones imp); COMP_CWORD=2; COMP_LINE='sablewire zones imp'; _complete_sablewire; echo ${COMPREPLY[*]}\n";
     assertThat(
             CommandResult.runProgram(List.of("bash"), script + completion).requireOutput().strip())
-        .isEqualTo("import");
+        .isEqualTo("import imports import-status");
   }
 
   private static void runConcurrently(int commandCount, IntFunction<CommandResult> command) {

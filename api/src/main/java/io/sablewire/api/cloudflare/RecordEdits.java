@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.xbill.DNS.Type;
 
@@ -163,6 +164,11 @@ final class RecordEdits implements RecordIdEditor {
               ? record
               : record.withTtl(drafts.getDraft(step.result().key()).getTtl()));
     }
+  }
+
+  @Override
+  public void forEachAddressedRRset(BiConsumer<DnsName, Integer> action) {
+    results.forEach(record -> action.accept(record.getOwner(), record.type()));
   }
 
   private Step refreshStep(Step planned, Drafts drafts) {

@@ -19,6 +19,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.UUID;
+import java.util.function.BiConsumer;
 import org.xbill.DNS.Message;
 import org.xbill.DNS.Opcode;
 import org.xbill.DNS.Rcode;
@@ -84,6 +85,11 @@ final class DynamicUpdate implements SingleUseEditor {
       SettingUpdates.checkUnchanged(settingUpdates, domain, ApexRecords.from(zone));
     }
     applyUpdates(rrsetsByName);
+  }
+
+  @Override
+  public void forEachAddressedRRset(BiConsumer<DnsName, Integer> action) {
+    updates.forEach(update -> action.accept(update.name(), update.type()));
   }
 
   @Override

@@ -96,7 +96,7 @@ public final class ProblemResponses {
       case UNAUTHENTICATED -> 401;
       case FORBIDDEN, QUOTA_EXCEEDED -> 403;
       case NOT_FOUND -> 404;
-      case CONFLICT, UNCONFIRMED_DELETION -> 409;
+      case CONFLICT, UNCONFIRMED_DELETION, PENDING_EDITS -> 409;
       case PRECONDITION_FAILED -> 412;
       case TOO_LARGE -> 413;
       case INVALID -> 422;

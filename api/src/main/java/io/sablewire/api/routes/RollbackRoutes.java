@@ -8,6 +8,7 @@ import io.sablewire.api.http.Routes;
 import io.sablewire.api.write.WriteRequest;
 import io.sablewire.api.write.ZoneTarget;
 import io.sablewire.api.write.ZoneWriter;
+import io.sablewire.api.zonefile.ImportJobs;
 import io.sablewire.core.model.DnsName;
 import io.sablewire.zonedb.ZoneDatabase;
 import io.sablewire.zonedb.query.RollbackStore;
@@ -31,13 +32,16 @@ public final class RollbackRoutes implements RouteGroup {
       String expiresAt) {}
 
   private final ZoneWriter writer;
+  private final ImportJobs jobs;
   private final ZoneQueries zones;
   private final RollbackStore store;
 
   private final Duration retention;
 
-  public RollbackRoutes(ZoneWriter writer, ZoneDatabase database, Duration retention) {
+  public RollbackRoutes(
+      ZoneWriter writer, ImportJobs jobs, ZoneDatabase database, Duration retention) {
     this.writer = writer;
+    this.jobs = jobs;
     this.retention = retention;
     zones = new ZoneQueries(database);
     store = new RollbackStore(database);
@@ -67,26 +71,28 @@ public final class RollbackRoutes implements RouteGroup {
     return ApiResponse.ok(Map.of("rollback_points", points));
   }
 
-  private ApiResponse rollBackZone(ApiRequest request) throws SQLException {
+  private ApiResponse rollBackZone(ApiRequest request) throws SQLException, InterruptedException {
     ZoneRow row = ZoneAccess.readZoneOrTombstone(zones, request);
     JsonInput body = request.parseBody("version", "skip_record_ids");
     long version = body.getMember("version").getNonNegativeLong();
     boolean skipsRecordIds = body.isMemberTrue("skip_record_ids");
     ZoneTarget target = request.getZoneTarget();
-    WriteRequest write = new WriteRequest.RollBack(target, version, skipsRecordIds);
-    // The copy of a saved request needs no permission to create a zone.
-    if (row.isDeleted()) {
-      if (!zones.isRequestSaved(target.zoneId(), target.guard().requestId())) {
-        request.getPrincipal().requireAllZones("restore a deleted zone");
-      }
-      write =
-          new WriteRequest.RestoreZone(
-              target,
-              row.zone().domain(),
-              version,
-              request.getPrincipal().isOperator(),
-              skipsRecordIds);
+    if (!row.isDeleted()) {
+      return ApiResponse.ok(
+          ZoneBody.from(
+              jobs.rollBackZone(new WriteRequest.RollBack(target, version, skipsRecordIds))));
     }
+    // The copy of a saved request needs no permission to create a zone.
+    if (!zones.isRequestSaved(target.zoneId(), target.guard().requestId())) {
+      request.getPrincipal().requireAllZones("restore a deleted zone");
+    }
+    WriteRequest write =
+        new WriteRequest.RestoreZone(
+            target,
+            row.zone().domain(),
+            version,
+            request.getPrincipal().isOperator(),
+            skipsRecordIds);
     return ApiResponse.ok(ZoneBody.from(writer.submit(write).join()));
   }
 }

@@ -419,15 +419,10 @@ final class BatchCommitter {
         locks.statusZoneIds().add(update.target().zoneId());
       } else if (write.request instanceof SwitchGeneration switching) {
         locks.generations().add(switching.generation());
-        if (switching.editLimit() != null) {
-          locks
-              .comparedVersions()
-              .add(
-                  new ZoneVersion(
-                      switching.target().zoneId(), switching.editLimit().comparedVersion()));
-        }
+        locks.jobs().add(JobCommit.createQuery(switching.target().zoneId(), switching.job()));
       } else if (write.request instanceof RollBack rollback) {
         addPoint(locks, rollback.target(), rollback.version(), rollback.skipsRecordIds());
+        locks.jobs().add(JobCommit.createQuery(rollback.target().zoneId(), rollback.job()));
       } else if (write.request instanceof RestoreZone restore) {
         addPoint(locks, restore.target(), restore.version(), restore.skipsRecordIds());
         locks.domains().add(restore.domain());
@@ -480,6 +475,9 @@ final class BatchCommitter {
       }
       ZoneRow row = rows.findZone(request.target().zoneId());
       if (row != null && request.target().canAccess(row)) {
+        if (request instanceof SwitchGeneration switching) {
+          addresses.addAll(JobCommit.listAddresses(rows, row.zone(), switching));
+        }
         DnsName domain = row.zone().domain();
         for (DnsName name : RequestExecutor.getNames(request)) {
           if (name.isWithin(domain)) {

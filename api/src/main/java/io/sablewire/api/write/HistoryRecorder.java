@@ -72,9 +72,10 @@ final class HistoryRecorder {
       }
       case SwitchGeneration switching -> {
         ImportDifferences differences = switching.differences();
-        if (differences != null
+        if (switching.job() == null
+            && differences != null
             && differences.rrsets() != null
-            && rows.isImporting(switching.generation())) {
+            && rows.isImporting(switching.generation(), zoneId)) {
           history.readRecentChanges(transaction, zoneId, differences.comparedVersion());
           readImportedNames(switching.generation(), history.findRecentChanges(), transaction);
         }
@@ -189,6 +190,10 @@ final class HistoryRecorder {
   /** Returns the differences between the live generation and its replacement, if they are known. */
   private static @Nullable List<RRsetChange> listReplacedRRsets(
       WriteRequest request, WorkingSet rows) {
+    if (request instanceof SwitchGeneration switching && switching.job() != null) {
+      // The job's last round has left out the kept edits.
+      return switching.differences() == null ? null : switching.differences().rrsets();
+    }
     NetChanges recent = rows.getHistory().findRecentChanges();
     if (recent == null) {
       return null;

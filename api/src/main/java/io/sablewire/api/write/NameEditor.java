@@ -5,6 +5,7 @@ import io.sablewire.core.model.RRset;
 import io.sablewire.core.model.Zone;
 import java.util.Map;
 import java.util.SortedMap;
+import java.util.function.BiConsumer;
 
 /** The modification step of a read-modify-write. It must not block, and may run more than once. */
 @FunctionalInterface
@@ -17,4 +18,11 @@ public interface NameEditor {
    */
   void editNames(
       Zone zone, long domainVersion, Map<DnsName, SortedMap<Integer, RRset>> rrsetsByName);
+
+  /**
+   * Passes the name and type of each RRset that the edit writes or deletes, even if that changes
+   * nothing, so that a running import keeps it. Type ANY stands for all. Changed RRsets are
+   * implied.
+   */
+  default void forEachAddressedRRset(BiConsumer<DnsName, Integer> action) {}
 }

@@ -73,6 +73,9 @@ final class RequestExecutor {
   private final WorkingSet rows;
   private final QuotaCheck quotas;
 
+  /** That of the last {@link #switchGeneration}, whose result is applied next. */
+  private JobCommit.@Nullable LastRound lastRound;
+
   /** Creates an executor for requests of the operator, to which no quota applies. */
   RequestExecutor(WorkingSet rows) {
     this(rows, new QuotaCheck(new QuotaTracker(), 0));
@@ -161,14 +164,10 @@ final class RequestExecutor {
               update.status() == null ? Kind.UPDATE_SETTINGS : Kind.UPDATE_STATUS,
               Objects.requireNonNullElse(update.status(), getZone(update).zone().status()),
               update.settings());
-      case SwitchGeneration switching -> {
-        ZoneRow row =
-            getZone(switching).withGeneration(switching.generation(), switching.rrsetCount());
-        checkEditLimit(row.zone(), switching.editLimit());
-        yield updateZone(row, Kind.IMPORT, row.zone().status(), switching.settings());
-      }
+      case SwitchGeneration switching -> switchGeneration(getZone(switching), switching);
       case RollBack rollback -> {
         WriteResult result = rollBack(getZone(rollback), getPoint(rollback, rollback.version()));
+        JobCommit.checkJob(rows, rollback.target().zoneId(), rollback.job());
         if (!rollback.skipsRecordIds()) {
           checkRecordIdCount(rollback.target().zoneId(), rollback.version());
         }
@@ -201,12 +200,14 @@ final class RequestExecutor {
               .formatted(switching.generation()));
     }
     if (request instanceof SwitchGeneration switching
+        && switching.replacesRecords()
         && !rows.attachGeneration(switching.generation(), change.zoneId())) {
       throw new WriteException(
           Reason.CONFLICT,
           "The import into generation=%d has expired; upload the zone file again"
               .formatted(switching.generation()));
     }
+    JobCommit.endJobs(rows, request, change, lastRound);
     if (request instanceof AcceptHistory accept) {
       rows.putAcceptedToken(accept.domain(), accept.edgeVersion().historyToken());
       // Any of the zones may have had a discarded change, whose version must fail If-Match.
@@ -214,6 +215,7 @@ final class RequestExecutor {
         rows.putZone(row.skipToVersion(result.getVersion()));
       }
     }
+    AddressedRRsets.recordRequest(rows, request, result);
     if (request instanceof EditNames edit) {
       if (edit.editor() instanceof RecordIdEditor editor) {
         rows.updateRecordIds(editor.getIdUpdates());
@@ -232,6 +234,9 @@ final class RequestExecutor {
         rows.skipRecordIds(change.zoneId());
       }
     }
+    if (request instanceof SwitchGeneration switching) {
+      request = switching.withDifferences(requireNonNull(lastRound).differences());
+    }
     storeResult(request, result, request instanceof RollBack rollback ? rollback.version() : 0);
   }
 
@@ -246,7 +251,8 @@ final class RequestExecutor {
     }
     Zone zone = row.zone();
     ZoneRow previous = rows.findZone(zone.id());
-    if (previous != null && (row.isDeleted() || change.kind() == Kind.IMPORT)) {
+    if (previous != null
+        && (row.isDeleted() || zone.generation() != previous.zone().generation())) {
       rows.retainGeneration(previous, change, undoneVersion);
     }
     if (zone.status().isOwner() && (previous == null || !previous.zone().status().isOwner())) {
@@ -277,14 +283,29 @@ final class RequestExecutor {
         .orElse(null);
   }
 
-  private void checkEditLimit(Zone zone, WriteRequest.@Nullable EditLimit limit) {
-    if (limit != null
-        && rows.getEditCount(zone.id(), limit.comparedVersion()) > limit.maxRRsetCount()) {
-      throw new WriteException(
-          Reason.UNCONFIRMED_DELETION,
-          "%s kept changing during the import, which might remove most of its RRsets; nothing was changed. Retry, or confirm with ?allow_mass_deletion=true (--allow-mass-deletion)"
-              .formatted(zone.domain()));
-    }
+  /** The result's records are the names of the job's last round, in the new generation. */
+  private WriteResult switchGeneration(ZoneRow live, SwitchGeneration request) {
+    JobCommit.checkJob(rows, live.zone().id(), request.job());
+    JobCommit.LastRound round = JobCommit.computeLastRound(rows, live.zone(), request);
+    lastRound = round;
+    ZoneRow row =
+        request.replacesRecords()
+            ? live.withGeneration(request.generation(), request.rrsetCount())
+            : live;
+    WriteResult result = updateZone(row, Kind.IMPORT, row.zone().status(), round.settings());
+    Change change = result.change();
+    return new WriteResult(
+        new Change(
+            change.domain(),
+            change.version(),
+            change.previousToken(),
+            change.zoneId(),
+            Kind.IMPORT,
+            round.listedNames(),
+            List.of(),
+            change.settingNames()),
+        result.row(),
+        round.records());
   }
 
   private WorkingSet.RollbackPoint getPoint(ZoneWrite request, long version) {

@@ -21,8 +21,10 @@ public final class WriteException extends RuntimeException {
      * cleaned up.
      */
     CONFLICT,
-    /** The edits since an import's comparison exceed its {@code EditLimit}. */
+    /** A revert would remove most RRsets, and is not confirmed. */
     UNCONFIRMED_DELETION,
+    /** An import has more edits left to keep than its last round may merge. */
+    PENDING_EDITS,
     /** The zone changed after {@code ifMatchVersion}. */
     PRECONDITION_FAILED,
     /** The request breaks a rule of the model. */

@@ -138,22 +138,29 @@ public sealed interface WriteRequest {
   /** Requests a full build. */
   record Rebuild(ZoneTarget target) implements ZoneWrite {}
 
-  /** Makes an {@code importing} row of {@code detached_generations} the zone's live generation. */
+  /**
+   * Makes an {@code importing} row of {@code detached_generations} the zone's live generation.
+   *
+   * @param job null if the write has none, which is refused while the zone has one
+   */
   record SwitchGeneration(
       ZoneTarget target,
       long generation,
       long rrsetCount,
       ObjectNode settings,
-      @Nullable EditLimit editLimit,
+      @Nullable JobCommit job,
       @Nullable ImportDifferences differences)
       implements ZoneWrite {
+    /** The generation of an import that changes no record. It makes no rollback point. */
+    public static final long SAME_GENERATION = 0;
+
     public SwitchGeneration(
         ZoneTarget target,
         long generation,
         long rrsetCount,
         ObjectNode settings,
-        @Nullable EditLimit editLimit) {
-      this(target, generation, rrsetCount, settings, editLimit, null);
+        @Nullable JobCommit job) {
+      this(target, generation, rrsetCount, settings, job, null);
     }
 
     public SwitchGeneration(
@@ -162,24 +169,27 @@ public sealed interface WriteRequest {
     }
 
     /** Without its differences, the history neither lists nor counts the import's RRsets. */
-    public SwitchGeneration withDifferences(ImportDifferences newDifferences) {
-      return new SwitchGeneration(
-          target, generation, rrsetCount, settings, editLimit, newDifferences);
+    public SwitchGeneration withDifferences(@Nullable ImportDifferences newDifferences) {
+      return new SwitchGeneration(target, generation, rrsetCount, settings, job, newDifferences);
+    }
+
+    boolean replacesRecords() {
+      return generation != SAME_GENERATION;
     }
   }
-
-  /**
-   * Refuses an import if more than {@code maxRRsetCount} RRsets may have changed after {@code
-   * comparedVersion}. A negative count refuses all but the copy of a saved import.
-   */
-  record EditLimit(long comparedVersion, long maxRRsetCount) {}
 
   /**
    * Makes the zone's rollback point of {@code version} its live generation.
    *
    * @param skipsRecordIds whether ids, comments and tags are not restored
+   * @param job as in {@link SwitchGeneration}
    */
-  record RollBack(ZoneTarget target, long version, boolean skipsRecordIds) implements ZoneWrite {
+  record RollBack(ZoneTarget target, long version, boolean skipsRecordIds, @Nullable JobCommit job)
+      implements ZoneWrite {
+    public RollBack(ZoneTarget target, long version, boolean skipsRecordIds) {
+      this(target, version, skipsRecordIds, null);
+    }
+
     public RollBack(ZoneTarget target, long version) {
       this(target, version, false);
     }

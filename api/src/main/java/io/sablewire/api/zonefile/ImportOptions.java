@@ -41,6 +41,14 @@ public final class ImportOptions {
           "How long an import or a zone deletion can be rolled back, in ISO 8601. Default: P7D.")
   Duration rollbackRetention = Duration.ofDays(7);
 
+  @Option(
+      names = "--import-staging-timeout",
+      paramLabel = "DURATION",
+      description =
+          "A large import or rollback commits without its image if no builder reports progress for"
+              + " this long, in ISO 8601; PT0S stages nothing. Default: ${DEFAULT-VALUE}.")
+  Duration stagingTimeout = Duration.ZERO;
+
   public Duration getRollbackRetention() {
     return rollbackRetention;
   }

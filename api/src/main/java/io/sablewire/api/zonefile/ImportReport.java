@@ -53,6 +53,18 @@ final class ImportReport {
     this.allowsLossy = allowsLossy;
   }
 
+  /** Returns a report with the findings so far, for a step that may be repeated. */
+  synchronized ImportReport copy() {
+    ImportReport copy = new ImportReport(domain, importsApex, allowsLossy);
+    warningsByCause.forEach(
+        (cause, lines) -> copy.warningsByCause.put(cause, new TreeMap<>(lines)));
+    copy.skipped.addAll(skipped);
+    copy.settings.setAll(settings.deepCopy());
+    copy.isCloudflareFile = isCloudflareFile;
+    copy.warningCount = warningCount;
+    return copy;
+  }
+
   /** Returns whether the RRset is a setting or belongs in the parent zone, and is not stored. */
   static boolean isUnstored(NameKey name, int type) {
     return name.isApex() && (type == Type.SOA || type == Type.NS || type == Type.DS);

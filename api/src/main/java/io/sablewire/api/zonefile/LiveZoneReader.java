@@ -19,11 +19,12 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Scans the names of a zone with one short snapshot for each page. Every page includes the writes
- * that were saved before the reader was opened. A deleted zone is empty.
+ * up to {@code minVersion}. A deleted zone is empty.
  *
  * @param generation the generation to scan; null for the one that is live in each snapshot
  */
@@ -49,8 +50,17 @@ record LiveZoneReader(
         });
   }
 
+  private record VersionedPage(Page page, long version) {}
+
   /** Returns the names of {@code range} in key order. */
   Iterator<NameRecords> scanRange(KeyRange range) {
+    return scanRange(range, _ -> {});
+  }
+
+  /**
+   * {@code versionListener} gets the domain's version in each page's snapshot, before its names.
+   */
+  Iterator<NameRecords> scanRange(KeyRange range, LongConsumer versionListener) {
     return new AbstractIterator<>() {
       private Iterator<NameRecords> names = Collections.emptyIterator();
       private Bytes cursor = range.from();
@@ -58,9 +68,10 @@ record LiveZoneReader(
       @Override
       protected @Nullable NameRecords computeNext() {
         while (!names.hasNext() && !cursor.equals(range.to())) {
-          Page page = readPageWithRetries(new KeyRange(cursor, range.to()));
-          names = page.names().iterator();
-          cursor = page.next();
+          VersionedPage result = readPageWithRetries(new KeyRange(cursor, range.to()));
+          versionListener.accept(result.version());
+          names = result.page().names().iterator();
+          cursor = result.page().next();
         }
         return names.hasNext() ? names.next() : endOfData();
       }
@@ -68,12 +79,12 @@ record LiveZoneReader(
   }
 
   /** Retries during a failover or a partition move, as the load does. */
-  private Page readPageWithRetries(KeyRange range) {
+  private VersionedPage readPageWithRetries(KeyRange range) {
     return new Backoff(Duration.ofMillis(50), Duration.ofSeconds(1))
         .runWithRetries(RETRY_TIMEOUT, SnapshotException.class::isInstance, () -> readPage(range));
   }
 
-  private Page readPage(KeyRange range) {
+  private VersionedPage readPage(KeyRange range) {
     Shard shard = database.getShard(domain);
     try (ZoneSnapshot snapshot = SNAPSHOTS.openAtSavedVersion(shard, domain, minVersion)) {
       return readPage(snapshot, snapshot.readDomain(domain), range);
@@ -85,13 +96,14 @@ record LiveZoneReader(
     }
   }
 
-  private Page readPage(ZoneSnapshot snapshot, DomainRow row, KeyRange range) {
+  private VersionedPage readPage(ZoneSnapshot snapshot, DomainRow row, KeyRange range) {
     Long scanned =
         generation != null ? generation : row.findZone(zoneId).map(Zone::generation).orElse(null);
-    if (scanned == null) {
-      return new Page(List.of(), range.to());
+    Page page = new Page(List.of(), range.to());
+    if (scanned != null) {
+      RangeQuery query = new RangeQuery(scanned, range, PAGE_RRSET_COUNT);
+      page = snapshot.readRanges(List.of(query), PAGE_RDATA_BYTES).getFirst();
     }
-    RangeQuery query = new RangeQuery(scanned, range, PAGE_RRSET_COUNT);
-    return snapshot.readRanges(List.of(query), PAGE_RDATA_BYTES).getFirst();
+    return new VersionedPage(page, row.version().number());
   }
 }

@@ -25,16 +25,7 @@ record RRsetCounts(long added, long changed, long removed, long unchanged) {
 
   /** Returns whether more than half of the zone's RRsets are removed. */
   boolean needsConfirmation() {
-    return getEditTolerance() < 0;
-  }
-
-  /**
-   * Returns how many RRsets of the zone can be edited in any way without a need for confirmation.
-   * An edit of one changes each difference by at most 1.
-   */
-  long getEditTolerance() {
-    return Math.max(
-        changed + unchanged - removed,
-        Math.min(MIN_MASS_REPLACEMENT_COUNT - 1 - removed, added - removed));
+    return removed > changed + unchanged
+        && (removed >= MIN_MASS_REPLACEMENT_COUNT || removed > added);
   }
 }

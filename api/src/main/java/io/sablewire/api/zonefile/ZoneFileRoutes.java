@@ -2,6 +2,7 @@ package io.sablewire.api.zonefile;
 
 import com.google.common.primitives.Bytes;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
+import io.sablewire.api.auth.CredentialCheck;
 import io.sablewire.api.http.ApiException;
 import io.sablewire.api.http.ApiRequest;
 import io.sablewire.api.http.ApiResponse;
@@ -32,8 +33,11 @@ import java.io.InputStream;
 import java.io.SequenceInputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.function.Function;
 
 /** Streams zone files in and out. */
 public final class ZoneFileRoutes implements RouteGroup {
@@ -62,13 +66,17 @@ public final class ZoneFileRoutes implements RouteGroup {
     this.database = database;
   }
 
-  /** Creates the routes, and starts to remove replaced generations and deleted zones. */
+  /**
+   * Creates the routes, and starts to adopt jobs and to remove replaced generations and deleted
+   * zones.
+   */
   public static ZoneFileRoutes start(
       Node node,
       ZoneDatabase database,
       ZoneWriter writer,
       Path dataDirectory,
-      ImportOptions options)
+      ImportOptions options,
+      Function<io.sablewire.core.model.Bytes, CredentialCheck> tokenChecks)
       throws IOException {
     options.validate();
     SpillSpace space =
@@ -85,8 +93,17 @@ public final class ZoneFileRoutes implements RouteGroup {
                   shard, GenerationCleaner.IMPORT_EXPIRY, options.rollbackRetention);
           node.startThread("generation-cleaner-" + shard.getIndex(), cleaner::runCleanup);
         });
-    return new ZoneFileRoutes(
-        database, node.closeOnShutdown(new ZoneImporter(database, writer, space, options)));
+    ZoneImporter importer =
+        node.closeOnShutdown(new ZoneImporter(database, writer, space, options, tokenChecks));
+    database.addShardListener(
+        shard ->
+            node.startThread(
+                "import-jobs-" + shard.getIndex(), () -> importer.getJobs().runMaintenance(shard)));
+    return new ZoneFileRoutes(database, importer);
+  }
+
+  public ImportJobs getJobs() {
+    return importer.getJobs();
   }
 
   @Override
@@ -103,6 +120,7 @@ public final class ZoneFileRoutes implements RouteGroup {
         HttpMethod.GET,
         PATH,
         request -> exportZone(request, () -> ZoneAccess.readZone(zones, request), "text/dns"));
+    new ImportJobRoutes(zones, importer.getJobs().getStore()).registerRoutes(routes);
   }
 
   private void importZoneFile(ApiRequest request) {
@@ -127,6 +145,7 @@ public final class ZoneFileRoutes implements RouteGroup {
             .headers()
             .contains(
                 HttpHeaders.CONTENT_TYPE, HttpHeaders.APPLICATION_X_WWW_FORM_URLENCODED, true);
+    boolean isAsync = !mode.isDryRun() && prefersAsync(context);
     UploadStream body = new UploadStream(context);
     runTask(
             request,
@@ -137,17 +156,40 @@ public final class ZoneFileRoutes implements RouteGroup {
                 throw ZoneAccess.createNotFoundError(request);
               }
               try (TransferSlots.Slot slot = importSlots.createSlot(target.account())) {
-                slot.acquire();
                 return importer.importZoneFile(
-                    target,
-                    row.zone().domain(),
-                    isForm ? requireLineBreaks(body) : body,
-                    mode,
-                    slot);
+                    new ZoneImporter.Request(
+                        target,
+                        row.zone().domain(),
+                        isForm ? requireLineBreaks(body) : body,
+                        mode,
+                        isAsync,
+                        slot));
               }
             })
         .andThen(_ -> body.releaseBuffer())
-        .onSuccess(result -> request.sendResponse(ApiResponse.ok(result)));
+        .onSuccess(reply -> sendReply(request, target.zoneId(), reply));
+  }
+
+  /** Reads the {@code Prefer} header of RFC 7240. */
+  private static boolean prefersAsync(RoutingContext context) {
+    return context.request().headers().getAll("Prefer").stream()
+        .flatMap(header -> Arrays.stream(header.split("[,;]", -1)))
+        .anyMatch(preference -> preference.strip().equalsIgnoreCase("respond-async"));
+  }
+
+  private static void sendReply(ApiRequest request, long zoneId, ZoneImporter.Reply reply) {
+    ImportResult result = reply.result();
+    if (result != null) {
+      request.sendResponse(ApiResponse.ok(result));
+      return;
+    }
+    request
+        .getContext()
+        .response()
+        .putHeader("Preference-Applied", "respond-async")
+        .putHeader(
+            HttpHeaders.LOCATION, "/v1/zones/%d/imports/%d".formatted(zoneId, reply.jobId()));
+    request.sendResponse(new ApiResponse(202, Map.of("import_id", Long.toString(reply.jobId()))));
   }
 
   /**

@@ -4,24 +4,27 @@ import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.annotations.VisibleForTesting;
-import com.google.common.base.Stopwatch;
+import com.google.common.base.Throwables;
+import com.google.common.io.ByteStreams;
+import io.sablewire.api.auth.CredentialCheck;
 import io.sablewire.api.http.ApiException;
 import io.sablewire.api.limits.ImportQuota;
-import io.sablewire.api.write.ArrivalClock;
-import io.sablewire.api.write.RetryGuard;
 import io.sablewire.api.write.WriteException;
 import io.sablewire.api.write.WriteRequest;
-import io.sablewire.api.write.WriteResult;
+import io.sablewire.api.write.WriteRequest.SwitchGeneration;
 import io.sablewire.api.write.ZoneTarget;
 import io.sablewire.api.write.ZoneWriter;
-import io.sablewire.api.zonefile.ImportReport.SkippedRecord;
-import io.sablewire.api.zonefile.ImportReport.Warning;
+import io.sablewire.api.zonefile.JobLease.LostJobException;
+import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.DnsName;
+import io.sablewire.core.model.NameKey;
 import io.sablewire.core.model.NameRecords;
-import io.sablewire.runtime.Backoff;
+import io.sablewire.core.model.Setting;
+import io.sablewire.core.model.ZoneSettings;
 import io.sablewire.zonedb.ZoneDatabase;
 import io.sablewire.zonedb.bulk.GenerationLoader;
-import io.sablewire.zonedb.write.RequestId;
+import io.sablewire.zonedb.job.ImportJob;
+import io.sablewire.zonedb.job.ImportJobStore;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -32,6 +35,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedInputStream;
@@ -39,18 +43,14 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Sorts a zone file, loads it into a new generation, and makes that generation live. */
+/**
+ * Sorts a zone file, loads it into the generation of a job, and has {@link ImportJobs} commit it.
+ */
 final class ZoneImporter implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ZoneImporter.class);
 
-  /** Ends the retries of a switch before its deadline of 15 s does. */
-  private static final Duration SWITCH_TIMEOUT = Duration.ofSeconds(13);
-
-  /** The least number of further comparisons, which for a giant zone outlast that timeout. */
-  private static final int MIN_REPEATED_COMPARISON_COUNT = 2;
-
-  /** A switch that takes longer waits for a lock or a shard, and needs no slot for that. */
-  private static final Duration MAX_SWITCH_WAIT_IN_SLOT = Duration.ofMillis(500);
+  /** A commit that takes longer waits for a lock or a shard, and needs no slot for that. */
+  private static final Duration MAX_COMMIT_WAIT_IN_SLOT = Duration.ofMillis(500);
 
   private static final int MAX_PARSED_RDATA_BYTES = 8 << 20;
 
@@ -59,184 +59,351 @@ final class ZoneImporter implements AutoCloseable {
       boolean importsApex, boolean isDryRun, boolean allowsMassDeletion, boolean allowsLossy) {}
 
   /**
-   * The response to an import. {@code recordCount} counts distinct records, except skipped ones.
-   * After a dry run, {@code version} is the one that was compared, for use in {@code If-Match}.
+   * One request.
+   *
+   * @param isAsync whether the client takes the job's id, and does not wait for the commit
+   * @param slot is acquired for the work on the file, and released for any long wait
    */
-  record Result(
-      long version,
-      boolean dryRun,
-      long recordCount,
-      RRsetCounts rrsets,
-      boolean massDeletion,
-      List<SkippedRecord> skipped,
-      long warningCount,
-      List<Warning> warnings) {}
+  record Request(
+      ZoneTarget target,
+      DnsName domain,
+      InputStream input,
+      Mode mode,
+      boolean isAsync,
+      TransferSlots.Slot slot) {}
+
+  /** {@code result} is null if the job goes on in the background. */
+  record Reply(long jobId, @Nullable ImportResult result) {}
 
   private final ZoneDatabase database;
   private final ZoneWriter writer;
   private final SpillSpace space;
   private final ZoneFileSorter sorter;
   private final RangeLoader rangeLoader;
+  private final ImportJobs jobs;
+  private final ImportJobStore store;
   private final long packedRecordCount;
 
+  @VisibleForTesting
   ZoneImporter(ZoneDatabase database, ZoneWriter writer, SpillSpace space, ImportOptions options) {
+    this(database, writer, space, options, _ -> CredentialCheck.NONE);
+  }
+
+  ZoneImporter(
+      ZoneDatabase database,
+      ZoneWriter writer,
+      SpillSpace space,
+      ImportOptions options,
+      Function<Bytes, CredentialCheck> tokenChecks) {
     this.database = database;
     this.writer = writer;
     this.space = space;
     sorter = new ZoneFileSorter(options.threadCount, ZoneFileSorter.DEFAULT_CHUNK_BYTES);
     rangeLoader = new RangeLoader(options.threadCount);
+    jobs = new ImportJobs(database, writer, tokenChecks, options);
+    store = jobs.getStore();
     packedRecordCount = options.packedRecordCount;
   }
 
-  /** Imports a file without competing for a slot. */
+  ImportJobs getJobs() {
+    return jobs;
+  }
+
+  /** Imports a file without competing for a slot, and waits for the commit. */
   @VisibleForTesting
-  Result importZoneFile(ZoneTarget target, DnsName domain, InputStream input, Mode mode)
+  ImportResult importZoneFile(ZoneTarget target, DnsName domain, InputStream input, Mode mode)
       throws IOException, SQLException, InterruptedException {
-    return importZoneFile(
-        target, domain, input, mode, new TransferSlots("import", 1).createSlot(null));
+    TransferSlots.Slot slot = new TransferSlots("import", 1).createSlot(null);
+    return requireNonNull(
+        importZoneFile(new Request(target, domain, input, mode, false, slot)).result());
   }
 
   /** Replaces all records of the zone or, if it throws anything but an unknown outcome, none. */
-  Result importZoneFile(
-      ZoneTarget target, DnsName domain, InputStream input, Mode mode, TransferSlots.Slot slot)
-      throws IOException, SQLException, InterruptedException {
-    long startNanos = System.nanoTime();
-    ImportReport report = new ImportReport(domain, mode.importsApex(), mode.allowsLossy());
-    try (SpillFile spillFile = new SpillFile(space)) {
-      CRC32C checksum = new CRC32C();
+  Reply importZoneFile(Request request) throws IOException, SQLException, InterruptedException {
+    if (request.mode().isDryRun()) {
+      return new Reply(0, new Upload(request, request.target(), null).runDryRun());
+    }
+    ZoneTarget target = ImportJobs.ensureRequestId(request.target());
+    ImportJobStore.Start start = jobs.startJob(target);
+    ImportJob job = start.job();
+    if (job == null) {
+      return new Reply(0, new Upload(request, target, null).replayWithoutJob());
+    }
+    try (JobLease lease = jobs.createLease(job)) {
+      return new Reply(job.id(), new Upload(request, target, lease).runJob(start));
+    }
+  }
+
+  /** The state of one request, which uploads the file of a job, or a copy of that file. */
+  private final class Upload {
+    private final Request request;
+    private final ZoneTarget target;
+    private final DnsName domain;
+    private final @Nullable JobLease lease;
+    private final CRC32C checksum = new CRC32C();
+    private final InputStream input;
+    private final ImportReport report;
+    // Guarded by this while ranges are loaded.
+    private long generation = SwitchGeneration.SAME_GENERATION;
+
+    Upload(Request request, ZoneTarget target, @Nullable JobLease lease) {
+      this.request = request;
+      this.target = target;
+      this.lease = lease;
+      domain = request.domain();
+      input =
+          new CheckedInputStream(
+              lease == null ? request.input() : lease.monitorUpload(request.input()), checksum);
+      report = new ImportReport(domain, request.mode().importsApex(), request.mode().allowsLossy());
+    }
+
+    ImportResult runDryRun() throws IOException, SQLException, InterruptedException {
+      ImportResult result = compareWithLiveZone();
+      writer
+          .submit(
+              new WriteRequest.DryRun(
+                  new WriteRequest.UpdateZone(target, null, report.getSettings())))
+          .join();
+      return result;
+    }
+
+    /** Answers the copy of an import whose job has expired, or that an earlier release saved. */
+    ImportResult replayWithoutJob() throws IOException, SQLException, InterruptedException {
+      ImportResult result = compareWithLiveZone();
+      return result.withVersion(jobs.replayRequest(target, getChecksum()).getVersion());
+    }
+
+    private ImportResult compareWithLiveZone()
+        throws IOException, SQLException, InterruptedException {
+      try (SpillFile spillFile = new SpillFile(space)) {
+        RangeLoader.Source source = sortFile(spillFile);
+        LiveZoneReader liveZone = LiveZoneReader.open(database, domain, target.zoneId());
+        RangeLoader.Counts counts =
+            rangeLoader.compareRecords(
+                source,
+                report,
+                liveZone,
+                new ZoneDifferences(store, null),
+                request.mode().isDryRun() ? createQuota(source) : _ -> {},
+                null);
+        return ImportResult.create(request.mode().isDryRun(), liveZone.minVersion(), counts, report)
+            .withVersion(liveZone.minVersion());
+      }
+    }
+
+    private RangeLoader.Source sortFile(SpillFile spillFile)
+        throws IOException, InterruptedException {
+      request.slot().acquire();
       sorter.sortRecords(
-          domain, new CheckedInputStream(input, checksum), report, spillFile, target.isAbandoned());
-      long sortedNanos = System.nanoTime();
-      LiveZoneReader liveZone = LiveZoneReader.open(database, domain, target.zoneId());
-      IntConsumer quota = ImportQuota.createCounter(database, target, spillFile.getRecordCount());
-      if (mode.isDryRun()) {
-        RangeLoader.Counts counts =
-            rangeLoader.loadRecords(domain, spillFile, report, liveZone, null, quota);
-        writer
-            .submit(
-                new WriteRequest.DryRun(
-                    new WriteRequest.UpdateZone(target, null, report.getSettings())))
-            .join();
-        return createResult(liveZone.minVersion(), mode, counts, report);
+          domain,
+          input,
+          report,
+          spillFile,
+          () -> target.isAbandoned().getAsBoolean() || (lease != null && lease.isAborted()));
+      return new RangeLoader.Source(domain, spillFile, this::checkNotAborted);
+    }
+
+    private IntConsumer createQuota(RangeLoader.Source source) {
+      return ImportQuota.createCounter(database, target, source.spillFile().getRecordCount());
+    }
+
+    private void checkNotAborted() {
+      if (lease != null) {
+        lease.checkNotAborted();
       }
-      GenerationLoader loader =
-          GenerationLoader.createGeneration(
-              database, target.zoneId(), spillFile.getRecordCount() >= packedRecordCount);
-      try (var _ = loader.startHeartbeat()) {
-        RangeLoader.Counts counts =
-            rangeLoader.loadRecords(domain, spillFile, report, liveZone, loader, quota);
-        ZoneComparison comparison =
-            new ZoneComparison(rangeLoader, spillFile, slot, liveZone, counts);
-        long version =
-            switchGeneration(
-                addFileChecksum(target, (int) checksum.getValue()),
-                loader.getGeneration(),
-                report.getSettings(),
-                mode,
-                comparison);
-        LOG.atInfo()
-            .addKeyValue("domain", domain)
-            .addKeyValue("version", version)
-            .addKeyValue("record_count", counts.recordCount())
-            .addKeyValue("spill_bytes", spillFile.getByteCount())
-            .addKeyValue("sort_ms", Duration.ofNanos(sortedNanos - startNanos).toMillis())
-            .addKeyValue("load_ms", Duration.ofNanos(System.nanoTime() - sortedNanos).toMillis())
-            .log("Imported a zone file");
-        return createResult(version, mode, comparison.getCounts(), report);
-      } catch (SQLException | RuntimeException e) {
-        loader.abandonGeneration();
-        throw e;
+      if (target.isAbandoned().getAsBoolean()) {
+        throw new ApiException(400, "The client closed the connection during the import");
       }
     }
-  }
 
-  /** Adds the file to the request's fingerprint. */
-  private static ZoneTarget addFileChecksum(ZoneTarget target, int fileChecksum) {
-    RequestId requestId = target.guard().requestId();
-    return restartTimeout(
-        target, requestId == null ? null : requestId.withFileChecksum(fileChecksum));
-  }
+    private int getChecksum() {
+      return (int) checksum.getValue();
+    }
 
-  private static ZoneTarget restartTimeout(ZoneTarget target, @Nullable RequestId requestId) {
-    RetryGuard guard = target.guard();
-    return target.withGuard(
-        new RetryGuard(
-            requestId,
-            guard.deadlineEpochMillis(),
-            ArrivalClock.getShared().getArrivalNanos(),
-            guard.credential()));
-  }
-
-  /**
-   * Returns the import's version. The write itself refuses a mass deletion, after it has looked for
-   * a saved copy. Retries after an overload or concurrent edits, because a refusal would discard
-   * the whole upload.
-   */
-  private long switchGeneration(
-      ZoneTarget target, long generation, ObjectNode settings, Mode mode, ZoneComparison comparison)
-      throws SQLException, InterruptedException {
-    Stopwatch stopwatch = Stopwatch.createStarted();
-    Backoff backoff = new Backoff(Duration.ofMillis(50), Duration.ofSeconds(1));
-    for (int repeatCount = 0; ; ) {
-      RRsetCounts counts = comparison.getCounts().rrsets();
-      WriteRequest.EditLimit limit = mode.allowsMassDeletion() ? null : comparison.getEditLimit();
-      try {
-        CompletableFuture<WriteResult> reply =
-            writer.submit(
-                new WriteRequest.SwitchGeneration(
-                    target, generation, counts.countImported(), settings, limit));
-        if (!awaitCompletion(reply, MAX_SWITCH_WAIT_IN_SLOT)) {
-          comparison.releaseSlot();
-        }
-        WriteResult result = reply.join();
-        comparison.compareWithReplaced(
-            result.getVersion(), /* isCopy= */ result.zone().generation() != generation);
-        return result.getVersion();
-      } catch (CompletionException e) {
-        WriteException.Reason reason =
-            e.getCause() instanceof WriteException refusal ? refusal.getReason() : null;
-        boolean isUnconfirmed = reason == WriteException.Reason.UNCONFIRMED_DELETION;
-        if (isUnconfirmed && counts.needsConfirmation()) {
-          throw createMassDeletionError(comparison.getDomain(), counts);
-        }
-        if (!isUnconfirmed && reason != WriteException.Reason.OVERLOADED) {
-          throw e;
-        }
-        if (stopwatch.elapsed().compareTo(SWITCH_TIMEOUT) > 0
-            && (!isUnconfirmed || repeatCount >= MIN_REPEATED_COMPARISON_COUNT)) {
-          throw e;
-        }
-        backoff.sleep();
-        if (isUnconfirmed) {
-          comparison.compareAgain();
-          target = restartTimeout(target, target.guard().requestId());
-          if (++repeatCount < MIN_REPEATED_COMPARISON_COUNT) {
-            stopwatch.reset().start();
+    /** Returns null for an asynchronous request, once the job is loaded. */
+    @Nullable ImportResult runJob(ImportJobStore.Start start)
+        throws IOException, SQLException, InterruptedException {
+      JobLease lease = requireNonNull(this.lease);
+      CompletableFuture<?> runner = null;
+      if (lease.getJob().state() == ImportJob.State.LOADING) {
+        try (SpillFile spillFile = new SpillFile(space)) {
+          long startNanos = System.nanoTime();
+          RangeLoader.Source source = sortFile(spillFile);
+          Duration sortTime = Duration.ofNanos(System.nanoTime() - startNanos);
+          for (boolean mayRun = start.isCreated();
+              runner == null && (mayRun || awaitClaim(lease));
+              mayRun = false) {
+            try {
+              ImportPlan plan = loadFile(lease, source, start.settings(), sortTime);
+              boolean needsImage = needsImage(requireNonNull(plan.file()));
+              if (!needsImage && !request.isAsync()) {
+                return commitJob(lease, plan);
+              }
+              runner = jobs.startRunner(lease, plan, generation, needsImage);
+            } catch (LostJobException | WriteException | CompletionException e) {
+              if (!(e instanceof LostJobException) && !isRunByCopy(lease, e)) {
+                throw e;
+              }
+              generation = SwitchGeneration.SAME_GENERATION;
+            }
           }
+        } catch (IOException | SQLException | InterruptedException | RuntimeException e) {
+          lease.leaveJob(e);
+          throw e;
         }
+      } else {
+        ByteStreams.exhaust(input);
+      }
+      request.slot().release();
+      if (runner == null) {
+        checkSameFile(lease);
+      }
+      if (request.isAsync()) {
+        return null;
+      }
+      ImportJob job =
+          jobs.awaitCommit(lease, target, runner == null ? new CompletableFuture<>() : runner);
+      return parseOutcome(job.outcome(), jobs.replayRequest(target, getChecksum()).getVersion());
+    }
+
+    /** Returns whether {@code error} arose because a copy of this request has taken the job. */
+    private boolean isRunByCopy(JobLease lease, RuntimeException error) throws SQLException {
+      if (!(Throwables.getRootCause(error) instanceof WriteException refusal)
+          || refusal.getReason() != WriteException.Reason.CONFLICT) {
+        return false;
+      }
+      ImportJob job = lease.readJob();
+      return job.state() == ImportJob.State.COMMITTED
+          || (job.runnerId() != 0 && job.runnerId() != lease.getRunnerId());
+    }
+
+    /** Returns true once this request is the runner, or false if the job needs no file any more. */
+    private boolean awaitClaim(JobLease lease) throws SQLException, InterruptedException {
+      while (!store.claimJob(lease.getJob(), lease.getRunnerId())) {
+        ImportJob.State state = lease.readJob().state();
+        checkNotAborted();
+        if (state != ImportJob.State.LOADING) {
+          return false;
+        }
+        request.slot().release();
+        Thread.sleep(ImportJobs.POLL_INTERVAL);
+      }
+      request.slot().acquire();
+      return true;
+    }
+
+    /** Refuses a copy of the job's request that has another file. */
+    private void checkSameFile(JobLease lease) throws SQLException {
+      String plan = store.findPlan(lease.getJob()).orElse(null);
+      if (plan == null) {
+        lease.readJob();
+        lease.checkNotAborted();
+        jobs.replayRequest(target, getChecksum());
+      } else if (ImportPlan.parseJson(plan, ImportPlan.class).computeFileChecksum()
+          != getChecksum()) {
+        throw ImportJobs.createKeyReuseError(lease.getJob());
+      }
+    }
+
+    private ImportPlan loadFile(
+        JobLease lease, RangeLoader.Source source, ZoneSettings settings, Duration sortTime)
+        throws SQLException, InterruptedException {
+      long startNanos = System.nanoTime();
+      ImportJob job = lease.getJob();
+      boolean isPacked = source.spillFile().getRecordCount() >= packedRecordCount;
+      RangeLoader.LoaderFactory loaders =
+          () -> GenerationLoader.openGeneration(database, job.zoneId(), getGeneration(isPacked));
+      LiveZoneReader liveZone =
+          new LiveZoneReader(database, domain, job.zoneId(), job.startVersion().number(), null);
+      ZoneDifferences differences = new ZoneDifferences(store, job);
+      ImportReport loadReport = report.copy();
+      RangeLoader.Counts counts =
+          rangeLoader.compareRecords(
+              source, loadReport, liveZone, differences, createQuota(source), loaders);
+      if (counts.rrsets().needsConfirmation() && !request.mode().allowsMassDeletion()) {
+        throw createMassDeletionError(domain, counts.rrsets());
+      }
+      if (differences.hasDifference() || changesSettings(settings, loadReport.getSettings())) {
+        var _ = getGeneration(isPacked);
+        rangeLoader.loadRanges(source, counts.unloadedRanges(), loaders);
+      }
+      long rrsetCount = counts.rrsets().countImported();
+      List<NameKey> names =
+          rrsetCount > ImportJobs.MAX_SMALL_RRSET_COUNT ? differences.listNames() : null;
+      LOG.atInfo()
+          .addKeyValue("domain", domain)
+          .addKeyValue("import_id", job.id())
+          .addKeyValue("record_count", counts.recordCount())
+          .addKeyValue("is_stored", generation != SwitchGeneration.SAME_GENERATION)
+          .addKeyValue("spill_bytes", source.spillFile().getByteCount())
+          .addKeyValue("sort_ms", sortTime.toMillis())
+          .addKeyValue("load_ms", Duration.ofNanos(System.nanoTime() - startNanos).toMillis())
+          .log("Loaded a zone file");
+      return new ImportPlan(
+          ImportPlan.Conditions.from(target),
+          new ImportPlan.LoadedFile(
+              getChecksum(),
+              rrsetCount,
+              loadReport.getSettings(),
+              names == null ? null : names.stream().map(name -> name.bytes().toHex()).toList(),
+              ImportPlan.LoadedFile.encodeRRsets(differences.listRRsets()),
+              ImportResult.create(false, job.startVersion().number(), counts, loadReport)),
+          null);
+    }
+
+    /** Creates the job's generation at the first call. */
+    private synchronized long getGeneration(boolean isPacked) throws SQLException {
+      JobLease lease = requireNonNull(this.lease);
+      if (generation == SwitchGeneration.SAME_GENERATION) {
+        generation =
+            store
+                .createGeneration(lease.getJob(), lease.getRunnerId(), isPacked)
+                .orElseThrow(LostJobException::new);
+      }
+      return generation;
+    }
+
+    private boolean needsImage(ImportPlan.LoadedFile file) {
+      return jobs.stagesImages()
+          && generation != SwitchGeneration.SAME_GENERATION
+          && file.rrsetCount() > ImportJobs.MAX_SMALL_RRSET_COUNT
+          && file.differingNames() == null;
+    }
+
+    /** Commits without storing the plan, which would only delay the reply. */
+    private ImportResult commitJob(JobLease lease, ImportPlan plan)
+        throws SQLException, InterruptedException {
+      JobRunner runner = jobs.createRunner(lease, plan, generation, target);
+      if (requireNonNull(plan.file()).rrsetCount() > ImportJobs.MAX_SMALL_RRSET_COUNT) {
+        runner.mergeEdits();
+      }
+      JobRunner.Commit commit = runner.commitJob(this::releaseSlotUnlessPrompt);
+      String outcome = commit.outcome() != null ? commit.outcome() : lease.readJob().outcome();
+      return parseOutcome(outcome, commit.write().getVersion());
+    }
+
+    private void releaseSlotUnlessPrompt(CompletableFuture<?> write) {
+      if (!write
+          .handle((_, _) -> true)
+          .completeOnTimeout(false, MAX_COMMIT_WAIT_IN_SLOT.toMillis(), TimeUnit.MILLISECONDS)
+          .join()) {
+        request.slot().release();
       }
     }
   }
 
-  private static boolean awaitCompletion(CompletableFuture<?> future, Duration timeout) {
-    return future
-        .handle((_, _) -> true)
-        .completeOnTimeout(false, timeout.toMillis(), TimeUnit.MILLISECONDS)
-        .join();
+  private static ImportResult parseOutcome(@Nullable String outcome, long version) {
+    return ImportPlan.parseJson(requireNonNull(outcome), ImportResult.class).withVersion(version);
   }
 
-  private static Result createResult(
-      long version, Mode mode, RangeLoader.Counts counts, ImportReport report) {
-    List<SkippedRecord> skipped = report.getSkippedRecords();
-    return new Result(
-        version,
-        mode.isDryRun(),
-        counts.recordCount() - skipped.size(),
-        counts.rrsets(),
-        counts.rrsets().needsConfirmation(),
-        skipped,
-        report.getWarningCount(),
-        report.getWarnings());
+  /** The serial does not count, because no rollback can undo it. */
+  private static boolean changesSettings(ZoneSettings settings, ObjectNode patch) {
+    patch.remove(Setting.SOA_SERIAL.toString());
+    return !settings
+        .applyPatch(patch)
+        .toEffectiveJson()
+        .toString()
+        .equals(settings.toEffectiveJson().toString());
   }
 
   private static ApiException createMassDeletionError(DnsName domain, RRsetCounts counts) {
@@ -284,5 +451,6 @@ final class ZoneImporter implements AutoCloseable {
   @Override
   public void close() {
     sorter.close();
+    jobs.close();
   }
 }

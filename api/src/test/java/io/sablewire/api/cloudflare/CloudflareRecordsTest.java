@@ -14,6 +14,7 @@ import com.google.common.primitives.Ints;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.sablewire.api.auth.AccountRegistry;
 import io.sablewire.api.auth.Authenticator;
+import io.sablewire.api.auth.CredentialCheck;
 import io.sablewire.api.auth.Secrets;
 import io.sablewire.api.http.ApiServer;
 import io.sablewire.api.overload.OverloadPolicy;
@@ -114,7 +115,13 @@ class CloudflareRecordsTest {
         };
     AccountStore accounts = new AccountStore(fixture.database);
     ZoneFileRoutes zoneFiles =
-        ZoneFileRoutes.start(node, fixture.database, writer, directory, new ImportOptions());
+        ZoneFileRoutes.start(
+            node,
+            fixture.database,
+            writer,
+            directory,
+            new ImportOptions(),
+            _ -> CredentialCheck.NONE);
     server =
         new ApiServer(
             node.getVertx(),
@@ -125,7 +132,8 @@ class CloudflareRecordsTest {
             List.of(
                 zoneFiles,
                 new RRsetRoutes(writer, new ZoneQueries(fixture.database)),
-                new RollbackRoutes(writer, fixture.database, Duration.ofDays(7)),
+                new RollbackRoutes(
+                    writer, zoneFiles.getJobs(), fixture.database, Duration.ofDays(7)),
                 new CloudflareRoutes(
                     writer, fixture.database, new AccountRegistry(accounts), zoneFiles)));
     client = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();

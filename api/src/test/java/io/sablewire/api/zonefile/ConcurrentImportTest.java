@@ -1,8 +1,8 @@
 package io.sablewire.api.zonefile;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sablewire.api.write.RetryGuard;
 import io.sablewire.api.write.WriteException;
@@ -26,19 +26,16 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** An import counts the edits that are saved between its comparison and its switch. */
+/** Imports beside edits, copies and locks. */
 class ConcurrentImportTest {
   @TempDir Path directory;
 
   @Test
-  void refusesAMassDeletionOfLaterRecords() {
-    assertThatThrownBy(() -> importBesideEdits(30))
-        .hasMessageContaining("remove 30 of the 30 RRsets");
-  }
+  void keepsAndCountsTheRecordsThatAreWrittenAfterItsComparison() throws Exception {
+    ImportResult result = importBesideEdits(30);
 
-  @Test
-  void reportsTheLaterRecordsThatItRemoves() throws Exception {
-    assertThat(importBesideEdits(3).rrsets()).isEqualTo(new RRsetCounts(5, 0, 3, 0));
+    assertThat(result.rrsets()).isEqualTo(new RRsetCounts(5, 0, 0, 0));
+    assertThat(result.keptEditCount()).isEqualTo(30);
   }
 
   @Test
@@ -56,7 +53,7 @@ class ConcurrentImportTest {
           new ZoneTarget(zone.id(), null)
               .withGuard(new RetryGuard(RetryGuard.generateRequestId(), RetryGuard.NO_DEADLINE));
       byte[] file = "$GENERATE 1-5 h$ 60 A 192.0.2.1".getBytes(StandardCharsets.US_ASCII);
-      Callable<ZoneImporter.Result> upload =
+      Callable<ImportResult> upload =
           () ->
               importer.importZoneFile(
                   target,
@@ -64,7 +61,7 @@ class ConcurrentImportTest {
                   new ByteArrayInputStream(file),
                   new ZoneImporter.Mode(false, false, false, false));
 
-      ZoneImporter.Result original = upload.call();
+      ImportResult original = upload.call();
 
       assertThat(original.rrsets()).isEqualTo(new RRsetCounts(5, 0, 1, 0));
       assertThat(upload.call()).isEqualTo(original);
@@ -72,25 +69,19 @@ class ConcurrentImportTest {
   }
 
   @Test
-  void savesAnImportWhoseSecondComparisonOutlastsTheWriteTimeout() throws Exception {
-    try (WriteFixture fixture = new WriteFixture(TestPostgres.openDatabase(1));
-        Connection holder = fixture.database.getShard(0).getPrimaryConnection()) {
+  void savesAnImportWhoseFurtherRoundOutlastsTheWriteTimeout() throws Exception {
+    try (WriteFixture fixture = new WriteFixture(TestPostgres.openDatabase(1))) {
       Zone zone = fixture.createZone("slow.test");
       AtomicBoolean isFirstAttempt = new AtomicBoolean(true);
       ZoneWriter writer =
-          request -> {
-            if (!isFirstAttempt.getAndSet(false)) {
-              return fixture.writer.submit(request);
-            }
-            // Blocks the next comparison.
-            executeSql(
-                holder,
-                "BEGIN; SET LOCAL idle_in_transaction_session_timeout = 0; LOCK TABLE rrsets");
-            CompletableFuture.delayedExecutor(16, SECONDS)
-                .execute(() -> executeSql(holder, "COMMIT"));
-            return CompletableFuture.failedFuture(
-                new WriteException(WriteException.Reason.UNCONFIRMED_DELETION, "edited"));
-          };
+          request ->
+              isFirstAttempt.getAndSet(false)
+                  ? CompletableFuture.supplyAsync(
+                      () -> {
+                        throw new WriteException(WriteException.Reason.PENDING_EDITS, "edited");
+                      },
+                      CompletableFuture.delayedExecutor(16, SECONDS))
+                  : fixture.writer.submit(request);
 
       assertThat(
               importFile(fixture, writer, zone, new TransferSlots("import", 1).createSlot(null))
@@ -108,9 +99,14 @@ class ConcurrentImportTest {
       TransferSlots slots = new TransferSlots("import", 1);
       TransferSlots.Slot slot = slots.createSlot("alice");
       slot.acquire();
-      executeSql(product, "BEGIN; SELECT update_zone_settings(%d, '{}')".formatted(zone.id()));
-      Future<ZoneImporter.Result> result =
-          pool.submit(() -> importFile(fixture, fixture.writer, zone, slot));
+      // The job begins before the product takes the lock.
+      ZoneWriter writer =
+          request -> {
+            executeSql(
+                product, "BEGIN; SELECT update_zone_settings(%d, '{}')".formatted(zone.id()));
+            return fixture.writer.submit(request);
+          };
+      Future<ImportResult> result = pool.submit(() -> importFile(fixture, writer, zone, slot));
 
       try (TransferSlots.Slot other = slots.createSlot("bob")) {
         other.acquire();
@@ -129,7 +125,7 @@ class ConcurrentImportTest {
     }
   }
 
-  private ZoneImporter.Result importBesideEdits(int editCount) throws Exception {
+  private ImportResult importBesideEdits(int editCount) throws Exception {
     try (WriteFixture fixture = new WriteFixture(TestPostgres.openDatabase(1))) {
       Zone zone = fixture.createZone("concurrent.test");
       // Each name is edited several times, before every attempt.
@@ -147,19 +143,22 @@ class ConcurrentImportTest {
     }
   }
 
-  private ZoneImporter.Result importFile(
+  private ImportResult importFile(
       WriteFixture fixture, ZoneWriter writer, Zone zone, TransferSlots.Slot slot)
       throws Exception {
     byte[] file = "$GENERATE 1-5 h$ 60 A 192.0.2.1".getBytes(StandardCharsets.US_ASCII);
     try (ZoneImporter importer =
         new ZoneImporter(
             fixture.database, writer, new SpillSpace(directory, 1 << 20), new ImportOptions())) {
-      return importer.importZoneFile(
-          new ZoneTarget(zone.id(), null),
-          zone.domain(),
-          new ByteArrayInputStream(file),
-          new ZoneImporter.Mode(false, false, false, false),
-          slot);
+      ZoneImporter.Request request =
+          new ZoneImporter.Request(
+              new ZoneTarget(zone.id(), null),
+              zone.domain(),
+              new ByteArrayInputStream(file),
+              new ZoneImporter.Mode(false, false, false, false),
+              false,
+              slot);
+      return requireNonNull(importer.importZoneFile(request).result());
     }
   }
 }

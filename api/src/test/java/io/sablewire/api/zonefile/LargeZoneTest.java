@@ -275,7 +275,7 @@ class LargeZoneTest {
     return "$GENERATE 0-%d n$ 60 A 0.0.0.%d\n".formatted(NAME_COUNT - 1, address);
   }
 
-  private ZoneImporter.Result importText(String text) throws Exception {
+  private ImportResult importText(String text) throws Exception {
     return importer.importZoneFile(
         target,
         zone.domain(),

@@ -31,7 +31,7 @@ class OverloadedImportTest {
       try (ZoneImporter importer =
           new ZoneImporter(
               fixture.database, writer, new SpillSpace(directory, 1 << 20), new ImportOptions())) {
-        ZoneImporter.Result result =
+        ImportResult result =
             importer.importZoneFile(
                 new ZoneTarget(zone.id(), null),
                 zone.domain(),

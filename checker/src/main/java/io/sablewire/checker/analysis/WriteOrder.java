@@ -9,6 +9,7 @@ import io.sablewire.checker.history.Event.DatabaseRead;
 import io.sablewire.checker.history.Event.EdgeRead;
 import io.sablewire.checker.history.Event.Outcome;
 import io.sablewire.checker.history.Event.Write;
+import io.sablewire.checker.history.Operation.ImportZone;
 import io.sablewire.checker.history.Promise;
 import io.sablewire.checker.model.DomainModel;
 import java.util.Arrays;
@@ -67,6 +68,7 @@ final class WriteOrder {
       if (write.end() < latestStart) {
         events.reportViolation(DURABLE, "a lower version was sent after the reply to " + write);
       }
+      checkKeptEdits(events, model, write);
       latestStart = Math.max(latestStart, write.start());
       try {
         model.applyWrite(write);
@@ -76,6 +78,18 @@ final class WriteOrder {
       }
     }
     return Optional.of(model);
+  }
+
+  /** An import must replace each write that was answered before it was sent. */
+  private static void checkKeptEdits(DomainEvents events, DomainModel model, Write write) {
+    if (write.operation() instanceof ImportZone upload && upload.startVersion() != null) {
+      for (long version = upload.startVersion() + 1; version <= model.getLastVersion(); version++) {
+        if (model.getWrite(version).end() < write.start()) {
+          events.reportViolation(
+              DURABLE, "version=%d preceded, but was kept by %s".formatted(version, write));
+        }
+      }
+    }
   }
 
   /** Returns, for each version, when a reply or a read first showed it or a later one. */
@@ -120,7 +134,9 @@ final class WriteOrder {
                 attempt.domain(),
                 Math.min(firstStart, attempt.start()),
                 Long.MAX_VALUE,
-                attempt.operation(),
+                attempt.operation() instanceof ImportZone upload
+                    ? upload.withStartVersion(row.startVersion())
+                    : attempt.operation(),
                 attempt.outcome(),
                 row.version(),
                 row.zoneId(),

@@ -85,7 +85,10 @@ public record DatabaseClient(List<String> urls, Map<Long, Integer> shardsByParti
     try (Connection connection = openConnection(shard, "primary")) {
       return queryRows(
           connection,
-          "SELECT * FROM changes WHERE domain = ? AND version = ANY (?)",
+          """
+          SELECT changes.*, start_version FROM changes LEFT JOIN import_jobs USING (domain, version)
+          WHERE domain = ? AND version = ANY (?)
+          """,
           DatabaseClient::readChangeRow,
           domain,
           connection.createArrayOf("bigint", versions.toArray()));
@@ -111,16 +114,18 @@ public record DatabaseClient(List<String> urls, Map<Long, Integer> shardsByParti
   private static ChangeRow readChangeRow(ResultSet row) throws SQLException {
     List<String> details =
         new ArrayList<>(List.of((String[]) row.getArray("setting_names").getArray()));
+    boolean isImport = row.getString("kind").equals("import");
     Arrays.stream((byte[][]) row.getArray("name_keys").getArray())
         .map(key -> new String(key, US_ASCII).trim())
-        .filter(name -> name.matches("w\\d+"))
+        .filter(name -> !isImport && name.matches("w\\d+"))
         .forEach(details::add);
     long zoneId = row.getLong("zone_id");
     return new ChangeRow(
         row.getString("domain"),
         row.getLong("version"),
         zoneId,
-        Operation.formatSignature(row.getString("kind"), zoneId, details));
+        Operation.formatSignature(row.getString("kind"), zoneId, details),
+        row.getObject("start_version", Long.class));
   }
 
   private static <T> List<T> queryRows(

@@ -45,8 +45,14 @@ public sealed interface Event {
       String detail)
       implements Event {}
 
-  /** The {@code changes} row of a version that no reply named. */
-  record ChangeRow(String domain, long version, long zoneId, String signature) implements Event {}
+  /** The {@code changes} row of a version that no reply named, and the start of its import job. */
+  record ChangeRow(
+      String domain, long version, long zoneId, String signature, @Nullable Long startVersion)
+      implements Event {
+    public ChangeRow(String domain, long version, long zoneId, String signature) {
+      this(domain, version, zoneId, signature, null);
+    }
+  }
 
   /**
    * Hexadecimal keys and values.

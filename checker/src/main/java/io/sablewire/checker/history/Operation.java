@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** A write that a client requests. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "operation")
@@ -20,8 +21,21 @@ public sealed interface Operation {
 
   record UpdateStatus(long zoneId, String status) implements Operation {}
 
-  /** Replaces all records with TXT names {@code n0...}, omitting a tenth that varies by import. */
-  record ImportZone(long zoneId, long importId, int nameCount) implements Operation {
+  /**
+   * Replaces all records with TXT names {@code n0...}, omitting a tenth that varies by import.
+   *
+   * @param startVersion the version after which edits are kept; null until the import is saved
+   */
+  record ImportZone(long zoneId, long importId, int nameCount, @Nullable Long startVersion)
+      implements Operation {
+    public ImportZone(long zoneId, long importId, int nameCount) {
+      this(zoneId, importId, nameCount, null);
+    }
+
+    public ImportZone withStartVersion(@Nullable Long version) {
+      return new ImportZone(zoneId, importId, nameCount, version);
+    }
+
     public List<RRset> findRRsets(String name) {
       if (!name.matches("n\\d+")) {
         return List.of();

@@ -2,6 +2,8 @@ package io.sablewire.checker.model;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.HashBasedTable;
+import com.google.common.collect.Table;
 import io.sablewire.checker.history.Operation.ImportZone;
 import io.sablewire.checker.history.RRset;
 import io.sablewire.checker.history.ZoneState;
@@ -13,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -31,6 +34,9 @@ final class ZoneTimeline {
   // For each rollback: the version whose records it restored. It also has an entry in imports.
   private final Map<Long, Long> restoredVersions = new HashMap<>();
   private final Map<String, NavigableMap<Long, List<RRset>>> editsByName = new HashMap<>();
+  private final NavigableMap<Long, List<RRset>> replacementsByVersion = new TreeMap<>();
+  // By the version of an import and a name: the RRsets that its kept edits leave there.
+  private final Table<Long, String, List<RRset>> mergedNames = HashBasedTable.create();
 
   ZoneTimeline(long id) {
     this.id = id;
@@ -59,7 +65,31 @@ final class ZoneTimeline {
   }
 
   void importRecords(long version, ImportZone upload) {
+    Map<String, Set<String>> editedTypesByName = new HashMap<>();
+    long startVersion = Objects.requireNonNullElse(upload.startVersion(), version);
+    replacementsByVersion.tailMap(startVersion, false).values().stream()
+        .flatMap(List::stream)
+        .forEach(
+            rrset ->
+                editedTypesByName
+                    .computeIfAbsent(rrset.name(), _ -> new HashSet<>())
+                    .add(rrset.type()));
+    editedTypesByName.forEach(
+        (name, types) ->
+            mergedNames.put(
+                version, name, mergeName(upload, name, findRRsets(name, version), types)));
     imports.put(version, upload);
+  }
+
+  /** A name whose edited RRsets cannot stand beside the imported ones stays as it is. */
+  private static List<RRset> mergeName(
+      ImportZone upload, String name, List<RRset> live, Set<String> editedTypes) {
+    List<RRset> merged = new ArrayList<>(upload.findRRsets(name));
+    merged.removeIf(rrset -> editedTypes.contains(rrset.type()));
+    live.stream().filter(rrset -> editedTypes.contains(rrset.type())).forEach(merged::add);
+    return merged.size() > 1 && merged.stream().anyMatch(rrset -> rrset.type().equals("CNAME"))
+        ? live
+        : merged;
   }
 
   void restoreRecords(long version, long restoredVersion) {
@@ -68,6 +98,7 @@ final class ZoneTimeline {
   }
 
   void replaceRRset(long version, RRset replacement) {
+    replacementsByVersion.computeIfAbsent(version, _ -> new ArrayList<>()).add(replacement);
     List<RRset> rrsets = new ArrayList<>(findRRsets(replacement.name(), version));
     rrsets.removeIf(rrset -> rrset.type().equals(replacement.type()));
     if (!replacement.records().isEmpty()) {
@@ -105,6 +136,10 @@ final class ZoneTimeline {
     Map.Entry<Long, List<RRset>> edit = getEdits(name).floorEntry(version);
     if (edit != null && edit.getKey() > upload.getKey()) {
       return edit.getValue();
+    }
+    List<RRset> merged = mergedNames.get(upload.getKey(), name);
+    if (merged != null) {
+      return merged;
     }
     Long restoredVersion = restoredVersions.get(upload.getKey());
     return restoredVersion == null

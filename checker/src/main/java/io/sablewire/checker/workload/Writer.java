@@ -28,6 +28,7 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.hc.client5.http.ConnectTimeoutException;
+import org.jspecify.annotations.Nullable;
 
 /** A client that repeats each write until its outcome is known, and records every attempt. */
 final class Writer {
@@ -35,9 +36,15 @@ final class Writer {
   private static final String SQL_STATE_NO_ZONE = "P0002";
 
   /** {@code isFinal} is false if the write should be repeated. */
-  private record Reply(Outcome outcome, boolean isFinal, long version, long zoneId, String detail) {
+  private record Reply(
+      Outcome outcome,
+      boolean isFinal,
+      long version,
+      long zoneId,
+      String detail,
+      @Nullable Long startVersion) {
     static Reply createFailure(Outcome outcome, boolean isFinal, Object detail) {
-      return new Reply(outcome, isFinal, 0, 0, detail.toString());
+      return new Reply(outcome, isFinal, 0, 0, detail.toString(), null);
     }
   }
 
@@ -179,7 +186,9 @@ final class Writer {
                       ? Math.min(firstStart, attempt.start())
                       : attempt.start(),
                   attempt.end(),
-                  operation,
+                  operation instanceof ImportZone upload
+                      ? upload.withStartVersion(reply.startVersion())
+                      : operation,
                   outcome,
                   reply.version(),
                   reply.zoneId(),
@@ -196,7 +205,12 @@ final class Writer {
       if (status < 300) {
         JsonNode body = History.JSON.readTree(response.body());
         return new Reply(
-            Outcome.SAVED, true, body.required("version").asLong(), body.path("id").asLong(), "");
+            Outcome.SAVED,
+            true,
+            body.required("version").asLong(),
+            body.path("id").asLong(),
+            "",
+            body.has("start_version") ? body.get("start_version").asLong() : null);
       }
       if (status < 500 && status != 404 && status != 409 && status != 429 && status != 408) {
         throw new IllegalStateException(operation + " is valid, but got " + response.body());
@@ -221,7 +235,12 @@ final class Writer {
         clients.log().publishEvent(domain.name, event);
       }
       return new Reply(
-          Outcome.SAVED, true, History.JSON.readTree(event).required("version").asLong(), 0, "sql");
+          Outcome.SAVED,
+          true,
+          History.JSON.readTree(event).required("version").asLong(),
+          0,
+          "sql",
+          null);
     } catch (SQLException e) {
       boolean isMissing = SQL_STATE_NO_ZONE.equals(e.getSQLState());
       boolean isRefused =

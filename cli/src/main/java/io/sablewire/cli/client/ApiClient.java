@@ -149,14 +149,22 @@ public final class ApiClient implements AutoCloseable {
   /** Uploads a zone file with the query parameters {@code query}. */
   public JsonNode importZoneFile(String zoneId, InputStream zoneFile, Map<String, String> query)
       throws IOException {
-    ApiRequest request = createImportRequest(zoneId, query);
+    return uploadFile(createImportRequest(zoneId, query), zoneFile);
+  }
+
+  /** Uploads the body of {@code request} once. */
+  public JsonNode uploadFile(ApiRequest request, InputStream zoneFile) throws IOException {
     return transport.uploadBody(request, zoneFile, 0).requireSuccess(request).parseJson();
   }
 
   /** Uploads a file that can be read again, and so retries an unknown outcome. */
   public JsonNode importZoneFile(String zoneId, ByteSource zoneFile, Map<String, String> query)
       throws IOException {
-    ApiRequest request = createImportRequest(zoneId, query);
+    return uploadFile(createImportRequest(zoneId, query), zoneFile);
+  }
+
+  /** Uploads the body of {@code request} until its outcome is known. */
+  public JsonNode uploadFile(ApiRequest request, ByteSource zoneFile) throws IOException {
     return transport.uploadRepeatably(request, zoneFile).requireSuccess(request).parseJson();
   }
 
@@ -170,7 +178,7 @@ public final class ApiClient implements AutoCloseable {
     return transport.uploadRepeatably(request, body).requireSuccess(request).parseJson();
   }
 
-  private static ApiRequest createImportRequest(String zoneId, Map<String, String> query) {
+  public static ApiRequest createImportRequest(String zoneId, Map<String, String> query) {
     String path = getZonePath(zoneId) + "/zonefile" + formatQuery(query);
     return new ApiRequest("PUT", path, null).withHeader("Content-Type", "text/dns");
   }

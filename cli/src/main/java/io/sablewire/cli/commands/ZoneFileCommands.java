@@ -8,6 +8,9 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Sets;
 import com.google.common.io.ByteSource;
 import com.google.common.io.CountingInputStream;
+import io.sablewire.cli.client.ApiClient;
+import io.sablewire.cli.client.ApiRequest;
+import io.sablewire.runtime.UsageException;
 import java.io.FileDescriptor;
 import java.io.FileInputStream;
 import java.io.FileOutputStream;
@@ -73,8 +76,16 @@ final class ZoneFileCommands {
             "Imports records that cannot be served as the file means them, with a warning for each.")
     private boolean allowsLossy;
 
+    @Option(
+        names = "--async",
+        description = "Prints the import's id once the file is loaded. It is not saved by then.")
+    private boolean isAsync;
+
     @Override
     public Integer call() {
+      if (isAsync && (isDryRun || wait.isEnabled())) {
+        throw new UsageException("--async cannot be combined with --dry-run, --wait or --timeout");
+      }
       return options.runSession(this::importFile);
     }
 
@@ -88,16 +99,32 @@ final class ZoneFileCommands {
               .addField("allow_mass_deletion", allowsMassDeletion ? "true" : null)
               .addField("allow_lossy", allowsLossy ? "true" : null)
               .toMap();
+      // A dry run, or an API node of an earlier release, answers with the result at once.
+      ApiRequest request =
+          ApiClient.createImportRequest(zoneId, query).withHeader("Prefer", "respond-async");
       JsonNode reply;
       try (ProgressBar progressBar = session.progressBar()) {
         ByteSource source = createSource(isStandardInput, progressBar);
         if (!isStandardInput && Files.isRegularFile(file)) {
-          reply = session.client().importZoneFile(zoneId, source, query);
+          reply = session.client().uploadFile(request, source);
         } else {
           try (InputStream input = source.openStream()) {
-            reply = session.client().importZoneFile(zoneId, input, query);
+            reply = session.client().uploadFile(request, input);
           }
         }
+      }
+      if (reply.has("import_id")) {
+        String importId = reply.get("import_id").asText();
+        if (isAsync) {
+          session
+              .printer()
+              .printResult(
+                  reply,
+                  "Import %s is loaded. To follow it: zones import-status %s %1$s --wait"
+                      .formatted(importId, zoneId));
+          return;
+        }
+        reply = ImportJobCommands.waitUntilCommitted(session, zoneId, importId).required("result");
       }
       if (!session.printer().printsJson()) {
         printReport(session, reply);
@@ -121,7 +148,12 @@ final class ZoneFileCommands {
             @Override
             public int read(byte[] buffer, int offset, int length) throws IOException {
               progressBar.drawBytes("uploading", input.getCount(), totalBytes);
-              return input.read(buffer, offset, length);
+              int count = input.read(buffer, offset, length);
+              if (count < 0) {
+                progressBar.close();
+                progressBar.drawBytes("loading", input.getCount(), 0);
+              }
+              return count;
             }
           };
         }
@@ -153,6 +185,21 @@ final class ZoneFileCommands {
               reply.at("/rrsets/changed"),
               reply.at("/rrsets/removed"),
               reply.at("/rrsets/unchanged"));
+      if (reply.path("kept_edit_count").asLong() > 0) {
+        session
+            .printer()
+            .output()
+            .printf("Kept the concurrent edits of %s RRsets%n", reply.path("kept_edit_count"));
+      }
+      for (JsonNode setting : reply.path("kept_settings")) {
+        errors.printf("warning: kept the concurrently edited setting %s%n", setting.asText());
+      }
+      for (JsonNode conflict : reply.path("conflicts")) {
+        errors.printf(
+            "warning: kept the records of %s, whose edit contradicts the file: %s%n",
+            Printer.formatValue(conflict.path("name")),
+            Printer.formatValue(conflict.path("reason")));
+      }
       if (isDryRun && reply.path("mass_deletion").asBoolean()) {
         errors.println("warning: this import needs --allow-mass-deletion");
       }

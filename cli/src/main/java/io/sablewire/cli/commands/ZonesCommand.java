@@ -16,6 +16,9 @@ import picocli.CommandLine.Parameters;
     description = "Creates, inspects, imports, exports and rebuilds zones.",
     subcommands = {
       ZoneFileCommands.Import.class,
+      ImportJobCommands.ListJobs.class,
+      ImportJobCommands.Status.class,
+      ImportJobCommands.Cancel.class,
       ZoneFileCommands.Export.class,
       HistoryCommands.History.class,
       HistoryCommands.Revert.class,

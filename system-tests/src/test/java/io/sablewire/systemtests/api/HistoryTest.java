@@ -176,6 +176,7 @@ class HistoryTest {
             customer
                 .patchRRsets(zone, formatRRset(label + ".~", "MX", step + " mail.test."))
                 .expectStatus(200);
+        case 5 -> importFile("$GENERATE 1-%d h$ 60 A 192.0.2.1\n".formatted(1 + step % 12));
         default -> setAddress(label, address);
       }
     }

@@ -26,6 +26,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -223,20 +224,21 @@ class ZoneFileTransferTest {
   }
 
   @Test
-  void importTakesItsVersionWhenTheUploadEnds() throws Exception {
+  void importTakesItsVersionWhenTheUploadEndsAndKeepsEdits() throws Exception {
     String zoneId =
         api.createZone(Map.of("name", zoneName, "account", "a")).join().get("id").asText();
     try (Socket socket = startUpload(zoneId, "www 60 A 192.0.2.1", 1)) {
+      awaitJob(zoneId);
       api.updateZone(zoneId, Map.of("status", "active")).join();
       api.editRRsets(zoneId, List.of(RRsetEdit.replace("edit." + zoneName, "A", 60, "192.0.2.2")))
           .join();
       socket.getOutputStream().write('\n');
       assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
-          .contains("\"version\":4,");
+          .contains("\"version\":4,", "\"kept_edit_count\":1,");
     }
     api.waitUntilInSync(zoneId, 4, TestCluster.TIMEOUT);
     assertThat(queryEdge("www", Type.A)).containsExactly("192.0.2.1");
-    assertThat(queryEdge("edit", Type.A)).isEmpty();
+    assertThat(queryEdge("edit", Type.A)).containsExactly("192.0.2.2");
   }
 
   @Test
@@ -246,12 +248,14 @@ class ZoneFileTransferTest {
     String before = files.exportText(zoneId);
     String node = cluster.readFile().findNodes(Role.API).getFirst().name();
     try (Connection connection = database.getShards().getFirst().getPrimaryConnection()) {
-      // The domain lock holds the import back between its load and its switch.
       connection.setAutoCommit(false);
-      new Pipeline()
-          .addCommand("SELECT FROM domains WHERE name = ? FOR UPDATE", zoneName + ".")
-          .execute(connection);
-      try (Socket _ = startUpload(zoneId, GENERATED.formatted(5_000, "a"), 0)) {
+      try (Socket socket = startUpload(zoneId, GENERATED.formatted(5_000, "a"), 1)) {
+        awaitJob(zoneId);
+        // The domain lock holds the import back between its load and its switch.
+        new Pipeline()
+            .addCommand("SELECT FROM domains WHERE name = ? FOR UPDATE", zoneName + ".")
+            .execute(connection);
+        socket.getOutputStream().write('\n');
         await().atMost(TestCluster.TIMEOUT).until(() -> countImportedSegments(zoneId) > 0);
         cluster.killNode(node);
       }
@@ -264,6 +268,16 @@ class ZoneFileTransferTest {
     awaitRemoval(zoneId);
     assertThat(files.exportText(zoneId)).isEqualTo(before);
     assertThat(cluster.getDataDirectory(node)).isDirectoryNotContaining("glob:**/spill-*");
+    await()
+        .atMost(Duration.ofSeconds(30))
+        .pollInterval(Duration.ofSeconds(1))
+        .ignoreExceptions()
+        .until(() -> files.importText(zoneId, "www 60 A 192.0.2.2").has("version"));
+  }
+
+  private static void awaitJob(String zoneId) {
+    String sql = "SELECT count(*) FROM import_jobs WHERE ended_at IS NULL AND zone_id = " + zoneId;
+    await().atMost(TestCluster.TIMEOUT).until(() -> queryNumber(sql) == 1);
   }
 
   private static HttpRequest.Builder createFileRequest(String zoneId) {

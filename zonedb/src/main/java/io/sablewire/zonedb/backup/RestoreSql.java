@@ -12,7 +12,7 @@ import io.sablewire.zonedb.history.HistoryBlocks;
  */
 final class RestoreSql {
   private static final String LOCKED_TABLES =
-      "partition_move, domains, detached_generations, zones, rrsets, name_segments, record_ids, retained_record_ids, changes";
+      "partition_move, domains, import_jobs, detached_generations, zones, rrsets, name_segments, record_ids, retained_record_ids, changes";
 
   /**
    * Finds rows that were changed or deleted without a new version. The live shard may have further
@@ -102,6 +102,15 @@ final class RestoreSql {
       """
       INSERT INTO unbuilt_versions SELECT name, partition, 9223372036854775807
       FROM (SELECT name, partition FROM staged_domains UNION SELECT name, partition FROM edge_versions) AS known
+      """;
+
+  /**
+   * Also in the domains that keep their version, which an import would take away from the backup.
+   */
+  static final String FAIL_IMPORT_JOBS =
+      """
+      SELECT abort_import_jobs(ARRAY(SELECT id FROM import_jobs WHERE ended_at IS NULL),
+        'failed', 409, 'The database was restored from a backup during the import')
       """;
 
   /** Not TRUNCATE, after which a builder's older snapshot would see empty tables. */

@@ -74,7 +74,7 @@ public final class ShardRestore implements AutoCloseable {
         MovedTable.readTables(connection).stream()
             .filter(
                 table ->
-                    !Set.of("activation_intents", "changes", "signed_updates")
+                    !Set.of("activation_intents", "changes", "import_jobs", "signed_updates")
                         .contains(table.name()))
             .toList();
     for (MovedTable table : tables) {
@@ -214,6 +214,7 @@ public final class ShardRestore implements AutoCloseable {
     }
     executeSql(RestoreSql.SELECT_DOMAINS);
     executeSql(RestoreSerialSql.RAISE_STAGED_SERIALS);
+    executeSql(RestoreSql.FAIL_IMPORT_JOBS);
     executeSql(RestoreSql.DELETE_ROWS);
     executeSql(RestoreSql.INSERT_ROWS);
     executeSql(RestoreSql.REPLACE_HISTORY);

@@ -39,6 +39,13 @@ public final class GenerationCleaner {
 
   private static final int ROWS_PER_SEGMENT = 12;
 
+  /** A loaded job keeps its generation or its rollback point, even while no API node runs. */
+  private static final String HAS_NO_JOB =
+      """
+      NOT EXISTS (SELECT FROM import_jobs AS job
+        WHERE job.zone_id = detached_generations.zone_id AND ended_at IS NULL
+          AND job.generation = detached_generations.generation AND job.state = 'loaded')""";
+
   /** Starts at a key, so that a batch does not rescan the index entries of earlier batches. */
   private static final String DELETE_TEMPLATE =
       """
@@ -157,10 +164,11 @@ public final class GenerationCleaner {
             """
             UPDATE detached_generations SET replaced_at = NULL WHERE generation = ANY (ARRAY(
               SELECT generation FROM detached_generations
-              WHERE replaced_at < ?
+              WHERE replaced_at < ? AND %s
                 AND zone_id & 255 = ANY ((SELECT get_owned_partitions())::int[])
               ORDER BY replaced_at LIMIT ? FOR UPDATE SKIP LOCKED))
-            """,
+            """
+                .formatted(HAS_NO_JOB),
             ExpiryClock.readCutoff(connection, rollbackRetention),
             MAX_GENERATIONS_PER_BATCH)
         .execute(connection);
@@ -173,7 +181,7 @@ public final class GenerationCleaner {
         """
             WITH locked AS (
               SELECT generation, zone_id, state, xmin::text::bigint AS row_version FROM detached_generations
-              WHERE (state = 'retired' OR updated_at < ?)
+              WHERE (state = 'retired' OR updated_at < ? AND %s)
                 AND zone_id & 255 = ANY ((SELECT get_owned_partitions())::int[])
                 AND NOT EXISTS (SELECT FROM generation_leases AS lease
                   WHERE lease.generation = detached_generations.generation OFFSET 0)
@@ -186,7 +194,8 @@ public final class GenerationCleaner {
               SELECT FROM zones JOIN detached_generations AS point USING (domain)
               WHERE zones.id = locked.zone_id AND point.zone_id = zones.id AND replaced_at IS NOT NULL)
             FROM locked ORDER BY generation
-            """,
+            """
+            .formatted(HAS_NO_JOB),
         row -> new Retired(row.getLong(1), row.getLong(2), row.getLong(3), row.getBoolean(4)),
         importCutoff,
         MAX_GENERATIONS_PER_BATCH);

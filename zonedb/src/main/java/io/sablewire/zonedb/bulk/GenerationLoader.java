@@ -99,6 +99,14 @@ public final class GenerationLoader {
   }
 
   /**
+   * Creates a loader of the zone's {@code importing} generation, as {@link #createSibling} does.
+   */
+  public static GenerationLoader openGeneration(
+      ZoneDatabase database, long zoneId, long generation) {
+    return new GenerationLoader(database, Partitions.getPartition(zoneId), generation);
+  }
+
+  /**
    * Creates a loader for another thread. The loaders of a generation must receive disjoint key
    * ranges.
    */

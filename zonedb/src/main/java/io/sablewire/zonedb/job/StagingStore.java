@@ -23,7 +23,9 @@ public final class StagingStore {
 
   private static final String LIST_JOBS =
       """
-      SELECT id, domain, zone_id, generation, start_version, start_token, is_staged FROM import_jobs
+      SELECT id, domain, zone_id, generation, start_version, start_token, is_staged,
+        (SELECT rrset_count FROM detached_generations WHERE generation = job.generation) AS rrset_count
+      FROM import_jobs AS job
       WHERE ended_at IS NULL AND needs_image
         AND zone_id & 255 = ANY ((SELECT get_owned_partitions())::int[])
       """;
@@ -39,12 +41,14 @@ public final class StagingStore {
    * a name that a change of the zone after {@code startVersion} lists.
    *
    * @param generation for a rollback, one that was live before and may be staged by a later job
+   * @param rrsetCount the generation's size without edits, which may be 0; for progress reports
    */
   public record StagingJob(
       long id,
       DnsName domain,
       long zoneId,
       long generation,
+      long rrsetCount,
       DomainVersion startVersion,
       boolean isStaged) {}
 
@@ -70,6 +74,7 @@ public final class StagingStore {
                       DnsName.parse(row.getString("domain")),
                       row.getLong("zone_id"),
                       row.getLong("generation"),
+                      row.getLong("rrset_count"),
                       new DomainVersion(row.getLong("start_version"), row.getLong("start_token")),
                       row.getBoolean("is_staged")));
       if (!jobs.isEmpty()) {

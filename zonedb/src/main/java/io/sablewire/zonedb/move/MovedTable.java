@@ -26,27 +26,18 @@ public record MovedTable(String name, List<String> keyColumns, List<String> colu
    * HistoryBlocks#TABLES}, or no move starts.
    */
   private static final Map<String, String> PARTITION_EXPRESSIONS =
-      Map.of(
-          "activation_intents",
-          "partition",
-          "changes",
-          "zone_id & 255",
-          "detached_generations",
-          "zone_id & 255",
-          "domains",
-          "partition",
-          "name_segments",
-          GENERATION_PARTITION,
-          "record_ids",
-          "zone_id & 255",
-          "retained_record_ids",
-          GENERATION_PARTITION,
-          "rrsets",
-          GENERATION_PARTITION,
-          "signed_updates",
-          "partition",
-          "zones",
-          "id & 255");
+      Map.ofEntries(
+          Map.entry("activation_intents", "partition"),
+          Map.entry("changes", "zone_id & 255"),
+          Map.entry("detached_generations", "zone_id & 255"),
+          Map.entry("domains", "partition"),
+          Map.entry("import_jobs", "zone_id & 255"),
+          Map.entry("name_segments", GENERATION_PARTITION),
+          Map.entry("record_ids", "zone_id & 255"),
+          Map.entry("retained_record_ids", GENERATION_PARTITION),
+          Map.entry("rrsets", GENERATION_PARTITION),
+          Map.entry("signed_updates", "partition"),
+          Map.entry("zones", "id & 255"));
 
   /** Tables that stay. The target's outbox scans the copied changes, and so has its own backlog. */
   private static final Set<String> SHARD_TABLES =

@@ -99,6 +99,7 @@ public final class OutboxSession implements AutoCloseable {
         WHERE transaction_id >= ?::text::xid8 AND transaction_id < ?::text::xid8
           AND created_at < ?
           AND NOT EXISTS (SELECT FROM outbox_backlog WHERE domain = changes.domain)
+          AND domain <> ALL (ARRAY(SELECT domain FROM import_jobs WHERE ended_at IS NULL))
           AND NOT EXISTS (
             SELECT FROM partition_move WHERE is_singleton AND zone_id & 255 = ANY (partitions)))
       DELETE FROM changes WHERE ctid = ANY (ARRAY(SELECT row_id FROM due)) AND (
@@ -355,7 +356,7 @@ public final class OutboxSession implements AutoCloseable {
 
   /**
    * Deletes the expired changes of a bounded number of transactions, from {@code fromId} on. Keeps
-   * those that are not scanned and those of domains in the backlog.
+   * those that are not scanned and those of domains in the backlog or with an open import job.
    *
    * @return the id from which to continue, or 0 if nothing more has expired
    */

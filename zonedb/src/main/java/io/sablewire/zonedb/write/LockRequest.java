@@ -19,7 +19,7 @@ import java.util.UUID;
  * @param generations importing generations to lock
  * @param rollbackPoints rollback points to lock
  * @param countedPoints those of {@code rollbackPoints} whose record ids are counted
- * @param comparedVersions versions after which the edited RRsets are counted
+ * @param jobs open import jobs to lock
  * @param signedUpdateIds ids to look for in {@link SignedUpdates}
  * @param requestIds ids to look for among the saved changes
  * @param recordIds ids whose rows of {@code record_ids} are read
@@ -34,7 +34,7 @@ public record LockRequest(
     Set<Long> generations,
     Set<ZoneVersion> rollbackPoints,
     Set<ZoneVersion> countedPoints,
-    Set<ZoneVersion> comparedVersions,
+    Set<ImportJobRows.Query> jobs,
     Set<UUID> signedUpdateIds,
     Set<UUID> requestIds,
     Set<String> recordIds,

@@ -69,7 +69,7 @@ public final class WorkingSet {
   final Set<DomainVersion> committedVersions = new HashSet<>();
   final Map<UUID, SavedRequest> savedRequests = new HashMap<>();
   final Map<LockRequest.ZoneVersion, RollbackPoint> rollbackPoints = new HashMap<>();
-  final Map<LockRequest.ZoneVersion, Long> editCounts = new HashMap<>();
+  final ImportJobRows importJobs = new ImportJobRows();
   final Map<LockRequest.ZoneVersion, Long> recordIdCounts = new HashMap<>();
   final Map<UUID, SignedUpdates.Outcome> updateOutcomes = new HashMap<>();
   final Set<DnsName> exclusiveOwnerLocks = new HashSet<>();
@@ -84,6 +84,7 @@ public final class WorkingSet {
 
   final List<Change> changes = new ArrayList<>();
   final Map<DomainVersion, RequestId> requestIdsByVersion = new HashMap<>();
+  final Map<DomainVersion, String> addressedRRsetsByVersion = new HashMap<>();
   final Map<DnsName, Long> acceptedTokens = new HashMap<>();
   final Map<DnsName, Long> formerSerials = new HashMap<>();
 
@@ -175,11 +176,6 @@ public final class WorkingSet {
     return history;
   }
 
-  /** Returns whether one of {@link LockRequest#generations} can still become live. */
-  public boolean isImporting(long generation) {
-    return zoneIdsByImportingGeneration.containsKey(generation);
-  }
-
   /** Returns the size of the RDATA that was read at {@code addresses}. */
   public long countStoredBytes(List<NameAddress> addresses) {
     return addresses.stream()
@@ -200,6 +196,10 @@ public final class WorkingSet {
   /** Returns false if an importing generation does not have exactly {@code rrsetCount} RRsets. */
   public boolean isLoaded(long generation, long rrsetCount) {
     return loadedCountsByGeneration.getOrDefault(generation, rrsetCount) == rrsetCount;
+  }
+
+  public boolean isImporting(long generation, long zoneId) {
+    return Objects.equals(zoneIdsByImportingGeneration.get(generation), zoneId);
   }
 
   /** Makes an importing generation of the zone live. Returns false if there is no such one. */
@@ -244,11 +244,15 @@ public final class WorkingSet {
     attachedGenerations.add(point.generation());
   }
 
-  /**
-   * Returns an upper bound on the RRsets edited after one of {@link LockRequest#comparedVersions}.
-   */
-  public long getEditCount(long zoneId, long version) {
-    return editCounts.getOrDefault(new LockRequest.ZoneVersion(zoneId, version), Long.MAX_VALUE);
+  public ImportJobRows getImportJobs() {
+    return importJobs;
+  }
+
+  /** Sets the column {@code addressed_rrsets} of {@code change} to an array literal. */
+  public void putAddressedRRsets(Change change, @Nullable String literal) {
+    if (literal != null) {
+      addressedRRsetsByVersion.put(change.version(), literal);
+    }
   }
 
   /** Returns the recorded outcome of one of {@link LockRequest#signedUpdateIds}. */

@@ -54,15 +54,15 @@ final class WriteStatements {
       """
       INSERT INTO changes
         (domain, version, history_token, previous_token, zone_id, kind, name_keys, types, setting_names,
-          zone_status, request_id, request_fingerprint, details)
+          zone_status, addressed_rrsets, request_id, request_fingerprint, details)
       SELECT domain, version, token, previous, zone_id, kind, coalesce(names::bytea[], ARRAY[name]),
         coalesce(types::int[], ARRAY[type]), coalesce(settings::text[], '{}'), zone_status,
-        request_id::uuid, CASE WHEN request_id IS NOT NULL THEN fingerprint END, details
+        addressed::bigint[], request_id::uuid, CASE WHEN request_id IS NOT NULL THEN fingerprint END, details
       FROM (SELECT unnest(?::text[]) AS domain, unnest(?::bigint[]) AS version,
         unnest(?::bigint[]) AS token, unnest(?::bigint[]) AS previous, unnest(?::bigint[]) AS zone_id,
         unnest(?::text[]) AS kind, unnest(?::text[]) AS names, unnest(?::bytea[]) AS name,
         unnest(?::text[]) AS types, unnest(?::int[]) AS type, unnest(?::text[]) AS settings,
-        unnest(?::text[]) AS zone_status,
+        unnest(?::text[]) AS zone_status, unnest(?::text[]) AS addressed,
         unnest(?::text[]) AS request_id, unnest(?::int[]) AS fingerprint, unnest(?::bytea[]) AS details) AS new
       """;
 
@@ -141,7 +141,8 @@ final class WriteStatements {
   /** The last statement fails if the database's clock has passed {@code deadlineEpochMillis}. */
   static Pipeline addStatements(Pipeline pipeline, WorkingSet rows, long deadlineEpochMillis) {
     WriteStatements statements = new WriteStatements(pipeline, rows);
-    // First, because a deletion's rollback point includes the edits of its batch.
+    rows.importJobs.addWriteStatements(pipeline);
+    // Before the generations, because a deletion's rollback point includes the edits of its batch.
     rows.recordIds.addWriteStatements(pipeline);
     statements.addGenerations();
     if (!rows.changes.isEmpty()) {
@@ -224,6 +225,7 @@ final class WriteStatements {
                     ? null
                     : formatArray(change.settingNames(), name -> name)),
         toOptionalTexts(changes, change -> Objects.toString(change.status(), null)),
+        toOptionalTexts(changes, change -> rows.addressedRRsetsByVersion.get(change.version())),
         toOptionalTexts(requestIds, found -> found.map(id -> id.id().toString()).orElse(null)),
         toInts(requestIds, found -> found.map(RequestId::getStoredFingerprint).orElse(0)),
         toByteArrays(changes, rows.getHistory()::getEncodedDetails));

@@ -194,6 +194,7 @@ public final class WriteTransaction implements AutoCloseable {
           zoneIds,
           names);
     }
+    request.jobs().forEach(job -> rows.importJobs.addQuery(pipeline, job));
     if (!request.generations().isEmpty()) {
       pipeline.addQuery(
           LOCK_GENERATIONS,
@@ -208,9 +209,6 @@ public final class WriteTransaction implements AutoCloseable {
     }
     request.rollbackPoints().forEach(point -> RollbackPoints.addLock(pipeline, point, rows));
     request.countedPoints().forEach(point -> RollbackPoints.addIdCount(pipeline, point, rows));
-    request
-        .comparedVersions()
-        .forEach(compared -> EditCountQuery.addStatement(pipeline, compared, rows));
     if (!request.recordIds().isEmpty()) {
       RecordIdQuery.selectIds(request.recordIds()).addStatement(pipeline, rows.identities);
     }

@@ -1,5 +1,6 @@
 package io.sablewire.zonedb.backup;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -11,6 +12,9 @@ import io.sablewire.zonedb.Pipeline;
 import io.sablewire.zonedb.TestPostgres;
 import io.sablewire.zonedb.ZoneDatabase;
 import io.sablewire.zonedb.usage.RecordCounter;
+import io.sablewire.zonedb.job.ImportJob;
+import io.sablewire.zonedb.job.ImportJobStore;
+import io.sablewire.zonedb.write.RequestId;
 import io.sablewire.zonedb.write.StalledSessions;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -20,6 +24,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -70,6 +75,27 @@ class ShardRestoreTest {
     saveKeyedWrite();
     restoreDump(database);
     assertThat(queryNumbers(database, REQUEST_IDS)).containsExactly(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void failsAnImportJob(boolean isDomainChanged) throws Exception {
+    ImportJobStore jobs = new ImportJobStore(database);
+    ImportJob job =
+        requireNonNull(
+            jobs.startJob(256, new RequestId(UUID.randomUUID(), 0), null).orElseThrow().job());
+    long generation = jobs.createGeneration(job, 1, false).orElseThrow();
+    assertThat(jobs.markLoaded(job, 1, generation, true, "{}")).isTrue();
+    if (isDomainChanged) {
+      saveKeyedWrite();
+    }
+
+    restoreDump(database);
+
+    assertThat(jobs.findJob(256, job.id()).orElseThrow().outcome()).contains("was restored");
+    assertThat(
+            queryNumbers(database, "SELECT 1 FROM detached_generations WHERE state = 'importing'"))
+        .isEmpty();
   }
 
   @Test

@@ -3,6 +3,7 @@ package io.sablewire.zonedb.move;
 import static io.sablewire.zonedb.move.MirroredLoad.executeSql;
 import static io.sablewire.zonedb.move.MirroredLoad.getZoneId;
 import static io.sablewire.zonedb.move.MirroredLoad.queryTexts;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -22,12 +23,16 @@ import io.sablewire.zonedb.ZoneDatabase;
 import io.sablewire.zonedb.backup.DomainVersionScan;
 import io.sablewire.zonedb.bulk.GenerationCleaner;
 import io.sablewire.zonedb.bulk.GenerationLoader;
+import io.sablewire.zonedb.job.ImportJob;
+import io.sablewire.zonedb.job.ImportJobStore;
+import io.sablewire.zonedb.job.StagingStore;
 import io.sablewire.zonedb.move.MoveListener.Event;
 import io.sablewire.zonedb.outbox.OutboxSession;
 import io.sablewire.zonedb.outbox.TransactionSet;
 import io.sablewire.zonedb.query.ZoneQueries;
 import io.sablewire.zonedb.snapshot.PostgresSnapshot;
 import io.sablewire.zonedb.snapshot.SnapshotSource;
+import io.sablewire.zonedb.write.RequestId;
 import io.sablewire.zonedb.write.StalledSessions;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -36,6 +41,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -374,6 +380,30 @@ class PartitionMoverTest {
     }
     String sql = "SELECT state FROM rrsets JOIN detached_generations USING (generation)";
     assertThat(queryTexts(node.getShards().getLast(), sql)).hasSize(3).containsOnly("importing");
+  }
+
+  @Test
+  void movesAnImportJobInEachState() throws Exception {
+    openShards(createUrl(), createUrl());
+    insertZone(node.getShard(0), getZoneId(0));
+    ImportJobStore jobs = new ImportJobStore(node);
+    StagingStore staging = new StagingStore(node);
+    RequestId requestId = new RequestId(UUID.randomUUID(), 0);
+    ImportJob job =
+        requireNonNull(jobs.startJob(getZoneId(0), requestId, null).orElseThrow().job());
+
+    createMover().movePartitions(List.of(0), 1);
+    long generation = jobs.createGeneration(job, 1, true).orElseThrow();
+    createMover().movePartitions(List.of(0), 0);
+    assertThat(jobs.markLoaded(job, 1, generation, true, "{}")).isTrue();
+    createMover().movePartitions(List.of(0), 1);
+
+    assertThat(staging.listJobs(node.getShards().getFirst())).isEmpty();
+    StagingStore.StagingJob listed = staging.listJobs(node.getShards().getLast()).getFirst();
+    assertThat(listed.generation()).isEqualTo(generation);
+    assertThat(staging.markStaged(listed)).isTrue();
+    assertThat(jobs.findJob(job.zoneId(), job.id()).orElseThrow().isStaged()).isTrue();
+    assertThat(jobs.findPlan(job)).contains("{}");
   }
 
   @Test
