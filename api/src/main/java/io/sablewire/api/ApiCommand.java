@@ -197,7 +197,8 @@ public final class ApiCommand implements Callable<Integer> {
             new ForkRoutes(writer, database, store),
             zoneFiles,
             new CloudflareRoutes(settingsWriter, database, registry, zoneFiles),
-            new RollbackRoutes(writer, zoneFiles.getJobs(), database, importOptions.getRollbackRetention()),
+            new RollbackRoutes(
+                writer, zoneFiles.getJobs(), database, importOptions.getRollbackRetention()),
             new HistoryRoutes(writer, database),
             new ExplainRoutes(settingsWriter, zones),
             new AccountRoutes(accounts, authenticator, revocations, zones),

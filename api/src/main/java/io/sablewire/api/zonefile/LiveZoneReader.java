@@ -1,5 +1,6 @@
 package io.sablewire.api.zonefile;
 
+import com.google.common.base.Throwables;
 import com.google.common.collect.AbstractIterator;
 import io.sablewire.core.build.ZoneSnapshot;
 import io.sablewire.core.build.ZoneSnapshot.DomainRow;
@@ -19,12 +20,16 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Scans the names of a zone with one short snapshot for each page. Every page includes the writes
- * up to {@code minVersion}. A deleted zone is empty.
+ * Scans the names of a zone with one short snapshot for each page, which is read while the previous
+ * one is consumed. Every page includes the writes up to {@code minVersion}. A deleted zone is
+ * empty.
  *
  * @param generation the generation to scan; null for the one that is live in each snapshot
  */
@@ -64,18 +69,35 @@ record LiveZoneReader(
     return new AbstractIterator<>() {
       private Iterator<NameRecords> names = Collections.emptyIterator();
       private Bytes cursor = range.from();
+      private @Nullable CompletableFuture<VersionedPage> nextPage;
 
       @Override
       protected @Nullable NameRecords computeNext() {
         while (!names.hasNext() && !cursor.equals(range.to())) {
-          VersionedPage result = readPageWithRetries(new KeyRange(cursor, range.to()));
+          VersionedPage result =
+              nextPage == null ? readPageWithRetries(range) : awaitPage(nextPage);
+          cursor = result.page().next();
+          if (!cursor.equals(range.to())) {
+            KeyRange rest = new KeyRange(cursor, range.to());
+            nextPage =
+                CompletableFuture.supplyAsync(
+                    () -> readPageWithRetries(rest), Thread::startVirtualThread);
+          }
           versionListener.accept(result.version());
           names = result.page().names().iterator();
-          cursor = result.page().next();
         }
         return names.hasNext() ? names.next() : endOfData();
       }
     };
+  }
+
+  private static VersionedPage awaitPage(CompletableFuture<VersionedPage> page) {
+    try {
+      return page.join();
+    } catch (CompletionException e) {
+      Throwables.throwIfUnchecked(Objects.requireNonNull(e.getCause()));
+      throw e;
+    }
   }
 
   /** Retries during a failover or a partition move, as the load does. */

@@ -180,6 +180,26 @@ class WriteRulesTest {
         "upload the zone file again");
   }
 
+  @Test
+  void refusesAnImportThatLostABatchBeforeItsLast() throws Exception {
+    Zone zone = fixture.createZone("lost-batch.test");
+    GenerationLoader loader = GenerationLoader.createGeneration(fixture.database, zone.id(), false);
+    RRset rrset = new RRset(1, 60, List.of(Bytes.wrap(new byte[4])));
+    for (int i = 0; i < 2500; i++) {
+      loader.addName(new NameRecords(DnsName.parse("n%04d".formatted(i)).key(), List.of(rrset)));
+    }
+    // The start of the second batch has waited for the first.
+    fixture.queryTexts(
+        zone, "DELETE FROM rrsets WHERE generation = ? RETURNING 1", loader.getGeneration());
+    loader.finishLoad();
+
+    fixture.assertRefused(
+        new SwitchGeneration(
+            new ZoneTarget(zone.id(), null), loader.getGeneration(), 2500, parseJson("{}")),
+        Reason.CONFLICT,
+        "has lost records");
+  }
+
   private static void loadName(GenerationLoader loader, String name) throws Exception {
     RRset rrset = new RRset(1, 60, List.of(Bytes.wrap(new byte[4])));
     loader.addName(new NameRecords(DnsName.parse(name).key(), List.of(rrset)));

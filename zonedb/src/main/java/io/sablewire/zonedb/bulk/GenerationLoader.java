@@ -1,6 +1,7 @@
 package io.sablewire.zonedb.bulk;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.sablewire.core.model.NameKey;
 import io.sablewire.core.model.NameRecords;
 import io.sablewire.core.model.Partitions;
 import io.sablewire.core.model.RRset;
@@ -12,10 +13,11 @@ import io.sablewire.zonedb.SqlErrors;
 import io.sablewire.zonedb.ZoneDatabase;
 import java.io.Closeable;
 import java.sql.Connection;
-import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.sql.SQLTransientException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
@@ -28,7 +30,10 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Fills a new, detached generation in short transactions, without the domain lock. One batch is
- * written while the next is encoded. Not thread-safe, but see {@link #createSibling}.
+ * written while the next is encoded. Not thread-safe, but see {@link #openGeneration}.
+ *
+ * <p>Only a loader's last batch updates the generation's row, whose lock would otherwise serialize
+ * the commits of all loaders (journal/import-jobs.md).
  */
 public final class GenerationLoader {
   private static final Logger LOG = LoggerFactory.getLogger(GenerationLoader.class);
@@ -44,15 +49,35 @@ public final class GenerationLoader {
   private static final Duration HEARTBEAT_INTERVAL = Duration.ofSeconds(3);
   private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(30);
 
-  /**
-   * The switch compares {@code rrset_count}, because a shard that goes back in time loses batches.
-   */
   private static final String UPDATE_STATE =
       """
-      UPDATE detached_generations SET state = ?, rrset_count = rrset_count + ?,
-        record_count = record_count + ?, updated_at = now()
+      UPDATE detached_generations SET state = ?, updated_at = now()
       WHERE generation = ? AND state = 'importing'
       """;
+
+  /** Fences a batch against the cleaner, but against no other batch or update. */
+  private static final String SHARE_GENERATION =
+      "SELECT 1 FROM detached_generations WHERE generation = ? AND state = 'importing' FOR KEY SHARE";
+
+  /**
+   * Adds the counts if each batch has its last key, because a shard that goes back in time loses
+   * batches. The switch compares {@code rrset_count}. Takes the table and its key column.
+   */
+  private static final String ADD_COUNTS =
+      """
+      UPDATE detached_generations AS loaded
+      SET rrset_count = rrset_count + ?, record_count = record_count + ?, updated_at = now()
+      WHERE generation = ? AND (
+        SELECT bool_and(EXISTS (SELECT FROM %s WHERE generation = loaded.generation AND %s = key OFFSET 0))
+        FROM unnest(?::bytea[]) AS key)
+      """;
+
+  /** What the batches since the last {@link #finishLoad} hold. */
+  private static final class Totals {
+    final List<NameKey> lastKeys = new ArrayList<>();
+    long rrsetCount;
+    long recordCount;
+  }
 
   private final ZoneDatabase database;
   private final int partition;
@@ -61,9 +86,8 @@ public final class GenerationLoader {
   private Segment.Builder segment = new Segment.Builder();
   private @Nullable FutureTask<?> pendingWrite;
   private long rrsetCount;
-  private long batchRRsetCount;
-  private long batchRecordCount;
-  private long segmentRecordCount;
+  private Totals totals = new Totals();
+  private NameKey batchLastKey = NameKey.APEX;
 
   private GenerationLoader(ZoneDatabase database, int partition, long generation) {
     this.database = database;
@@ -99,7 +123,8 @@ public final class GenerationLoader {
   }
 
   /**
-   * Creates a loader of the zone's {@code importing} generation, as {@link #createSibling} does.
+   * Creates a loader of the zone's {@code importing} generation. Those of one generation must
+   * receive disjoint key ranges.
    */
   public static GenerationLoader openGeneration(
       ZoneDatabase database, long zoneId, long generation) {
@@ -107,16 +132,7 @@ public final class GenerationLoader {
   }
 
   /**
-   * Creates a loader for another thread. The loaders of a generation must receive disjoint key
-   * ranges.
-   */
-  public GenerationLoader createSibling() {
-    return new GenerationLoader(database, partition, generation);
-  }
-
-  /**
-   * Keeps the generation from expiring until the result is closed. An import writes no batch while
-   * it reads the zone that it replaces.
+   * Keeps the generation from expiring until the result is closed. A job's heartbeat does the same.
    */
   public Closeable startHeartbeat() {
     CountDownLatch stopped = new CountDownLatch(1);
@@ -137,7 +153,7 @@ public final class GenerationLoader {
       // One round trip, so that a paused node does not keep the row's lock.
       new Pipeline()
           .addFence(shard, IntStream.of(partition))
-          .addCommand(UPDATE_STATE, "importing", 0L, 0L, generation)
+          .addCommand(UPDATE_STATE, "importing", generation)
           .execute(connection);
     } catch (SQLException e) {
       LOG.warn("Cannot refresh generation={}: {}", generation, e.toString());
@@ -154,29 +170,32 @@ public final class GenerationLoader {
 
   /** Adds a name that has at least one RRset and follows the previous name in key order. */
   public void addName(NameRecords records) throws SQLException, InterruptedException {
+    // First, so that the last batch is never empty, and a retry can tell whether it is committed.
+    if (batch.getByteCount() >= BATCH_BYTES || batch.getRowCount() >= BATCH_ROW_COUNT) {
+      startWrite(false);
+    }
     rrsetCount += records.rrsets().size();
+    totals.rrsetCount += records.rrsets().size();
+    totals.recordCount += RRset.countRecords(records.rrsets());
     if (SegmentStore.isPacked(generation)) {
       if (!segment.hasCapacity(records)) {
         closeSegment();
       }
       segment.addName(records);
-      segmentRecordCount += RRset.countRecords(records.rrsets());
     } else {
       batch.addRRsets(generation, records);
-      batchRRsetCount += records.rrsets().size();
-      batchRecordCount += RRset.countRecords(records.rrsets());
-    }
-    if (batch.getByteCount() >= BATCH_BYTES || batch.getRowCount() >= BATCH_ROW_COUNT) {
-      startWrite();
+      batchLastKey = records.name();
     }
   }
 
-  /** Returns when every added name is committed. */
+  /** Returns when every added name is committed and counted. */
   public void finishLoad() throws SQLException, InterruptedException {
     if (!segment.isEmpty()) {
       closeSegment();
     }
-    startWrite();
+    if (batch.getRowCount() > 0) {
+      startWrite(true);
+    }
     awaitWrite();
   }
 
@@ -184,9 +203,10 @@ public final class GenerationLoader {
   public void abandonGeneration() {
     Shard shard = database.getShardOfPartition(partition);
     try (Connection connection = shard.getPrimaryConnection(PROFILE)) {
-      beginTransaction(shard, connection);
-      updateState(connection, "retired", 0, 0);
-      connection.commit();
+      new Pipeline()
+          .addFence(shard, IntStream.of(partition))
+          .addCommand(UPDATE_STATE, "retired", generation)
+          .execute(connection);
     } catch (SQLException e) {
       LOG.warn("Cannot retire generation={}; it will expire: {}", generation, e.toString());
     }
@@ -201,24 +221,23 @@ public final class GenerationLoader {
   private void closeSegment() {
     Segment closed = segment.build();
     batch.addSegment(generation, closed);
-    batchRRsetCount += closed.rrsetCount();
-    batchRecordCount += segmentRecordCount;
-    segmentRecordCount = 0;
+    batchLastKey = closed.lastKey();
     segment = new Segment.Builder();
   }
 
-  private void startWrite() throws SQLException, InterruptedException {
+  private void startWrite(boolean isLast) throws SQLException, InterruptedException {
     awaitWrite();
     CopyBuffer rows = batch;
-    long count = batchRRsetCount;
-    long recordCount = batchRecordCount;
-    batchRecordCount = 0;
     batch = createBatch();
-    batchRRsetCount = 0;
+    totals.lastKeys.add(batchLastKey);
+    Totals counted = isLast ? totals : null;
+    if (isLast) {
+      totals = new Totals();
+    }
     pendingWrite =
         new FutureTask<>(
             () -> {
-              writeBatchWithRetries(rows, count, recordCount);
+              writeBatchWithRetries(rows, counted);
               return rows.getByteCount();
             });
     Thread.ofVirtual().name("import-copy").start(pendingWrite);
@@ -237,7 +256,7 @@ public final class GenerationLoader {
     }
   }
 
-  private void writeBatchWithRetries(CopyBuffer rows, long count, long recordCount)
+  private void writeBatchWithRetries(CopyBuffer rows, @Nullable Totals counted)
       throws SQLException, InterruptedException {
     long deadline = System.nanoTime() + RETRY_TIMEOUT.toNanos();
     Backoff backoff = new Backoff(Duration.ofMillis(50), Duration.ofSeconds(1));
@@ -245,11 +264,14 @@ public final class GenerationLoader {
       Shard shard = database.getShardOfPartition(partition);
       try (Connection connection = shard.getUnconfirmedConnection(PROFILE)) {
         StandbyPacer.awaitStandbys(connection);
-        beginTransaction(shard, connection);
-        long addedCount = 0;
+        if (!beginBatch(shard, connection)) {
+          break;
+        }
         try {
           rows.copyRows(connection);
-          addedCount = count;
+          if (counted != null) {
+            addCounts(connection, counted);
+          }
         } catch (SQLException e) {
           if (!isRetry || !PSQLState.UNIQUE_VIOLATION.getState().equals(e.getSQLState())) {
             throw e;
@@ -257,13 +279,10 @@ public final class GenerationLoader {
           // An earlier attempt committed and its reply was lost, perhaps before a standby had it.
           // A commit of only the heartbeat, on the same server, waits for the standby.
           connection.rollback();
-          beginTransaction(shard, connection);
-        }
-        // The row lock fences this batch against the cleaner, and the time is the heartbeat. It is
-        // taken last, so that sibling loaders copy their rows meanwhile.
-        if (!updateState(connection, "importing", addedCount, addedCount == 0 ? 0 : recordCount)) {
-          connection.rollback();
-          break;
+          if (!beginBatch(shard, connection)) {
+            break;
+          }
+          new Pipeline().addCommand(UPDATE_STATE, "importing", generation).execute(connection);
         }
         connection.commit();
         return;
@@ -278,20 +297,32 @@ public final class GenerationLoader {
         "The import into generation=%d stalled and has expired".formatted(generation));
   }
 
-  private void beginTransaction(Shard shard, Connection connection) throws SQLException {
+  /** Returns false, without a transaction, if the generation is no longer importing. */
+  private boolean beginBatch(Shard shard, Connection connection) throws SQLException {
     connection.setAutoCommit(false);
-    new Pipeline().addFence(shard, IntStream.of(partition)).execute(connection);
+    List<Integer> lockedRows = new ArrayList<>();
+    new Pipeline()
+        .addFence(shard, IntStream.of(partition))
+        .addQuery(SHARE_GENERATION, row -> lockedRows.add(row.getInt(1)), generation)
+        .execute(connection);
+    if (lockedRows.isEmpty()) {
+      connection.rollback();
+    }
+    return !lockedRows.isEmpty();
   }
 
-  private boolean updateState(
-      Connection connection, String state, long addedCount, long addedRecordCount)
-      throws SQLException {
-    try (PreparedStatement statement = connection.prepareStatement(UPDATE_STATE)) {
-      statement.setString(1, state);
-      statement.setLong(2, addedCount);
-      statement.setLong(3, addedRecordCount);
-      statement.setLong(4, generation);
-      return statement.executeUpdate() == 1;
-    }
+  private void addCounts(Connection connection, Totals counted) throws SQLException {
+    new Pipeline()
+        // The table may have been empty when it was last analyzed.
+        .addCommand("SET LOCAL enable_seqscan = off")
+        .addCommand(
+            SegmentStore.isPacked(generation)
+                ? ADD_COUNTS.formatted("name_segments", "last_key")
+                : ADD_COUNTS.formatted("rrsets", "name_key"),
+            counted.rrsetCount,
+            counted.recordCount,
+            generation,
+            Pipeline.toByteArrays(counted.lastKeys, key -> key.bytes().array()))
+        .execute(connection);
   }
 }
