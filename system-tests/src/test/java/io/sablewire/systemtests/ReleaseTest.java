@@ -85,12 +85,15 @@ class ReleaseTest {
         .endsWith("192.0.2.2");
     assertThat(dns.sendQuery("deleted.test", Type.MX).join().getRcode()).isEqualTo(Rcode.REFUSED);
     cluster.assertVerified();
+    assertUsage(1, 9);
+
     // The first release had neither backups nor rollback points.
     boolean hasBackup = !archive.endsWith("0.1.0.tar.gz");
     if (hasBackup) {
       runRelease("zones", "rollback", "deleted.test", "--wait");
       assertThat(resolveRecords(dns, "deleted.test", Type.MX))
           .containsExactly("30 10 mail.deleted.test.");
+      assertUsage(2, 15);
       assertTokenLimits(data);
     }
 
@@ -113,6 +116,7 @@ class ReleaseTest {
       assertTokenLimits(data);
       runRelease("zones", "rollback", "deleted.test", "--wait");
       assertThat(resolveRecords(dns, "deleted.test", Type.MX)).hasSize(1);
+      assertUsage(2, 13);
       cluster.assertVerified();
     }
   }
@@ -130,6 +134,14 @@ class ReleaseTest {
     runRelease("local", "start", "builder-1");
     dns.waitUntil("h100.swept.test", Type.A, reply -> reply.getRcode() != Rcode.SERVFAIL, TIMEOUT);
     assertThat(resolveRecords(dns, "h399.swept.test", Type.A)).containsExactly("30 192.0.2.2");
+  }
+
+  private void assertUsage(int zoneCount, int recordCount) {
+    try (ApiClient api = cluster.createApiClient()) {
+      assertThat(api.fetchJson(ApiRequest.get("/v1/accounts/customer")).join().toString())
+          .contains("\"limits\":{\"zones\":null,\"records\":null,\"requests_per_second\":null}")
+          .contains("\"usage\":{\"zones\":%d,\"records\":%d}".formatted(zoneCount, recordCount));
+    }
   }
 
   private void assertTokenLimits(Path data) throws IOException {

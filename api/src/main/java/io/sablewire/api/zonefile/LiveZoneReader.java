@@ -1,5 +1,6 @@
 package io.sablewire.api.zonefile;
 
+import com.google.common.base.Throwables;
 import com.google.common.collect.AbstractIterator;
 import io.sablewire.core.build.ZoneSnapshot;
 import io.sablewire.core.build.ZoneSnapshot.DomainRow;
@@ -19,11 +20,16 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Scans the names of a zone with one short snapshot for each page. Every page includes the writes
- * that were saved before the reader was opened. A deleted zone is empty.
+ * Scans the names of a zone with one short snapshot for each page, which is read while the previous
+ * one is consumed. Every page includes the writes up to {@code minVersion}. A deleted zone is
+ * empty.
  *
  * @param generation the generation to scan; null for the one that is live in each snapshot
  */
@@ -49,31 +55,58 @@ record LiveZoneReader(
         });
   }
 
+  private record VersionedPage(Page page, long version) {}
+
   /** Returns the names of {@code range} in key order. */
   Iterator<NameRecords> scanRange(KeyRange range) {
+    return scanRange(range, _ -> {});
+  }
+
+  /**
+   * {@code versionListener} gets the domain's version in each page's snapshot, before its names.
+   */
+  Iterator<NameRecords> scanRange(KeyRange range, LongConsumer versionListener) {
     return new AbstractIterator<>() {
       private Iterator<NameRecords> names = Collections.emptyIterator();
       private Bytes cursor = range.from();
+      private @Nullable CompletableFuture<VersionedPage> nextPage;
 
       @Override
       protected @Nullable NameRecords computeNext() {
         while (!names.hasNext() && !cursor.equals(range.to())) {
-          Page page = readPageWithRetries(new KeyRange(cursor, range.to()));
-          names = page.names().iterator();
-          cursor = page.next();
+          VersionedPage result =
+              nextPage == null ? readPageWithRetries(range) : awaitPage(nextPage);
+          cursor = result.page().next();
+          if (!cursor.equals(range.to())) {
+            KeyRange rest = new KeyRange(cursor, range.to());
+            nextPage =
+                CompletableFuture.supplyAsync(
+                    () -> readPageWithRetries(rest), Thread::startVirtualThread);
+          }
+          versionListener.accept(result.version());
+          names = result.page().names().iterator();
         }
         return names.hasNext() ? names.next() : endOfData();
       }
     };
   }
 
+  private static VersionedPage awaitPage(CompletableFuture<VersionedPage> page) {
+    try {
+      return page.join();
+    } catch (CompletionException e) {
+      Throwables.throwIfUnchecked(Objects.requireNonNull(e.getCause()));
+      throw e;
+    }
+  }
+
   /** Retries during a failover or a partition move, as the load does. */
-  private Page readPageWithRetries(KeyRange range) {
+  private VersionedPage readPageWithRetries(KeyRange range) {
     return new Backoff(Duration.ofMillis(50), Duration.ofSeconds(1))
         .runWithRetries(RETRY_TIMEOUT, SnapshotException.class::isInstance, () -> readPage(range));
   }
 
-  private Page readPage(KeyRange range) {
+  private VersionedPage readPage(KeyRange range) {
     Shard shard = database.getShard(domain);
     try (ZoneSnapshot snapshot = SNAPSHOTS.openAtSavedVersion(shard, domain, minVersion)) {
       return readPage(snapshot, snapshot.readDomain(domain), range);
@@ -85,13 +118,14 @@ record LiveZoneReader(
     }
   }
 
-  private Page readPage(ZoneSnapshot snapshot, DomainRow row, KeyRange range) {
+  private VersionedPage readPage(ZoneSnapshot snapshot, DomainRow row, KeyRange range) {
     Long scanned =
         generation != null ? generation : row.findZone(zoneId).map(Zone::generation).orElse(null);
-    if (scanned == null) {
-      return new Page(List.of(), range.to());
+    Page page = new Page(List.of(), range.to());
+    if (scanned != null) {
+      RangeQuery query = new RangeQuery(scanned, range, PAGE_RRSET_COUNT);
+      page = snapshot.readRanges(List.of(query), PAGE_RDATA_BYTES).getFirst();
     }
-    RangeQuery query = new RangeQuery(scanned, range, PAGE_RRSET_COUNT);
-    return snapshot.readRanges(List.of(query), PAGE_RDATA_BYTES).getFirst();
+    return new VersionedPage(page, row.version().number());
   }
 }

@@ -2,6 +2,7 @@ package io.sablewire.api.zonefile;
 
 import com.google.common.primitives.Bytes;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
+import io.sablewire.api.auth.CredentialCheck;
 import io.sablewire.api.http.ApiException;
 import io.sablewire.api.http.ApiRequest;
 import io.sablewire.api.http.ApiResponse;
@@ -19,6 +20,8 @@ import io.sablewire.zonedb.ZoneDatabase;
 import io.sablewire.zonedb.bulk.GenerationCleaner;
 import io.sablewire.zonedb.query.ZoneQueries;
 import io.sablewire.zonedb.query.ZoneRow;
+import io.sablewire.zonedb.transfer.VersionLostException;
+import io.sablewire.zonedb.transfer.ZoneStream;
 import io.vertx.core.Context;
 import io.vertx.core.Future;
 import io.vertx.core.http.HttpHeaders;
@@ -30,8 +33,11 @@ import java.io.InputStream;
 import java.io.SequenceInputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.function.Function;
 
 /** Streams zone files in and out. */
 public final class ZoneFileRoutes implements RouteGroup {
@@ -49,35 +55,35 @@ public final class ZoneFileRoutes implements RouteGroup {
 
   private final ZoneQueries zones;
   private final ZoneImporter importer;
-  private final ZoneSpooler spooler;
+  private final ZoneDatabase database;
   private final BlockingExecutor executor = new BlockingExecutor("zone file", MAX_WAITING_COUNT);
   private final TransferSlots importSlots = new TransferSlots("import", MAX_RUNNING_IMPORT_COUNT);
   private final TransferSlots exportSlots = new TransferSlots("export", MAX_RUNNING_EXPORT_COUNT);
 
-  private ZoneFileRoutes(ZoneDatabase database, ZoneImporter importer, SpillSpace space) {
+  private ZoneFileRoutes(ZoneDatabase database, ZoneImporter importer) {
     this.importer = importer;
     zones = new ZoneQueries(database);
-    spooler = new ZoneSpooler(database, space);
+    this.database = database;
   }
 
-  public ZoneSpooler getSpooler() {
-    return spooler;
-  }
-
-  /** Creates the routes, and starts to remove replaced generations and deleted zones. */
+  /**
+   * Creates the routes, and starts to adopt jobs and to remove replaced generations and deleted
+   * zones.
+   */
   public static ZoneFileRoutes start(
       Node node,
       ZoneDatabase database,
       ZoneWriter writer,
       Path dataDirectory,
-      ImportOptions options)
+      ImportOptions options,
+      Function<io.sablewire.core.model.Bytes, CredentialCheck> tokenChecks)
       throws IOException {
     options.validate();
     SpillSpace space =
         new SpillSpace(Files.createDirectories(dataDirectory), (long) options.spillSpaceMib << 20);
     GaugeWithCallback.builder()
         .name("sablewire_api_spill_bytes")
-        .help("Disk space that running zone file imports and exports use")
+        .help("Disk space that running zone file imports use")
         .callback(callback -> callback.call((double) space.getUsedBytes()))
         .register(node.getMetrics());
     database.addShardListener(
@@ -87,8 +93,17 @@ public final class ZoneFileRoutes implements RouteGroup {
                   shard, GenerationCleaner.IMPORT_EXPIRY, options.rollbackRetention);
           node.startThread("generation-cleaner-" + shard.getIndex(), cleaner::runCleanup);
         });
-    return new ZoneFileRoutes(
-        database, node.closeOnShutdown(new ZoneImporter(database, writer, space, options)), space);
+    ZoneImporter importer =
+        node.closeOnShutdown(new ZoneImporter(database, writer, space, options, tokenChecks));
+    database.addShardListener(
+        shard ->
+            node.startThread(
+                "import-jobs-" + shard.getIndex(), () -> importer.getJobs().runMaintenance(shard)));
+    return new ZoneFileRoutes(database, importer);
+  }
+
+  public ImportJobs getJobs() {
+    return importer.getJobs();
   }
 
   @Override
@@ -105,6 +120,7 @@ public final class ZoneFileRoutes implements RouteGroup {
         HttpMethod.GET,
         PATH,
         request -> exportZone(request, () -> ZoneAccess.readZone(zones, request), "text/dns"));
+    new ImportJobRoutes(zones, importer.getJobs().getStore()).registerRoutes(routes);
   }
 
   private void importZoneFile(ApiRequest request) {
@@ -129,6 +145,7 @@ public final class ZoneFileRoutes implements RouteGroup {
             .headers()
             .contains(
                 HttpHeaders.CONTENT_TYPE, HttpHeaders.APPLICATION_X_WWW_FORM_URLENCODED, true);
+    boolean isAsync = !mode.isDryRun() && prefersAsync(context);
     UploadStream body = new UploadStream(context);
     runTask(
             request,
@@ -139,17 +156,40 @@ public final class ZoneFileRoutes implements RouteGroup {
                 throw ZoneAccess.createNotFoundError(request);
               }
               try (TransferSlots.Slot slot = importSlots.createSlot(target.account())) {
-                slot.acquire();
                 return importer.importZoneFile(
-                    target,
-                    row.zone().domain(),
-                    isForm ? requireLineBreaks(body) : body,
-                    mode,
-                    slot);
+                    new ZoneImporter.Request(
+                        target,
+                        row.zone().domain(),
+                        isForm ? requireLineBreaks(body) : body,
+                        mode,
+                        isAsync,
+                        slot));
               }
             })
         .andThen(_ -> body.releaseBuffer())
-        .onSuccess(result -> request.sendResponse(ApiResponse.ok(result)));
+        .onSuccess(reply -> sendReply(request, target.zoneId(), reply));
+  }
+
+  /** Reads the {@code Prefer} header of RFC 7240. */
+  private static boolean prefersAsync(RoutingContext context) {
+    return context.request().headers().getAll("Prefer").stream()
+        .flatMap(header -> Arrays.stream(header.split("[,;]", -1)))
+        .anyMatch(preference -> preference.strip().equalsIgnoreCase("respond-async"));
+  }
+
+  private static void sendReply(ApiRequest request, long zoneId, ZoneImporter.Reply reply) {
+    ImportResult result = reply.result();
+    if (result != null) {
+      request.sendResponse(ApiResponse.ok(result));
+      return;
+    }
+    request
+        .getContext()
+        .response()
+        .putHeader("Preference-Applied", "respond-async")
+        .putHeader(
+            HttpHeaders.LOCATION, "/v1/zones/%d/imports/%d".formatted(zoneId, reply.jobId()));
+    request.sendResponse(new ApiResponse(202, Map.of("import_id", Long.toString(reply.jobId()))));
   }
 
   /**
@@ -207,12 +247,14 @@ public final class ZoneFileRoutes implements RouteGroup {
               return exportSlots.runTransfer(
                   request.getPrincipal(),
                   () -> {
-                    try (ZoneSpool spool =
-                        spooler
-                            .spoolZone(zone.domain(), zone.id())
-                            .orElseThrow(() -> ZoneAccess.createNotFoundError(zone.id()))) {
+                    ZoneStream stream =
+                        ZoneStream.openZone(database, zone.domain(), zone.id())
+                            .orElseThrow(() -> ZoneAccess.createNotFoundError(zone.id()));
+                    try (stream) {
                       new DownloadStream(context.request(), contentType)
-                          .writeBody(output -> ZoneExporter.writeZone(spool, output));
+                          .writeBody(output -> ZoneExporter.writeZone(stream, output));
+                    } catch (VersionLostException e) {
+                      throw new ApiException(503, e.getMessage() + "; retry");
                     }
                     return zone;
                   });

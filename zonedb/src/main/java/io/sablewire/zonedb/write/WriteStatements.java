@@ -9,6 +9,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Lists;
 import io.sablewire.core.model.Change;
 import io.sablewire.core.model.DnsName;
+import io.sablewire.core.model.Partitions;
 import io.sablewire.core.model.RRset;
 import io.sablewire.core.model.Zone;
 import io.sablewire.core.model.ZoneSettings;
@@ -53,15 +54,15 @@ final class WriteStatements {
       """
       INSERT INTO changes
         (domain, version, history_token, previous_token, zone_id, kind, name_keys, types, setting_names,
-          zone_status, request_id, request_fingerprint, details)
+          zone_status, addressed_rrsets, request_id, request_fingerprint, details)
       SELECT domain, version, token, previous, zone_id, kind, coalesce(names::bytea[], ARRAY[name]),
         coalesce(types::int[], ARRAY[type]), coalesce(settings::text[], '{}'), zone_status,
-        request_id::uuid, CASE WHEN request_id IS NOT NULL THEN fingerprint END, details
+        addressed::bigint[], request_id::uuid, CASE WHEN request_id IS NOT NULL THEN fingerprint END, details
       FROM (SELECT unnest(?::text[]) AS domain, unnest(?::bigint[]) AS version,
         unnest(?::bigint[]) AS token, unnest(?::bigint[]) AS previous, unnest(?::bigint[]) AS zone_id,
         unnest(?::text[]) AS kind, unnest(?::text[]) AS names, unnest(?::bytea[]) AS name,
         unnest(?::text[]) AS types, unnest(?::int[]) AS type, unnest(?::text[]) AS settings,
-        unnest(?::text[]) AS zone_status,
+        unnest(?::text[]) AS zone_status, unnest(?::text[]) AS addressed,
         unnest(?::text[]) AS request_id, unnest(?::int[]) AS fingerprint, unnest(?::bytea[]) AS details) AS new
       """;
 
@@ -76,6 +77,8 @@ final class WriteStatements {
         unnest(?::bigint[]) AS added_count, unnest(?::text[]) AS settings) AS new
       WHERE zones.ctid = new.row_id AND zones.id IS NOT DISTINCT FROM new.id
       """;
+  private static final String INSERT_USAGE_EDITS =
+      "INSERT INTO usage_edits VALUES (?::text[], ?::int[], ?::bigint[])";
   private static final String UPDATE_RRSETS =
       """
       UPDATE rrsets SET ttl = new.ttl, rdata = new.rdata
@@ -138,7 +141,8 @@ final class WriteStatements {
   /** The last statement fails if the database's clock has passed {@code deadlineEpochMillis}. */
   static Pipeline addStatements(Pipeline pipeline, WorkingSet rows, long deadlineEpochMillis) {
     WriteStatements statements = new WriteStatements(pipeline, rows);
-    // First, because a deletion's rollback point includes the edits of its batch.
+    rows.importJobs.addWriteStatements(pipeline);
+    // Before the generations, because a deletion's rollback point includes the edits of its batch.
     rows.recordIds.addWriteStatements(pipeline);
     statements.addGenerations();
     if (!rows.changes.isEmpty()) {
@@ -221,6 +225,7 @@ final class WriteStatements {
                     ? null
                     : formatArray(change.settingNames(), name -> name)),
         toOptionalTexts(changes, change -> Objects.toString(change.status(), null)),
+        toOptionalTexts(changes, change -> rows.addressedRRsetsByVersion.get(change.version())),
         toOptionalTexts(requestIds, found -> found.map(id -> id.id().toString()).orElse(null)),
         toInts(requestIds, found -> found.map(RequestId::getStoredFingerprint).orElse(0)),
         toByteArrays(changes, rows.getHistory()::getEncodedDetails));
@@ -279,6 +284,15 @@ final class WriteStatements {
         toLongs(updates, ZoneRow::computeSerialOffset),
         toLongs(updates, rows.recordCounts::getAddedCount),
         newSettings.toArray(String[]::new));
+    // A trigger records the usage of the upserts.
+    List<ZoneRow> resized =
+        updates.stream().filter(row -> rows.recordCounts.getAddedCount(row) != 0).toList();
+    addPart(
+        INSERT_USAGE_EDITS,
+        resized.isEmpty() ? 0 : 1,
+        toTexts(resized, ZoneRow::account),
+        toInts(resized, row -> Partitions.getPartition(row.zone().id())),
+        toLongs(resized, rows.recordCounts::getAddedCount));
     if (!upserts.isEmpty()) {
       pipeline.addCommand(
           UPSERT_ZONES,
