@@ -66,12 +66,14 @@ done
 sleep 20
 
 "$new_command" "${generate_arguments[@]}"
-for role in edge api builder; do
+for role in edge api; do
   upgrade_one_at_a_time $role
 done
-echo database >step
-run_on_all_hosts "$old_command" deploy stop database
-run_on_all_hosts "$new_command" deploy start database --wait
+for role in builder database; do
+  echo $role >step
+  run_on_all_hosts "$old_command" deploy stop $role
+  run_on_all_hosts "$new_command" deploy start $role --wait
+done
 for role in coordinator log; do
   upgrade_one_at_a_time $role
 done

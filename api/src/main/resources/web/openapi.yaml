@@ -465,7 +465,7 @@ paths:
         - $ref: "#/components/parameters/Limit"
       responses:
         "200":
-          description: The retained builds. A sweep is one entry.
+          description: The retained builds. A full build is listed when it ends.
           content:
             application/json:
               schema:

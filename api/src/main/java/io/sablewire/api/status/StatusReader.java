@@ -187,7 +187,7 @@ public final class StatusReader {
           || isCancelled.getAsBoolean()) {
         return status;
       }
-      // Only a wait for a version or position blocks. Other states, such as a sweep, are polled.
+      // Only a wait for a version or position blocks. Other states, such as a hold, are polled.
       Thread.sleep(
           Comparators.min(remaining, POLL_INTERVAL).minus(stopwatch.elapsed().minus(stepStart)));
     }
