@@ -47,7 +47,7 @@ public final class ImportOptions {
       description =
           "A large import or rollback commits without its image if no builder reports progress for"
               + " this long, in ISO 8601; PT0S stages nothing. Default: ${DEFAULT-VALUE}.")
-  Duration stagingTimeout = Duration.ZERO;
+  Duration stagingTimeout = Duration.ofSeconds(15);
 
   public Duration getRollbackRetention() {
     return rollbackRetention;

@@ -59,7 +59,8 @@ final class JobPoller implements Node.Task {
       }
       work.recordJobPoll();
       if (sendsHeartbeats && work.failureCount < MAX_FAILURES) {
-        var _ = jobs.recordProgress(job, (double) work.scannedRowCount / Math.max(1, 1L << 40));
+        var _ =
+            jobs.recordProgress(job, (double) work.scannedRowCount / Math.max(1, job.rrsetCount()));
       }
     }
   }
