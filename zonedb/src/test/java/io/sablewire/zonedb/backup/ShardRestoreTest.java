@@ -123,8 +123,6 @@ class ShardRestoreTest {
             List.of(),
             null,
             null,
-            null,
-            List.of(),
             2026120101);
     try (ZoneDatabase empty = TestPostgres.openDatabase(1);
         ShardRestore restore = new ShardRestore(empty.getShard(0))) {
