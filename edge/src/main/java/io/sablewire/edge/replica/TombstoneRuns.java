@@ -3,6 +3,7 @@ package io.sablewire.edge.replica;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.Comparators;
+import io.sablewire.core.build.MissingImageException;
 import io.sablewire.core.keys.ImageKeys;
 import io.sablewire.core.keys.KeyRange;
 import io.sablewire.core.model.Bytes;
@@ -227,7 +228,7 @@ final class TombstoneRuns {
           run.firstSequenceNumber = snapshot.getSequenceNumber();
         }
       }
-    } catch (ReplicaException e) {
+    } catch (ReplicaException | MissingImageException e) {
       LOG.warn("{}", e.getMessage());
     } finally {
       synchronized (this) {

@@ -21,14 +21,17 @@ import io.sablewire.store.proto.LogFormat.Digest;
 import io.sablewire.store.proto.LogFormat.DigestRequest;
 import io.sablewire.store.proto.LogFormat.LogRecord;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
@@ -220,6 +223,36 @@ final class ImageStoreTest {
     assertThat(node.queryName("b")).isEqualTo("any");
     node.importZone(zone, true);
     assertThat(node.queryName("b")).isEqualTo("NOERROR");
+  }
+
+  /** A node halts on an uncaught exception in any thread. */
+  @Test
+  void survivesADamagedBlockThatOnlyTheScanOfATombstoneRunReads() throws Exception {
+    int count = 3 * (int) ReplicaSnapshot.SHORT_SEEK_LIMIT;
+    ImageFile file = node.importZone(formatNames("n%04d.b:TXT:host", count), true);
+    node.editZone(formatNames("n%04d.b", count));
+    try (RandomAccessFile output = new RandomAccessFile(node.getPath(file).toFile(), "rw")) {
+      output.seek(file.sizeBytes() * 2 / 3);
+      output.writeLong(-1);
+    }
+    List<Throwable> uncaught = new CopyOnWriteArrayList<>();
+    ThreadGroup group =
+        new ThreadGroup("query") {
+          @Override
+          public void uncaughtException(Thread thread, Throwable error) {
+            uncaught.add(error);
+          }
+        };
+    FutureTask<String> answer = new FutureTask<>(() -> node.queryName("b"));
+
+    Thread.ofPlatform().group(group).start(answer);
+
+    assertThat(answer.get()).isEqualTo("SERVFAIL");
+    while (group.activeCount() > 0) {
+      Thread.sleep(1);
+    }
+    assertThat(uncaught).isEmpty();
+    assertThat(node.store.getImageStatus().missingImages()).containsExactly(node.live);
   }
 
   @Test
