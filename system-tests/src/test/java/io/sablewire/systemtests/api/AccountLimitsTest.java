@@ -90,6 +90,20 @@ class AccountLimitsTest {
   }
 
   @Test
+  void limitsAndCountsReverts() {
+    JsonNode edit =
+        client.patchRRsets(zone, formatRRset("a.~", "TXT", "a", "b", "c")).expectStatus(200);
+    client.patchRRsets(zone, formatRRset("a.~", "TXT", "a")).expectStatus(200);
+    patchAccount("{'limits':{'records':2}}");
+    String body = "{'version':%s}".formatted(edit.get("version"));
+
+    client.send("POST", zone.getPath() + "/revert", body).expectProblem(403, "limits.records=2");
+    OPERATOR.send("POST", zone.getPath() + "/revert", body).expectStatus(200);
+
+    assertUsage(1, 3);
+  }
+
+  @Test
   void suspendsEveryInterfaceOnEveryNode() throws Exception {
     nodes.forEach(node -> node.get(zone.getPath()).expectStatus(200));
     CLUSTER.runSablewire("accounts", "suspend", zone.account()).requireOutput();
