@@ -14,6 +14,8 @@ Both tests failed without their fix. A client that sent an arbitrarily large ver
 
 ## Open: a number that was given twice
 
+Later fixed by [version skips](version-skips.md).
+
 The two clients send the same bytes, `If-Match: 3` or `GET changes/3`, and need opposite answers. So no rule at those requests is right for both, and the number must not be given twice.
 
 | Option | Why not |

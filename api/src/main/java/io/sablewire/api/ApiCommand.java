@@ -103,7 +103,7 @@ public final class ApiCommand implements Callable<Integer> {
       required = true,
       paramLabel = "DIRECTORY",
       description =
-          "Directory for the temporary files of zone file imports, and the addresses of added shards.")
+          "Directory for the temporary files of zone file imports, the addresses of added shards, and the last seen changes.")
   Path dataDirectory;
 
   @Option(
@@ -130,6 +130,7 @@ public final class ApiCommand implements Callable<Integer> {
     ZoneDatabase database = node.closeOnShutdown(databaseOptions.open("api"));
     database.migrateSchema(new DeploymentHistory(kafkaOptions, store)::hasSavedChanges);
     database.trackAddedShards(dataDirectory);
+    database.startWitnesses(node, dataDirectory);
     defaultSettings.publishDefaults(node, database);
     node.startThread("move-cleaner", new AbandonedMoveCleaner(database)::runCleanup);
     database.addShardListener(

@@ -32,6 +32,7 @@ public final class Shard implements AutoCloseable {
   private final Runnable staleMapListener;
   private final List<Server> servers;
   private final AtomicInteger standbyCounter = new AtomicInteger();
+  private final VersionWitness witness = new VersionWitness(this);
 
   // Guarded by this. Holds exactly the pools in primary and standbys.
   private final Map<Server, ServerPools> poolsByServer = new HashMap<>();
@@ -56,6 +57,10 @@ public final class Shard implements AutoCloseable {
 
   public int getIndex() {
     return index;
+  }
+
+  public VersionWitness getWitness() {
+    return witness;
   }
 
   public DatabaseUrl getUrl() {

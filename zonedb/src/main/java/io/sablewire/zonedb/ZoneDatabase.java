@@ -6,6 +6,7 @@ import io.sablewire.core.model.DnsName;
 import io.sablewire.core.model.PartitionMap;
 import io.sablewire.core.model.Partitions;
 import io.sablewire.runtime.Backoff;
+import io.sablewire.runtime.Node;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -92,6 +93,17 @@ public final class ZoneDatabase implements AutoCloseable {
     }
     new Schema(directory).publishAddresses();
     addShardListener(_ -> file.updateAddresses(directory.getStoredAddresses()));
+  }
+
+  /** Runs each shard's {@link VersionWitness}, with its file in {@code dataDirectory}. */
+  public void startWitnesses(Node node, Path dataDirectory) throws InterruptedException {
+    String prefix = "seen-changes-" + new Schema(directory).readDeploymentId() + "-";
+    addShardListener(
+        shard -> {
+          Path file = dataDirectory.resolve(prefix + shard.getIndex());
+          shard.getWitness().loadChanges(file);
+          node.startThread("witness-" + shard.getIndex(), () -> shard.getWitness().runPolls(file));
+        });
   }
 
   /** Returns whether no known shard has been initialized. */

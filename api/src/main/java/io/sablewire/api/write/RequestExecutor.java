@@ -422,7 +422,12 @@ final class RequestExecutor {
 
   private WriteResult acceptHistory(AcceptHistory request) {
     DomainVersion current = rows.getVersion(request.domain());
-    long number = Math.addExact(Math.max(current.number(), request.edgeVersion().number()), 1);
+    long number =
+        Math.addExact(
+            Math.max(
+                current.number() + rows.getSkipCount(request.domain()),
+                request.edgeVersion().number()),
+            1);
     ZoneRow row =
         rows.getLiveZones(request.domain()).stream()
             .max(Comparator.comparing(candidate -> candidate.zone().status().isOwner()))
@@ -556,10 +561,12 @@ final class RequestExecutor {
   private WriteResult createResult(
       ZoneRow row, Kind kind, List<NameRecords> names, Set<Integer> types, List<String> settings) {
     DomainVersion current = rows.getVersion(row.zone().domain());
+    long skipCount = rows.getSkipCount(row.zone().domain());
+    DomainVersion next = createVersion(current.number() + skipCount + 1);
     Change change =
         new Change(
             row.zone().domain(),
-            createVersion(current.number() + 1),
+            skipCount > 0 ? next.markSkip() : next,
             current.historyToken(),
             row.zone().id(),
             kind,

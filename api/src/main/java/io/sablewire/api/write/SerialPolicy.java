@@ -18,9 +18,11 @@ final class SerialPolicy {
   /** Returns the serial of {@code zone} after {@code change}, which is not in {@code rows} yet. */
   static long computeSerial(WorkingSet rows, Zone zone, Change change) {
     ZoneRow previous = rows.findZone(zone.id());
+    // Each version that a lost commit may have had may have taken a serial.
+    long step = 1 + rows.getSkipCount(zone.domain());
     long serial =
         Serials.wrapNumber(
-            previous == null ? change.version().number() : previous.zone().serial() + 1);
+            previous == null ? change.version().number() : previous.zone().serial() + step);
     if (previous == null || change.settingNames().contains(Setting.SOA_SERIAL.toString())) {
       OptionalLong requested = findRequestedSerial(zone);
       // A file that keeps its serial must not look newer once the zone is 2^31 changes further.
@@ -40,7 +42,7 @@ final class SerialPolicy {
     if (zone.status().isOwner() && (previous == null || !previous.zone().status().isOwner())) {
       OptionalLong former = rows.findOwnerSerial(zone.domain());
       if (former.isPresent()) {
-        serial = Serials.selectNewer(serial, former.getAsLong() + 1);
+        serial = Serials.selectNewer(serial, former.getAsLong() + step);
       }
     }
     return serial;

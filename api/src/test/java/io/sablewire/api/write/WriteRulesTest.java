@@ -17,7 +17,6 @@ import io.sablewire.api.write.WriteRequest.RRsetPatch;
 import io.sablewire.api.write.WriteRequest.Rebuild;
 import io.sablewire.api.write.WriteRequest.SwitchGeneration;
 import io.sablewire.api.write.WriteRequest.UpdateZone;
-import io.sablewire.core.KnownBug;
 import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.Change;
 import io.sablewire.core.model.DnsName;
@@ -301,7 +300,6 @@ class WriteRulesTest {
   }
 
   @Test
-  @KnownBug("ops-5")
   void refusesIfMatchWithALostVersionWhoseNumberIsReused() throws Exception {
     Zone zone = fixture.createZone("reused-version.test");
     long lostVersion = fixture.execute(createEdit(zone, "lost", 1)).getVersion();

@@ -209,8 +209,11 @@ public final class RestoreCommand implements Callable<Integer> {
     if (!isLogRead) {
       ParallelTasks.runAll(emptyShards, ShardRestore::assumeUnbuiltVersions);
     }
-    if (store.hasRestartedLog()) {
-      Duration backupAge = Duration.between(Instant.parse(manifest.createdAt()), Instant.now());
+    boolean isLogLost = store.hasRestartedLog();
+    Duration backupAge = Duration.between(Instant.parse(manifest.createdAt()), Instant.now());
+    ParallelTasks.runAll(
+        emptyShards, restore -> restore.skipUnrecordedVersions(isLogLost, backupAge));
+    if (isLogLost) {
       ParallelTasks.runAll(restores, restore -> restore.assumeLostVersions(backupAge));
     }
     boolean knowsRevocations = mergeRevocations(new AccountStore(database), manifest);

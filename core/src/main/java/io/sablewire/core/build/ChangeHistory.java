@@ -93,6 +93,13 @@ public final class ChangeHistory {
     for (Iterator<Change> changes = iterateChanges(from.number()); changes.hasNext(); ) {
       Change change = changes.next();
       if (change.version().number() != previous.number() + 1) {
+        if (change.version().followsSkip()
+            && previous.equals(from)
+            && from.number() > 0
+            && change.previousToken() != from.historyToken()) {
+          // The database has skipped the numbers of the commits that it lost, and from is one.
+          return Chain.FORKED;
+        }
         chain = Chain.HAS_GAP;
       } else if (change.previousToken() != previous.historyToken() && previous.equals(from)) {
         return Chain.FORKED;

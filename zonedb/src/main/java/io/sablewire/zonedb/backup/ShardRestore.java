@@ -42,6 +42,7 @@ public final class ShardRestore implements AutoCloseable {
   private final List<Integer> partitions;
   private final List<Integer> partitionsWithChanges = new ArrayList<>();
   private boolean requiresEmptyShard;
+  private long addedSkipCount;
   private long omittedCredentialCount;
   private long withheldPointCount;
 
@@ -182,6 +183,16 @@ public final class ShardRestore implements AutoCloseable {
     executeSql(RestoreSql.ASSUME_UNBUILT_VERSIONS);
   }
 
+  /**
+   * Call it for an empty shard. Makes its domains skip the numbers that only the lost shard knew,
+   * if the edge store has none of them or {@code isLogLost} is true.
+   */
+  public void skipUnrecordedVersions(boolean isLogLost, Duration backupAge) throws SQLException {
+    if (isLogLost || queryValue(Boolean.class, "SELECT NOT EXISTS (SELECT FROM edge_versions)")) {
+      addedSkipCount = RestoreSkipSql.computeSkipCount(backupAge);
+    }
+  }
+
   /** Call it if the edge store has lost its log: the domains that it lacks skip far ahead. */
   public void assumeLostVersions(Duration backupAge) throws SQLException {
     new Pipeline()
@@ -213,6 +224,8 @@ public final class ShardRestore implements AutoCloseable {
       }
     }
     executeSql(RestoreSql.SELECT_DOMAINS);
+    new Pipeline().addCommand(RestoreSkipSql.MERGE_SKIPS, addedSkipCount).execute(connection);
+    executeSql(RestoreSkipSql.RAISE_VERSIONS);
     executeSql(RestoreSerialSql.RAISE_STAGED_SERIALS);
     executeSql(RestoreSql.FAIL_IMPORT_JOBS);
     executeSql(RestoreSql.DELETE_ROWS);
@@ -226,6 +239,7 @@ public final class ShardRestore implements AutoCloseable {
     executeSql(RestoreSql.INSERT_REQUEST_IDS.formatted(changeColumns));
     executeSql(RestoreSql.INSERT_SIGNED_UPDATES);
     executeSql(RestoreSql.APPEND_CHANGES);
+    executeSql(RestoreSkipSql.STORE_APPLIED_SKIPS);
     executeSql(RestoreSerialSql.STORE_FORMER_SERIALS);
     if (shard.getIndex() == 0) {
       executeSql(RestoreSql.OMIT_REVOKED_CREDENTIALS);
@@ -347,7 +361,7 @@ public final class ShardRestore implements AutoCloseable {
     for (MovedTable table : tables) {
       String staged = "staged_" + table.name();
       String filter = table.formatPartitionFilter(selected);
-      if (table.name().equals("retained_record_ids")
+      if (Set.of("retained_record_ids", "version_skips").contains(table.name())
           || HistoryBlocks.TABLES.contains(table.name())) {
         // The backups of earlier releases lack these tables.
         tools.loadTableIfPresent(connection, file, table.name(), staged, filter);

@@ -37,6 +37,7 @@ public record MovedTable(String name, List<String> keyColumns, List<String> colu
           Map.entry("retained_record_ids", GENERATION_PARTITION),
           Map.entry("rrsets", GENERATION_PARTITION),
           Map.entry("signed_updates", "partition"),
+          Map.entry("version_skips", "partition"),
           Map.entry("zones", "id & 255"));
 
   /** Tables that stay. The target's outbox scans the copied changes, and so has its own backlog. */

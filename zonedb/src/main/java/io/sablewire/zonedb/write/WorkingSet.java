@@ -80,6 +80,7 @@ public final class WorkingSet {
   final Map<DnsName, Long> storedFormerSerials = new HashMap<>();
   final Map<String, Usage> usageByAccount = new HashMap<>();
   final RecordCounts recordCounts = new RecordCounts();
+  final VersionSkips versionSkips = new VersionSkips();
   long lockEpochMillis;
 
   final List<Change> changes = new ArrayList<>();
@@ -137,6 +138,14 @@ public final class WorkingSet {
 
   public DomainVersion getVersion(DnsName domain) {
     return requireNonNull(versions.get(domain), "The domain is not locked");
+  }
+
+  /**
+   * Returns how many numbers the domain's next change skips, because lost commits may have had
+   * them.
+   */
+  public long getSkipCount(DnsName domain) {
+    return versionSkips.getPendingCount(domain);
   }
 
   /** Returns whether one of {@link LockRequest#uncertainChanges} is committed. */
@@ -369,6 +378,7 @@ public final class WorkingSet {
           "(%d,%d)".formatted(current.number(), change.version().number()),
           (earlier, later) -> earlier + "," + later);
     }
+    versionSkips.recordChange(change);
     versions.put(change.domain(), change.version());
     changes.add(change);
   }

@@ -63,8 +63,8 @@ public final class WriteTransaction implements AutoCloseable {
   // In name order, so that concurrent inserts cannot deadlock.
   private static final String CREATE_DOMAINS =
       """
-      INSERT INTO domains (name, partition)
-      SELECT * FROM unnest(?::text[], ?::int[]) AS new(name, partition)
+      INSERT INTO domains (name, partition, applied_skip)
+      SELECT *, get_total_skip(partition) FROM unnest(?::text[], ?::int[]) AS new(name, partition)
       WHERE NOT EXISTS (SELECT FROM domains WHERE name = new.name)
       ORDER BY name ON CONFLICT DO NOTHING
       """;
@@ -185,6 +185,7 @@ public final class WriteTransaction implements AutoCloseable {
     ZoneLockQuery zones =
         new ZoneLockQuery(rows, request.zoneIds(), isLarge ? List.of() : request.names());
     zones.addStatement(pipeline);
+    rows.versionSkips.addLookup(pipeline, shard, request);
     if (!request.domains().isEmpty() || !request.statusZoneIds().isEmpty()) {
       Object zoneIds = toLongs(request.statusZoneIds(), id -> id);
       pipeline.addQuery(READ_DOMAIN_ZONES, rows::storeZone, zoneIds, names);
@@ -329,8 +330,12 @@ public final class WriteTransaction implements AutoCloseable {
     Pipeline pipeline = new Pipeline();
     ownerLocks.addMoveFence(pipeline);
     WriteStatements.addStatements(pipeline, rows, deadlineEpochMillis);
+    rows.versionSkips.addUpdates(pipeline);
     shard.addDurableCommit(pipeline).execute(connection);
     isEnded = true;
+    if (!rows.changes.isEmpty()) {
+      rows.versionSkips.reportCommit(shard, rows.changes.getLast());
+    }
     shard.checkStandbySettings();
     if (rows.changes.isEmpty()) {
       // This commit has waited for no standby, but refusals and repeated replies rest on its reads.

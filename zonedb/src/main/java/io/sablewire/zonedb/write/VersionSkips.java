@@ -1,0 +1,70 @@
+package io.sablewire.zonedb.write;
+
+import io.sablewire.core.model.Change;
+import io.sablewire.core.model.DnsName;
+import io.sablewire.zonedb.Pipeline;
+import io.sablewire.zonedb.Shard;
+import java.util.HashMap;
+import java.util.Map;
+
+/** The version numbers that the domains of one transaction must skip, because commits were lost. */
+final class VersionSkips {
+  /** Reads no domain unless the shard has ever lost a commit. */
+  private static final String READ_SKIPS =
+      """
+      SELECT name, get_total_skip(partition) AS total_skip, applied_skip FROM domains
+      WHERE name = ANY (ARRAY(SELECT domain FROM zones WHERE id = ANY (?::bigint[])) || ?::text[])
+        AND EXISTS (SELECT FROM version_skips)
+      """;
+
+  private record Skip(long totalCount, long pendingCount) {
+    static final Skip NONE = new Skip(0, 0);
+  }
+
+  private final Map<DnsName, Skip> skips = new HashMap<>();
+  private final Map<DnsName, Change> skippingChanges = new HashMap<>();
+
+  /** Must follow the statements that lock the domains. */
+  void addLookup(Pipeline pipeline, Shard shard, LockRequest request) {
+    shard
+        .getWitness()
+        .addChecks(pipeline)
+        .addQuery(
+            READ_SKIPS,
+            row ->
+                skips.put(
+                    DnsName.parse(row.getString(1)),
+                    new Skip(row.getLong(2), Math.max(0, row.getLong(2) - row.getLong(3)))),
+            Pipeline.toLongs(request.zoneIds(), id -> id),
+            Pipeline.toTexts(request.domains(), domain -> domain));
+  }
+
+  long getPendingCount(DnsName domain) {
+    return skippingChanges.containsKey(domain)
+        ? 0
+        : skips.getOrDefault(domain, Skip.NONE).pendingCount();
+  }
+
+  void recordChange(Change change) {
+    if (getPendingCount(change.domain()) > 0) {
+      skippingChanges.put(change.domain(), change);
+    }
+  }
+
+  /** Must follow {@link WriteStatements}, which find their rows by {@code ctid}. */
+  void addUpdates(Pipeline pipeline) {
+    skippingChanges.forEach(
+        (domain, change) ->
+            pipeline.addCommand(
+                "SELECT apply_version_skip(?, ?, ?)",
+                domain.toString(),
+                change.zoneId(),
+                skips.getOrDefault(domain, Skip.NONE).pendingCount()));
+  }
+
+  void reportCommit(Shard shard, Change lastChange) {
+    shard
+        .getWitness()
+        .recordCommit(lastChange, skips.getOrDefault(lastChange.domain(), Skip.NONE).totalCount());
+  }
+}
