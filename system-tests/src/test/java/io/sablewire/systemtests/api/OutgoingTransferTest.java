@@ -7,12 +7,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.sablewire.cli.client.ApiClient;
 import io.sablewire.cli.client.DnsProbe;
+import io.sablewire.cli.client.RRsetEdit;
 import io.sablewire.launcher.node.Role;
 import io.sablewire.systemtests.api.RawClient.TestZone;
 import io.sablewire.systemtests.api.SecondaryServer.Software;
 import io.sablewire.systemtests.harness.CommandResult;
 import io.sablewire.systemtests.harness.TestCluster;
+import io.sablewire.systemtests.harness.TestShard;
 import java.net.DatagramPacket;
 import java.net.DatagramSocket;
 import java.net.InetAddress;
@@ -22,6 +25,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
@@ -252,6 +256,50 @@ class OutgoingTransferTest {
       Message notify = new Message(packet.getData());
       assertThat(notify.getHeader().getOpcode()).isEqualTo(Opcode.NOTIFY);
       assertThat(notify.getQuestion().getName()).hasToString(followed.name() + ".");
+    }
+  }
+
+  @Test
+  void secondariesFollowThroughADatabaseFailover(
+      @TempDir Path bindDirectory, @TempDir Path knotDirectory) throws Exception {
+    try (TestCluster cluster = TestCluster.start("--small", "--standbys=2");
+        SecondaryServer bind = new SecondaryServer(Software.BIND, bindDirectory);
+        SecondaryServer knot = new SecondaryServer(Software.KNOT, knotDirectory);
+        ApiClient api = cluster.createApiClient()) {
+      TestShard shard = new TestShard(cluster);
+      String primary = shard.waitForReplicatedPrimary();
+      RawClient client = RawClient.createOperator(cluster, 0);
+      TestZone followed = client.createZone();
+      JsonNode key =
+          client
+              .send("POST", "/v1/accounts/" + followed.account() + "/tsig-keys", "")
+              .expectStatus(201);
+      InetSocketAddress listener =
+          DnsProbe.parseAddress(
+              cluster.readFile().findNodes(Role.API).getFirst().dnsUpdateAddress());
+      for (SecondaryServer secondary : List.of(bind, knot)) {
+        secondary.startServer(List.of(listener), key, List.of(followed.name()));
+        waitForSerial(secondary, followed, 1);
+      }
+      api.updateSettings(
+              followed.id(),
+              Map.of("notify_targets", List.of(bind.formatAddress(), knot.formatAddress())))
+          .join();
+      for (SecondaryServer secondary : List.of(bind, knot)) {
+        waitForSerial(secondary, followed, 2);
+      }
+
+      shard.killNodes(List.of(primary));
+      shard.waitForPrimary();
+      String name = "after." + followed.name();
+      api.editRRsets(followed.id(), List.of(RRsetEdit.replace(name, "A", 60, "192.0.2.7"))).join();
+
+      long serial = readSerial(listener, followed);
+      assertThat(serial).isGreaterThan(2);
+      for (SecondaryServer secondary : List.of(bind, knot)) {
+        waitForSerial(secondary, followed, serial);
+        assertThat(runDig(secondary.getAddress(), name, "+short")).isEqualTo("192.0.2.7\n");
+      }
     }
   }
 
