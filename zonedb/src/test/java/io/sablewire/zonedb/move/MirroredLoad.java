@@ -32,8 +32,8 @@ final class MirroredLoad implements AutoCloseable {
   private static final String SEED =
       """
       INSERT INTO domains (name, partition) VALUES ('<id>.', <id> & 255);
-      INSERT INTO zones (id, domain, account, status, generation, version) VALUES
-        (<id>, '<id>.', 'a', 'active', <id>, 0), (<id> + 256, '<id>.', 'a', 'moved', -<id>, 0);
+      INSERT INTO zones (id, domain, account, status, generation, version, recount_token) VALUES
+        (<id>, '<id>.', 'a', 'active', <id>, 0, 1), (<id> + 256, '<id>.', 'a', 'moved', -<id>, 0, 1);
       INSERT INTO rrsets SELECT <id>, 1, 60, int4send(i), int4send(i) FROM generate_series(1, 1500) i;
       INSERT INTO name_segments SELECT -<id>, 1, false, false, false, int4send(i), sha512(int4send(i))
         FROM generate_series(1, 1500) i
