@@ -42,15 +42,18 @@ public final class RecordIdQuery {
         names.to().array());
   }
 
+  /** A join that was planned for an empty table would scan all rows for each key. */
+  static final String KEY_CONDITION =
+      "ctid = ANY (ARRAY(SELECT found.ctid FROM "
+          + RecordIdUpdates.KEYS
+          + """
+          ) AS query(zone_id, name_key, type, rdata_hash), LATERAL (
+            SELECT ctid FROM record_ids WHERE (zone_id, name_key, type, rdata_hash)
+              = (query.zone_id, query.name_key, query.type, query.rdata_hash) OFFSET 0) AS found))
+          """;
+
   public static RecordIdQuery selectKeys(Collection<RecordKey> keys) {
-    return new RecordIdQuery(
-        """
-        ctid = ANY (ARRAY(SELECT found.ctid FROM %s) AS query(zone_id, name_key, type, rdata_hash), LATERAL (
-          SELECT ctid FROM record_ids WHERE (zone_id, name_key, type, rdata_hash)
-            = (query.zone_id, query.name_key, query.type, query.rdata_hash) OFFSET 0) AS found))
-        """
-            .formatted(RecordIdUpdates.KEYS),
-        RecordIdUpdates.createKeyParameters(keys).toArray());
+    return new RecordIdQuery(KEY_CONDITION, RecordIdUpdates.createKeyParameters(keys).toArray());
   }
 
   /** Narrows a query of one zone to its first {@code limit} rows after {@code cursor}, in order. */

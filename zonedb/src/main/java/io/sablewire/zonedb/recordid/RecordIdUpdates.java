@@ -5,6 +5,7 @@ import static io.sablewire.zonedb.Pipeline.toInts;
 import static io.sablewire.zonedb.Pipeline.toLongs;
 import static io.sablewire.zonedb.Pipeline.toTexts;
 
+import com.google.common.annotations.VisibleForTesting;
 import com.google.common.collect.Sets;
 import io.sablewire.zonedb.Pipeline;
 import java.util.ArrayList;
@@ -18,14 +19,10 @@ import java.util.Set;
 /** Changes to {@code record_ids}, of which the last for each key wins. Not thread-safe. */
 public final class RecordIdUpdates {
   static final String KEYS = "unnest(?::bigint[], ?::bytea[], ?::int[], ?::bytea[]";
-  private static final String DELETE =
-      "DELETE FROM record_ids USING "
-          + KEYS
-          + """
-          ) AS old(zone_id, name_key, type, rdata_hash)
-          WHERE (record_ids.zone_id, record_ids.name_key, record_ids.type, record_ids.rdata_hash)
-            = (old.zone_id, old.name_key, old.type, old.rdata_hash)
-          """;
+
+  @VisibleForTesting
+  public static final String DELETE = "DELETE FROM record_ids WHERE " + RecordIdQuery.KEY_CONDITION;
+
   private static final String DELETE_AND_RETAIN = RetainedRecordIds.formatRemoval(DELETE);
   private static final String INSERT =
       """

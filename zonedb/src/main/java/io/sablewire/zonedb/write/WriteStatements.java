@@ -79,7 +79,7 @@ final class WriteStatements {
       """;
   private static final String INSERT_USAGE_EDITS =
       "INSERT INTO usage_edits VALUES (?::text[], ?::int[], ?::bigint[])";
-  private static final String UPDATE_RRSETS =
+  static final String UPDATE_RRSETS =
       """
       UPDATE rrsets SET ttl = new.ttl, rdata = new.rdata
       FROM (SELECT unnest(?::bigint[]) AS generation, unnest(?::bytea[]) AS name_key,
@@ -109,10 +109,13 @@ final class WriteStatements {
       INSERT INTO rrsets (generation, name_key, type, ttl, rdata)
       SELECT unnest(?::bigint[]), unnest(?::bytea[]), unnest(?::int[]), unnest(?::int[]), unnest(?::bytea[])
       """;
-  private static final String DELETE_RRSETS =
+  static final String DELETE_RRSETS =
       """
-      DELETE FROM rrsets USING unnest(?::bigint[], ?::bytea[], ?::int[]) AS old(generation, name_key, type)
-      WHERE (rrsets.generation, rrsets.name_key, rrsets.type) = (old.generation, old.name_key, old.type)
+      DELETE FROM rrsets
+      USING (SELECT unnest(?::bigint[]) AS generation, unnest(?::bytea[]) AS name_key,
+        unnest(?::int[]) AS type, unnest(?::text[])::tid AS row_id) AS old
+      WHERE rrsets.ctid = old.row_id AND (rrsets.generation, rrsets.name_key, rrsets.type)
+        IS NOT DISTINCT FROM (old.generation, old.name_key, old.type)
       """;
   private static final String RETIRE_GENERATIONS =
       """
@@ -326,7 +329,7 @@ final class WriteStatements {
           }
           for (RRset rrset : stored.rrsets().values()) {
             if (!modified.containsKey(rrset.type())) {
-              deletes.add(new RRsetRow(address, rrset, null));
+              deletes.add(new RRsetRow(address, rrset, stored.rowIds().get(rrset.type())));
             }
           }
         });
@@ -335,7 +338,9 @@ final class WriteStatements {
     updateColumns.add(toOptionalTexts(updates, RRsetRow::rowId));
     addPart(UPDATE_RRSETS, updates.size(), updateColumns.toArray());
     if (!deletes.isEmpty()) {
-      pipeline.addCommand(DELETE_RRSETS, listColumns(deletes).subList(0, 3).toArray());
+      List<Object> deleteColumns = listColumns(deletes).subList(0, 3);
+      deleteColumns.add(toOptionalTexts(deletes, RRsetRow::rowId));
+      addPart(DELETE_RRSETS, deletes.size(), deleteColumns.toArray());
     }
   }
 

@@ -100,10 +100,11 @@ public final class WriteTransaction implements AutoCloseable {
       SELECT generation, zone_id, rrset_count, record_count FROM detached_generations
       WHERE generation = ANY (?::bigint[]) AND state = 'importing' FOR UPDATE
       """;
-  private static final String FIND_CHANGES =
+  static final String FIND_CHANGES =
       """
-      SELECT version, history_token
-      FROM unnest(?::text[], ?::bigint[]) AS query(domain, version) JOIN changes USING (domain, version)
+      SELECT found.* FROM unnest(?::text[], ?::bigint[]) AS query(domain, version),
+        LATERAL (SELECT version, history_token FROM changes
+          WHERE domain = query.domain COLLATE "C" AND version = query.version OFFSET 0) AS found
       """;
 
   /** Also reads the clock, and so returns at least one row. */

@@ -20,7 +20,7 @@ import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 
 /** A session keeps its plans while tables grow, so they must not depend on statistics. */
-class SnapshotPlanTest {
+public class SnapshotPlanTest {
   private static final Map<String, List<String>> EXPECTED_INDEXES =
       Map.of(
           SnapshotSql.READ_DOMAINS,
@@ -95,7 +95,8 @@ class SnapshotPlanTest {
     }
   }
 
-  private static String explainStatement(Statement statement, String sql) throws SQLException {
+  /** Returns the generic plan of {@code sql}. */
+  public static String explainStatement(Statement statement, String sql) throws SQLException {
     AtomicInteger parameterCount = new AtomicInteger();
     statement.execute(
         "DEALLOCATE ALL; PREPARE probe AS "
