@@ -35,11 +35,14 @@ final class AddressedRRsets {
     } else if (request instanceof EditNames edit) {
       rows.putAddressedRRsets(
           change, EditPage.formatAddressedRRsets(change, listEditedTypes(rows, edit, result)));
+    } else if (request instanceof WriteRequest.Revert) {
+      rows.putAddressedRRsets(
+          change, EditPage.formatAddressedRRsets(change, listChangedTypes(rows, result)));
     }
   }
 
-  private static SetMultimap<NameKey, Integer> listEditedTypes(
-      WorkingSet rows, EditNames edit, WriteResult result) {
+  private static SetMultimap<NameKey, Integer> listChangedTypes(
+      WorkingSet rows, WriteResult result) {
     SetMultimap<NameKey, Integer> types = HashMultimap.create(result.records().size(), 1);
     for (NameRecords after : result.records()) {
       NameAddress address = new NameAddress(result.zone().generation(), after.name());
@@ -47,6 +50,12 @@ final class AddressedRRsets {
       Sets.symmetricDifference(before, Set.copyOf(after.rrsets()))
           .forEach(rrset -> types.put(after.name(), rrset.type()));
     }
+    return types;
+  }
+
+  private static SetMultimap<NameKey, Integer> listEditedTypes(
+      WorkingSet rows, EditNames edit, WriteResult result) {
+    SetMultimap<NameKey, Integer> types = listChangedTypes(rows, result);
     // A credential that is limited to types must not keep an import from writing the others.
     TokenScope scope = edit.guard().credential().getScope();
     edit.editor()

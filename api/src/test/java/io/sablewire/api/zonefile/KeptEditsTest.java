@@ -19,6 +19,7 @@ import com.google.common.collect.Maps;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
 import com.google.common.collect.Table;
+import io.sablewire.api.history.ZoneReverter;
 import io.sablewire.api.write.JobCommit;
 import io.sablewire.api.write.WriteFixture;
 import io.sablewire.api.write.WriteRequest;
@@ -96,6 +97,30 @@ class KeptEditsTest {
             Map.of(
                 createKey("a"), List.of(createAddress(1), createRRset(Type.TXT, 1, '2')),
                 createKey("b"), List.of(createAddress(2))));
+  }
+
+  @Test
+  void keepsOnlyTheRRsetsThatARevertHasChanged() throws Exception {
+    long version =
+        fixture
+            .editRRsets(
+                createPatch("a", Type.A, createAddress(1)), createPatch("b", Type.TXT, null))
+            .getVersion();
+    fixture.editRRsets(
+        createPatch("a", Type.A, createAddress(2)),
+        createPatch("b", Type.TXT, createRRset(Type.TXT, 0)));
+    PausedUpload upload = fixture.startUpload(fixture.target, "a 60 TXT 3\nb 60 A 0.0.0.3\n");
+    new ZoneReverter(fixture.writes.writer, fixture.writes.database)
+        .revertZone(fixture.target, fixture.zone, version, true);
+
+    ImportResult result = upload.finishUpload();
+
+    assertThat(fixture.readZone())
+        .isEqualTo(
+            Map.of(
+                createKey("a"), List.of(createAddress(1), createRRset(Type.TXT, 1, '3')),
+                createKey("b"), List.of(createAddress(3))));
+    assertThat(result.keptEditCount()).isEqualTo(2);
   }
 
   @Test
