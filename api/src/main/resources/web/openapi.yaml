@@ -934,6 +934,9 @@ components:
               type: {type: string}
               before: {$ref: "#/components/schemas/RRsetValue"}
               after: {$ref: "#/components/schemas/RRsetValue"}
+        has_more_rrsets:
+          type: boolean
+          description: Present if the next page repeats this change, an edit above 8 MiB, with its further RRsets
         counts:
           type: [object, "null"]
           description: The RRsets of a change that does not list them, if known

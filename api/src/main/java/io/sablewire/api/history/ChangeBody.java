@@ -1,5 +1,6 @@
 package io.sablewire.api.history;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -33,6 +34,7 @@ record ChangeBody(
     String kind,
     ActorBody actor,
     @Nullable List<RRsetBody> rrsets,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean hasMoreRrsets,
     @Nullable ChangeCounts counts,
     Map<String, SettingChange> settings,
     @Nullable StatusBody status,
@@ -55,8 +57,12 @@ record ChangeBody(
 
   record StatusBody(@Nullable String before, String after) {}
 
-  /** {@code rrsets} are those of {@code change} that pass the client's filter. */
-  static ChangeBody from(DnsName domain, ZoneChange change, @Nullable List<RRsetChange> rrsets) {
+  /** {@code rrsets} are those of {@code change} that pass the client's filter and fit the page. */
+  static ChangeBody from(
+      DnsName domain,
+      ZoneChange change,
+      @Nullable List<RRsetChange> rrsets,
+      boolean hasMoreRrsets) {
     ChangeDetails details = change.details();
     Actor actor = details.actor();
     StatusChange status = details.status();
@@ -69,6 +75,7 @@ record ChangeBody(
             actor.address() == null ? null : InetAddresses.toAddrString(actor.address()),
             Labels.getLabel(actor.via())),
         rrsets == null ? null : rrsets.stream().map(rrset -> formatRRset(domain, rrset)).toList(),
+        hasMoreRrsets,
         details.counts(),
         formatSettings(details.settings()),
         status == null

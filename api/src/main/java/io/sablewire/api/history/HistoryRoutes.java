@@ -3,14 +3,17 @@ package io.sablewire.api.history;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.primitives.Longs;
+import io.sablewire.api.history.HistoryLister.Cursor;
 import io.sablewire.api.http.ApiRequest;
 import io.sablewire.api.http.ApiResponse;
 import io.sablewire.api.http.JsonInput;
+import io.sablewire.api.http.JsonOutput;
 import io.sablewire.api.http.RouteGroup;
 import io.sablewire.api.http.Routes;
 import io.sablewire.api.routes.ZoneAccess;
 import io.sablewire.api.write.ZoneTarget;
 import io.sablewire.api.write.ZoneWriter;
+import io.sablewire.api.zonefile.TransferSlots;
 import io.sablewire.core.model.DnsName;
 import io.sablewire.core.model.NameKey;
 import io.sablewire.core.rdata.RecordTypes;
@@ -27,6 +30,11 @@ import java.util.Objects;
 public final class HistoryRoutes implements RouteGroup {
   private static final String ALLOW_MASS_DELETION = "allow_mass_deletion";
 
+  /** A page of the largest edit holds about 200 MiB before its reply is reserved. */
+  private static final int MAX_LISTING_COUNT =
+      Math.clamp(Runtime.getRuntime().maxMemory() >> 29, 2, 8);
+
+  private final TransferSlots listings = new TransferSlots("history listing", MAX_LISTING_COUNT);
   private final ZoneQueries zones;
   private final ZoneHistory history;
   private final ZoneReverter reverter;
@@ -52,23 +60,26 @@ public final class HistoryRoutes implements RouteGroup {
         HttpMethod.POST, "/v1/zones/:id/revert", this::revertZone, ALLOW_MASS_DELETION);
   }
 
-  private ApiResponse listChanges(ApiRequest request) throws SQLException {
+  private ApiResponse listChanges(ApiRequest request) throws Exception {
     ZoneRow row = ZoneAccess.readZoneOrTombstone(zones, request);
     DnsName domain = row.zone().domain();
     NameKey name =
         request.getQueryParameter("name", text -> domain.relativize(DnsName.parse(text)));
     Integer type = request.getQueryParameter("type", RecordTypes::parseType);
-    Long sinceVersion =
-        request.getQueryParameter("since_version", text -> parseNumber(text, "a version"));
-    Long cursor =
-        request.getQueryOption(
-            "cursor", text -> parseNumber(text, "the next_cursor of a previous page"));
-    long afterVersion =
-        Math.max(
-            Objects.requireNonNullElse(sinceVersion, 0L), Objects.requireNonNullElse(cursor, 0L));
-    return ApiResponse.ok(
-        new HistoryLister(history, row.zone(), name, type)
-            .listChanges(afterVersion, row.zoneVersion(), request.getLimit()));
+    Long sinceVersion = request.getQueryParameter("since_version", HistoryRoutes::parseVersion);
+    Cursor cursor = request.getQueryOption("cursor", Cursor::parse);
+    long afterVersion = Objects.requireNonNullElse(sinceVersion, 0L);
+    Cursor start =
+        cursor != null && cursor.version() >= afterVersion ? cursor : new Cursor(afterVersion, 0);
+    HistoryLister lister = new HistoryLister(history, row.zone(), name, type);
+    int limit = request.getLimit();
+    return listings.runTransfer(
+        request.getPrincipal(),
+        () ->
+            JsonOutput.encodeResponse(
+                request,
+                ApiResponse.ok(lister.listChanges(start, row.zoneVersion(), limit)),
+                /* isReadOnly= */ true));
   }
 
   private ApiResponse revertZone(ApiRequest request)
@@ -94,10 +105,10 @@ public final class HistoryRoutes implements RouteGroup {
     return text.equals("true");
   }
 
-  private static long parseNumber(String text, String expected) {
+  private static long parseVersion(String text) {
     Long number = Longs.tryParse(text);
     if (number == null || number < 0) {
-      throw new IllegalArgumentException("expected " + expected);
+      throw new IllegalArgumentException("expected a version");
     }
     return number;
   }
