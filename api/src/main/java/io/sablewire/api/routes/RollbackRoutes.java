@@ -8,6 +8,7 @@ import io.sablewire.api.http.Routes;
 import io.sablewire.api.write.WriteRequest;
 import io.sablewire.api.write.ZoneTarget;
 import io.sablewire.api.write.ZoneWriter;
+import io.sablewire.api.zonefile.ImportJobRoutes;
 import io.sablewire.api.zonefile.ImportJobs;
 import io.sablewire.core.model.DnsName;
 import io.sablewire.zonedb.ZoneDatabase;
@@ -78,9 +79,13 @@ public final class RollbackRoutes implements RouteGroup {
     boolean skipsRecordIds = body.isMemberTrue("skip_record_ids");
     ZoneTarget target = request.getZoneTarget();
     if (!row.isDeleted()) {
-      return ApiResponse.ok(
-          ZoneBody.from(
-              jobs.rollBackZone(new WriteRequest.RollBack(target, version, skipsRecordIds))));
+      ImportJobs.RollbackReply reply =
+          jobs.rollBackZone(
+              new WriteRequest.RollBack(target, version, skipsRecordIds),
+              ImportJobRoutes.prefersAsync(request));
+      return reply.write() == null
+          ? ImportJobRoutes.acceptJob(request, reply.jobId())
+          : ApiResponse.ok(ZoneBody.from(reply.write()));
     }
     // The copy of a saved request needs no permission to create a zone.
     if (!zones.isRequestSaved(target.zoneId(), target.guard().requestId())) {

@@ -12,14 +12,16 @@ import io.sablewire.core.model.Labels;
 import io.sablewire.zonedb.job.ImportJob;
 import io.sablewire.zonedb.job.ImportJobStore;
 import io.sablewire.zonedb.query.ZoneQueries;
+import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpMethod;
 import java.sql.SQLException;
+import java.util.Arrays;
 import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Shows and cancels the jobs of imports and large rollbacks. */
-final class ImportJobRoutes implements RouteGroup {
+public final class ImportJobRoutes implements RouteGroup {
   private static final String LIST_PATH = "/v1/zones/:id/imports";
   private static final String JOB_PATH = LIST_PATH + "/:import_id";
 
@@ -49,6 +51,24 @@ final class ImportJobRoutes implements RouteGroup {
     routes.addBlocking(HttpMethod.GET, LIST_PATH, this::listJobs);
     routes.addBlocking(HttpMethod.GET, JOB_PATH, this::getJob);
     routes.addBlocking(HttpMethod.DELETE, JOB_PATH, this::cancelJob);
+  }
+
+  /** Reads the {@code Prefer} header of RFC 7240. */
+  public static boolean prefersAsync(ApiRequest request) {
+    return request.getContext().request().headers().getAll("Prefer").stream()
+        .flatMap(header -> Arrays.stream(header.split("[,;]", -1)))
+        .anyMatch(preference -> preference.strip().equalsIgnoreCase("respond-async"));
+  }
+
+  /** Returns the reply to a request whose job goes on in the background, and sets its headers. */
+  public static ApiResponse acceptJob(ApiRequest request, long jobId) {
+    request
+        .getContext()
+        .response()
+        .putHeader("Preference-Applied", "respond-async")
+        .putHeader(
+            HttpHeaders.LOCATION, "/v1/zones/%d/imports/%d".formatted(request.getZoneId(), jobId));
+    return new ApiResponse(202, Map.of("import_id", Long.toString(jobId)));
   }
 
   private ApiResponse listJobs(ApiRequest request) throws SQLException {
@@ -118,7 +138,7 @@ final class ImportJobRoutes implements RouteGroup {
 
   private static @Nullable String getPhase(ImportJob job) {
     return switch (job.state()) {
-      case LOADING -> job.generation() == 0 ? "reading" : "loading";
+      case LOADING -> job.generation() == 0 && job.progress() == 0 ? "reading" : "loading";
       case LOADED -> job.needsImage() && !job.isStaged() ? "distributing" : "committing";
       case COMMITTED, CANCELLED, FAILED -> null;
     };

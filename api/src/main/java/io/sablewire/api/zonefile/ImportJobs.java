@@ -36,6 +36,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -55,6 +56,9 @@ public final class ImportJobs implements AutoCloseable {
 
   /** A loaded job fails if the database or the write path stays unavailable for this long. */
   private static final Duration OUTAGE_TIMEOUT = Duration.ofMinutes(10);
+
+  /** {@code write} is null if the job {@code jobId} goes on in the background. */
+  public record RollbackReply(long jobId, @Nullable WriteResult write) {}
 
   private final ImportJobStore store;
   private final ZoneWriter writer;
@@ -287,8 +291,11 @@ public final class ImportJobs implements AutoCloseable {
         .join();
   }
 
-  /** Rolls back a zone that the client may change. A large point is staged first, by a job. */
-  public WriteResult rollBackZone(WriteRequest.RollBack request)
+  /**
+   * Rolls back a zone that the client may change. A large point is staged first, by a job, for
+   * which an {@code isAsync} request does not wait.
+   */
+  public RollbackReply rollBackZone(WriteRequest.RollBack request, boolean isAsync)
       throws SQLException, InterruptedException {
     Optional<Long> generation =
         stagesImages()
@@ -296,7 +303,7 @@ public final class ImportJobs implements AutoCloseable {
                 request.target().zoneId(), request.version(), MAX_SMALL_RRSET_COUNT)
             : Optional.empty();
     if (generation.isEmpty()) {
-      return writer.submit(request).join();
+      return new RollbackReply(0, writer.submit(request).join());
     }
     ZoneTarget target = ensureRequestId(request.target());
     ImportJobStore.Start start = startJob(target);
@@ -313,10 +320,13 @@ public final class ImportJobs implements AutoCloseable {
         } catch (LostJobException _) {
           // A copy of this request runs the job.
         }
+        if (isAsync) {
+          return new RollbackReply(lease.getJob().id(), null);
+        }
         awaitCommit(lease, target, runner);
       }
     }
-    return replayRequest(target, 0);
+    return new RollbackReply(0, replayRequest(target, 0));
   }
 
   /** Maintains the jobs of {@code shard} until the thread is interrupted. */

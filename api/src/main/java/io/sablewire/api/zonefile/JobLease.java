@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.sql.SQLException;
 import java.util.concurrent.CountDownLatch;
+import java.util.function.DoubleSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -41,6 +42,7 @@ final class JobLease implements AutoCloseable {
   private volatile boolean isStalled;
 
   private volatile boolean isReading;
+  private volatile DoubleSupplier loadProgress = () -> 0;
 
   JobLease(ImportJobStore store, ImportJob job, long runnerId) {
     this.store = store;
@@ -56,6 +58,11 @@ final class JobLease implements AutoCloseable {
 
   long getRunnerId() {
     return runnerId;
+  }
+
+  /** Sets the source of the fraction that the heartbeats of a loading job report. */
+  void setLoadProgress(DoubleSupplier fraction) {
+    loadProgress = fraction;
   }
 
   ImportJob readJob() throws SQLException {
@@ -138,7 +145,7 @@ final class JobLease implements AutoCloseable {
         && job.isOpen()) {
       try {
         if (!isStalled || !isReading) {
-          store.refreshJob(job, runnerId);
+          store.refreshJob(job, runnerId, loadProgress.getAsDouble());
         }
         isStalled = isReading;
         var _ = readJob();

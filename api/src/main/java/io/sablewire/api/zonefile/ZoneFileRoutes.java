@@ -33,9 +33,7 @@ import java.io.InputStream;
 import java.io.SequenceInputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.function.Function;
 
@@ -145,7 +143,7 @@ public final class ZoneFileRoutes implements RouteGroup {
             .headers()
             .contains(
                 HttpHeaders.CONTENT_TYPE, HttpHeaders.APPLICATION_X_WWW_FORM_URLENCODED, true);
-    boolean isAsync = !mode.isDryRun() && prefersAsync(context);
+    boolean isAsync = !mode.isDryRun() && ImportJobRoutes.prefersAsync(request);
     UploadStream body = new UploadStream(context);
     runTask(
             request,
@@ -167,29 +165,12 @@ public final class ZoneFileRoutes implements RouteGroup {
               }
             })
         .andThen(_ -> body.releaseBuffer())
-        .onSuccess(reply -> sendReply(request, target.zoneId(), reply));
-  }
-
-  /** Reads the {@code Prefer} header of RFC 7240. */
-  private static boolean prefersAsync(RoutingContext context) {
-    return context.request().headers().getAll("Prefer").stream()
-        .flatMap(header -> Arrays.stream(header.split("[,;]", -1)))
-        .anyMatch(preference -> preference.strip().equalsIgnoreCase("respond-async"));
-  }
-
-  private static void sendReply(ApiRequest request, long zoneId, ZoneImporter.Reply reply) {
-    ImportResult result = reply.result();
-    if (result != null) {
-      request.sendResponse(ApiResponse.ok(result));
-      return;
-    }
-    request
-        .getContext()
-        .response()
-        .putHeader("Preference-Applied", "respond-async")
-        .putHeader(
-            HttpHeaders.LOCATION, "/v1/zones/%d/imports/%d".formatted(zoneId, reply.jobId()));
-    request.sendResponse(new ApiResponse(202, Map.of("import_id", Long.toString(reply.jobId()))));
+        .onSuccess(
+            reply ->
+                request.sendResponse(
+                    reply.result() == null
+                        ? ImportJobRoutes.acceptJob(request, reply.jobId())
+                        : ApiResponse.ok(reply.result())));
   }
 
   /**

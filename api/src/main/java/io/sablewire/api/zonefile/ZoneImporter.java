@@ -35,6 +35,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.zip.CRC32C;
@@ -316,10 +317,18 @@ final class ZoneImporter implements AutoCloseable {
       LiveZoneReader liveZone =
           new LiveZoneReader(database, domain, job.zoneId(), job.startVersion().number(), null);
       ZoneDifferences differences = new ZoneDifferences(store, job);
+      LongAdder comparedCount = new LongAdder();
+      long fileRecordCount = Math.max(1, source.spillFile().getRecordCount());
+      lease.setLoadProgress(() -> (double) comparedCount.sum() / fileRecordCount);
       ImportReport loadReport = report.copy();
       RangeLoader.Counts counts =
           rangeLoader.compareRecords(
-              source, loadReport, liveZone, differences, createQuota(source), loaders);
+              source,
+              loadReport,
+              liveZone,
+              differences,
+              createQuota(source).andThen(comparedCount::add),
+              loaders);
       if (counts.rrsets().needsConfirmation() && !request.mode().allowsMassDeletion()) {
         throw createMassDeletionError(domain, counts.rrsets());
       }

@@ -95,6 +95,7 @@ class CloudflareRecordsTest {
   private Zone zone;
   private String recordsPath;
   private String nativePath;
+  private int importCount;
 
   @BeforeAll
   static void startServer(@TempDir Path directory) throws Exception {
@@ -914,8 +915,11 @@ class CloudflareRecordsTest {
     return fetchJson("POST", recordsPath + "/batch", "{'patches':[%s]}".formatted(patches));
   }
 
+  /** Also changes a setting, because an import that changes nothing makes no rollback point. */
   private long importZone(String file) throws Exception {
-    return fetchJson("PUT", nativePath + "/zonefile?allow_mass_deletion=true", file)
+    String soa = "\n@ 60 SOA ns.test. admin.test. 0 %d 2 3 4\n".formatted(++importCount);
+    return fetchJson(
+            "PUT", nativePath + "/zonefile?allow_mass_deletion=true&apex=import", file + soa)
         .get("version")
         .asLong();
   }

@@ -24,6 +24,7 @@ import io.sablewire.zonedb.bulk.GenerationCleaner;
 import io.sablewire.zonedb.job.ImportJob;
 import io.sablewire.zonedb.job.ImportJob.State;
 import io.sablewire.zonedb.job.StagingStore.StagingJob;
+import io.sablewire.zonedb.outbox.OutboxSession;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -294,6 +295,27 @@ class ImportJobTest {
   }
 
   @Test
+  void reportsItsLoadAndKeepsItsEditsFromExpiring() throws Exception {
+    fixture.importer = fixture.createImporter(_ -> new CompletableFuture<>());
+    var _ = ImportFixture.startTask(() -> fixture.importText(fixture.target, FILE));
+    await()
+        .atMost(TIMEOUT)
+        .until(
+            () ->
+                fixture.store.listJobs(fixture.zone.id()).stream()
+                    .anyMatch(job -> job.progress() == 1));
+    fixture.editRRsets(createPatch("edited", Type.A, createAddress(2)));
+
+    fixture.writes.createZone("other.test");
+
+    await().atMost(TIMEOUT).until(() -> !expireChanges().contains("other.test."));
+    assertThat(expireChanges()).hasSize(2);
+    fixture.store.cancelJob(
+        fixture.zone.id(), fixture.store.listJobs(fixture.zone.id()).getFirst().id());
+    await().atMost(TIMEOUT).until(() -> expireChanges().isEmpty());
+  }
+
+  @Test
   void cancelsAnUpload() throws Exception {
     PausedUpload upload = fixture.startUpload(fixture.target, FILE);
 
@@ -339,10 +361,14 @@ class ImportJobTest {
     WriteRequest.RollBack rollback =
         new WriteRequest.RollBack(fixture.createKeyedTarget("undo"), mistake);
     FutureTask<WriteResult> request =
-        ImportFixture.startTask(() -> fixture.importer.getJobs().rollBackZone(rollback));
+        ImportFixture.startTask(
+            () -> fixture.importer.getJobs().rollBackZone(rollback, false).write());
     StagingJob staging = fixture.awaitStagingJob();
     FutureTask<WriteResult> copy =
-        ImportFixture.startTask(() -> fixture.importer.getJobs().rollBackZone(rollback));
+        ImportFixture.startTask(
+            () -> fixture.importer.getJobs().rollBackZone(rollback, false).write());
+    assertThat(fixture.importer.getJobs().rollBackZone(rollback, true))
+        .isEqualTo(new ImportJobs.RollbackReply(staging.id(), null));
     fixture.editRRsets(createPatch("edited", Type.A, createAddress(2)));
     runCleaner();
     assertThat(fixture.queryTexts(LIST_POINTS)).containsExactly(Long.toString(mistake));
@@ -362,6 +388,18 @@ class ImportJobTest {
         .atMost(TIMEOUT)
         .pollInterval(Duration.ofMillis(1))
         .until(() -> cleaner.cleanBatch() == 0);
+  }
+
+  /** Returns the domain of each change that remains. */
+  private List<String> expireChanges() throws Exception {
+    try (OutboxSession outbox =
+        new OutboxSession(fixture.writes.database.getShard(fixture.zone.id()))) {
+      long nextId = 0;
+      do {
+        nextId = outbox.expireChanges(nextId, outbox.readSnapshot(), Duration.ZERO);
+      } while (nextId != 0);
+    }
+    return fixture.queryTexts("SELECT domain FROM changes");
   }
 
   private long queryMergedVersion() throws Exception {

@@ -2,12 +2,14 @@ package io.sablewire.cli.commands;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Throwables;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.sablewire.cli.client.ApiClient;
 import io.sablewire.cli.client.ApiRequest;
 import io.sablewire.runtime.Backoff;
 import java.time.Duration;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -63,6 +65,42 @@ final class ImportJobCommands {
           "Import %s may still commit, but its state cannot be read: %s. Run: zones import-status %s %1$s"
               .formatted(importId, Throwables.getRootCause(e).getMessage(), zoneId),
           e);
+    }
+  }
+
+  /** Draws the load of an uploaded file, during which its request gets no reply. Thread-safe. */
+  static final class LoadProgress implements AutoCloseable {
+    private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
+
+    private final Session session;
+    private final CountDownLatch closed = new CountDownLatch(1);
+
+    LoadProgress(Session session, String zoneId) {
+      this.session = session;
+      if (session.progressBar().isEnabled()) {
+        Thread.startVirtualThread(() -> pollJob(zoneId));
+      }
+    }
+
+    private void pollJob(String zoneId) {
+      while (!Uninterruptibles.awaitUninterruptibly(closed, POLL_INTERVAL)) {
+        try {
+          drawJob(listJobs(session, zoneId).path(0));
+        } catch (CompletionException _) {
+          // The upload reports any failure that matters.
+        }
+      }
+    }
+
+    private synchronized void drawJob(JsonNode job) {
+      if (closed.getCount() > 0 && job.path("phase").asText().equals("loading")) {
+        session.progressBar().drawFraction("loading", job.path("progress").asDouble());
+      }
+    }
+
+    @Override
+    public synchronized void close() {
+      closed.countDown();
     }
   }
 

@@ -19,6 +19,10 @@ final class ProgressBar implements AutoCloseable {
     this.isEnabled = isEnabled;
   }
 
+  boolean isEnabled() {
+    return isEnabled;
+  }
+
   void drawFraction(String label, double fraction) {
     double bounded = Math.clamp(fraction, 0, 1);
     int filledWidth = (int) (BAR_WIDTH * bounded);
@@ -40,7 +44,7 @@ final class ProgressBar implements AutoCloseable {
     }
   }
 
-  private void drawLine(String line) {
+  private synchronized void drawLine(String line) {
     if (isEnabled && (!isDrawn || System.nanoTime() - drawnNanos > REDRAW_INTERVAL_NANOS)) {
       isDrawn = true;
       drawnNanos = System.nanoTime();
@@ -51,7 +55,7 @@ final class ProgressBar implements AutoCloseable {
 
   /** Erases the line. */
   @Override
-  public void close() {
+  public synchronized void close() {
     if (isDrawn) {
       isDrawn = false;
       output.print("\r" + " ".repeat(LINE_WIDTH) + "\r");

@@ -1,6 +1,7 @@
 package io.sablewire.cli.commands;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sablewire.cli.client.ApiClient;
 import io.sablewire.cli.client.ApiRequest;
 import io.sablewire.runtime.UsageException;
@@ -106,7 +107,17 @@ final class RollbackCommands {
           skipsRecordIds
               ? Map.of("version", point.path("version"), "skip_record_ids", true)
               : Map.of("version", point.path("version"));
-      JsonNode zone = session.fetchJson(new ApiRequest("POST", path, body));
+      JsonNode zone =
+          session.fetchJson(
+              new ApiRequest("POST", path, body).withHeader("Prefer", "respond-async"));
+      if (zone.has("import_id")) {
+        String zoneId = point.path("zone_id").asText();
+        JsonNode job =
+            ImportJobCommands.waitUntilCommitted(session, zoneId, zone.get("import_id").asText());
+        zone =
+            ((ObjectNode) session.client().getZone(zoneId).join())
+                .set("version", job.get("version"));
+      }
       if (zone.path("status").asText().equals("pending")) {
         session.errors().println("The zone is pending; it is served once an operator activates it");
       }

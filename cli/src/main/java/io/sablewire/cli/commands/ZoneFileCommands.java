@@ -103,7 +103,8 @@ final class ZoneFileCommands {
       ApiRequest request =
           ApiClient.createImportRequest(zoneId, query).withHeader("Prefer", "respond-async");
       JsonNode reply;
-      try (ProgressBar progressBar = session.progressBar()) {
+      try (ProgressBar progressBar = session.progressBar();
+          var _ = new ImportJobCommands.LoadProgress(session, zoneId)) {
         ByteSource source = createSource(isStandardInput, progressBar);
         if (!isStandardInput && Files.isRegularFile(file)) {
           reply = session.client().uploadFile(request, source);
@@ -148,12 +149,7 @@ final class ZoneFileCommands {
             @Override
             public int read(byte[] buffer, int offset, int length) throws IOException {
               progressBar.drawBytes("uploading", input.getCount(), totalBytes);
-              int count = input.read(buffer, offset, length);
-              if (count < 0) {
-                progressBar.close();
-                progressBar.drawBytes("loading", input.getCount(), 0);
-              }
-              return count;
+              return input.read(buffer, offset, length);
             }
           };
         }

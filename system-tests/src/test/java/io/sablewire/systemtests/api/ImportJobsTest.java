@@ -16,6 +16,7 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -127,6 +128,23 @@ class ImportJobsTest {
     customer.get(zone.getPath() + "/imports/1").expectStatus(404);
   }
 
+  @Test
+  void rollsBackToALargePointWithTheClient() throws Exception {
+    String path = startImport();
+    markStaged();
+    awaitEnd(path);
+    customer
+        .send("PUT", zone.getPath() + "/zonefile?allow_mass_deletion=true", "a 60 TXT a\n")
+        .expectStatus(200);
+    FutureTask<String> rollback = new FutureTask<>(() -> runCommand("rollback", zone.name()));
+    Thread.startVirtualThread(rollback);
+
+    markStaged();
+
+    assertThat(rollback.get()).contains("version 4 is saved");
+    assertThat(operator.listRRsets(zone)).hasSize(21_000);
+  }
+
   /** Returns the job's path. */
   private String startImport() {
     Reply reply =
@@ -138,8 +156,11 @@ class ImportJobsTest {
 
   private void markStaged() throws Exception {
     StagingStore store = new StagingStore(database);
-    assertThat(store.markStaged(store.listJobs(database.getShards().getFirst()).getFirst()))
-        .isTrue();
+    List<StagingStore.StagingJob> jobs =
+        await()
+            .atMost(TestCluster.TIMEOUT)
+            .until(() -> store.listJobs(database.getShards().getFirst()), list -> !list.isEmpty());
+    assertThat(store.markStaged(jobs.getFirst())).isTrue();
   }
 
   private static JsonNode awaitEnd(String path) {

@@ -98,6 +98,7 @@ public final class ImportJobStore {
       """
       WITH job AS (
         UPDATE import_jobs SET active_at = now(),
+          progress = CASE WHEN state = 'loading' AND coalesce(runner_id = ?, true) THEN ? ELSE progress END,
           runner_active_at = CASE WHEN runner_id = ? THEN now() ELSE runner_active_at END
         WHERE id = ? AND ended_at IS NULL RETURNING generation)
       UPDATE detached_generations SET updated_at = now()
@@ -133,7 +134,7 @@ public final class ImportJobStore {
   private static final String MARK_LOADED =
       """
       UPDATE import_jobs SET state = 'loaded', runner_id = ?, runner_active_at = now(),
-        builder_active_at = now(), generation = nullif(?::bigint, 0), needs_image = ?, plan = ?
+        progress = 0, builder_active_at = now(), generation = nullif(?::bigint, 0), needs_image = ?, plan = ?
       WHERE %s RETURNING id
       """
           .formatted(IS_CLAIMABLE);
@@ -317,13 +318,18 @@ public final class ImportJobStore {
         .findAny();
   }
 
-  /** Records a heartbeat of one of the job's requests, which may be its runner. */
-  public void refreshJob(ImportJob job, long runnerId) throws SQLException {
+  /**
+   * Records a heartbeat of one of the job's requests, which may be its runner. {@code loadProgress}
+   * is from 0 to 1.
+   */
+  public void refreshJob(ImportJob job, long runnerId, double loadProgress) throws SQLException {
     runTransaction(
         job.zoneId(),
         PROFILE,
         (pipeline, connection) -> {
-          pipeline.addCommand(REFRESH_JOB, runnerId, job.id()).execute(connection);
+          pipeline
+              .addCommand(REFRESH_JOB, runnerId, loadProgress, runnerId, job.id())
+              .execute(connection);
           return true;
         });
   }
