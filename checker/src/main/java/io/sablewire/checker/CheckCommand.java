@@ -6,6 +6,7 @@ import io.sablewire.checker.client.Cluster;
 import io.sablewire.checker.faults.FailoverWatch;
 import io.sablewire.checker.faults.FaultInjector;
 import io.sablewire.checker.faults.FaultKind;
+import io.sablewire.checker.faults.ImportStep;
 import io.sablewire.checker.faults.LocalNodes;
 import io.sablewire.checker.faults.PartitionMoves;
 import io.sablewire.checker.history.History;
@@ -96,6 +97,15 @@ public final class CheckCommand implements Callable<Integer> {
   List<String> roles = List.of("api", "builder", "edge", "log", "database", "coordinator");
 
   @Option(
+      names = "--import-steps",
+      paramLabel = "STEP",
+      split = ",",
+      description =
+          "The steps that the import and image faults are aimed at: ${COMPLETION-CANDIDATES}."
+              + " These faults need --giant-names of at least 23000. Default: all.")
+  List<ImportStep> importSteps = List.of(ImportStep.values());
+
+  @Option(
       names = "--fault-log",
       paramLabel = "FILE",
       description =
@@ -183,11 +193,13 @@ public final class CheckCommand implements Callable<Integer> {
     }
     try (History history = new History(directory);
         Clients clients = Clients.connect(cluster, history)) {
-      new Workload(clients, workloadOptions, seed).runLoad(() -> runWithMoves(nodes, clients));
+      new Workload(clients, workloadOptions, seed)
+          .runLoad(giant -> runWithMoves(nodes, clients, giant));
     }
   }
 
-  private void runWithMoves(LocalNodes nodes, Clients clients) throws Exception {
+  private void runWithMoves(LocalNodes nodes, Clients clients, Workload.Giant giant)
+      throws Exception {
     AtomicBoolean isStopping = new AtomicBoolean(!isMovingPartitions);
     PartitionMoves moves =
         new PartitionMoves(nodes, clients, new SplittableRandom(seed).split(), getOutput());
@@ -199,7 +211,7 @@ public final class CheckCommand implements Callable<Integer> {
                 return true;
               });
       try {
-        runScenario(nodes, clients);
+        runScenario(nodes, clients, giant);
       } finally {
         isStopping.set(true);
       }
@@ -207,7 +219,8 @@ public final class CheckCommand implements Callable<Integer> {
     }
   }
 
-  private void runScenario(LocalNodes nodes, Clients clients) throws Exception {
+  private void runScenario(LocalNodes nodes, Clients clients, Workload.Giant giant)
+      throws Exception {
     getOutput().printf("%s load started%n", Instant.now());
     Duration duration = Duration.ofSeconds(durationSeconds);
     if (faultLog != null) {
@@ -222,8 +235,13 @@ public final class CheckCommand implements Callable<Integer> {
       List<FaultKind> kinds =
           new ArrayList<>(faultKinds == null ? listAvailableFaults() : faultKinds);
       kinds.removeIf(kind -> isMovingPartitions && kind == FaultKind.PARTITION_MOVE);
-      new FaultInjector(nodes, clients, seed, getOutput())
-          .injectFaults(kinds, roles, duration, minFaultCount);
+      new FaultInjector(nodes, clients, giant, seed, getOutput())
+          .injectFaults(
+              kinds,
+              roles,
+              workloadOptions.usesImages() ? importSteps : List.of(),
+              duration,
+              minFaultCount);
     }
     getOutput().printf("%s load is ending%n", Instant.now());
   }

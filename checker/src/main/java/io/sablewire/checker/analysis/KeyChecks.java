@@ -45,12 +45,9 @@ record KeyChecks(DomainEvents events, DomainModel model) {
     }
   }
 
-  /** Checks a read of a domain that never has an open sweep. */
-  void checkExactKeys(KeyRead read) {
+  /** Reports a read that equals no version, with the promise that its differences suggest. */
+  void reportWrongKeys(KeyRead read) {
     SortedMap<String, String> expected = model.computeKeys(read.version(), read.name());
-    if (expected.equals(read.keys())) {
-      return;
-    }
     Set<Long> zoneIds =
         model.listZones(read.version(), "").stream().map(ZoneState::id).collect(toSet());
     Promise promise = Promise.EXACT;
@@ -61,7 +58,9 @@ record KeyChecks(DomainEvents events, DomainModel model) {
             .map(KeyFormat::decodeZoneId)
             .allMatch(zoneIds::contains)) {
       promise = Promise.ZONE_ID;
-    } else if (read.name() == null && zoneIds.stream().anyMatch(id -> hasPartialEdit(read, id))) {
+    } else if (read.name() == null
+        && (zoneIds.stream().anyMatch(id -> hasPartialEdit(read, id))
+            || hasPartialImport(read, expected))) {
       promise = Promise.ATOMIC;
     }
     compareKeys(promise, describeRead(read), expected, read.keys());
@@ -80,12 +79,28 @@ record KeyChecks(DomainEvents events, DomainModel model) {
         > 1;
   }
 
+  /** Returns whether each key is as before or after the last import, and both kinds exist. */
+  private boolean hasPartialImport(KeyRead read, Map<String, String> expected) {
+    long importVersion = model.getImportVersion(read.version());
+    if (importVersion == 0) {
+      return false;
+    }
+    Map<String, String> before = model.computeKeys(importVersion - 1, null);
+    return !before.equals(read.keys())
+        && listDifferingKeys(expected, read.keys()).stream()
+            .allMatch(key -> Objects.equals(before.get(key), read.keys().get(key)));
+  }
+
+  private static List<String> listDifferingKeys(
+      Map<String, String> expected, Map<String, String> actual) {
+    return Sets.union(expected.keySet(), actual.keySet()).stream()
+        .filter(key -> !Objects.equals(expected.get(key), actual.get(key)))
+        .toList();
+  }
+
   private void compareKeys(
       Promise promise, String context, Map<String, String> expected, Map<String, String> actual) {
-    List<String> keys =
-        Sets.union(expected.keySet(), actual.keySet()).stream()
-            .filter(key -> !Objects.equals(expected.get(key), actual.get(key)))
-            .toList();
+    List<String> keys = listDifferingKeys(expected, actual);
     if (!keys.isEmpty()) {
       String key = keys.getFirst();
       events.reportViolation(

@@ -14,6 +14,7 @@ import io.sablewire.checker.history.Event;
 import io.sablewire.checker.history.Event.Count;
 import io.sablewire.checker.history.Event.DatabaseRead;
 import io.sablewire.checker.history.Event.Fault;
+import io.sablewire.checker.history.Event.KeptEditCount;
 import io.sablewire.checker.history.Event.Propagation;
 import io.sablewire.checker.history.Event.Violation;
 import io.sablewire.checker.history.Event.Write;
@@ -91,7 +92,7 @@ public final class Report {
     output.println("events: " + eventCounts);
     output.println("counts: " + counts);
     output.printf(
-        "%-34s %6s %7s %12s %14s %14s%n",
+        "%-42s %6s %7s %12s %14s %14s%n",
         "window", "faults", "edits", "saved p99 ms", "visible p99 ms", "visible max ms");
     latencyRows.forEach(output::println);
     examples.stream()
@@ -115,7 +116,9 @@ public final class Report {
     String suffix = event instanceof Write write ? " " + write.outcome() : "";
     eventCounts.add(event.getClass().getSimpleName() + suffix);
     if (event instanceof Count count) {
-      counts.merge(count.name(), count.amount(), Long::sum);
+      addCount(count);
+    } else if (event instanceof KeptEditCount kept) {
+      counts.merge("kept_edits", kept.rrsetCount(), Long::sum);
     } else if (event instanceof Write write
         && write.operation() instanceof RollBackZone
         && write.outcome() == Event.Outcome.SAVED) {
@@ -123,6 +126,10 @@ public final class Report {
     } else if (event instanceof Write write && write.detail().contains("\"status\":429")) {
       counts.merge("refused_as_overloaded", 1L, Long::sum);
     }
+  }
+
+  private void addCount(Count count) {
+    counts.merge(count.name(), count.amount(), Long::sum);
   }
 
   private void addViolation(Violation violation) {
@@ -146,7 +153,8 @@ public final class Report {
         .ifPresent(
             model -> {
               new KeyChecks(events, model).checkFinalState(database);
-              new OrderChecks(events, model).checkReads();
+              new ImportChecks(events, model).checkImports();
+              new OrderChecks(events, model).checkReads().forEach(this::addCount);
             });
   }
 
@@ -197,7 +205,7 @@ public final class Report {
       List<Propagation> samples,
       ToLongFunction<Propagation> visibleTime) {
     latencyRows.add(
-        "%-34s %6d %7d %12d %14d %14d"
+        "%-42s %6d %7d %12d %14d %14d"
             .formatted(
                 window,
                 faultCount,

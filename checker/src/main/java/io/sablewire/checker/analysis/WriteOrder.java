@@ -68,7 +68,6 @@ final class WriteOrder {
       if (write.end() < latestStart) {
         events.reportViolation(DURABLE, "a lower version was sent after the reply to " + write);
       }
-      checkKeptEdits(events, model, write);
       latestStart = Math.max(latestStart, write.start());
       try {
         model.applyWrite(write);
@@ -78,18 +77,6 @@ final class WriteOrder {
       }
     }
     return Optional.of(model);
-  }
-
-  /** An import must replace each write that was answered before it was sent. */
-  private static void checkKeptEdits(DomainEvents events, DomainModel model, Write write) {
-    if (write.operation() instanceof ImportZone upload && upload.startVersion() != null) {
-      for (long version = upload.startVersion() + 1; version <= model.getLastVersion(); version++) {
-        if (model.getWrite(version).end() < write.start()) {
-          events.reportViolation(
-              DURABLE, "version=%d preceded, but was kept by %s".formatted(version, write));
-        }
-      }
-    }
   }
 
   /** Returns, for each version, when a reply or a read first showed it or a later one. */

@@ -23,9 +23,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.stream.Stream;
 
 /**
  * Calls the HTTP API. A retry of a write goes to the next node; other calls temporarily skip a node
@@ -43,6 +46,7 @@ public final class ApiCaller {
   private final HttpCaller http;
   private final List<String> urls;
   private final AtomicLongArray failureTimes;
+  private final Map<Long, String> importUrlsByZoneId = new ConcurrentHashMap<>();
   private final Cache<String, Integer> lastNodeIndexByKey =
       CacheBuilder.newBuilder().maximumSize(100_000).build();
 
@@ -50,6 +54,11 @@ public final class ApiCaller {
     this.http = http;
     this.urls = urls;
     failureTimes = new AtomicLongArray(urls.size());
+  }
+
+  /** Returns a caller that sends every request to the same node. */
+  public ApiCaller selectOneNode() {
+    return new ApiCaller(http, List.of(urls.get(chooseNodeIndex(Map.of()))));
   }
 
   /** Sends {@code operation} once, with an idempotency key of its own. */
@@ -67,8 +76,14 @@ public final class ApiCaller {
       String domain, Operation operation, Map<String, String> headers)
       throws IOException, InterruptedException {
     Call call = createCall(domain, operation);
-    return sendToAnyNode(
-        call.method(), ZONES + call.zonePath(), call.body(), call.timeout(), headers);
+    int index = chooseNodeIndex(headers);
+    if (operation instanceof ImportZone upload) {
+      importUrlsByZoneId.put(upload.zoneId(), urls.get(index));
+    } else if (operation instanceof RollBackZone rollback) {
+      importUrlsByZoneId.put(rollback.zoneId(), urls.get(index));
+    }
+    return sendToNode(
+        index, call.method(), ZONES + call.zonePath(), call.body(), call.timeout(), headers);
   }
 
   private static Call createCall(String domain, Operation operation) throws IOException {
@@ -104,14 +119,18 @@ public final class ApiCaller {
       case ImportZone upload ->
           new Call(
               "PUT",
-              "/" + upload.zoneId() + "/zonefile?allow_mass_deletion=true",
+              "/"
+                  + upload.zoneId()
+                  + "/zonefile?allow_mass_deletion=true"
+                  + (upload.importsApex() ? "&apex=import" : ""),
               formatZoneFile(upload),
               IMPORT_TIMEOUT);
       case RollBackZone rollback ->
-          createJsonCall(
+          new Call(
               "POST",
               "/" + rollback.zoneId() + "/rollback",
-              Map.of("version", rollback.undoneVersion()));
+              History.JSON.writeValueAsString(Map.of("version", rollback.undoneVersion())),
+              IMPORT_TIMEOUT);
       case RebuildZone rebuild ->
           new Call("POST", "/" + rebuild.zoneId() + "/rebuild", "", TIMEOUT);
       case DeleteZone delete -> new Call("DELETE", "/" + delete.zoneId(), "", TIMEOUT);
@@ -146,6 +165,29 @@ public final class ApiCaller {
     return fetchJson("/%d/changes/%d?wait_ms=1000".formatted(zoneId, version));
   }
 
+  /** Returns the zone's newest import jobs, newest first. */
+  public List<JsonNode> listImportJobs(long zoneId) throws IOException, InterruptedException {
+    return fetchJson("/" + zoneId + "/imports").required("imports").valueStream().toList();
+  }
+
+  public HttpCaller.Response cancelImportJob(long zoneId, long jobId)
+      throws IOException, InterruptedException {
+    String path = "%s/%d/imports/%d".formatted(ZONES, zoneId, jobId);
+    return sendToAnyNode("DELETE", path, "", TIMEOUT);
+  }
+
+  /** Sends an import that can never be saved. */
+  public HttpCaller.Response sendMalformedImport(long zoneId)
+      throws IOException, InterruptedException {
+    String path = "%s/%d/zonefile".formatted(ZONES, zoneId);
+    return sendToAnyNode("PUT", path, "malformed 300 IN A\n", TIMEOUT);
+  }
+
+  /** Returns the URL of the node that received the latest import or rollback of the zone. */
+  public Optional<String> findImportUrl(long zoneId) {
+    return Optional.ofNullable(importUrlsByZoneId.get(zoneId));
+  }
+
   public List<JsonNode> listZones(String domain) throws IOException, InterruptedException {
     return fetchJson("?name=" + domain).required("zones").valueStream().toList();
   }
@@ -176,8 +218,7 @@ public final class ApiCaller {
 
   private JsonNode requestJson(String method, String path, String body)
       throws IOException, InterruptedException {
-    HttpCaller.Response response =
-        sendToAnyNode(method, path, body, TIMEOUT.multipliedBy(3), Map.of());
+    HttpCaller.Response response = sendToAnyNode(method, path, body, TIMEOUT.multipliedBy(3));
     if (response.statusCode() >= 300) {
       throw new IOException(
           "path=%s: %d %s".formatted(path, response.statusCode(), response.body()));
@@ -186,9 +227,19 @@ public final class ApiCaller {
   }
 
   private HttpCaller.Response sendToAnyNode(
-      String method, String path, String body, Duration timeout, Map<String, String> headers)
+      String method, String path, String body, Duration timeout)
       throws IOException, InterruptedException {
-    int index = chooseNodeIndex(headers);
+    return sendToNode(chooseNodeIndex(Map.of()), method, path, body, timeout, Map.of());
+  }
+
+  private HttpCaller.Response sendToNode(
+      int index,
+      String method,
+      String path,
+      String body,
+      Duration timeout,
+      Map<String, String> headers)
+      throws IOException, InterruptedException {
     try {
       return http.sendRequest(method, urls.get(index) + path, body, timeout, headers);
     } catch (IOException e) {
@@ -225,9 +276,27 @@ public final class ApiCaller {
   }
 
   private static String formatZoneFile(ImportZone upload) {
+    Map<String, Object> settings = upload.computeSettings();
+    // The serial 1 is never ahead of the zone's own, and so does not replace it.
+    String apex =
+        settings.isEmpty()
+            ? ""
+            : "@ %s IN SOA %s %s 1 %s %s %s %s\n@ %s IN NS %2$s\n"
+                .formatted(
+                    Stream.of(
+                            "soa_ttl",
+                            "soa_mname",
+                            "soa_rname",
+                            "soa_refresh",
+                            "soa_retry",
+                            "soa_expire",
+                            "soa_minimum",
+                            "ns_ttl")
+                        .map(settings::get)
+                        .toArray());
     return upload.listNames().stream()
         .flatMap(name -> upload.findRRsets(name).stream())
         .map(rrset -> rrset.name() + " " + rrset.ttl() + " IN TXT " + rrset.records().getFirst())
-        .collect(joining("\n", "", "\n"));
+        .collect(joining("\n", apex, "\n"));
   }
 }

@@ -3,6 +3,7 @@ package io.sablewire.checker.client;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sablewire.checker.history.Event.DnsRead;
 import io.sablewire.checker.history.Event.KeyRead;
+import io.sablewire.checker.history.Event.KeyScan;
 import io.sablewire.checker.history.Event.OwnerRead;
 import io.sablewire.checker.history.History;
 import io.sablewire.checker.history.RRset;
@@ -28,6 +29,7 @@ import org.xbill.DNS.Type;
 /** Reads from one edge node and records each answer. Throws if the node does not answer. */
 public record EdgeReader(Cluster.Node node, HttpCaller http, History history) {
   private static final Duration TIMEOUT = Duration.ofMillis(1500);
+  private static final Duration SCAN_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration QUIESCENT_TIMEOUT = Duration.ofSeconds(60);
   private static final int SOA_NUMBER_BYTES = 20;
 
@@ -59,11 +61,6 @@ public record EdgeReader(Cluster.Node node, HttpCaller http, History history) {
     long start = History.readClock();
     HttpCaller.Response response = http.fetchResponse(url, quiescent ? QUIESCENT_TIMEOUT : TIMEOUT);
     long end = History.readClock();
-    SortedMap<String, String> keys = new TreeMap<>();
-    for (String line : response.body().lines().toList()) {
-      JsonNode entry = History.JSON.readTree(line);
-      keys.put(entry.required("key").asText(), entry.required("value").asText());
-    }
     KeyRead read =
         new KeyRead(
             domain,
@@ -75,9 +72,32 @@ public record EdgeReader(Cluster.Node node, HttpCaller http, History history) {
             minSequence,
             name,
             quiescent,
-            keys);
+            parseKeys(response));
     history.appendEvent(read);
     return read;
+  }
+
+  /** Reads all keys of a large domain, and records only their hash. */
+  public void scanKeys(String domain) throws IOException, InterruptedException {
+    long start = History.readClock();
+    HttpCaller.Response response =
+        http.fetchResponse(node.adminUrl() + "/v1/domains/" + domain + "/keys", SCAN_TIMEOUT);
+    long end = History.readClock();
+    SortedMap<String, String> keys = parseKeys(response);
+    long version = response.getNumericHeader("Sablewire-Version");
+    history.appendEvent(
+        new KeyScan(
+            domain, node.name(), start, end, version, keys.size(), KeyFormat.hashKeys(keys)));
+  }
+
+  private static SortedMap<String, String> parseKeys(HttpCaller.Response response)
+      throws IOException {
+    SortedMap<String, String> keys = new TreeMap<>();
+    for (String line : response.body().lines().toList()) {
+      JsonNode entry = History.JSON.readTree(line);
+      keys.put(entry.required("key").asText(), entry.required("value").asText());
+    }
+    return keys;
   }
 
   /** Queries TXT at {@code name}, or SOA if it is empty. SERVFAIL counts as no answer. */

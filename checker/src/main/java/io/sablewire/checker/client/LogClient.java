@@ -85,6 +85,17 @@ public final class LogClient implements AutoCloseable {
     return leaders.toString();
   }
 
+  /** Returns the Kafka client id of the builder that owns {@code partition}; empty if none does. */
+  public String findBuilderClientId(int partition) throws ExecutionException, InterruptedException {
+    TopicPartition expected = new TopicPartition(CHANGE_TOPIC, partition);
+    return admin.describeConsumerGroups(List.of(BUILDER_GROUP)).all().get().values().stream()
+        .flatMap(group -> group.members().stream())
+        .filter(member -> member.assignment().topicPartitions().contains(expected))
+        .map(MemberDescription::clientId)
+        .findAny()
+        .orElse("");
+  }
+
   @Override
   public void close() {
     producer.close(Duration.ZERO);

@@ -1,6 +1,7 @@
 package io.sablewire.checker.faults;
 
 import static io.sablewire.checker.workload.OperationGenerator.pickElement;
+import static java.util.stream.Collectors.joining;
 
 import com.google.common.base.Ascii;
 import io.sablewire.checker.client.Clients;
@@ -10,6 +11,7 @@ import io.sablewire.checker.client.Retries;
 import io.sablewire.checker.history.Event.Fault;
 import io.sablewire.checker.history.History;
 import io.sablewire.checker.history.Promise;
+import io.sablewire.checker.workload.Workload;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -24,13 +26,18 @@ import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.ExecutionException;
+import org.jspecify.annotations.Nullable;
 
 /** Injects one fault at a time, and waits for recovery before the next. */
 public final class FaultInjector {
   private static final Duration INTERVAL = Duration.ofSeconds(2);
   private static final Duration MAX_LEADER_LOCK_TTL = Duration.ofSeconds(6);
 
-  private record Target(FaultKind kind, String role) {}
+  private record Target(FaultKind kind, String role, @Nullable ImportStep step) {
+    String formatLabel() {
+      return Ascii.toLowerCase(kind + " " + role + (step == null ? "" : " at " + step));
+    }
+  }
 
   private final LocalNodes nodes;
   private final Clients clients;
@@ -38,10 +45,12 @@ public final class FaultInjector {
   private final RelayFaults relayFaults;
   private final NetworkFaults networkFaults;
   private final PartitionMoves partitionMoves;
+  private final ImportFaults importFaults;
   private final SplittableRandom random;
   private final PrintWriter output;
 
-  public FaultInjector(LocalNodes nodes, Clients clients, long seed, PrintWriter output) {
+  public FaultInjector(
+      LocalNodes nodes, Clients clients, Workload.Giant giant, long seed, PrintWriter output) {
     this.nodes = nodes;
     this.clients = clients;
     this.output = output;
@@ -50,19 +59,31 @@ public final class FaultInjector {
     random = new SplittableRandom(seed);
     networkFaults = new NetworkFaults(clients.cluster(), random, output);
     partitionMoves = new PartitionMoves(nodes, clients, random, output);
+    importFaults = new ImportFaults(nodes, clients, random, giant.domain(), giant.zoneId());
   }
 
-  /** Injects each pair of kind and role once, in random order, before it repeats any. */
+  /**
+   * Injects each combination of kind, role and step once, in random order, before it repeats any.
+   */
   public void injectFaults(
-      Collection<FaultKind> kinds, Collection<String> roles, Duration duration, int minFaultCount)
+      Collection<FaultKind> kinds,
+      Collection<String> roles,
+      Collection<ImportStep> steps,
+      Duration duration,
+      int minFaultCount)
       throws IOException, InterruptedException {
     List<Target> targets = new ArrayList<>();
     for (FaultKind kind : kinds) {
       for (String role : kind.roles) {
         if (roles.contains(role)
             && (kind != FaultKind.PARTITION_MOVE || clients.database().urls().size() > 1)
-            && listCandidates(new Target(kind, role)).size() >= getMinNodeCount(kind, role)) {
-          targets.add(new Target(kind, role));
+            && listCandidates(kind, role).size() >= getMinNodeCount(kind, role)) {
+          if (kind.listImportSteps().isEmpty()) {
+            targets.add(new Target(kind, role, null));
+          }
+          kind.listImportSteps().stream()
+              .filter(steps::contains)
+              .forEach(step -> targets.add(new Target(kind, role, step)));
         }
       }
     }
@@ -78,7 +99,11 @@ public final class FaultInjector {
       }
       Target target = targets.get(index % targets.size());
       try {
-        injectAndRecover(target);
+        if (target.step() == null) {
+          injectAndRecover(target);
+        } else {
+          injectAtStep(target, target.step());
+        }
       } catch (IOException | SQLException | ExecutionException e) {
         clients.history().appendViolation(Promise.RECOVERY, target + ": " + e);
         output.printf("%s no recovery from %s: %s%n", Instant.now(), target, e);
@@ -93,31 +118,70 @@ public final class FaultInjector {
     return switch (kind) {
       case EMPTY_DISK, OLD_DISK, LAGGING_STANDBY, STALE_PRIMARY -> 3;
       case RETENTION -> role.equals("edge") ? 3 : 1;
-      case KILL,
-          PAUSE,
-          BLACKHOLE,
-          PARTITION,
-          ONE_WAY_PARTITION,
-          PARTIAL_PARTITION,
-          KILL_ROLE,
-          ROLLING_RESTART,
-          PARTITION_MOVE,
-          UNREADABLE_EVENT,
-          FAILING_BUILD,
-          RELAY_KILL,
-          RELAY_OLD_DISK,
-          RELAY_PARENT_LOSS ->
-          1;
+      default -> 1;
     };
   }
 
-  private List<Node> listCandidates(Target target) throws IOException, InterruptedException {
-    return target.kind().needsRelay() ? relayFaults.listRelays() : nodes.findNodes(target.role());
+  private List<Node> listCandidates(FaultKind kind, String role)
+      throws IOException, InterruptedException {
+    if (kind.needsRelay()) {
+      return relayFaults.listRelays();
+    }
+    List<Node> candidates = new ArrayList<>(nodes.findNodes(role));
+    if (role.equals("edge") && (kind == FaultKind.IMPORT_KILL || kind == FaultKind.IMPORT_PAUSE)) {
+      candidates.removeAll(relayFaults.listRelays());
+    }
+    return candidates;
+  }
+
+  private void injectAtStep(Target target, ImportStep step)
+      throws IOException, SQLException, ExecutionException, InterruptedException {
+    List<Node> candidates =
+        importFaults.listInvolvedNodes(listCandidates(target.kind(), target.role()));
+    Duration downtime = Duration.ofSeconds(random.nextInt(4, 10));
+    boolean hitsAllNodes =
+        (target.kind() == FaultKind.IMAGE_LOSS || target.kind() == FaultKind.IMAGE_BLOCK)
+            && random.nextBoolean();
+    ImportFaults.Job job = importFaults.waitForStep(step);
+    List<Node> victims =
+        hitsAllNodes ? candidates : List.of(importFaults.selectNode(candidates, job));
+    String names = victims.stream().map(Node::name).collect(joining(" "));
+    output.printf("%s %s: %s, jobId=%d%n", Instant.now(), target.formatLabel(), names, job.id());
+    long start = History.readClock();
+    try {
+      switch (target.kind()) {
+        case IMPORT_KILL, IMPORT_RELAY_KILL -> restartKilledNode(victims.getFirst(), downtime);
+        case IMPORT_PAUSE, IMPORT_RELAY_PAUSE -> pauseNodes(victims, downtime, () -> true);
+        case IMPORT_CANCEL -> importFaults.cancelJob(job);
+        case IMAGE_DELETION -> ImportFaults.deleteImages(victims.getFirst());
+        case IMAGE_BLOCK -> ImportFaults.blockImages(victims, downtime.multipliedBy(3));
+        case IMAGE_LOSS -> {
+          nodes.killNodes(victims);
+          for (Node node : victims) {
+            ImportFaults.deleteImages(node);
+          }
+          nodes.runLocalCommand("up");
+        }
+        default -> throw new IllegalArgumentException("target=" + target + " has no step");
+      }
+      nodes.waitUntilReady();
+    } finally {
+      clients
+          .history()
+          .appendEvent(new Fault(target.formatLabel(), names, start, History.readClock()));
+    }
+  }
+
+  private void restartKilledNode(Node node, Duration downtime)
+      throws IOException, InterruptedException {
+    nodes.killNodes(List.of(node));
+    Thread.sleep(random.nextBoolean() ? downtime : Duration.ZERO);
+    nodes.startNode(node);
   }
 
   private void injectAndRecover(Target target)
       throws IOException, SQLException, ExecutionException, InterruptedException {
-    List<Node> candidates = listCandidates(target);
+    List<Node> candidates = listCandidates(target.kind(), target.role());
     List<String> primaries = target.role().equals("database") ? nodes.listPrimaries() : List.of();
     boolean isPrimary =
         !primaries.isEmpty() && (random.nextInt(3) > 0 || target.kind() == FaultKind.STALE_PRIMARY);
@@ -130,7 +194,7 @@ public final class FaultInjector {
                         candidates.size() == 1 || primaries.contains(other.name()) == isPrimary)
                 .toList());
     Duration downtime = Duration.ofSeconds(random.nextInt(4, 10));
-    String kind = Ascii.toLowerCase(target.kind() + " " + target.role());
+    String kind = target.formatLabel();
     output.printf("%s %s: %s%s%n", Instant.now(), kind, node.name(), isPrimary ? " (primary)" : "");
     long start = History.readClock();
     try {
@@ -148,11 +212,7 @@ public final class FaultInjector {
       relayFaults.throttleRelay(node, downtime);
     }
     switch (target.kind()) {
-      case KILL, RELAY_KILL -> {
-        nodes.killNodes(List.of(node));
-        Thread.sleep(random.nextBoolean() ? downtime : Duration.ZERO);
-        nodes.startNode(node);
-      }
+      case KILL, RELAY_KILL -> restartKilledNode(node, downtime);
       case PAUSE -> pauseNodes(List.of(node), downtime, () -> true);
       case BLACKHOLE, PARTITION, ONE_WAY_PARTITION, PARTIAL_PARTITION ->
           networkFaults.cutOffNode(target.kind(), node, downtime);
@@ -200,6 +260,7 @@ public final class FaultInjector {
       case RETENTION -> expireLog(node, downtime);
       case UNREADABLE_EVENT -> dataFaults.publishUnreadableEvents(random);
       case FAILING_BUILD -> dataFaults.failBuilds(downtime);
+      default -> throw new IllegalArgumentException("target=" + target + " needs a step");
     }
   }
 

@@ -2,6 +2,7 @@ package io.sablewire.checker.faults;
 
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 
 /** The faults that the checker injects on one machine, and the roles that each applies to. */
 public enum FaultKind {
@@ -30,7 +31,22 @@ public enum FaultKind {
   /** These three first make a relay lag. */
   RELAY_KILL("edge"),
   RELAY_OLD_DISK("edge"),
-  RELAY_PARENT_LOSS("edge");
+  RELAY_PARENT_LOSS("edge"),
+  /** This and the following kinds wait for an {@link ImportStep}. Their edge node is a root. */
+  IMPORT_KILL("api", "builder", "edge", "database"),
+  IMPORT_PAUSE("api", "builder", "edge", "database"),
+  IMPORT_RELAY_KILL("edge"),
+  IMPORT_RELAY_PAUSE("edge"),
+  IMPORT_CANCEL("api"),
+  /** Deletes the image files of any one running edge node. */
+  IMAGE_DELETION("edge"),
+  /** Restarts one or all edge nodes without their image files. */
+  IMAGE_LOSS("edge"),
+  /**
+   * One edge node cannot store images, so it lacks one at the switch; or none can, so the zone is
+   * held.
+   */
+  IMAGE_BLOCK("edge");
 
   @SuppressWarnings("ImmutableEnumChecker") // List.of is immutable.
   final List<String> roles;
@@ -45,7 +61,17 @@ public enum FaultKind {
         || !EnumSet.range(BLACKHOLE, PARTIAL_PARTITION).contains(this);
   }
 
+  /** Returns the steps that the fault is aimed at; none if it is injected at any time. */
+  Set<ImportStep> listImportSteps() {
+    if (this == IMAGE_BLOCK) {
+      return EnumSet.of(ImportStep.LOAD, ImportStep.COMPILE);
+    } else if (this == IMAGE_DELETION || this == IMAGE_LOSS) {
+      return EnumSet.range(ImportStep.DISTRIBUTION, ImportStep.SWITCH);
+    }
+    return compareTo(IMPORT_KILL) >= 0 ? EnumSet.allOf(ImportStep.class) : Set.of();
+  }
+
   boolean needsRelay() {
-    return this == RELAY_KILL || this == RELAY_OLD_DISK || this == RELAY_PARENT_LOSS;
+    return name().contains("RELAY");
   }
 }

@@ -114,7 +114,7 @@ public record LocalNodes(Path directory) {
     for (Node node : nodes) {
       processes.addAll(listProcesses(node));
     }
-    sendSignal("KILL", processes);
+    processes.forEach(ProcessHandle::destroyForcibly);
     // The kernel closes a killed process's files shortly after the signal is sent.
     Thread.sleep(500);
   }

@@ -1,6 +1,7 @@
 package io.sablewire.checker.history;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
 import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
@@ -43,14 +44,51 @@ public sealed interface Event {
       long version,
       long createdZoneId,
       String detail)
-      implements Event {}
+      implements Event {
+    public Write withOperation(Operation other) {
+      return new Write(domain, start, end, other, outcome, version, createdZoneId, detail);
+    }
+  }
 
   /** The {@code changes} row of a version that no reply named, and the start of its import job. */
   record ChangeRow(
       String domain, long version, long zoneId, String signature, @Nullable Long startVersion)
+      implements Event {}
+
+  /** The reply to the import with {@code version} had this {@code kept_edit_count}. */
+  record KeptEditCount(String domain, long version, long rrsetCount) implements Event {}
+
+  /**
+   * The API showed an import job in a new state.
+   *
+   * @param state {@code staging}, or how the job has ended
+   * @param phase empty once the job has ended
+   * @param version that of the commit, or 0
+   */
+  record JobRead(
+      String domain,
+      long start,
+      long end,
+      String jobId,
+      String state,
+      String phase,
+      long version,
+      String error)
       implements Event {
-    public ChangeRow(String domain, long version, long zoneId, String signature) {
-      this(domain, version, zoneId, signature, null);
+    public static JobRead parse(String domain, long start, JsonNode job) {
+      return new JobRead(
+          domain,
+          start,
+          History.readClock(),
+          job.required("import_id").asText(),
+          job.required("state").asText(),
+          job.path("phase").asText(),
+          job.path("version").asLong(),
+          job.path("error").toString());
+    }
+
+    public boolean hasEnded() {
+      return !state.equals("staging");
     }
   }
 
@@ -71,6 +109,11 @@ public sealed interface Event {
       @Nullable String name,
       boolean quiescent,
       SortedMap<String, String> keys)
+      implements EdgeRead {}
+
+  /** All keys of a large domain, as the sum that {@code KeyFormat.hashKeys} computes. */
+  record KeyScan(
+      String domain, String node, long start, long end, long version, long keyCount, long hash)
       implements EdgeRead {}
 
   /** {@code zoneId} is 0 if the domain has no owner. */

@@ -5,6 +5,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -22,28 +23,55 @@ public sealed interface Operation {
   record UpdateStatus(long zoneId, String status) implements Operation {}
 
   /**
-   * Replaces all records with TXT names {@code n0...}, omitting a tenth that varies by import.
+   * Replaces all records with TXT names {@code n0...}, omitting a tenth that varies by {@code
+   * baseId}. Two imports with one {@code baseId} differ in at most about 2,000 names.
    *
+   * @param importsApex whether the file's SOA and NS become settings
    * @param startVersion the version after which edits are kept; null until the import is saved
    */
-  record ImportZone(long zoneId, long importId, int nameCount, @Nullable Long startVersion)
+  record ImportZone(
+      long zoneId,
+      long importId,
+      long baseId,
+      int nameCount,
+      boolean importsApex,
+      @Nullable Long startVersion)
       implements Operation {
-    public ImportZone(long zoneId, long importId, int nameCount) {
-      this(zoneId, importId, nameCount, null);
-    }
+    private static final Pattern NAME = Pattern.compile("n\\d+");
+    private static final int MAX_VARIED_NAME_COUNT = 1000;
 
     public ImportZone withStartVersion(@Nullable Long version) {
-      return new ImportZone(zoneId, importId, nameCount, version);
+      return new ImportZone(zoneId, importId, baseId, nameCount, importsApex, version);
     }
 
     public List<RRset> findRRsets(String name) {
-      if (!name.matches("n\\d+")) {
+      if (!NAME.matcher(name).matches()) {
         return List.of();
       }
       int index = Integer.parseInt(name.substring(1));
-      return index < nameCount && (index + importId) % 10 != 0
-          ? List.of(RRset.createText(name, importId + "-" + index))
+      int stride = Math.max(3, nameCount / MAX_VARIED_NAME_COUNT);
+      long valueId = (index + importId) % stride == 0 ? importId : baseId;
+      return index < nameCount && (index + valueId) % 10 != 0
+          ? List.of(RRset.createText(name, valueId + "-" + index))
           : List.of();
+    }
+
+    /** Returns the settings that the file has. No edit writes the same values. */
+    public Map<String, Object> computeSettings() {
+      int number = 1000 + (int) (importId % 1_000_000);
+      String server = "ns" + number + ".checker.test.";
+      return !importsApex
+          ? Map.of()
+          : Map.of(
+              "nameservers", List.of(server),
+              "ns_ttl", number,
+              "soa_ttl", number,
+              "soa_mname", server,
+              "soa_rname", server,
+              "soa_refresh", number + 1,
+              "soa_retry", number,
+              "soa_expire", number + 2,
+              "soa_minimum", number);
     }
 
     public List<String> listNames() {

@@ -6,10 +6,16 @@ public enum Promise {
   DURABLE,
   /** Once input is quiet, edge keys equal a full rebuild of the database, byte for byte. */
   FINAL_BYTES,
-  /** Keys and answers are those of the version that the node reports. */
+  /** Keys and answers are those of the reported version or, in a held zone, of an earlier one. */
   EXACT,
-  /** The names of one change appear together. */
+  /** The names of one change appear together, whatever its size. */
   ATOMIC,
+  /**
+   * An import keeps the RRsets and settings that were edited after its job began, and no others.
+   */
+  KEPT_EDITS,
+  /** A zone has one import job at a time. Once loaded, it commits unless it is cancelled. */
+  IMPORT_JOB,
   /** No node serves a name or a serial at an older version than it has served. */
   MONOTONIC,
   /** A reader that passes min_sequence never reads backward across nodes. */

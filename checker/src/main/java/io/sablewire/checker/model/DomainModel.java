@@ -1,5 +1,7 @@
 package io.sablewire.checker.model;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Range;
 import io.sablewire.checker.history.Event.Write;
 import io.sablewire.checker.history.Operation.CreateZone;
@@ -24,8 +26,8 @@ import org.jspecify.annotations.Nullable;
 
 /** What a domain must look like at each version, given the writes that took those versions. */
 public final class DomainModel {
-  /** A full build of more RRsets is not atomic. */
-  public static final int SWEEP_THRESHOLD = 20_000;
+  /** A zone with more RRsets is replaced by an image, and is held if that was not staged. */
+  private static final int IMAGE_THRESHOLD = 20_000;
 
   /** A query name that only {@link #WILDCARD_NAME} can answer. */
   public static final String WILDCARD_QUERY_NAME = "query.wild";
@@ -36,7 +38,9 @@ public final class DomainModel {
   private final List<Write> writes = new ArrayList<>();
   private final Map<Long, ZoneTimeline> zones = new HashMap<>();
   private final SerialTimeline serials = new SerialTimeline();
-  private boolean isOversized;
+  // Imports and rollbacks, and those of them that may need an image.
+  private final NavigableSet<Long> importVersions = new TreeSet<>(List.of(0L));
+  private final NavigableSet<Long> imageVersions = new TreeSet<>(List.of(0L));
 
   public DomainModel(String domain) {
     this.domain = domain;
@@ -57,17 +61,22 @@ public final class DomainModel {
         }
         changeStatus(zone, version, create.status());
       }
-      case EditRecords edit ->
-          edit.rrsets().forEach(rrset -> getZone(edit.zoneId()).replaceRRset(version, rrset));
+      case EditRecords edit -> getZone(edit.zoneId()).editRecords(version, edit);
       case UpdateSettings update ->
-          getZone(update.zoneId()).patchSettings(version, update.settings());
+          getZone(update.zoneId()).editSettings(version, update.settings());
       case UpdateStatus update -> changeStatus(getZone(update.zoneId()), version, update.status());
       case ImportZone upload -> {
-        getZone(upload.zoneId()).importRecords(version, upload);
-        isOversized |= upload.nameCount() > SWEEP_THRESHOLD;
+        ZoneTimeline zone = getZone(upload.zoneId());
+        // An import that differs in few names is built like an edit.
+        boolean isListed = zone.getImport(version).baseId() == upload.baseId();
+        zone.importRecords(version, upload);
+        recordImport(version, !isListed && upload.nameCount() > IMAGE_THRESHOLD);
       }
-      case RollBackZone rollback ->
-          getZone(rollback.zoneId()).restoreRecords(version, rollback.undoneVersion() - 1);
+      case RollBackZone rollback -> {
+        ZoneTimeline zone = getZone(rollback.zoneId());
+        zone.restoreRecords(version, rollback.undoneVersion() - 1);
+        recordImport(version, zone.getImport(version).nameCount() > IMAGE_THRESHOLD);
+      }
       case RebuildZone rebuild -> getZone(rebuild.zoneId());
       case DeleteZone delete -> getZone(delete.zoneId()).deleteZone(version);
     }
@@ -82,7 +91,26 @@ public final class DomainModel {
     serials.addVersion(version, getZoneId(write), ownerId);
   }
 
-  private static long getZoneId(Write write) {
+  private void recordImport(long version, boolean needsImage) {
+    importVersions.add(version);
+    if (needsImage) {
+      imageVersions.add(version);
+    }
+  }
+
+  /** Returns the model of a product whose imports keep no edits. */
+  public DomainModel createModelWithoutKeptEdits() {
+    DomainModel model = new DomainModel(domain);
+    for (Write write : writes) {
+      model.applyWrite(
+          write.operation() instanceof ImportZone upload
+              ? write.withOperation(upload.withStartVersion(null))
+              : write);
+    }
+    return model;
+  }
+
+  public static long getZoneId(Write write) {
     return switch (write.operation()) {
       case CreateZone _ -> write.createdZoneId();
       case EditRecords edit -> edit.zoneId();
@@ -108,8 +136,32 @@ public final class DomainModel {
     return writes.get((int) version - 1);
   }
 
-  public boolean isOversized() {
-    return isOversized;
+  /** Returns the last import or rollback up to {@code version}, or 0. */
+  public long getImportVersion(long version) {
+    return requireNonNull(importVersions.floor(version));
+  }
+
+  /**
+   * Returns whether a node that reports {@code reportedVersion} may serve {@code version}. It may
+   * be an earlier one only while the zone is held before an import or rollback that needs an image.
+   */
+  public boolean mayServeVersion(long version, long reportedVersion) {
+    return version >= reportedVersion
+        || version < requireNonNull(imageVersions.floor(reportedVersion));
+  }
+
+  public long getKeptEditCount(long version) {
+    return zones.values().stream().mapToLong(zone -> zone.getKeptEditCount(version)).sum();
+  }
+
+  /** Returns the hash of all keys, without compiling a large import for every version. */
+  public long computeKeyHash(long version) {
+    List<ZoneTimeline> existing =
+        zones.values().stream().filter(zone -> zone.existsAt(version)).toList();
+    return KeyFormat.hashKeys(
+            KeyFormat.compileDomain(
+                domain, existing.stream().map(zone -> zone.getEditedState(version)).toList()))
+        + existing.stream().mapToLong(zone -> zone.hashUneditedNames(version)).sum();
   }
 
   /** Returns the existing zones, with the records of {@code name}, or all records if it is null. */
@@ -157,20 +209,6 @@ public final class DomainModel {
                         .map(text -> KeyFormat.encodeRdata("TXT", text))
                         .map(rdata -> KeyFormat.formatRecord(Math.max(minTtl, rrset.ttl()), rdata)))
             .toList());
-  }
-
-  public NavigableSet<Long> listEditVersions(String name) {
-    NavigableSet<Long> versions = new TreeSet<>(List.of(0L));
-    zones.values().forEach(zone -> versions.addAll(zone.listEditVersions(name)));
-    return versions;
-  }
-
-  /** Returns the versions at which {@code name} may get a new value in a domain of one zone. */
-  public NavigableSet<Long> listChangeVersions(String name) {
-    NavigableSet<Long> versions = listEditVersions(name);
-    versions.add(1L);
-    zones.values().forEach(zone -> versions.addAll(zone.listImportVersions()));
-    return versions;
   }
 
   private ZoneTimeline getZone(long zoneId) {

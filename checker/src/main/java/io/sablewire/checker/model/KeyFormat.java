@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.joining;
 
 import com.google.common.base.Splitter;
+import com.google.common.hash.Hashing;
 import com.google.common.net.InetAddresses;
 import io.sablewire.checker.history.RRset;
 import io.sablewire.checker.history.ZoneState;
@@ -72,6 +73,14 @@ public final class KeyFormat {
         .collect(groupingBy(RRset::name))
         .forEach((name, rrsets) -> keys.put(encodeKey(zone.id(), name), encodeRRsets(rrsets)));
     return keys;
+  }
+
+  /** Returns a hash of {@code keys} that is the sum of the hashes of any partition of them. */
+  public static long hashKeys(Map<String, String> keys) {
+    return keys.entrySet().stream()
+        .map(entry -> entry.getKey() + "=" + entry.getValue())
+        .mapToLong(entry -> Hashing.murmur3_128().hashString(entry, US_ASCII).asLong())
+        .sum();
   }
 
   public static String encodeKey(long zoneId, String name) {

@@ -34,7 +34,7 @@ record CounterWatch(Clients clients) {
           Splitter.on(' ')
               .splitToStream(
                   "digests digest_mismatches quarantines priority_batches parent_connections"
-                      + " checkpoints_installed")
+                      + " checkpoints_installed image_bytes_received")
               .map(name -> "sablewire_edge_" + name + "_total")
               .toList());
 

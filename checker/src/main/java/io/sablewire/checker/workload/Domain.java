@@ -2,11 +2,13 @@ package io.sablewire.checker.workload;
 
 import io.sablewire.checker.history.Operation;
 import io.sablewire.checker.history.Operation.EditRecords;
+import io.sablewire.checker.history.Operation.ImportZone;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /** What the clients believe about a domain. It guides the workload, not the analysis. */
 final class Domain {
@@ -15,7 +17,7 @@ final class Domain {
 
   final String name;
 
-  /** The names that are edited and read. */
+  /** The names that are read. Edits write all of them, except in the giant. */
   final List<String> ownerNames;
 
   final Set<Long> zoneIds = ConcurrentHashMap.newKeySet();
@@ -29,6 +31,9 @@ final class Domain {
 
   /** The version of the last saved import or rollback; 0 if there is none. */
   volatile long lastImportVersion;
+
+  /** The last saved import; null if there is none, or a rollback followed it. */
+  volatile @Nullable ImportZone lastImport;
 
   // The changes table cannot tell apart two unknown writes with one signature, so a signature is
   // reserved while its write runs, and for a while after an unknown outcome.

@@ -4,6 +4,7 @@ import static io.sablewire.checker.client.Retries.RECOVERY_TIMEOUT;
 import static io.sablewire.checker.workload.OperationGenerator.pickElement;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.sablewire.checker.client.ApiCaller;
 import io.sablewire.checker.client.Clients;
 import io.sablewire.checker.client.EdgeReader;
 import io.sablewire.checker.client.Retries;
@@ -62,7 +63,19 @@ record Observer(Clients clients) {
           return isInSync;
         });
     try (Tasks tasks = new Tasks(clients.history())) {
-      clients.edges().forEach(edge -> tasks.startTask(() -> readVersion(edge, domain)));
+      for (EdgeReader edge : clients.edges()) {
+        tasks.startTask(() -> readVersion(edge, domain));
+        // Only the serial shows the version of a held zone.
+        tasks.startTask(() -> queryName(edge, domain, ""));
+      }
+    }
+  }
+
+  void scanKeys(EdgeReader edge, Domain domain) throws InterruptedException {
+    try {
+      edge.scanKeys(domain.name);
+    } catch (IOException e) {
+      // A node may refuse to answer at any time.
     }
   }
 
@@ -78,10 +91,12 @@ record Observer(Clients clients) {
   void readZoneState(Domain domain) throws InterruptedException {
     try {
       // The zone does not name unreachable nodes, so the status of its creation is read around it.
-      JsonNode before = clients.api().fetchChangeStatus(domain.firstZoneId, 1);
-      JsonNode zone = clients.api().fetchJson("/" + domain.firstZoneId);
+      // Each API node has its own view of which those are.
+      ApiCaller api = clients.api().selectOneNode();
+      JsonNode before = api.fetchChangeStatus(domain.firstZoneId, 1);
+      JsonNode zone = api.fetchJson("/" + domain.firstZoneId);
       long end = History.readClock();
-      JsonNode after = clients.api().fetchChangeStatus(domain.firstZoneId, 1);
+      JsonNode after = api.fetchChangeStatus(domain.firstZoneId, 1);
       if (isZoneInSync(zone) && countExcludedNodes(before) + countExcludedNodes(after) == 0) {
         clients
             .history()

@@ -48,7 +48,7 @@ public final class OperationGenerator {
     } else if (percentile < 10) {
       return random.nextBoolean() ? createImport(zoneId, 5) : new RebuildZone(zoneId);
     } else if (percentile < 22) {
-      return createSettingsUpdate(random, zoneId, true);
+      return createSettingsUpdate(random, zoneId);
     } else if (percentile < 50) {
       String text = "v" + lastId.incrementAndGet();
       return createEdit(
@@ -80,23 +80,54 @@ public final class OperationGenerator {
     return createEdit(zoneId, List.of(rrset));
   }
 
-  /** Returns an import or a rollback for a domain whose only zone is never deleted. */
+  /** Writes one or two RRsets of two types, or settings: what a concurrent import must keep. */
+  Operation createKeptEdit(RandomGenerator random, long zoneId, List<String> names) {
+    int choice = random.nextInt(8);
+    if (choice < 2) {
+      return createSettingsUpdate(random, zoneId);
+    }
+    EditRecords textEdit = createTextEdit(random, zoneId, names);
+    if (choice < 6) {
+      return textEdit;
+    }
+    String name = pickElement(random, names);
+    RRset address =
+        random.nextInt(4) == 0
+            ? RRset.createDeletion(name, "A")
+            : new RRset(name, "A", 300, List.of("192.0.2." + random.nextInt(256)));
+    return createEdit(
+        zoneId, choice == 6 ? List.of(address) : List.of(address, textEdit.rrsets().getFirst()));
+  }
+
+  /**
+   * Returns a rollback or an import for a domain whose only zone is never deleted. The import's
+   * file equals the previous one, or differs from it in few names or in all.
+   */
   Operation createImportOrRollback(RandomGenerator random, Domain domain, int nameCount) {
+    long zoneId = domain.firstZoneId;
     long undoneVersion = domain.lastImportVersion;
-    return undoneVersion > 0 && random.nextInt(3) == 0
-        ? new RollBackZone(domain.firstZoneId, undoneVersion)
-        : createImport(domain.firstZoneId, nameCount);
+    ImportZone previous = domain.lastImport;
+    int choice = random.nextInt(12);
+    if (undoneVersion > 0 && choice < 3) {
+      return new RollBackZone(zoneId, undoneVersion);
+    } else if (previous != null && choice == 3) {
+      return previous;
+    }
+    long importId = lastId.incrementAndGet();
+    long baseId = previous != null && choice < 7 ? previous.baseId() : importId;
+    return new ImportZone(zoneId, importId, baseId, nameCount, random.nextBoolean(), null);
   }
 
-  ImportZone createImport(long zoneId, int nameCount) {
-    return new ImportZone(zoneId, lastId.incrementAndGet(), nameCount);
+  private ImportZone createImport(long zoneId, int nameCount) {
+    long importId = lastId.incrementAndGet();
+    return new ImportZone(zoneId, importId, importId, nameCount, false, null);
   }
 
-  UpdateSettings createSettingsUpdate(RandomGenerator random, long zoneId, boolean mayChangeTtls) {
+  UpdateSettings createSettingsUpdate(RandomGenerator random, long zoneId) {
     int number = random.nextInt(1, 1000);
     String server = "ns" + number + ".checker.test.";
     Map<String, Object> settings =
-        switch (random.nextInt(mayChangeTtls ? 0 : 2, 8)) {
+        switch (random.nextInt(8)) {
           case 0, 1 -> Map.of("min_ttl", number);
           case 2 -> Map.of("flatten_cnames", number % 2 == 0);
           case 3 -> Map.of("nameservers", List.of(server, "a.checker.test."), "ns_ttl", number);

@@ -40,6 +40,8 @@ public final class Workload {
   private static final int PROBE_RATE = 20;
   private static final int PROBE_HTTP_THREAD_COUNT = 16;
   private static final int GIANT_WRITE_RATE = 10;
+  private static final int JOB_POLL_RATE = 5;
+  private static final double GIANT_SCAN_RATE = 0.5;
   private static final int MEDIUM_WRITE_RATE = 4;
   private static final int MEDIUM_READ_RATE = 4;
   private static final int SIGNED_UPDATE_RATE = 2;
@@ -75,13 +77,18 @@ public final class Workload {
   private final AtomicBoolean hasRewrittenGiant = new AtomicBoolean();
   private final AtomicLong lastUnknownTime = new AtomicLong();
   private final Domain giant;
+  // The others change only by imports.
+  private final List<String> editedGiantNames;
   private final Domain burstDomain;
   private final Domain mediumDomain;
   private final Domain rollbackDomain;
 
+  /** The zone that is rewritten continually. */
+  public record Giant(String domain, long zoneId) {}
+
   /** What happens while the load runs. The load ends when it returns. */
   public interface Scenario {
-    void run() throws Exception;
+    void run(Giant giant) throws Exception;
   }
 
   public Workload(Clients clients, WorkloadOptions options, long seed) {
@@ -92,6 +99,11 @@ public final class Workload {
     writer = new Writer(clients, lastUnknownTime, lateRequests);
     observer = new Observer(clients);
     giant = addDomain("giant", listNames(options.giantNameCount / SAMPLED_NAME_COUNT));
+    editedGiantNames =
+        IntStream.range(0, SAMPLED_NAME_COUNT)
+            .filter(index -> index % 4 != 0)
+            .mapToObj(giant.ownerNames::get)
+            .toList();
     burstDomain = addDomain("burst", listNames(1));
     mediumDomain = addDomain("medium", OperationGenerator.TEXT_NAMES);
     rollbackDomain = addDomain("rollback", listNames(1));
@@ -135,6 +147,13 @@ public final class Workload {
       tasks.startPeriodicTask(seeds.split(), BURST_RATE, 1, this::sendBurst);
       tasks.startPeriodicTask(seeds.split(), REWRITE_RATE, 2, this::rewriteGiant);
       tasks.startPeriodicTask(seeds.split(), GIANT_WRITE_RATE, MAX_RUNNING_READS, this::editGiant);
+      JobWatch jobs = new JobWatch(clients, giant);
+      readers.startPeriodicTask(seeds.split(), JOB_POLL_RATE, 1, (_, _) -> jobs.pollJobs());
+      readers.startPeriodicTask(
+          seeds.split(),
+          GIANT_SCAN_RATE,
+          2,
+          (random, _) -> observer.scanKeys(pickElement(random, clients.edges()), giant));
       timedEdits.startPeriodicTask(
           seeds.split(),
           PROBE_RATE,
@@ -171,7 +190,7 @@ public final class Workload {
         tasks.startPeriodicTask(
             seeds.split(), SIGNED_UPDATE_RATE, 1, (random, _) -> updater.sendUpdate(random));
       }
-      scenario.run();
+      scenario.run(new Giant(giant.name, giant.firstZoneId));
     }
   }
 
@@ -250,7 +269,7 @@ public final class Workload {
         domain,
         random.nextInt(3) == 0
             ? generator.createImportOrRollback(random, domain, SAMPLED_NAME_COUNT)
-            : generator.createTextEdit(random, domain.firstZoneId, domain.ownerNames));
+            : generator.createKeptEdit(random, domain.firstZoneId, domain.ownerNames));
   }
 
   private void sendBurst(SplittableRandom random, long unusedTime) throws InterruptedException {
@@ -272,7 +291,7 @@ public final class Workload {
     OptionalLong version =
         writer.submitWrite(
             giant,
-            hasRewrittenGiant.getAndSet(true) && random.nextInt(4) == 0
+            hasRewrittenGiant.getAndSet(true) && random.nextInt(8) == 0
                 ? new RebuildZone(giant.firstZoneId)
                 : generator.createImportOrRollback(random, giant, options.giantNameCount));
     if (version.isPresent()) {
@@ -283,16 +302,14 @@ public final class Workload {
         finishedRewriteCount.incrementAndGet();
       }
       observer.readEveryName(giant);
+      observer.scanKeys(pickElement(random, clients.edges()), giant);
     }
   }
 
   private void editGiant(SplittableRandom random, long unusedTime) throws Exception {
     OptionalLong version =
         writer.submitWrite(
-            giant,
-            random.nextInt(4) == 0
-                ? generator.createSettingsUpdate(random, giant.firstZoneId, false)
-                : generator.createTextEdit(random, giant.firstZoneId, giant.ownerNames));
+            giant, generator.createKeptEdit(random, giant.firstZoneId, editedGiantNames));
     if (version.isPresent()) {
       observer.waitUntilInSync(giant, giant.firstZoneId, version.getAsLong());
       observer.readZoneState(giant);

@@ -34,6 +34,11 @@ public final class WorkloadOptions {
       description = "Edits of one zone in a burst, every 10 s. Default: ${DEFAULT-VALUE}.")
   int burstSize = 1000;
 
+  /** A tenth of the names is omitted, and an image needs over 20,000 RRsets. */
+  public boolean usesImages() {
+    return giantNameCount >= 23_000;
+  }
+
   public boolean isValid() {
     return Math.min(writeRate, Math.min(readRate, domainCount)) >= 1
         && giantNameCount >= Workload.SAMPLED_NAME_COUNT;

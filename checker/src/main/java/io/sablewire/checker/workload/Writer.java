@@ -5,6 +5,7 @@ import io.sablewire.checker.client.Clients;
 import io.sablewire.checker.client.DatabaseClient;
 import io.sablewire.checker.client.HttpCaller;
 import io.sablewire.checker.client.Retries;
+import io.sablewire.checker.history.Event.KeptEditCount;
 import io.sablewire.checker.history.Event.Outcome;
 import io.sablewire.checker.history.Event.Write;
 import io.sablewire.checker.history.History;
@@ -114,6 +115,7 @@ final class Writer {
     if (reply.outcome() == Outcome.SAVED
         && (operation instanceof ImportZone || operation instanceof RollBackZone)) {
       domain.lastImportVersion = reply.version();
+      domain.lastImport = operation instanceof ImportZone upload ? upload : null;
     }
     if (reply.outcome() == Outcome.SAVED && attempts.getLast().hasKey()) {
       lateRequests.sampleWrite(new SavedWrite(domain, operation, idempotencyKey, reply.version()));
@@ -121,7 +123,11 @@ final class Writer {
     domain.releaseReservation(
         operation,
         History.readClock(),
-        attempts.stream().anyMatch(attempt -> attempt.reply().outcome() == Outcome.UNKNOWN));
+        attempts.stream()
+            .anyMatch(
+                attempt ->
+                    attempt.reply().outcome() == Outcome.UNKNOWN
+                        && !(attempt.hasKey() && isKeySaved(attempts))));
     if (operation instanceof DeleteZone delete) {
       domain.zoneIds.remove(delete.zoneId());
     } else if (operation instanceof CreateZone && reply.outcome() == Outcome.SAVED) {
@@ -166,9 +172,7 @@ final class Writer {
    */
   private void recordAttempts(
       Domain domain, Operation operation, List<Attempt> attempts, long copyStart) {
-    boolean isKeySaved =
-        attempts.stream()
-            .anyMatch(attempt -> attempt.hasKey() && attempt.reply().outcome() == Outcome.SAVED);
+    boolean isKeySaved = isKeySaved(attempts);
     long firstStart = copyStart;
     for (Attempt attempt : attempts) {
       Reply reply = attempt.reply();
@@ -196,6 +200,11 @@ final class Writer {
     }
   }
 
+  private static boolean isKeySaved(List<Attempt> attempts) {
+    return attempts.stream()
+        .anyMatch(attempt -> attempt.hasKey() && attempt.reply().outcome() == Outcome.SAVED);
+  }
+
   private Reply sendHttp(Domain domain, Operation operation, UUID idempotencyKey)
       throws InterruptedException {
     try {
@@ -204,6 +213,15 @@ final class Writer {
       int status = response.statusCode();
       if (status < 300) {
         JsonNode body = History.JSON.readTree(response.body());
+        if (operation instanceof ImportZone) {
+          clients
+              .history()
+              .appendEvent(
+                  new KeptEditCount(
+                      domain.name,
+                      body.required("version").asLong(),
+                      body.required("kept_edit_count").asLong()));
+        }
         return new Reply(
             Outcome.SAVED,
             true,

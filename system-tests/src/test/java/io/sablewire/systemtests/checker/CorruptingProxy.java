@@ -24,12 +24,17 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.xbill.DNS.Message;
 import org.xbill.DNS.Opcode;
@@ -42,6 +47,9 @@ import org.xbill.DNS.TSIG;
 /** Forwards to the API node and the edge node of a small cluster, with one bug or none. */
 final class CorruptingProxy implements AutoCloseable {
   private static final String THIRD_NAME_KEY = "746869726400\"";
+
+  private static final Pattern IMPORTED_TEXT = Pattern.compile("TXT\\s\"?\\d+-\\d+");
+  private static final int MIN_KEPT_VERSION_COUNT = 5;
 
   private record Reply(int status, Map<String, String> headers, String body, long time) {
     Reply withBody(int newStatus, String newBody) {
@@ -61,6 +69,9 @@ final class CorruptingProxy implements AutoCloseable {
   private final DatagramSocket dnsSocket;
   private final Map<String, Reply> oldReplies = new ConcurrentHashMap<>();
   private final Map<Record, Message> oldAnswers = new HashMap<>();
+  private final Map<Record, Message> importedAnswers = new HashMap<>();
+  private final AtomicInteger occurrenceCount = new AtomicInteger();
+  private final Set<String> delayedChanges = ConcurrentHashMap.newKeySet();
   private volatile @Nullable TSIG tsigKey;
 
   /** Writes a cluster.json that points to this proxy into {@code proxyDirectory}. */
@@ -90,6 +101,17 @@ final class CorruptingProxy implements AutoCloseable {
         .put("dns_address", "127.0.0.1:" + dnsSocket.getLocalPort())
         .put("dns_update_address", "127.0.0.1:" + dnsSocket.getLocalPort());
     History.JSON.writeValue(proxyDirectory.resolve(Cluster.FILE_NAME).toFile(), file);
+  }
+
+  /** Counts only for a bug with a {@link PlantedBug#minOccurrenceCount}. */
+  int getOccurrenceCount() {
+    return bug == PlantedBug.REPORT_HELD_ZONE_AS_IN_SYNC
+        ? getDelayedChangeCount()
+        : occurrenceCount.get();
+  }
+
+  int getDelayedChangeCount() {
+    return delayedChanges.size();
   }
 
   @Override
@@ -153,7 +175,15 @@ final class CorruptingProxy implements AutoCloseable {
           edit.set("rrsets", edit.withArray("rrsets").removeIf(rrset -> rrset.has("ttl")))
               .toString();
     }
-    Reply reply = forwardRequest(method, cluster.apiUrls().getFirst() + target, body, headers);
+    String url = cluster.apiUrls().getFirst() + target;
+    boolean isImport = target.contains("/zonefile");
+    if (bug == PlantedBug.LOSE_KEPT_EDITS && isImport) {
+      return importWithoutKeptEdits(url, body, headers);
+    }
+    Reply reply = forwardRequest(method, url, body, headers);
+    if (target.contains("/changes/") && reply.body().contains("delayed")) {
+      delayedChanges.add(target);
+    }
     if (target.endsWith("/tsig-keys") && reply.status() == 201) {
       JsonNode credential = History.JSON.readTree(reply.body());
       tsigKey =
@@ -163,12 +193,82 @@ final class CorruptingProxy implements AutoCloseable {
     return switch (bug) {
       case SAVE_BUT_REFUSE -> isAffectedEdit ? reply.withBody(429, "{}") : reply;
       case REJECT_VALID_EDITS -> isAffectedEdit ? reply.withBody(422, "{}") : reply;
-      case REPORT_SWEEP_AS_IN_SYNC ->
+      case REPORT_LATE_JOB_START ->
+          isImport && reply.status() == 200 ? reportLateStart(reply) : reply;
+      case ACCEPT_SECOND_IMPORT -> {
+        boolean isRefused = isImport && reply.status() == 409 && body.startsWith("malformed");
+        occurrenceCount.addAndGet(isRefused ? 1 : 0);
+        yield isRefused ? reply.withBody(422, "{}") : reply;
+      }
+      case REPORT_HELD_ZONE_AS_IN_SYNC ->
           target.contains("/changes/")
               ? reply.withBody(reply.status(), reply.body().replace("delayed", "in_sync"))
               : reply;
       case null, default -> reply;
     };
+  }
+
+  /** Claims that the job began a second before it did, so it replaces the edits of that second. */
+  private Reply importWithoutKeptEdits(String url, String body, Map<String, String> headers)
+      throws IOException, InterruptedException {
+    Reply zone = forwardRequest("GET", url.substring(0, url.indexOf("/zonefile")), "", Map.of());
+    Thread.sleep(Duration.ofSeconds(1));
+    Reply reply = forwardRequest("PUT", url, body, headers);
+    if (zone.status() != 200 || reply.status() != 200) {
+      return reply;
+    }
+    ObjectNode result = (ObjectNode) History.JSON.readTree(reply.body());
+    long actualVersion = result.required("start_version").asLong();
+    long claimedVersion =
+        Math.min(actualVersion, History.JSON.readTree(zone.body()).required("version").asLong());
+    if (zone.body().contains("giant.")
+        && actualVersion - claimedVersion >= MIN_KEPT_VERSION_COUNT) {
+      occurrenceCount.incrementAndGet();
+    }
+    return reply.withBody(200, result.put("start_version", claimedVersion).toString());
+  }
+
+  /** A product that keeps no edits could excuse itself in this way. */
+  private Reply reportLateStart(Reply reply) throws IOException {
+    ObjectNode result = (ObjectNode) History.JSON.readTree(reply.body());
+    long claimedVersion = result.required("version").asLong() - 1;
+    if (claimedVersion - result.required("start_version").asLong() >= MIN_KEPT_VERSION_COUNT) {
+      occurrenceCount.incrementAndGet();
+    }
+    return reply.withBody(200, result.put("start_version", claimedVersion).toString());
+  }
+
+  /** Takes the upper half of the keys from {@code old}, as a rewrite in key order would. */
+  private Reply mixImports(Reply old, Reply reply) {
+    List<String> lines = reply.body().lines().toList();
+    if (lines.size() < 20_000) {
+      return reply;
+    }
+    String middleLine = lines.get(lines.size() / 2);
+    List<String> oldLines =
+        old.body().lines().filter(line -> line.compareTo(middleLine) >= 0).toList();
+    Set<String> currentLines = Set.copyOf(lines);
+    if (oldLines.stream().filter(currentLines::contains).count() < lines.size() / 4) {
+      occurrenceCount.incrementAndGet();
+    }
+    return reply.withBody(
+        200,
+        Stream.concat(lines.stream().limit(lines.size() / 2), oldLines.stream())
+            .collect(joining("\n")));
+  }
+
+  /** Each name is old or new, and never goes backward, but the names do not change together. */
+  private Message selectFirstImportedAnswer(Message answer) {
+    if (!answer.getQuestion().getName().toString().contains(".giant.")
+        || !IMPORTED_TEXT.matcher(answer.sectionToString(Section.ANSWER)).find()) {
+      return answer;
+    }
+    Message first = importedAnswers.computeIfAbsent(answer.getQuestion(), _ -> answer);
+    if (!first.getSection(Section.ANSWER).equals(answer.getSection(Section.ANSWER))) {
+      occurrenceCount.incrementAndGet();
+    }
+    first.getHeader().setID(answer.getHeader().getID());
+    return first;
   }
 
   private Reply callEdge(String target) throws IOException, InterruptedException {
@@ -201,6 +301,8 @@ final class CorruptingProxy implements AutoCloseable {
                   .lines()
                   .filter(line -> !line.contains(THIRD_NAME_KEY))
                   .collect(joining("\n")));
+      // The checker's final read has a parameter, and stays correct.
+      case APPLY_HALF_OF_AN_IMPORT -> target.endsWith("/keys") ? mixImports(old, reply) : reply;
       case REPLAY_OLD_KEYS -> isKeyRead && !hasMinSequence && isAffected() ? old : reply;
       case IGNORE_MIN_SEQUENCE -> hasMinSequence ? old : reply;
       case REPORT_OTHER_ZONE_ID ->
@@ -252,6 +354,8 @@ final class CorruptingProxy implements AutoCloseable {
         if (bug == PlantedBug.REPLAY_OLD_DNS_ANSWERS && isAffected()) {
           answer = oldAnswers.get(query.getQuestion());
           answer.getHeader().setID(query.getHeader().getID());
+        } else if (bug == PlantedBug.ANSWER_NAMES_FROM_AN_EARLIER_IMPORT) {
+          answer = selectFirstImportedAnswer(answer);
         } else if (bug == PlantedBug.REFUSE_HOSTED_DOMAINS && isAffected()) {
           answer.removeAllRecords(Section.ANSWER);
           answer.removeAllRecords(Section.AUTHORITY);
