@@ -12,6 +12,7 @@ import io.sablewire.api.write.WriteRequest.ZoneWrite;
 import io.sablewire.core.build.ReadLimitException;
 import io.sablewire.core.model.Change;
 import io.sablewire.core.model.NameRecords;
+import io.sablewire.core.model.RRset;
 import io.sablewire.core.model.Zone;
 import io.sablewire.core.model.ZoneSettings;
 import io.sablewire.core.model.ZoneStatus;
@@ -62,8 +63,7 @@ final class HistoryRecorder {
           transaction.readNames(listAddresses(row.zone().generation(), recent.getAll()));
         }
       }
-      case RollBack rollback ->
-          history.readRecentChanges(transaction, zoneId, rollback.version() - 1);
+      case RollBack rollback -> readUndoneChanges(rollback, row.zone(), rows, transaction);
       case RestoreZone restore -> {
         WorkingSet.RollbackPoint point = rows.findRollbackPoint(zoneId, restore.version());
         if (point != null) {
@@ -77,21 +77,39 @@ final class HistoryRecorder {
             && differences.rrsets() != null
             && rows.isImporting(switching.generation(), zoneId)) {
           history.readRecentChanges(transaction, zoneId, differences.comparedVersion());
-          readImportedNames(switching.generation(), history.findRecentChanges(), transaction);
+          readEditedNames(switching.generation(), history.findRecentChanges(), transaction);
         }
       }
       default -> {}
     }
   }
 
-  private static void readImportedNames(
+  private static void readUndoneChanges(
+      RollBack rollback, Zone zone, WorkingSet rows, WriteTransaction transaction)
+      throws SQLException {
+    WorkingSet.RollbackPoint point = rows.findRollbackPoint(zone.id(), rollback.version());
+    if (point == null) {
+      return;
+    }
+    HistoryRows history = rows.getHistory();
+    history.readRecentChanges(transaction, zone.id(), rollback.version() - 1);
+    if (history.findRecentChanges() == null) {
+      history.compareGenerations(transaction, point.generation(), zone.generation());
+    }
+    HistoryRows.CountedChanges counted = history.findCountedChanges();
+    if (history.findRecentChanges() == null && counted != null) {
+      readEditedNames(point.generation(), counted.laterChanges(), transaction);
+    }
+  }
+
+  private static void readEditedNames(
       long generation, @Nullable NetChanges recent, WriteTransaction transaction)
       throws SQLException {
     if (recent != null && recent.getAll().size() <= MAX_RECOMPARED_RRSET_COUNT) {
       try {
         transaction.readNames(listAddresses(generation, recent.getAll()));
       } catch (ReadLimitException _) {
-        // The history then only counts the import's differences.
+        // The history then has fewer details.
       }
     }
   }
@@ -112,7 +130,7 @@ final class HistoryRecorder {
     boolean isReplaced = previous != null && previous.generation() != zone.generation();
     List<RRsetChange> rrsets =
         isReplaced ? listReplacedRRsets(request, rows) : listEditedRRsets(result, rows);
-    ChangeCounts counts = rrsets == null ? findCounts(request) : null;
+    ChangeCounts counts = rrsets == null ? findCounts(request, zone, rows) : null;
     if (isReplaced && rrsets != null && !ImportDifferences.canList(rrsets)) {
       counts = ChangeCounts.countChanges(rrsets);
       rrsets = null;
@@ -161,10 +179,39 @@ final class HistoryRecorder {
     };
   }
 
-  private static @Nullable ChangeCounts findCounts(WriteRequest request) {
+  private static @Nullable ChangeCounts findCounts(
+      WriteRequest request, Zone zone, WorkingSet rows) {
+    if (request instanceof RollBack) {
+      return countRollback(zone.generation(), rows);
+    }
     return request instanceof SwitchGeneration switching && switching.differences() != null
         ? switching.differences().counts()
         : null;
+  }
+
+  /** Inverts the counts of the undone change, corrected for the RRsets that were edited since. */
+  private static @Nullable ChangeCounts countRollback(long pointGeneration, WorkingSet rows) {
+    HistoryRows.CountedChanges undone = rows.getHistory().findCountedChanges();
+    if (undone == null) {
+      return null;
+    }
+    NetChanges counted = new NetChanges();
+    NetChanges actual = new NetChanges();
+    for (RRsetChange edit : undone.laterChanges().getAll()) {
+      NameAddress address = new NameAddress(pointGeneration, edit.name());
+      if (!rows.hasName(address)) {
+        return null;
+      }
+      RRset restored = rows.getRRsets(address).get(edit.type());
+      counted.replaceChange(new RRsetChange(edit.name(), edit.type(), edit.before(), restored));
+      actual.replaceChange(new RRsetChange(edit.name(), edit.type(), edit.after(), restored));
+    }
+    ChangeCounts obsolete = ChangeCounts.countChanges(counted.listDifferences());
+    ChangeCounts current = ChangeCounts.countChanges(actual.listDifferences());
+    return new ChangeCounts(
+        undone.counts().removed() - obsolete.added() + current.added(),
+        undone.counts().changed() - obsolete.changed() + current.changed(),
+        undone.counts().added() - obsolete.removed() + current.removed());
   }
 
   private static @Nullable DisplacedZone findDisplacedZone(Zone zone, WorkingSet rows) {

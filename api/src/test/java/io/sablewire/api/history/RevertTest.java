@@ -15,6 +15,7 @@ import io.sablewire.zonedb.history.ChangeCounts;
 import io.sablewire.zonedb.history.ChangeDetails;
 import io.sablewire.zonedb.history.HistoryKind;
 import io.sablewire.zonedb.query.RollbackStore;
+import java.util.Collections;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.concurrent.FutureTask;
@@ -187,6 +188,43 @@ class RevertTest {
           .extracting("status")
           .isEqualTo(404);
     }
+  }
+
+  @Test
+  void listsASmallRollbackToAPointOfTheDeletedZone() throws Exception {
+    fixture.patchRRsets(createHosts(5, 1));
+    long importVersion = fixture.importRecords(createHosts(3, 2), true);
+    long version = writes.execute(new WriteRequest.DeleteZone(fixture.target)).getVersion();
+    WriteRequest restoration =
+        new WriteRequest.RestoreZone(fixture.target, fixture.zone.domain(), version, true);
+    HistoryFixture successor = new HistoryFixture(writes, writes.execute(restoration).zone());
+
+    writes.execute(new WriteRequest.RollBack(successor.target, importVersion));
+
+    assertThat(successor.readChanges().getLast().details().rrsets()).hasSize(5);
+    assertThat(successor.replayChanges(Long.MAX_VALUE)).isEqualTo(createHosts(5, 1));
+  }
+
+  @Test
+  void countsTheRollbackOfALargeImportAndOfTheEditsAfterIt() throws Exception {
+    fixture.importRecords(createHosts(30, 1), false);
+    long importVersion = fixture.importRecords(createHosts(50, 2), false);
+    fixture.setAddress("h0", 1);
+    fixture.setAddress("h1", 3);
+    fixture.setAddress("later", 3);
+    fixture.patchRRsets(Collections.singletonMap(new RRsetKey("h2", Type.A), null));
+    fixture.patchRRsets(Collections.singletonMap(new RRsetKey("h40", Type.A), null));
+    fixture.patchRRsets(Collections.singletonMap(new RRsetKey("h41", Type.A), null));
+
+    long version =
+        writes.execute(new WriteRequest.RollBack(fixture.target, importVersion)).getVersion();
+
+    assertThat(fixture.readRecords()).isEqualTo(createHosts(30, 1));
+    assertThat(fixture.readChanges().getLast().details().counts())
+        .isEqualTo(new ChangeCounts(1, 28, 19));
+    writes.execute(new WriteRequest.RollBack(fixture.target, version));
+    assertThat(fixture.readChanges().getLast().details().counts())
+        .isEqualTo(new ChangeCounts(19, 28, 1));
   }
 
   private List<RollbackStore.Point> listPoints() throws Exception {

@@ -2,12 +2,14 @@ package io.sablewire.zonedb.write;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Collections2;
 import io.sablewire.core.model.Change;
 import io.sablewire.core.model.DomainVersion;
 import io.sablewire.core.model.RRset;
 import io.sablewire.zonedb.Pipeline;
 import io.sablewire.zonedb.Rows;
 import io.sablewire.zonedb.bulk.SegmentStore;
+import io.sablewire.zonedb.history.ChangeCounts;
 import io.sablewire.zonedb.history.ChangeDetails;
 import io.sablewire.zonedb.history.HistoryCodec;
 import io.sablewire.zonedb.history.HistoryKind;
@@ -37,6 +39,10 @@ public final class HistoryRows {
 
   private final Map<DomainVersion, byte[]> encodedDetails = new HashMap<>();
   private @Nullable NetChanges recentChanges;
+  private @Nullable CountedChanges countedChanges;
+
+  /** A change that has only counts, and the listed changes that follow it. */
+  public record CountedChanges(ChangeCounts counts, NetChanges laterChanges) {}
 
   HistoryRows() {}
 
@@ -69,29 +75,62 @@ public final class HistoryRows {
             MAX_RECENT_CHANGE_COUNT,
             ImportDifferences.MAX_LISTED_BYTES);
     transaction.executeQueries(pipeline);
-    recentChanges = page.isLast() && !page.hasGap() ? mergeChanges(page, zoneId) : null;
+    recentChanges = null;
+    countedChanges = null;
+    if (!page.isLast() || page.hasGap()) {
+      return;
+    }
+    List<ZoneChange> changes =
+        page.getChanges().stream().filter(change -> change.zoneId() == zoneId).toList();
+    ChangeCounts counts = changes.isEmpty() ? null : changes.getFirst().details().counts();
+    if (counts == null) {
+      recentChanges = mergeChanges(changes);
+    } else {
+      NetChanges later = mergeChanges(changes.subList(1, changes.size()));
+      countedChanges = later == null ? null : new CountedChanges(counts, later);
+    }
   }
 
-  private static @Nullable NetChanges mergeChanges(HistoryPage page, long zoneId) {
+  /** Returns what {@link #readRecentChanges} has found, if only its first change is not listed. */
+  public @Nullable CountedChanges findCountedChanges() {
+    return countedChanges;
+  }
+
+  private static @Nullable NetChanges mergeChanges(List<ZoneChange> changes) {
     NetChanges merged = new NetChanges();
-    for (ZoneChange change : page.getChanges()) {
-      if (change.zoneId() == zoneId) {
-        List<RRsetChange> rrsets = change.details().rrsets();
-        // A restored zone has the rollback points of the deleted one, but not its history.
-        if (rrsets == null || change.details().kind() == HistoryKind.CREATE_ZONE) {
-          return null;
-        }
-        merged.addChanges(rrsets);
+    for (ZoneChange change : changes) {
+      List<RRsetChange> rrsets = change.details().rrsets();
+      // A restored zone has the rollback points of the deleted one, but not its history.
+      if (rrsets == null || change.details().kind() == HistoryKind.CREATE_ZONE) {
+        return null;
       }
+      merged.addChanges(rrsets);
     }
     return merged;
   }
 
   /** Reads the deletion of all RRsets of a small generation, as if that were the recent changes. */
   public void readDeletedRRsets(WriteTransaction transaction, long generation) throws SQLException {
+    recentChanges = readDeletions(transaction, generation);
+  }
+
+  /** Reads the differences of two small generations, as if they were the recent changes. */
+  public void compareGenerations(WriteTransaction transaction, long earlier, long later)
+      throws SQLException {
     recentChanges = null;
+    NetChanges removed = SegmentStore.isPacked(later) ? null : readDeletions(transaction, earlier);
+    NetChanges added = removed == null ? null : readDeletions(transaction, later);
+    if (removed != null && added != null) {
+      removed.addChanges(Collections2.transform(added.getAll(), RRsetChange::invert));
+      recentChanges = removed;
+    }
+  }
+
+  /** Returns null if {@code generation} has more than the history lists. */
+  private static @Nullable NetChanges readDeletions(WriteTransaction transaction, long generation)
+      throws SQLException {
     if (SegmentStore.isPacked(generation)) {
-      return;
+      return null;
     }
     List<@Nullable RRsetChange> deletions = new ArrayList<>();
     transaction.executeQueries(
@@ -108,9 +147,11 @@ public final class HistoryRows {
                 ImportDifferences.MAX_LISTED_BYTES,
                 generation,
                 ImportDifferences.MAX_LISTED_RRSET_COUNT + 1));
-    if (deletions.size() <= ImportDifferences.MAX_LISTED_RRSET_COUNT && !deletions.contains(null)) {
-      recentChanges = new NetChanges();
-      recentChanges.addChanges(deletions);
+    if (deletions.size() > ImportDifferences.MAX_LISTED_RRSET_COUNT || deletions.contains(null)) {
+      return null;
     }
+    NetChanges changes = new NetChanges();
+    changes.addChanges(deletions);
+    return changes;
   }
 }
