@@ -184,6 +184,11 @@ class OutgoingTransferTest {
         OPERATOR.patchRRsets(zone, rrset).expectStatus(200);
       }
       waitUntilEqual(secondary);
+      importText(APEX.formatted(2026130101) + hosts.formatted(1) + "new 60 TXT y\n");
+      waitUntilEqual(secondary);
+      assertThat(readTransfer("IXFR=2026120101"))
+          .contains("SOA 2026120101", "new.~ 60 TXT \"y\"")
+          .hasSize(9);
       // The only large transfers are the first, and the one of a large import.
       assertThat(countFullTransfers(software, secondary)).as(secondary.readLog()).isEqualTo(1);
 
