@@ -69,3 +69,14 @@ still there. The comparison also reads one page ahead; the two changes were not 
 
 Sort and load take about 2 CPU seconds for each million records in the API process. The best wall time was 5.2 s for 10M, or 31 s for 60M if it scales.
 The sort, the load and the compilation do not overlap: the load needs the whole sorted file, and the builder starts when the job is loaded.
+
+## On a cluster
+
+A `--small` cluster, whose API node has one import thread, with 10M records. Sort and load took 53 to 65 s each time.
+
+| Request | First byte to `in_sync` | Stored, staged |
+| --- | --- | --- |
+| Rewrite, beside 780 edits, which were kept | 67 s | Yes, yes |
+| 786 differing names | 58 s | Yes, no |
+| No difference | 68 s | No, no |
+| Rollback | 15 s | Staged |

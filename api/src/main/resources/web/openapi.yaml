@@ -338,6 +338,10 @@ paths:
       description: A deleted zone returns with a new id.
       parameters:
         - $ref: "#/components/parameters/IfMatch"
+        - name: Prefer
+          in: header
+          description: With `respond-async`, a rollback that needs an image answers 202.
+          schema: {type: string}
       requestBody:
         required: true
         content:
@@ -353,6 +357,11 @@ paths:
                   description: Restores the records without their Cloudflare ids, comments and tags.
       responses:
         "200": {$ref: "#/components/responses/Zone"}
+        "202":
+          description: The rollback runs as an import job
+          content:
+            application/json:
+              schema: {type: object, required: [import_id], properties: {import_id: {type: string}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/domains/{name}/rollback-points:
     parameters:
