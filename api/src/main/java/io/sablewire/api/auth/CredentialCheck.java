@@ -1,15 +1,18 @@
 package io.sablewire.api.auth;
 
+import com.google.common.base.Stopwatch;
+import io.sablewire.api.http.ApiException;
 import io.sablewire.core.model.Bytes;
 import io.sablewire.zonedb.history.Actor;
 import io.sablewire.zonedb.query.Credential;
 import io.sablewire.zonedb.query.TokenScope;
 import java.net.InetAddress;
+import java.time.Duration;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Repeats a request's authentication when its write is about to commit.
+ * Repeats a request's authentication when its write is about to commit, or its wait has ended.
  *
  * @param tokenHash lets another API node repeat the check; null unless it is of an account token
  * @param actor who the history names as the author of the write
@@ -20,6 +23,9 @@ public record CredentialCheck(
     Supplier<@Nullable Credential> credentialSupplier,
     Actor actor) {
   public static final CredentialCheck NONE = new CredentialCheck(null, () -> State.VALID);
+
+  private static final Duration LOOKUP_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration LOOKUP_POLL_INTERVAL = Duration.ofMillis(5);
 
   public CredentialCheck(@Nullable Bytes tokenHash, Supplier<State> stateSupplier) {
     this(tokenHash, stateSupplier, () -> null);
@@ -57,6 +63,22 @@ public record CredentialCheck(
   /** Does not block. */
   public State getState() {
     return stateSupplier.get();
+  }
+
+  /** Waits for a recent lookup, and answers 401, 403 or 503 unless its result is {@code VALID}. */
+  public void requireValidState() throws InterruptedException {
+    Stopwatch stopwatch = Stopwatch.createStarted();
+    while (stopwatch.elapsed().compareTo(LOOKUP_TIMEOUT) < 0) {
+      switch (getState()) {
+        case VALID -> {
+          return;
+        }
+        case INVALID -> throw new ApiException(401, "The credential has expired or been revoked");
+        case SUSPENDED -> throw new ApiException(403, "The account is suspended");
+        case UNKNOWN -> Thread.sleep(LOOKUP_POLL_INTERVAL);
+      }
+    }
+    throw new ApiException(503, "The credential cannot be checked now; retry later");
   }
 
   /**

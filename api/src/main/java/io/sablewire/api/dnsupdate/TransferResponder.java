@@ -4,6 +4,7 @@ import static io.sablewire.runtime.Counters.registerCounter;
 
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.sablewire.api.auth.CredentialCheck;
 import io.sablewire.api.http.BlockingExecutor;
 import io.sablewire.api.zonefile.TransferSlots;
 import io.sablewire.core.compile.QuerySettings;
@@ -22,7 +23,6 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.xbill.DNS.Message;
@@ -81,35 +81,38 @@ final class TransferResponder {
   /** Returns the kind of the response. */
   private String runTransfer(DnsRequest request) throws Exception {
     String account = request.requireSigner().account();
-    OptionalLong clientSerial = findClientSerial(request.message());
+    CredentialCheck credential = request.requireSigner().credential();
+    SOARecord clientSoa = findClientSoa(request.message());
     ZoneRow row = ConnectionShares.callAsAccount(account, () -> readZone(request));
     Zone zone = row.zone();
     checkSettings(zone);
-    if (clientSerial.isPresent()) {
-      long serial = clientSerial.getAsLong();
+    if (clientSoa != null) {
+      long serial = clientSoa.getSerial();
       if (serial == zone.serial() || Serials.isNewer(serial, zone.serial())) {
         new ZoneTransfer(request, GRACE_PERIOD).sendSoa(zone);
         return "soa";
       }
-      if (incrementalSlots.runTransfer(account, () -> trySendDifference(request, row, serial))) {
+      if (incrementalSlots.runTransfer(
+          account, credential, () -> trySendDifference(request, row, clientSoa))) {
         return "ixfr";
       }
     }
     return fullSlots.runTransfer(
         account,
+        credential,
         () -> {
           sendZone(request, zone);
           return "axfr";
         });
   }
 
-  private static OptionalLong findClientSerial(Message query) {
+  private static @Nullable SOARecord findClientSoa(Message query) {
     if (query.getQuestion().getType() != Type.IXFR) {
-      return OptionalLong.empty();
+      return null;
     }
     if (query.getSection(Section.AUTHORITY).stream().findFirst().orElse(null)
         instanceof SOARecord soa) {
-      return OptionalLong.of(soa.getSerial());
+      return soa;
     }
     throw new RcodeException(Rcode.FORMERR, "An IXFR request needs the client's SOA record");
   }
@@ -132,14 +135,26 @@ final class TransferResponder {
     }
   }
 
-  private boolean trySendDifference(DnsRequest request, ZoneRow row, long serial)
+  private boolean trySendDifference(DnsRequest request, ZoneRow row, SOARecord clientSoa)
       throws SQLException {
     Optional<ZoneDifference> difference =
-        ZoneDifference.readSince(history, row.zone(), row.zoneVersion(), serial)
+        ZoneDifference.readSince(history, row.zone(), row.zoneVersion(), clientSoa.getSerial())
+            .filter(found -> matchesSoa(clientSoa, found.earlierZone()))
             .filter(found -> ZoneTransfer.canSendDifference(row.zone(), found));
     difference.ifPresent(
         found -> new ZoneTransfer(request, GRACE_PERIOD).sendDifference(row.zone(), found));
     return difference.isPresent();
+  }
+
+  /**
+   * Returns false if the client has its serial from another primary, as after a migration. Tools
+   * such as dig send only a serial, with zeros in the other fields.
+   */
+  private static boolean matchesSoa(SOARecord clientSoa, Zone zone) {
+    // Records compare without their TTLs, and their names without case.
+    return clientSoa.getExpire() == 0
+        || Responses.createRecords(clientSoa.getName(), ApexRecords.from(zone).soa())
+            .contains(clientSoa);
   }
 
   private void sendZone(DnsRequest request, Zone zone) throws SQLException {

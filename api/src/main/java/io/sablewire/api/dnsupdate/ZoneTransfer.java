@@ -28,6 +28,8 @@ final class ZoneTransfer {
   private static final int MAX_PENDING_MESSAGES = 16;
   // A transfer holds a slot, so a client must keep up.
   private static final long MAX_WAIT_NANOS_PER_BYTE = 1000;
+  // However far ahead it is. Below the timeout of waiting transfers and GenerationLease.EXPIRY.
+  private static final long MAX_WAIT_NANOS = Duration.ofMinutes(2).toNanos();
   // For a client that has fallen behind to read the queued messages and the SERVFAIL.
   private static final Duration ERROR_DELIVERY_TIMEOUT = Duration.ofSeconds(30);
 
@@ -124,7 +126,8 @@ final class ZoneTransfer {
   }
 
   private void sendMessage(byte[] wire) {
-    remainingWaitNanos += wire.length * MAX_WAIT_NANOS_PER_BYTE;
+    remainingWaitNanos =
+        Math.min(MAX_WAIT_NANOS, remainingWaitNanos + wire.length * MAX_WAIT_NANOS_PER_BYTE);
     request.exchange().suspendIdleTimeout(ERROR_DELIVERY_TIMEOUT.plusNanos(remainingWaitNanos));
     pendingMessages.add(request.exchange().streamMessage(wire));
     awaitPendingMessages(MAX_PENDING_MESSAGES);

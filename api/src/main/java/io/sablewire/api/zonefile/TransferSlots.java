@@ -1,6 +1,7 @@
 package io.sablewire.api.zonefile;
 
 import com.google.common.util.concurrent.Striped;
+import io.sablewire.api.auth.CredentialCheck;
 import io.sablewire.api.auth.Principal;
 import io.sablewire.api.http.ApiException;
 import java.time.Duration;
@@ -33,12 +34,15 @@ public final class TransferSlots {
 
   /** Waits for a slot and runs {@code transfer}, or answers 429. */
   public <T> T runTransfer(Principal principal, Callable<T> transfer) throws Exception {
-    return runTransfer(principal.account(), transfer);
+    return runTransfer(principal.account(), principal.credential(), transfer);
   }
 
-  public <T> T runTransfer(@Nullable String account, Callable<T> transfer) throws Exception {
+  /** Checks {@code credential} after the wait, during which it may have been revoked. */
+  public <T> T runTransfer(
+      @Nullable String account, CredentialCheck credential, Callable<T> transfer) throws Exception {
     try (Slot slot = createSlot(account)) {
       slot.acquire();
+      credential.requireValidState();
       return transfer.call();
     }
   }

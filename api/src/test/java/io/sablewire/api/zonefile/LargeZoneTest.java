@@ -232,6 +232,33 @@ class LargeZoneTest {
         .hasMessageContaining(cause);
   }
 
+  /** Each import is listed, but together they are too large for their rollback to be. */
+  @Test
+  void streamFailsIfItsGenerationIsEditedAfterAnUnlistedRollback() throws Exception {
+    importText(generateNames(0));
+    ZoneStream stream = openStream();
+    String added = "$GENERATE 1-%d a$ 60 A 0.0.0.1\n";
+    long version = importText(generateNames(0) + added.formatted(6_000)).version();
+    importText(generateNames(0) + added.formatted(12_000));
+    fixture.execute(new WriteRequest.RollBack(target, version));
+    fixture.execute(new PatchRRsets(target, List.of(createPatch(9, 1))));
+    importText(generateNames(2));
+
+    assertThatThrownBy(() -> readNames(stream)).isInstanceOf(VersionLostException.class);
+  }
+
+  @Test
+  void streamKeepsItsVersionAcrossTheRollbackOfAnEarlierImport() throws Exception {
+    importText(generateNames(0));
+    long version = importText(generateNames(1)).version();
+    ZoneStream stream = openStream();
+    List<NameRecords> expected = readNames(stream);
+    fixture.execute(new WriteRequest.RollBack(target, version));
+    fixture.execute(new PatchRRsets(target, List.of(createPatch(9, 2))));
+
+    assertThat(readNames(stream).equals(expected)).isTrue();
+  }
+
   /** Deletes every generation that is neither live nor leased. */
   private void cleanGenerations() throws Exception {
     GenerationCleaner cleaner =

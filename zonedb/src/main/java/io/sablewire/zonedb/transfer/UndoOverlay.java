@@ -94,7 +94,10 @@ final class UndoOverlay {
     if (details.kind() == HistoryKind.RESTORE || details.kind() == HistoryKind.ACCEPT_HISTORY) {
       throw new VersionLostException(zone, "the database was restored");
     }
-    if (hasUnlistedChange
+    // A rollback to before the base version brings back a generation that no scan reads.
+    boolean hidesLaterEdits =
+        hasUnlistedChange || (details.rrsets() == null && details.restoredVersion() >= baseVersion);
+    if (hidesLaterEdits
         && details.kind() == HistoryKind.ROLLBACK
         && (isDeleted || change.zoneId() == zone.id())) {
       // The replaced generation may be live again, and its edits could not be told from others.

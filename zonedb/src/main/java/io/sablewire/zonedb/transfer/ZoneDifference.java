@@ -31,7 +31,7 @@ public record ZoneDifference(Zone earlierZone, List<RRsetChange> rrsets) {
   /**
    * Walks the history back from {@code zone}, whose last change is {@code zoneVersion}. The result
    * is empty if the history does not list every change since {@code serial}, if the zone never had
-   * that serial, or if the changes are too large.
+   * that serial, if another zone may have had it too, or if the changes are too large.
    */
   public static Optional<ZoneDifference> readSince(
       ZoneHistory history, Zone zone, long zoneVersion, long serial) throws SQLException {
@@ -59,7 +59,8 @@ public record ZoneDifference(Zone earlierZone, List<RRsetChange> rrsets) {
         List<RRsetChange> rrsets = details.rrsets();
         if (rrsets == null
             || details.serial() != earlier.serial()
-            || details.kind() == HistoryKind.CREATE_ZONE) {
+            || details.kind() == HistoryKind.CREATE_ZONE
+            || isActivation(details)) {
           return Optional.empty();
         }
         undoChanges.addChanges(rrsets.stream().map(RRsetChange::invert).toList());
@@ -79,6 +80,14 @@ public record ZoneDifference(Zone earlierZone, List<RRsetChange> rrsets) {
     return Optional.of(
         new ZoneDifference(
             earlier, undoChanges.listDifferences().stream().map(RRsetChange::invert).toList()));
+  }
+
+  /** Until then the domain's former owner was served, and each zone counts its own serials. */
+  private static boolean isActivation(ChangeDetails details) {
+    ChangeDetails.StatusChange status = details.status();
+    return status != null
+        && status.after().isOwner()
+        && (status.before() == null || !status.before().isOwner());
   }
 
   /** Returns the retained changes in a range of versions, or its last ones if they are large. */
