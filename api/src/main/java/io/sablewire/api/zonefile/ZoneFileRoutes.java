@@ -1,6 +1,5 @@
 package io.sablewire.api.zonefile;
 
-import com.google.common.primitives.Bytes;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.sablewire.api.auth.CredentialCheck;
 import io.sablewire.api.http.ApiException;
@@ -27,10 +26,7 @@ import io.vertx.core.Future;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpMethod;
 import io.vertx.ext.web.RoutingContext;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.SequenceInputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -41,7 +37,6 @@ import java.util.function.Function;
 public final class ZoneFileRoutes implements RouteGroup {
   private static final String PATH = "/v1/zones/:id/zonefile";
   private static final int MAX_WAITING_COUNT = 256;
-  private static final int LINE_BREAK_SEARCH_BYTES = 64 << 10;
   private static final int MAX_RUNNING_EXPORT_COUNT = 8;
 
   /** A running import may buffer about 32 MiB, outside the parser threads. */
@@ -158,7 +153,7 @@ public final class ZoneFileRoutes implements RouteGroup {
                     new ZoneImporter.Request(
                         target,
                         row.zone().domain(),
-                        isForm ? requireLineBreaks(body) : body,
+                        isForm ? new FormBodyStream(body) : body,
                         mode,
                         isAsync,
                         slot));
@@ -171,21 +166,6 @@ public final class ZoneFileRoutes implements RouteGroup {
                     reply.result() == null
                         ? ImportJobRoutes.acceptJob(request, reply.jobId())
                         : ApiResponse.ok(reply.result())));
-  }
-
-  /**
-   * {@code curl -d @FILE} removes line breaks, so the first comment would hide all later records.
-   */
-  private static InputStream requireLineBreaks(InputStream body) throws IOException {
-    byte[] start = body.readNBytes(LINE_BREAK_SEARCH_BYTES);
-    if (Bytes.contains(start, (byte) ';')
-        && !Bytes.contains(start, (byte) '\n')
-        && !Bytes.contains(start, (byte) '\r')) {
-      throw new ZoneFileException(
-          1,
-          "the file has a comment but no line break; use curl -T instead of -d, or send text/dns");
-    }
-    return new SequenceInputStream(new ByteArrayInputStream(start), body);
   }
 
   /** Refuses {@code ?dry_run} without a value, which would otherwise run the import. */

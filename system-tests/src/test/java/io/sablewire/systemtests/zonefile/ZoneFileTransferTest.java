@@ -35,6 +35,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.xbill.DNS.Type;
 
 /** Imports and exports through a cluster that packs every import of at least 100 records. */
@@ -223,11 +224,13 @@ class ZoneFileTransferTest {
     assertThat(files.exportText(zoneId)).isEqualTo(before);
   }
 
-  @Test
-  void importTakesItsVersionWhenTheUploadEndsAndKeepsEdits() throws Exception {
+  /** The second type is the default of {@code curl --data-binary} and of Python's urllib. */
+  @ParameterizedTest
+  @ValueSource(strings = {"text/dns", "application/x-www-form-urlencoded"})
+  void importTakesItsVersionWhenTheUploadEndsAndKeepsEdits(String contentType) throws Exception {
     String zoneId =
         api.createZone(Map.of("name", zoneName, "account", "a")).join().get("id").asText();
-    try (Socket socket = startUpload(zoneId, "www 60 A 192.0.2.1", 1)) {
+    try (Socket socket = startUpload(zoneId, "www 60 A 192.0.2.1", 1, contentType)) {
       awaitJob(zoneId);
       api.updateZone(zoneId, Map.of("status", "active")).join();
       api.editRRsets(zoneId, List.of(RRsetEdit.replace("edit." + zoneName, "A", 60, "192.0.2.2")))
@@ -292,13 +295,21 @@ class ZoneFileTransferTest {
   /** Sends an import whose last {@code missingByteCount} bytes the caller sends, or does not. */
   private static Socket startUpload(String zoneId, String text, int missingByteCount)
       throws IOException {
+    return startUpload(zoneId, text, missingByteCount, "text/dns");
+  }
+
+  private static Socket startUpload(
+      String zoneId, String text, int missingByteCount, String contentType) throws IOException {
     URI url = URI.create(cluster.readFile().apiUrls().getFirst());
     Socket socket = new Socket(url.getHost(), url.getPort());
     socket.setSoTimeout((int) TestCluster.TIMEOUT.toMillis());
     String head =
-        "PUT /v1/zones/%s/zonefile HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n"
+        "PUT /v1/zones/%s/zonefile HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\nAuthorization: Bearer %s\r\nContent-Type: %s\r\nContent-Length: %d\r\n\r\n"
             .formatted(
-                zoneId, cluster.readFile().operatorToken(), text.length() + missingByteCount);
+                zoneId,
+                cluster.readFile().operatorToken(),
+                contentType,
+                text.length() + missingByteCount);
     socket.getOutputStream().write((head + text).getBytes(UTF_8));
     return socket;
   }
