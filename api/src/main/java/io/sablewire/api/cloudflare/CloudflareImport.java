@@ -33,13 +33,41 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.SortedMap;
+import java.util.function.BiConsumer;
 
 /** Adds the records of an uploaded zone file to a zone, in one write. It deletes nothing. */
 record CloudflareImport(ZoneWriter writer, ZoneFileRoutes zoneFiles) {
   private static final int MAX_RECORD_COUNT = 10_000;
 
   private record Result(int recsAdded, long totalRecordsParsed) {}
+
+  private static final class RecordAdder implements NameEditor {
+    private final Map<DnsName, List<RRset>> additions;
+    private int addedCount;
+
+    RecordAdder(Map<DnsName, List<RRset>> additions) {
+      this.additions = additions;
+    }
+
+    @Override
+    public void editNames(
+        Zone zone, long domainVersion, Map<DnsName, SortedMap<Integer, RRset>> rrsetsByName) {
+      addedCount = 0;
+      rrsetsByName.forEach(
+          (name, rrsets) -> {
+            for (RRset rrset : Objects.requireNonNull(additions.get(name))) {
+              addedCount += addRecords(name, rrsets, rrset);
+            }
+          });
+    }
+
+    @Override
+    public void forEachAddressedRRset(BiConsumer<DnsName, Integer> action) {
+      additions.forEach(
+          (name, rrsets) -> rrsets.forEach(rrset -> action.accept(name, rrset.type())));
+    }
+  }
 
   ApiResponse importRecords(ApiRequest request, Zone zone) throws Exception {
     byte[] file = readFile(request);
@@ -52,17 +80,7 @@ record CloudflareImport(ZoneWriter writer, ZoneFileRoutes zoneFiles) {
       additions.put(zone.domain().resolve(records.name()), records.rrsets());
       rdataBytes += records.getRdataBytes();
     }
-    AtomicInteger addedCount = new AtomicInteger();
-    NameEditor editor =
-        (_, _, rrsetsByName) -> {
-          addedCount.set(0);
-          rrsetsByName.forEach(
-              (name, rrsets) -> {
-                for (RRset rrset : Objects.requireNonNull(additions.get(name))) {
-                  addedCount.addAndGet(addRecords(name, rrsets, rrset));
-                }
-              });
-        };
+    RecordAdder editor = new RecordAdder(additions);
     ZoneTarget target = request.createZoneTarget(zone.id());
     writer
         .submit(new WriteRequest.EditNames(target, additions.keySet(), rdataBytes, editor))
@@ -71,7 +89,7 @@ record CloudflareImport(ZoneWriter writer, ZoneFileRoutes zoneFiles) {
         parsed.notes().stream().map(note -> new Envelope.Message(1000, note)).toList();
     return ApiResponse.ok(
         new Envelope(
-            true, List.of(), messages, new Result(addedCount.get(), parsed.recordCount()), null));
+            true, List.of(), messages, new Result(editor.addedCount, parsed.recordCount()), null));
   }
 
   /** Returns how many records were new. If any was, the whole RRset gets the new TTL. */

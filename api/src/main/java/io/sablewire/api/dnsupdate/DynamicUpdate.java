@@ -43,6 +43,9 @@ final class DynamicUpdate implements SingleUseEditor {
   private final Prerequisites prerequisites;
   private final List<UpdateRecord> updates;
 
+  /** The updates that the last execution did not ignore. */
+  private final List<UpdateRecord> appliedUpdates = new ArrayList<>();
+
   /** Runs the checks that need no zone data (RFC 2136 sections 3.1 and 3.4.1). */
   DynamicUpdate(Message message) {
     if (message.getQuestion().getType() != Type.SOA) {
@@ -89,7 +92,7 @@ final class DynamicUpdate implements SingleUseEditor {
 
   @Override
   public void forEachAddressedRRset(BiConsumer<DnsName, Integer> action) {
-    updates.forEach(update -> action.accept(update.name(), update.type()));
+    appliedUpdates.forEach(update -> action.accept(update.name(), update.type()));
   }
 
   @Override
@@ -145,17 +148,20 @@ final class DynamicUpdate implements SingleUseEditor {
 
   private void applyUpdates(Map<DnsName, SortedMap<Integer, RRset>> rrsetsByName) {
     Map<DnsName, NameDraft> drafts = new HashMap<>();
+    appliedUpdates.clear();
     for (UpdateRecord update : updates) {
       if (SettingUpdates.isSettingUpdate(update, domain)) {
         continue;
       }
-      drafts
-          .computeIfAbsent(
+      NameDraft draft =
+          drafts.computeIfAbsent(
               update.name(),
               name ->
                   new NameDraft(
-                      Objects.requireNonNull(rrsetsByName.get(name)), name.equals(domain)))
-          .applyUpdate(update);
+                      Objects.requireNonNull(rrsetsByName.get(name)), name.equals(domain)));
+      if (draft.applyUpdate(update)) {
+        appliedUpdates.add(update);
+      }
     }
     drafts.forEach((name, draft) -> draft.copyInto(Objects.requireNonNull(rrsetsByName.get(name))));
   }

@@ -32,9 +32,10 @@ final class NameDraft {
     }
   }
 
-  void applyUpdate(UpdateRecord update) {
+  /** Returns false if {@code update} is ignored because of a CNAME conflict. */
+  boolean applyUpdate(UpdateRecord update) {
     if (update.dclass() == DClass.IN) {
-      addRecord(update);
+      return addRecord(update);
     } else if (update.dclass() == DClass.NONE) {
       decodeRRset(update.type());
       rdataByType.computeIfPresent(
@@ -47,6 +48,7 @@ final class NameDraft {
       encodedRRsets.remove(update.type());
       rdataByType.remove(update.type());
     }
+    return true;
   }
 
   /** Replaces the content of {@code rrsets} with this draft. */
@@ -57,7 +59,7 @@ final class NameDraft {
         (type, rdata) -> rrsets.put(type, new RRset(type, ttlByType.getOrDefault(type, 0), rdata)));
   }
 
-  private void addRecord(UpdateRecord update) {
+  private boolean addRecord(UpdateRecord update) {
     int type = update.type();
     Set<Integer> types = Sets.union(encodedRRsets.keySet(), rdataByType.keySet());
     // Section 3.4.2.2: a record that would put a CNAME beside other data is ignored.
@@ -66,7 +68,7 @@ final class NameDraft {
             ? isApex || types.stream().anyMatch(NameRecords::conflictsWithCname)
             : NameRecords.conflictsWithCname(type) && types.contains(Type.CNAME);
     if (hasConflict) {
-      return;
+      return false;
     }
     decodeRRset(type);
     if (type == Type.CNAME || type == Type.DNAME) {
@@ -75,5 +77,6 @@ final class NameDraft {
     rdataByType.computeIfAbsent(type, _ -> new HashSet<>()).add(update.getRdata());
     // An RRset has one TTL (RFC 2181 section 5.2): that of the last added record.
     ttlByType.put(type, update.ttl());
+    return true;
   }
 }

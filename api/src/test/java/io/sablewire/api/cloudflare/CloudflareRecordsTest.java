@@ -1,5 +1,6 @@
 package io.sablewire.api.cloudflare;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -20,6 +21,7 @@ import io.sablewire.api.http.ApiServer;
 import io.sablewire.api.overload.OverloadPolicy;
 import io.sablewire.api.routes.RRsetRoutes;
 import io.sablewire.api.routes.RollbackRoutes;
+import io.sablewire.api.write.RetryGuard;
 import io.sablewire.api.write.WriteFixture;
 import io.sablewire.api.write.WriteRequest;
 import io.sablewire.api.write.ZoneTarget;
@@ -38,6 +40,8 @@ import io.sablewire.runtime.TokenHash;
 import io.sablewire.zonedb.Pipeline;
 import io.sablewire.zonedb.TestPostgres;
 import io.sablewire.zonedb.bulk.GenerationCleaner;
+import io.sablewire.zonedb.job.ImportJob;
+import io.sablewire.zonedb.job.ImportJobStore;
 import io.sablewire.zonedb.query.AccountStore;
 import io.sablewire.zonedb.query.Credential;
 import io.sablewire.zonedb.query.TokenScope;
@@ -567,6 +571,32 @@ class CloudflareRecordsTest {
                 "multipart/form-data; boundary=b")
             .join();
     assertThat(response.statusCode()).as(response.body()).isEqualTo(status);
+  }
+
+  @Test
+  void addressesEveryRRsetOfAnImportEvenIfItsRecordsExist() throws Exception {
+    createAddress("existing", "192.0.2.1", 60);
+    ImportJobStore jobs = new ImportJobStore(fixture.database);
+    ImportJob job =
+        requireNonNull(
+            jobs.startJob(zone.id(), RetryGuard.generateRequestId(), null).orElseThrow().job());
+    String body =
+        "--b\r\nContent-Disposition: form-data; name='file'\r\n\r\n%s\r\n--b--\r\n"
+            .formatted("existing 60 A 192.0.2.1\nnew 60 TXT a");
+
+    HttpResponse<String> response =
+        sendRequest(
+                "POST",
+                recordsPath + "/import",
+                body,
+                "Content-Type",
+                "multipart/form-data; boundary=b")
+            .join();
+
+    assertThat(response.statusCode()).as(response.body()).isEqualTo(200);
+    assertThat(jobs.readEdits(job, job.startVersion(), Long.MAX_VALUE).getTypesByName().entries())
+        .map(rrset -> zone.domain().resolve(rrset.getKey()) + " " + rrset.getValue())
+        .containsExactly("existing." + zone.domain() + " 1", "new." + zone.domain() + " 16");
   }
 
   @Test
