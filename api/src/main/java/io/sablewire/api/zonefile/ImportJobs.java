@@ -121,7 +121,11 @@ public final class ImportJobs implements AutoCloseable {
     }
     if (job == null || !job.requestId().id().equals(requestId.id())) {
       target.checkIfMatch(start.zoneVersion(), start.domainVersion());
-      throw JobCommit.createBusyError(target.zoneId(), requireNonNull(job).id());
+      if (job == null) {
+        // The job that prevented the insertion was cancelled or failed before it could be read.
+        return startJob(target);
+      }
+      throw JobCommit.createBusyError(target.zoneId(), job.id());
     }
     if (job.requestId().fingerprint() != requestId.fingerprint()) {
       throw createKeyReuseError(job);

@@ -26,6 +26,8 @@ import io.sablewire.zonedb.job.ImportJob.State;
 import io.sablewire.zonedb.job.StagingStore.StagingJob;
 import io.sablewire.zonedb.outbox.OutboxSession;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.Statement;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -161,6 +163,26 @@ class ImportJobTest {
 
     upload.finishUpload();
     assertThat(fixture.readZone()).containsOnlyKeys(createKey("first"));
+  }
+
+  @Test
+  void startsAJobIfTheOpenOneEndsRightAfterItPreventedTheInsertion() throws Exception {
+    fixture.store.startJob(fixture.zone.id(), RetryGuard.generateRequestId(), null);
+    // A cancellation takes no domain lock, so it can commit between any two statements.
+    try (Connection connection =
+            fixture.writes.database.getShard(fixture.zone.id()).getPrimaryConnection();
+        Statement statement = connection.createStatement()) {
+      statement.execute(
+          """
+          CREATE FUNCTION cancel_first_job() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+            PERFORM abort_import_jobs(ARRAY[min(id)], 'cancelled', 409, '') FROM import_jobs;
+            RETURN NULL;
+          END $$;
+          CREATE TRIGGER cancellation AFTER INSERT ON import_jobs EXECUTE FUNCTION cancel_first_job()
+          """);
+    }
+
+    assertThat(fixture.importText(fixture.target, FILE).version()).isEqualTo(2);
   }
 
   @Test
