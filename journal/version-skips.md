@@ -19,9 +19,14 @@ A new kind of change or a column would have changed the event format.
 
 **Cost.** Up to three statements in the locking round trip of each group commit, and four polls a second for each shard and node. After a loss, each domain's next change is a full build.
 
-**What remains (reasoned, no test).** A number can still be reused
+**What remains**, each with a `@KnownBug` test in `LostCommitsTest`. A number can still be reused
 - if no API node that writes has seen a lost change: all lost their directories, or the loss is within the last poll interval and its writer is down or checks later;
 - by a product that writes before any API node has checked;
-- by a domain whose creation was lost and that is created again. Its zone has a new id.
+- by a domain whose creation was lost and that is created again. Its zone has a new id, so `If-Match` and the change status are not fooled.
+
+The first two need a witness outside the API nodes, such as a check of the change log before each write. The third needs every new domain of the shard to start at 10^8, for good.
+
+**A lost number passed `If-Match`** if another zone of the domain made the skip: the zone's own version stayed below the number, and the domain's was above it.
+A write now also refuses a number between its zone's version and the end of the last skip. Raising the other zones' versions instead would have refused their true last version too.
 
 **Tests.** `VersionSkipTest`, `WriteRulesTest.refusesIfMatchWithALostVersionWhoseNumberIsReused`.

@@ -402,6 +402,16 @@ final class RequestExecutor {
           Reason.NOT_FOUND, "Zone %d does not exist".formatted(target.zoneId()));
     }
     target.checkIfMatch(row.version(), rows.getVersion(row.zone().domain()).number());
+    // A skip by another zone of the domain leaves this zone's version below the lost ones.
+    Long ifMatchVersion = target.ifMatchVersion();
+    if (ifMatchVersion != null
+        && ifMatchVersion > row.version()
+        && ifMatchVersion < rows.getSkipEndVersion(row.zone().domain())) {
+      throw new WriteException(
+          Reason.PRECONDITION_FAILED,
+          "The database may have lost version %d; zone %d last changed at version %d"
+              .formatted(ifMatchVersion, target.zoneId(), row.version()));
+    }
     return row;
   }
 

@@ -12,13 +12,15 @@ final class VersionSkips {
   /** Reads no domain unless the shard has ever lost a commit. */
   private static final String READ_SKIPS =
       """
-      SELECT name, get_total_skip(partition) AS total_skip, applied_skip FROM domains
+      SELECT name, get_total_skip(partition) AS total_skip, applied_skip, upper(undone_versions)
+      FROM domains
       WHERE name = ANY (ARRAY(SELECT domain FROM zones WHERE id = ANY (?::bigint[])) || ?::text[])
         AND EXISTS (SELECT FROM version_skips)
       """;
 
-  private record Skip(long totalCount, long pendingCount) {
-    static final Skip NONE = new Skip(0, 0);
+  /** {@code endVersion} follows the last number that the domain has skipped; 0 if there is none. */
+  private record Skip(long totalCount, long pendingCount, long endVersion) {
+    static final Skip NONE = new Skip(0, 0, 0);
   }
 
   private final Map<DnsName, Skip> skips = new HashMap<>();
@@ -34,7 +36,10 @@ final class VersionSkips {
             row ->
                 skips.put(
                     DnsName.parse(row.getString(1)),
-                    new Skip(row.getLong(2), Math.max(0, row.getLong(2) - row.getLong(3)))),
+                    new Skip(
+                        row.getLong(2),
+                        Math.max(0, row.getLong(2) - row.getLong(3)),
+                        row.getLong(4))),
             Pipeline.toLongs(request.zoneIds(), id -> id),
             Pipeline.toTexts(request.domains(), domain -> domain));
   }
@@ -43,6 +48,13 @@ final class VersionSkips {
     return skippingChanges.containsKey(domain)
         ? 0
         : skips.getOrDefault(domain, Skip.NONE).pendingCount();
+  }
+
+  long getEndVersion(DnsName domain) {
+    Change change = skippingChanges.get(domain);
+    return change != null
+        ? change.version().number()
+        : skips.getOrDefault(domain, Skip.NONE).endVersion();
   }
 
   void recordChange(Change change) {

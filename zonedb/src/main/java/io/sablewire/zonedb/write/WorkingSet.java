@@ -148,6 +148,11 @@ public final class WorkingSet {
     return versionSkips.getPendingCount(domain);
   }
 
+  /** Returns the first version after the domain's last skip, or 0 if it has made none. */
+  public long getSkipEndVersion(DnsName domain) {
+    return versionSkips.getEndVersion(domain);
+  }
+
   /** Returns whether one of {@link LockRequest#uncertainChanges} is committed. */
   public boolean isCommitted(Change change) {
     return committedVersions.contains(change.version());
