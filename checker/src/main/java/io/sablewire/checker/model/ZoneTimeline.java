@@ -42,6 +42,8 @@ final class ZoneTimeline {
   // What each write addressed, whether or not it changed anything.
   private final NavigableMap<Long, List<RRset>> replacementsByVersion = new TreeMap<>();
   private final NavigableMap<Long, Set<String>> settingNamesByVersion = new TreeMap<>();
+  // The settings that each import or rollback set, also to the value that they had.
+  private final NavigableMap<Long, Set<String>> importedSettingNames = new TreeMap<>();
   private final Map<Long, Long> keptEditCounts = new HashMap<>();
   private final Map<ImportZone, Long> importHashes = new HashMap<>();
   // By the version of an import and a name: the RRsets that its kept edits leave there.
@@ -101,19 +103,21 @@ final class ZoneTimeline {
     Map<String, Object> patch = new HashMap<>(upload.computeSettings());
     settingNamesByVersion.tailMap(startVersion, false).values().forEach(patch.keySet()::removeAll);
     patchSettings(version, patch);
+    importedSettingNames.put(version, patch.keySet());
   }
 
-  /** Also restores each setting that an import or rollback has changed since. */
+  /** Also restores each setting that an import or rollback has set since. */
   void restoreRecords(long version, long restoredVersion) {
     Map<String, @Nullable Object> patch = new HashMap<>();
-    for (long importVersion : imports.tailMap(restoredVersion, false).descendingKeySet()) {
-      Map<String, Object> before = getFloorValue(settings, importVersion - 1);
-      Map<String, Object> after = getFloorValue(settings, importVersion);
-      Sets.union(before.keySet(), after.keySet()).stream()
-          .filter(name -> !Objects.equals(before.get(name), after.get(name)))
-          .forEach(name -> patch.put(name, before.get(name)));
-    }
+    importedSettingNames
+        .tailMap(restoredVersion, false)
+        .descendingMap()
+        .forEach(
+            (importVersion, names) ->
+                names.forEach(
+                    name -> patch.put(name, getFloorValue(settings, importVersion - 1).get(name))));
     patchSettings(version, patch);
+    importedSettingNames.put(version, patch.keySet());
     imports.put(version, getFloorValue(imports, restoredVersion));
     restoredVersions.put(version, restoredVersion);
   }
