@@ -13,7 +13,7 @@ public final class BlockedImages implements AutoCloseable {
   public BlockedImages(TestCluster cluster, String... nodeNames) throws IOException {
     for (String name : nodeNames) {
       Path directory = cluster.getDataDirectory(name).resolve("images");
-      Files.move(directory, getMovedPath(directory));
+      Files.move(Files.createDirectories(directory), getMovedPath(directory));
       Files.createFile(directory);
       directories.add(directory);
     }

@@ -49,8 +49,8 @@ public final class TsigSecrets {
   private static final String REPLACE_PLAINTEXT_ROWS =
       """
       UPDATE credentials SET secret = ciphertext, encryption_key_id = ?
-      FROM unnest(?::text[], ?::bytea[], ?::bytea[]) AS encrypted(key_name, plaintext, ciphertext)
-      WHERE id = key_name AND secret = plaintext AND encryption_key_id IS NULL RETURNING id
+      FROM unnest(?::text[], ?::bytea[], ?::bytea[]) AS encrypted(row_id, plaintext, ciphertext)
+      WHERE id = row_id AND secret = plaintext AND encryption_key_id IS NULL RETURNING id
       """;
 
   private record PlaintextRow(String id, String account, Bytes secret) {}
