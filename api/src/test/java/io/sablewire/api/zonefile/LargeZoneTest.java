@@ -24,6 +24,7 @@ import io.sablewire.zonedb.transfer.ZoneStream;
 import java.io.ByteArrayInputStream;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -60,6 +61,7 @@ class LargeZoneTest {
     ImportOptions options = new ImportOptions();
     options.threadCount = 4;
     options.packedRecordCount = 100;
+    options.stagingTimeout = Duration.ZERO;
     importer = new ZoneImporter(fixture.database, fixture.writer, space, options);
     zone = fixture.createZone("large.test");
     target = new ZoneTarget(zone.id(), null);
