@@ -212,10 +212,15 @@ final class ChunkServer {
       nextAnnouncementNanos = System.nanoTime() + ANNOUNCEMENT_INTERVAL.toNanos();
       PartialFile current = partialFiles.get(subscribed);
       if (channel == null || (partial != null && !partial.equals(current))) {
-        FileChannel complete = tryOpenFile(files.findFile(subscribed));
+        Path path = files.findFile(subscribed);
+        FileChannel complete = tryOpenFile(path);
         if (complete != null) {
           replaceSource(complete, null);
           return reply.setHasAllChunks(true);
+        }
+        if (path != null) {
+          // A mapping outlives its file, so the node would report an image that no peer can get.
+          files.requestScrub(subscribed);
         }
         if (partial != null) {
           replaceSource(null, null);

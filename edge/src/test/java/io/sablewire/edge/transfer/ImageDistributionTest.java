@@ -257,6 +257,18 @@ final class ImageDistributionTest {
   }
 
   @Test
+  void reportsAnImageAsMissingWhenAPeerRequestsItsDeletedFile() throws Exception {
+    TransferNode root = startRoot(IMAGE, FULL_RATE);
+    root.startScrub();
+    Files.delete(root.images.findFile(IMAGE.file()));
+
+    startRelay(root, FULL_RATE).announceImage(IMAGE);
+
+    waitUntil(() -> !root.images.hasFile(IMAGE.file()));
+    assertThat(root.listMissingImages()).containsExactly(IMAGE.createPointer(true));
+  }
+
+  @Test
   void sendsOnlyAPatchWhenFewNamesDiffer() throws Exception {
     TransferNode root = startRoot(BASE, FULL_RATE);
     TransferNode relay = startRelay(root, FULL_RATE);

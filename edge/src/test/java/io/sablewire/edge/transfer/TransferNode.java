@@ -22,6 +22,7 @@ import io.sablewire.core.keys.ImageFile;
 import io.sablewire.core.keys.ImagePointer;
 import io.sablewire.edge.replica.EdgeStore;
 import io.sablewire.edge.replica.ImageDirectory;
+import io.sablewire.edge.replica.ImageMaintenance;
 import io.sablewire.edge.replica.RocksSettings;
 import io.sablewire.runtime.Node;
 import io.sablewire.runtime.Token;
@@ -62,16 +63,18 @@ final class TransferNode implements Topology, ImageDemand, ServerInterceptor, Au
   volatile Function<Message, Optional<Message>> replyFilter = Optional::of;
 
   private final boolean isRoot;
+  private final EdgeStore store;
   private final PrometheusRegistry registry = new PrometheusRegistry();
   private final Server server;
   private final HostAndPort address;
-  private final List<Thread> threads;
+  private final List<Thread> threads = new ArrayList<>();
 
   TransferNode(Path directory, boolean isRoot, long bytesPerSecond, BindableService... services)
       throws IOException {
     this.directory = directory;
     this.isRoot = isRoot;
-    images = new EdgeStore(directory.resolve("replica"), SETTINGS).getImages();
+    store = new EdgeStore(directory.resolve("replica"), SETTINGS);
+    images = store.getImages();
     ImageTransfers transfers =
         new ImageTransfers(
             images,
@@ -87,7 +90,12 @@ final class TransferNode implements Topology, ImageDemand, ServerInterceptor, Au
     server =
         TRANSPORT.startServer(HostAndPort.fromParts("127.0.0.1", 0), Optional.empty(), allServices);
     address = HostAndPort.fromParts("127.0.0.1", server.getPort());
-    threads = List.of(startThread(transfers::runSender), startThread(transfers::runDownloads));
+    threads.add(startThread(transfers::runSender));
+    threads.add(startThread(transfers::runDownloads));
+  }
+
+  void startScrub() {
+    threads.add(startThread(new ImageMaintenance(store, () -> false)::runScrub));
   }
 
   private static Thread startThread(Node.Task task) {
