@@ -1,6 +1,7 @@
 package io.sablewire.api.auth;
 
 import com.github.benmanes.caffeine.cache.AsyncLoadingCache;
+import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.base.Ticker;
 import io.sablewire.api.http.ApiException;
@@ -45,6 +46,8 @@ public final class Authenticator {
   }
 
   private final RequestRateLimiter rateLimiter = new RequestRateLimiter(Ticker.systemTicker());
+  private final Cache<String, Boolean> patchedAccounts =
+      Caffeine.newBuilder().maximumSize(MAX_CACHE_ENTRIES).expireAfterWrite(MAX_CACHE_AGE).build();
   private final TokenHash operatorTokenHash;
   private final AsyncLoadingCache<Bytes, Lookup> tokensByHash;
   private final AsyncLoadingCache<String, Lookup> tsigKeysByName;
@@ -165,6 +168,7 @@ public final class Authenticator {
 
   /** Makes a change of the account's policy take effect on this node at once. */
   public void evictAccount(String account) {
+    patchedAccounts.put(account, true);
     // A running lookup may be of this account, and may have read the earlier policy.
     Predicate<CompletableFuture<Lookup>> isAffected =
         lookup ->
@@ -176,6 +180,12 @@ public final class Authenticator {
                     .isPresent();
     tokensByHash.asMap().values().removeIf(isAffected);
     tsigKeysByName.asMap().values().removeIf(isAffected);
+  }
+
+  /** Returns whether other nodes may lack a change that this one has made to the policy. */
+  public boolean isRecentlyPatched(CredentialCheck check) {
+    Credential credential = check.findCredential();
+    return credential != null && patchedAccounts.getIfPresent(credential.account()) != null;
   }
 
   private static <K> AsyncLoadingCache<K, Lookup> createCache(String name, Loader<K> loader) {

@@ -93,8 +93,13 @@ public final class ForwardOptions {
     Peers peers =
         Peers.create(
             addresses, options.getAdminAddress(), node.getVertx(), options.getTlsFiles(), token);
-    return new ForwardingWriter(
-        localWriter, database, peers, minRate, InstantSource.system(), node.getMetrics());
+    ZoneWriter forwardingWriter =
+        new ForwardingWriter(
+            localWriter, database, peers, minRate, InstantSource.system(), node.getMetrics());
+    return request ->
+        authenticator.isRecentlyPatched(request.guard().credential())
+            ? localWriter.submit(request)
+            : forwardingWriter.submit(request);
   }
 
   private static Token awaitToken(AccountStore accounts) throws InterruptedException {

@@ -90,6 +90,25 @@ class AccountLimitsTest {
   }
 
   @Test
+  void appliesAPatchAtOnceToWritesThatItsNodeWouldForward() {
+    client.patchRRsets(zone, ADDRESS).expectStatus(200);
+    for (int nodeIndex = 0; nodeIndex < nodes.size(); nodeIndex++) {
+      RawClient operator = RawClient.createOperator(CLUSTER, nodeIndex);
+      for (int step = 0; step < 20; step++) {
+        boolean isFull = step % 2 == 0;
+        operator
+            .send("PATCH", accountPath, "{'limits':{'records':%d}}".formatted(isFull ? 1 : 100))
+            .expectStatus(200);
+        String rrset = formatRRset("h%d-%d.~".formatted(nodeIndex, step), "A", "192.0.2.1");
+        nodes
+            .get(nodeIndex)
+            .patchRRsets(zone, rrset, "Idempotency-Key", UUID.randomUUID().toString())
+            .expectStatus(isFull ? 403 : 200);
+      }
+    }
+  }
+
+  @Test
   void limitsAndCountsReverts() {
     JsonNode edit =
         client.patchRRsets(zone, formatRRset("a.~", "TXT", "a", "b", "c")).expectStatus(200);
