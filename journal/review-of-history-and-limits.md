@@ -32,7 +32,7 @@ A wrong guess: 40 concurrent listings of a 30 MB change would exhaust the heap. 
 | Revert | `If-Match`; one `Idempotency-Key` on both nodes at once, and with another version; mass deletion; beside an import job; a NAPTR record that only imports accept; 20,000 and 120,000 RRsets; versions of a sibling, a predecessor and the future |
 | Other accounts | A sibling zone, a name that another account created again after its deletion, and tokens limited to zones: 404, and no foreign change listed |
 | Paging | Limits 0, 1 and 10,001; empty, meta-type, apex and wildcard filters; the largest `since_version` |
-| Storage | Archiving, a partition move, and restores of an older and then a newer backup: the same history, working reverts and exact usage |
+| Storage | Archiving, a partition move, and restores of an older and then a newer backup: the same history, working reverts and exact usage. After the change to deletions, three moves beside 4,300 edits with deletions lost nothing |
 | Expiry | With a retention of 24 s, the oldest change was 25 to 28 s old, and the list had no gap |
 | Quotas | Edits in each interface, `$GENERATE`, small and large rollbacks and reverts, a zone's restoration. Deletions and equal-sized writes pass over a quota. With 8 writers one node stopped at exactly 200 records and 30 zones; two nodes at 200 and 32, within the documented overshoot |
 | Rate | 120 requests in 5 s at 20 a second, on both nodes and both HTTP interfaces, with `Retry-After`; 5 of 40 updates in 1.4 s at 2 a second, and SERVFAIL for the others |
