@@ -44,11 +44,12 @@ class BlockedCommandsTest {
     openDatabase(TestPostgres.createUrlWithTestClock(), command);
     executeSql(
         "INSERT INTO rrsets SELECT 258, n, 60, '', repeat(md5(n::text), 50)::bytea FROM generate_series(1, 30000) AS n");
-    // Nothing reads pg_dump's output until the script is deleted.
+    // After the schema, which exceeds a pipe, nothing reads the dump until the script is deleted.
     DumpTools tools =
         createDumpScript(
             """
-            %s "$1" "$2" "$3" | while [ -e dump-script ]; do sleep 0.1; done; echo >shard-0.dump; exit 1""");
+            %s "$1" "$2" "$3" | { head -c 200000 >/dev/null; while [ -e dump-script ]; do sleep 0.1; done; }
+            echo >shard-0.dump; exit 1""");
     FutureTask<ShardDump> backup = startTask(() -> writeDump(tools));
     try {
       await().atMost(TIMEOUT).until(() -> hasRows(DUMP_SESSIONS));
