@@ -25,11 +25,13 @@ import io.sablewire.api.write.WriteFixture;
 import io.sablewire.api.write.WriteRequest;
 import io.sablewire.api.write.WriteRequest.PatchRRsets;
 import io.sablewire.api.write.WriteRequest.RRsetPatch;
+import io.sablewire.api.write.ZoneTarget;
 import io.sablewire.api.zonefile.ImportFixture.PausedUpload;
 import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.NameKey;
 import io.sablewire.core.model.NameRecords;
 import io.sablewire.core.model.RRset;
+import io.sablewire.core.model.ZoneStatus;
 import io.sablewire.zonedb.history.HistoryCodec;
 import io.sablewire.zonedb.history.RRsetChange;
 import io.sablewire.zonedb.job.ImportJob;
@@ -225,6 +227,29 @@ class KeptEditsTest {
         .hasMessageContaining("edited faster");
     assertThat(attemptCount).hasValue(5);
     assertThat(fixture.readZone()).hasSize(4000);
+  }
+
+  @Test
+  void commitsWhileAnotherAccountMakesLargeEditsToAZoneOfTheSameName() throws Exception {
+    WriteRequest creation =
+        new WriteRequest.CreateZone(
+            ImportFixture.DOMAIN, "bob", ZoneStatus.PENDING, WriteFixture.parseJson("{}"));
+    ZoneTarget sibling = new ZoneTarget(fixture.writes.execute(creation).zone().id(), null);
+    fixture.importer =
+        fixture.createImporter(
+            request -> {
+              for (String prefix : List.of("a", "b")) {
+                fixture
+                    .writes
+                    .writer
+                    .submit(new PatchRRsets(sibling, List.of(createAddresses(prefix, 2000))))
+                    .join();
+              }
+              return fixture.writes.writer.submit(request);
+            });
+
+    assertThat(fixture.importText(fixture.target, "www 60 A 0.0.0.1\n").keptEditCount()).isZero();
+    assertThat(fixture.readZone()).containsOnlyKeys(createKey("www"));
   }
 
   @ParameterizedTest

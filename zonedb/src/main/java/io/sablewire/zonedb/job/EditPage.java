@@ -21,7 +21,10 @@ import org.jspecify.annotations.Nullable;
  * ANY stands for every type at its name.
  */
 public final class EditPage {
-  /** A page ends after this many changes, or with the change that reaches this many names. */
+  /**
+   * A page ends after this many changes, or with the change that reaches this many names. The names
+   * of the domain's other zones do not count, because they may belong to another account.
+   */
   public static final int MAX_NAME_COUNT = 2_000;
 
   private static final String READ_CHANGES =
@@ -30,8 +33,9 @@ public final class EditPage {
         SELECT *, sum(cardinality(name_keys)) OVER (ORDER BY version ROWS UNBOUNDED PRECEDING)
           - cardinality(name_keys) AS preceding_count
         FROM (
-          SELECT version, history_token, previous_token, zone_id, kind, name_keys, types,
-            setting_names, addressed_rrsets
+          SELECT version, history_token, previous_token, zone_id, kind, types, setting_names,
+            CASE WHEN zone_id = ? THEN name_keys ELSE '{}' END AS name_keys,
+            CASE WHEN zone_id = ? THEN addressed_rrsets END AS addressed_rrsets
           FROM changes
           WHERE domain = (SELECT domain FROM zones WHERE id = ?) AND version > ? AND version <= ?
           ORDER BY version LIMIT %1$d) AS page) AS counted
@@ -81,7 +85,14 @@ public final class EditPage {
             "SELECT version FROM domains WHERE name = (SELECT domain FROM zones WHERE id = ?)",
             row -> targetVersion = Math.min(maxVersion, row.getLong(1)),
             zoneId)
-        .addQuery(READ_CHANGES, this::addChange, zoneId, fromVersion.number(), maxVersion);
+        .addQuery(
+            READ_CHANGES,
+            this::addChange,
+            zoneId,
+            zoneId,
+            zoneId,
+            fromVersion.number(),
+            maxVersion);
   }
 
   private void addChange(ResultSet row) throws SQLException {
