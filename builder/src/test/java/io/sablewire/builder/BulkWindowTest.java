@@ -32,7 +32,7 @@ class BulkWindowTest {
   }
 
   @Test
-  void holdsTenBatchsWithoutEvents() throws Exception {
+  void holdsTenBatchesWithoutEvents() throws Exception {
     Consumer<Duration> first = window.acquireKeys(4096, false);
     var _ = window.acquireKeys(9 * 4096, false);
     FutureTask<Consumer<Duration>> next = startBlockedAcquisition(4096, false);

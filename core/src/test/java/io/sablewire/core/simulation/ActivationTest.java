@@ -76,6 +76,17 @@ class ActivationTest {
   }
 
   @Test
+  void servesTheFormerOwnerUntilATakeoverByCreationHasItsUnstagedImport() {
+    long created = domain.createZone(ZoneStatus.ACTIVE);
+    Change creation = domain.getLastChange();
+    domain.importNames(created, 20, 4);
+    assertThat(domain.applyBatch().getProgress(creation)).isEqualTo(BuildState.DELAYED);
+    assertThat(domain.findServedOwner()).contains(new DomainValue(oldZone, false));
+    assertThat(domain.completeZone(created).getProgress(creation)).isEqualTo(BuildState.IN_SYNC);
+    assertThat(domain.findServedOwner()).contains(new DomainValue(created, false));
+  }
+
+  @Test
   void servesADeletedZoneUntilItsSuccessorIsComplete() {
     Change imported = activateAfterImport();
     Change deletion = domain.deleteZone(oldZone);
@@ -175,6 +186,17 @@ class ActivationTest {
       domain.advanceZone(newZone);
     }
     domain.updateUnknownSetting(newZone);
+    domain.setStatus(newZone, ZoneStatus.ACTIVE);
+    assertThat(domain.applyBatch().getZone(newZone).isDelayed()).isTrue();
+    assertThat(domain.findServedOwner()).contains(new DomainValue(newZone, false));
+  }
+
+  @Test
+  void doesNotWaitForTheScanOfARequestedRebuild() {
+    domain.importNames(newZone, 20, 4);
+    domain.applyBatch();
+    domain.completeZone(newZone);
+    domain.requestRebuild(newZone);
     domain.setStatus(newZone, ZoneStatus.ACTIVE);
     assertThat(domain.applyBatch().getZone(newZone).isDelayed()).isTrue();
     assertThat(domain.findServedOwner()).contains(new DomainValue(newZone, false));

@@ -71,6 +71,7 @@ class FirstBuildTest {
       domain.flagFailure();
     }
     assertThat(domain.applyBatch().withheldZoneId()).isEqualTo(activeZoneId);
+    assertThat(domain.getState().isOwnerUnknown()).isTrue();
     assertThat(domain.findServedOwner()).isEmpty();
   }
 

@@ -40,6 +40,8 @@ final class Invariants {
   private final Set<ImageFile> lostFiles;
   // The last revision that the keys of each zone were checked against, by zone id.
   private final Map<Long, DomainRevision> builtRevisions = new HashMap<>();
+  // The oldest revision that each name key of an unverified zone may show from now on.
+  private final Map<Bytes, DomainRevision> oldestRevisions = new HashMap<>();
 
   Invariants(ModelDatabase database, Set<ImageFile> lostFiles) {
     this.lostFiles = lostFiles;
@@ -73,6 +75,13 @@ final class Invariants {
         checkHeldZone(before, after, revision, zoneId);
       } else {
         builtRevisions.put(zoneId, revision);
+      }
+      if (state.getZone(zoneId).sync() instanceof ZoneSync.Unverified unverified) {
+        KeyRange range = EdgeKeys.getZoneRange(zoneId);
+        Sets.union(keys.keySet(), revision.getExpectedKeys().keySet()).stream()
+            .filter(key -> range.contains(key) && EdgeKeys.isNameKey(key))
+            .filter(key -> !corruptKeys.contains(key))
+            .forEach(key -> checkUnverifiedName(state, unverified, key, keys.get(key)));
       }
     }
     if (!corruptKeys.contains(EdgeKeys.getDomainKey(revision.domain))) {
@@ -108,6 +117,38 @@ final class Invariants {
                           old.version.number() >= unverified.firstVersion()
                               && OwnerInvariants.isChangedByHand(old, key));
     };
+  }
+
+  /**
+   * The name shows a version that is no older than the one it showed before, than the last change
+   * that lists it, or than a change of it that is reported as in sync.
+   */
+  private void checkUnverifiedName(
+      DomainState state, ZoneSync.Unverified unverified, Bytes key, Bytes value) {
+    DomainRevision oldestMatch = null;
+    for (DomainRevision old : database.findRevision(state).listHistory().reversed()) {
+      Bytes expected = old.getExpectedKeys().get(key);
+      if (Objects.equals(expected, value)) {
+        oldestMatch = old;
+      }
+      if (old.version.number() < Math.max(1, unverified.firstVersion())
+          || old == oldestRevisions.get(key)
+          || (old.change.zoneId() == EdgeKeys.decodeZoneId(key)
+              && old.change.names().contains(EdgeKeys.decodeName(key)))) {
+        break;
+      }
+      check(
+          oldestMatch != null
+              || Objects.equals(expected, old.parent.getExpectedKeys().get(key))
+              || state.getProgress(old.change) != BuildState.IN_SYNC,
+          "NoEarlyInSync",
+          "key=%s lacks %s in %s",
+          key,
+          old.change,
+          state);
+    }
+    check(oldestMatch != null, "MonotonicName", "key=%s value=%s in %s", key, value, state);
+    oldestRevisions.put(key, oldestMatch);
   }
 
   /** Its keys stay as they were when last checked, and no later change of them is in sync. */

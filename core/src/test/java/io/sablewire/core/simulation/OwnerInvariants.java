@@ -75,6 +75,13 @@ final class OwnerInvariants {
     }
     if (state.withheldZoneId() == 0) {
       check(Objects.equals(served, owner), "RightOwner", "%s in %s", served, state);
+      check(
+          !isActive(owner)
+              || (!hasAllChanges && owner.equals(previouslyServed))
+              || hasNoReplacedName(owner.zoneId(), handovers.getFirst()),
+          "CompleteOwner",
+          "%s",
+          state);
       return;
     }
     check(new DomainValue(state.withheldZoneId(), false).equals(owner), "RightOwner", "%s", state);

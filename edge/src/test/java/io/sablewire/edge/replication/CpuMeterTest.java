@@ -31,6 +31,6 @@ class CpuMeterTest {
     assertThat(measureAfter(100, 200)).isEqualTo(0.5);
     assertThat(measureAfter(10, 0)).isEqualTo(0.5);
     assertThat(measureAfter(90, 0)).isEqualTo(0.0);
-    assertThat(measureAfter(100, 400)).isEqualTo(1.0);
+    assertThat(measureAfter(100, 410)).isEqualTo(1.0);
   }
 }
