@@ -76,3 +76,48 @@ Two further reviews (model-run) read the changed tests of the API, the restore a
 | `AbstractFailoverTest` | The same assertions. Its set-up waits until etcd's start times are recorded, so it omits the 3 s in which a restarting agent needs both peers |
 | The former expected failure of `FailoverSimulationTest` | It aims at the fault and also requires recovery. It runs 10,007 seeds instead of up to 200,000, and has no mistaken force file, which beside an old disk can lose commits |
 | `SweepMatcherTest.servesAnEditOfTheWildcardOnBothSidesOfTheCursor` | Unchanged, and now [an expected failure](bug-core-3-sweep-denies-name.md) |
+
+## From `9b5ac332` to `5070c3fe`
+
+A review (model-run), which wrote none of the code, read the removed and changed lines of every modified or deleted test and checker file, as one diff. It ran no system test, and read of the added tests only
+`ImageTest`, `ImageAnswersTest` and `RandomImageHistoryTest`. The last three rows of "Changed on purpose" are of later commits.
+
+### Weaker without need
+
+| Test | What was lost | Result |
+| --- | --- | --- |
+| `Invariants` | A name that was changed by hand could hold any bytes while its zone was unverified: `MonotonicName` was gone, and `NoEarlyInSync` covered only held zones | Restored. With a planted bug that reports such a rebuild as in sync, 95 of 6,000 schedules fail, and none did before. Without it, 40,000 passed |
+| `OwnerInvariants` | `CompleteOwner` accepted a held zone that was served before, even after it lost and regained the domain | The former check is back beside the new one, and passed in the same schedules |
+| `FirstBuildTest` | Every first build now withholds a held zone, so the cases `restore` and `failure` no longer differed from the default | They also require an unknown owner. `refill` is gone with the builder's read of that key |
+| `ActivationTest` | The takeover by creation that is merged with an import had only its staged case | The unstaged case is added |
+| `CpuMeterTest` | No input exceeded all cores | One does again |
+| `StoreAvailabilityTest` | An assertion became part of the wait, so the test passes if the scan ends before the first read | `ActivationTest.doesNotWaitForTheScanOfARequestedRebuild` checks the rule without a race |
+| `BuilderTest.writesNoUnchangedName` | The scope and `rows_read`. The unchanged import no longer reaches the builder's comparison | **Not restored by this review** |
+| `BuilderTest`, the held zone | No test reads a delayed zone's `progress`, which is now 0 or 0.5 | **Not restored by this review** |
+| `LargeZoneTest` | The session is terminated between pages, where it was inside a snapshot | **Not restored by this review** |
+
+### Changed on purpose
+
+| Test | Verdict |
+| --- | --- |
+| `SweepMatcherTest`, `DelayedZone`, `RandomDelayedZoneTest` | Stricter: the cases of `image-answers.txt`, with those of four known issues, allow no SERVFAIL and no mixture. They use no builder, whose bytes `ExactBytes` checks. The random test has 20 seeds instead of 200, and passed once with 200 |
+| `SweepTest`, `RateControllerTest`, `SweepRateLimitTest`, `StoreLoadTest`, `WorkQueueTest`, `BulkWindowTest`, `TombstoneRunsTest`, `alerts_test.yml` | The dropped cases tested deleted code. The other limits are the same |
+| `SimulationTest`, `Simulation`, `Fault`, `HistoryGenerator`, `SimulatedBuilder`, `ModelStore`, `ModelSnapshot`, `ModelDatabase`, `ScriptedDomain`, `RandomHistoryTest`, `ScopeMinimalityTest`, `ScopeOracle` | The same seeds and counts, with one more fault and planted bug. `OMITS_UNCHANGED_NAMES` now breaks `ExactBytes`, so no committed planted bug breaks `NoEarlyInSync` |
+| `NeighborIsolationTest`, `UnverifiedZoneTest` (was `SweepAnswersTest`), `BuildBudgetTest`, `MissingDomainTest` | As strict. The plain purge has 20 names instead of 200, still above `maxPointDeletes` |
+| Other cases of `BuilderTest`, `OperationsPageTest`, `AuditTest` | As strict: blocked images replace the rate limit. Ten zones must finish, where four sweeps had to advance together. Their imports are too small to be staged, so the scan still reads standbys |
+| `OrderChecks`, `KeyChecks`, `DomainModel`, `Observer`, `EdgeReader`, `Promise`, `Report`, `WriteOrder` | Stricter: all names of a node must fit one version. It may be below the reported one only before an import that needs an image, whether that was staged or not, and never after an `in_sync` claim |
+| `Workload`, `OperationGenerator`, `Operation`, `Writer`, `Domain` | More kinds of writes. The giant's rebuilds fell from 1/4 to 1/8, rollbacks from 1/3 to 1/4, and a quarter of its sampled names are never edited |
+| `PlantedBugTest`, `PlantedBug`, `CorruptingProxy` | Stricter: five more bugs, and a control run with a held zone |
+| `ConcurrentImportTest`, `ZoneFileTransferTest`, `ZoneTransferTest`, the rest of `LargeZoneTest` | Kept edits and streams. A stream fails where a copy restarted |
+| `MisreadRecordsTest`, `ProviderExportTest`, `PublicZoneFilesTest` | They require the refusal. The first two also keep the records and warnings with `allow_lossy` |
+| `ProductInterfaceTest`, `CloudflareApiTest`, `ClientCommandsTest`, `ZoneFileParserTest`, `test-upgrade.sh` | Two new settings that SQL cannot set, a new error code, new commands, the serial, and the builders' upgrade step |
+| `ZoneTimeline` | Kept edits. Since 728e1129, it and the manual say that a rollback restores the settings that an import *set*, not only those that it changed. `9b5ac332` did so too |
+| `BlockedCommandsTest` | The same assertions. The frozen backup first reads the larger schema |
+| `BlockedImages`, `TransferNode` | Set-up only |
+
+### As strict or stricter
+
+New signatures, names, flags or cases, with no assertion lost: `GroupBuildTest`, `GroupSelectorTest`, `Oracle`, `PurgeEvidenceTest`, `RetryPolicyTest`, `MemoryDnsStore`, `EdgeStoreTest`, `GuardShortcutTest`, `QueryCacheTest`,
+`RocksSettingsTest`, `TestBatches`, `FormatTest`, `CloudflareRecordsTest`, `OutboxReconcilerTest`, `WriteRulesTest`, `LongImportTest`, `OverloadedImportTest`, `ParsedZone`, `ClusterSizeTest`, `FlushRecorder`, `MirroredLoad`,
+`PartitionMoverTest`, `SnapshotPlanTest`, `BackupCommandsTest`, `BrokerPairTest`, `DamagedBatchTest`, `MachineReplacementTest`, `RepeatedBootstrapTest`, `DnsUpdateClientsTest`, `UpdateTarget`, `CheckCommand`, `ApiCaller`,
+`DatabaseClient`, `FaultInjector`, `FaultKind`, `LocalNodes`, `Event` and `CounterWatch`.
