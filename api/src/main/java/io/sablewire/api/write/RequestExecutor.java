@@ -512,7 +512,7 @@ final class RequestExecutor {
             }
           }
         });
-    // Unchanged names are listed too, because during a sweep the edge may lack their rows.
+    // Unchanged names are listed too, because an open import keeps them as they are.
     if (types.isEmpty() && !editable.isEmpty()) {
       types.add(Type.ANY);
     }

@@ -78,18 +78,10 @@ class BuilderTest {
     long writtenKeys = fixture.cluster.readMetric("sablewire_edge_keys_written_total", "edge-1");
 
     assertBuild(zone, fixture.setAddress(zone, formatHost(7), OLD_ADDRESS).join(), "names", 1, 0);
-    assertThat(
-            fixture
-                .waitUntilInSync(zone, fixture.importHosts(zone, 500, OLD_ADDRESS))
-                .get("keys_written")
-                .asInt())
-        .isZero();
-    assertThat(
-            fixture
-                .waitUntilInSync(zone, fixture.importHosts(zone, 503, OLD_ADDRESS))
-                .get("keys_written")
-                .asInt())
-        .isEqualTo(3);
+    assertBuild(zone, fixture.importHosts(zone, 500, OLD_ADDRESS), "names_and_metadata", 0, 0);
+    assertBuild(zone, fixture.api.rebuildZone(zone.id()).join(), "full", 500, 0);
+    // The closing batch reads the three differing names again.
+    assertBuild(zone, fixture.importHosts(zone, 503, OLD_ADDRESS), "full", 503 + 3, 3);
     assertThat(fixture.cluster.readMetric("sablewire_edge_keys_written_total", "edge-1"))
         .isEqualTo(writtenKeys + 3);
   }
@@ -304,6 +296,7 @@ class BuilderTest {
           fixture.api.fetchJson(ApiRequest.get("/v1/zones/" + zone.id())).join().get("build");
       assertThat(status.get("state").asText()).isEqualTo("delayed");
       assertThat(status.get("reason").asText()).contains("import");
+      assertThat(status.get("progress").asDouble(-1)).isZero();
       awaitCondition()
           .until(() -> fixture.cluster.readMetric("sablewire_builder_delayed_domains", owner) == 1);
       fixture.cluster.killNode(owner);
