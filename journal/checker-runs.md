@@ -205,3 +205,39 @@ The run on 8b0b766 had no such stall. The checker's new retry rule may contribut
 | `ServerFailoverTest`, `NodeCrashTest`, `EdgeStoreTest`, `StoreClientTest` | Cases were added and none removed |
 | `SimulatedGroup` | The assertion about member indexes was removed with them |
 | The checker's `Tasks`, which now start in order | As strict: the scheduled times, limits and checks are unchanged |
+
+## Zone images and import jobs
+
+### What the checker lacked
+
+| Gap | Options | Choice |
+| --- | --- | --- |
+| Each name of a large zone could lag an import on its own | A bound for each name; or one for each node | One for each node and domain. The lowest version that explains any read bounds the later reads of all names |
+| A held zone serves an earlier version than its node reports | Trust the `delayed` flag; or derive when a hold is possible | Derived: only before an import or rollback that needs an image. An import that differs in few names may not be held. Over 50,000 pending names would be a false violation, and the workload stays far below that |
+| Forty sampled names miss most of a half-applied import | Record all keys; or their hash | A sum of hashes. The model hashes each file once, and only the edited names for each version |
+| Only the product knows when a job began | Trust `start_version`; or bound it | Bounded from both sides by what clients saw. Otherwise a product that keeps nothing could report `version - 1` |
+| Two imports with unknown outcomes have the same `changes` row | Send a valid second import; or a malformed one | Malformed: 409 during a job, and it can never be saved. The versions of committed jobs must not overlap either |
+| A step can last a few milliseconds | Hooks in the product; or polling | Polling `import_jobs` and the image directories every 2 ms. A signal can still arrive one step late |
+
+### Runs
+
+One machine of 32 cores, shared with other clusters and builds, so no timing means much. Each had TLS, standbys, three brokers, two API nodes, two builders, three roots, two relays,
+`--rate 100 --read-rate 100 --burst 300`, and a giant of 30,000 names (40,000 for seed 201, 100,000 without faults). All faults were aimed at steps. `verify` passed after seeds 201, 203, 204 and 205.
+
+| Seed | Load average | Faults | Saved writes | Result |
+| --- | --- | --- | --- | --- |
+| 1 | About 35 | None, for 40 s | 7,805 | `EXACT`, `MONOTONIC`: finding 1 |
+| 201 | 45 to 75 | 11: 8 pauses, a kill, a cancellation, an image loss. Before the jobs were merged, and with the fix of finding 1 | 43,239 | `IN_SYNC` 3 times: finding 2. That history cannot be analyzed again, because it lacks the API node of each reply |
+| 202 | 45 to 65 | 15: 12 kills, 2 image deletions, a block | Unknown | **No import committed after the last fault**: finding 3. The checker was then killed by mistake, so nothing was analyzed. |
+| 203 | 30 to 50 | 18: 12 kills, 3 cancellations, 2 image losses, a block | 80,825, with 307 reads of a held zone | `EXACT`, `ATOMIC`: finding 4. The same history has no violation with the corrected model |
+| 204 | About 25 | 19: 14 pauses, 4 cancellations, a block; two shards and 21 moves, 7 of them killed | 52,970, with 282 such reads | `EXACT`: finding 4 again, and no violation with the corrected model |
+| 205 | 100 to 200 | 6: 3 image deletions during the distribution, 3 blocks. With the fix of finding 3 | 32,844 | No violation. Roots dropped 3 deleted files |
+
+| Finding | Cause | Outcome |
+| --- | --- | --- |
+| 1. Serials that no version has, in domains of several zones | `update_zone_settings` raised the serial by the versions of the sibling zones too | The product was wrong. Migration V27_1 fixes it |
+| 2. A zone was `in_sync`, and a root that had just resumed served an older version | A zone's body does not count unreachable nodes, so the checker reads a change's status before and after it. Those went to any API node. In the same 20 ms another reply still counted one unreachable node, so the API nodes probably disagreed | The checker now sends all three to one node. This is an inference; it did not recur in three later pauses of roots |
+| 3. A job stayed `distributing`, and its zone refused imports | The only copy of a staged image was deleted on a running root. The root still had it mapped and reported it, but could not open it for its peers. The builder waits without a bound until half of the nodes have an image | The product was wrong. With f6621d59 the root drops such a file |
+| 4. A rollback discarded a later edit of a setting that the import had not changed | A rollback restores every setting that the file set, also to the value that it had. The manual said "changed". It takes an identical import, an edit and a rollback | The model and the manual now say "set", which is as exact |
+
+Not run: network faults, separate machines, a packed giant, and the faults that are not aimed. The runs drew 47 of the 74 combinations of fault, role and step.
