@@ -9,6 +9,9 @@ import io.sablewire.core.KnownBug;
 import io.sablewire.core.model.Zone;
 import io.sablewire.core.model.ZoneStatus;
 import io.sablewire.zonedb.TestPostgres;
+import io.sablewire.zonedb.bulk.GenerationLoader;
+import io.sablewire.zonedb.history.HistoryPage;
+import io.sablewire.zonedb.history.ZoneHistory;
 import java.sql.SQLException;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -41,6 +44,26 @@ class LostCommitsTest {
     for (long validVersion : new long[] {1, skipVersion}) {
       fixture.execute(new WriteRequest.DryRun(createRebuild(validVersion)));
     }
+  }
+
+  @Test
+  void listsAnExistingVersionAsTheOneThatARollbackRestored() throws Exception {
+    loseChange(fixture.execute(createEdit(zone, "lost", 1)).getVersion());
+    ZoneTarget target = new ZoneTarget(zone.id(), null);
+    long generation =
+        GenerationLoader.createGeneration(fixture.database, zone.id(), false).getGeneration();
+    long importVersion =
+        fixture
+            .execute(
+                new WriteRequest.SwitchGeneration(
+                    target, generation, 0, WriteFixture.parseJson("{}")))
+            .getVersion();
+    assertThat(importVersion).isGreaterThan(2);
+
+    fixture.execute(new WriteRequest.RollBack(target, importVersion));
+
+    HistoryPage page = new ZoneHistory(fixture.database).readPage(zone.id(), importVersion, 1);
+    assertThat(page.getChanges().getLast().details().restoredVersion()).isOne();
   }
 
   @Test

@@ -50,6 +50,20 @@ public record ChangeDetails(
     this(kind, actor, 0, 0, rrsets, null, Map.of(), null, 0, null);
   }
 
+  ChangeDetails withRestoredVersion(long version) {
+    return new ChangeDetails(
+        kind,
+        actor,
+        previousSerial,
+        serial,
+        rrsets,
+        counts,
+        settings,
+        status,
+        version,
+        displacedZone);
+  }
+
   public static Map<String, SettingChange> compareSettings(
       ZoneSettings before, ZoneSettings after) {
     if (before.equals(after)) {

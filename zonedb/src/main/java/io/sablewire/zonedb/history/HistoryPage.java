@@ -93,6 +93,11 @@ public final class HistoryPage {
   /** A restore that skips no version hides the change that had its version. */
   private ChangeDetails decodeDetails(long version, byte[] encoded) {
     ChangeDetails details = HistoryCodec.decodeDetails(ByteBuffer.wrap(encoded));
+    // A rollback stores the number before its import's, which that import may have skipped.
+    Range<Long> skipped = undoneVersions.rangeContaining(details.restoredVersion());
+    if (skipped != null) {
+      return details.withRestoredVersion(skipped.lowerEndpoint() - 1);
+    }
     return details.kind() == HistoryKind.RESTORE && isUndone(version - 1)
         ? new ChangeDetails(HistoryKind.RESTORE, Actor.SYSTEM, List.of())
         : details;
