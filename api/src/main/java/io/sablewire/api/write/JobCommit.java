@@ -142,6 +142,13 @@ public record JobCommit(
             .formatted(zoneId, jobId));
   }
 
+  public static WriteException createPendingEditsError(DnsName domain) {
+    return new WriteException(
+        Reason.PENDING_EDITS,
+        "%s is edited faster than the import can keep the edits; nothing changed"
+            .formatted(domain));
+  }
+
   /** Returns the names that {@link #computeLastRound} reads. */
   static List<NameAddress> listAddresses(WorkingSet rows, Zone zone, SwitchGeneration request) {
     EditPage page = rows.getImportJobs().findEdits(zone.id());
@@ -181,10 +188,7 @@ public record JobCommit(
     EditPage page = requireNonNull(rows.getImportJobs().findEdits(zone.id()));
     KeptEdits.checkPage(page);
     if (!isComplete(page)) {
-      throw new WriteException(
-          Reason.PENDING_EDITS,
-          "%s is edited faster than the import can keep the edits; nothing changed"
-              .formatted(zone.domain()));
+      throw createPendingEditsError(zone.domain());
     }
     List<NameRecords> records = new ArrayList<>();
     Map<NameKey, Conflict> conflicts = new TreeMap<>();

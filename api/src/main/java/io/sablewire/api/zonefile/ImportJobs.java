@@ -64,6 +64,7 @@ public final class ImportJobs implements AutoCloseable {
   private final ZoneWriter writer;
   private final Function<Bytes, CredentialCheck> tokenChecks;
   private final Duration builderTimeout;
+  private final Duration backlogTimeout;
   private final Set<Thread> runners = ConcurrentHashMap.newKeySet();
   private volatile boolean isClosed;
 
@@ -77,6 +78,7 @@ public final class ImportJobs implements AutoCloseable {
     this.writer = writer;
     this.tokenChecks = tokenChecks;
     builderTimeout = options.stagingTimeout;
+    backlogTimeout = options.backlogTimeout;
   }
 
   ImportJobStore getStore() {
@@ -150,7 +152,7 @@ public final class ImportJobs implements AutoCloseable {
 
   /** Creates a runner whose commit is dropped if the client of {@code request} disconnects. */
   JobRunner createRunner(JobLease lease, ImportPlan plan, long generation, ZoneTarget request) {
-    return new JobRunner(store, writer, lease, plan, generation, request);
+    return new JobRunner(store, writer, lease, plan, generation, request, backlogTimeout);
   }
 
   /**

@@ -53,6 +53,9 @@ public final class ImportOptions {
     return rollbackRetention;
   }
 
+  /** A job fails if its backlog of edits does not shrink within this time. Only tests change it. */
+  Duration backlogTimeout = Duration.ofSeconds(30);
+
   void validate() {
     if (rollbackRetention.isNegative() || rollbackRetention.toDays() > 36_500) {
       throw new UsageException(

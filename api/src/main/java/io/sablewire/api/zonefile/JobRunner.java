@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,6 +59,7 @@ final class JobRunner {
   private final ImportPlan plan;
   private final long generation;
   private final ZoneTarget request;
+  private final Duration backlogTimeout;
   private final KeptEdits edits;
   private volatile @Nullable String outcome;
 
@@ -68,13 +70,15 @@ final class JobRunner {
       JobLease lease,
       ImportPlan plan,
       long generation,
-      ZoneTarget request) {
+      ZoneTarget request,
+      Duration backlogTimeout) {
     this.store = store;
     this.writer = writer;
     this.lease = lease;
     this.plan = plan;
     this.generation = generation;
     this.request = request;
+    this.backlogTimeout = backlogTimeout;
     edits = new KeptEdits(lease.getJob().startVersion());
   }
 
@@ -100,8 +104,9 @@ final class JobRunner {
         return;
       }
       if (sinceRound.elapsed().compareTo(ROUND_INTERVAL) >= 0) {
-        mergeRound();
         sinceRound.reset().start();
+        // A round is cut short, so that a growing backlog cannot delay the checks above.
+        mergeRound(_ -> sinceRound.elapsed().compareTo(ROUND_INTERVAL) < 0);
       } else {
         Thread.sleep(POLL_INTERVAL);
       }
@@ -117,18 +122,46 @@ final class JobRunner {
     return System.currentTimeMillis() >= request.guard().deadlineEpochMillis();
   }
 
-  /** Runs rounds without the domain's lock, until one is small or no smaller than the last. */
+  /**
+   * Runs rounds without the domain's lock, until one is small or no smaller than the last.
+   *
+   * @throws WriteException if the backlog of edits has not shrunk within {@code backlogTimeout}
+   */
   void mergeEdits() throws SQLException {
+    BacklogCheck check = new BacklogCheck();
     long previousCount = Long.MAX_VALUE;
-    for (long count = mergeRound();
+    for (long count = mergeRound(check);
         count > SMALL_ROUND_NAME_COUNT && count < previousCount * 0.9;
-        count = mergeRound()) {
+        count = mergeRound(check)) {
       previousCount = count;
     }
   }
 
-  /** Merges the edits up to the domain's current version, and returns the number of their names. */
-  private long mergeRound() throws SQLException {
+  /** Bounds the rounds: each is longer than the last while edits arrive faster than they merge. */
+  private final class BacklogCheck implements LongPredicate {
+    private final Stopwatch sinceComparison = Stopwatch.createUnstarted();
+    private long comparedBacklog;
+
+    @Override
+    public boolean test(long backlog) {
+      boolean isDue = sinceComparison.elapsed().compareTo(backlogTimeout) >= 0;
+      if (isDue && comparedBacklog > 0 && backlog >= comparedBacklog) {
+        throw JobCommit.createPendingEditsError(lease.getJob().domain());
+      }
+      if (isDue || backlog == 0 || comparedBacklog == 0) {
+        comparedBacklog = backlog;
+        sinceComparison.reset().start();
+      }
+      return true;
+    }
+  }
+
+  /**
+   * Merges the edits up to the domain's current version, and returns the number of their names.
+   *
+   * @param continuesRound gets the backlog, in versions, after each page
+   */
+  private long mergeRound(LongPredicate continuesRound) throws SQLException {
     if (plan.file() == null) {
       return 0;
     }
@@ -156,6 +189,9 @@ final class JobRunner {
             Reason.CONFLICT,
             "Edits at more than %d names of %s contradict the imported records; nothing changed"
                 .formatted(JobCommit.MAX_POSTPONED_NAME_COUNT, job.domain()));
+      }
+      if (!continuesRound.test(page.getBacklog())) {
+        break;
       }
     }
     return nameCount;

@@ -37,7 +37,10 @@ import io.sablewire.zonedb.history.RRsetChange;
 import io.sablewire.zonedb.job.ImportJob;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -227,6 +230,45 @@ class KeptEditsTest {
         .hasMessageContaining("edited faster");
     assertThat(attemptCount).hasValue(5);
     assertThat(fixture.readZone()).hasSize(4000);
+  }
+
+  @Test
+  void failsIfItsBacklogOfEditsKeepsGrowing() throws Exception {
+    fixture.options.backlogTimeout = Duration.ofSeconds(3);
+    fixture.importer = fixture.createImporter(fixture.writes.writer);
+    try (Connection connection =
+            fixture.writes.database.getShard(fixture.zone.id()).getPrimaryConnection();
+        Statement statement = connection.createStatement()) {
+      statement.execute(
+          """
+          CREATE FUNCTION delay_merge() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+            PERFORM pg_sleep(0.8);
+            RETURN NULL;
+          END $$;
+          CREATE TRIGGER delay BEFORE UPDATE OF merged_version ON import_jobs EXECUTE FUNCTION delay_merge()
+          """);
+    }
+    PausedUpload upload = fixture.startUpload(fixture.target, "www 60 A 0.0.0.1\n");
+    RRsetPatch[] patches = createAddresses("a", 2000);
+    fixture.editRRsets(patches);
+    fixture.editRRsets(patches);
+    AtomicBoolean isStopped = new AtomicBoolean();
+    FutureTask<Boolean> editor =
+        ImportFixture.startTask(
+            () -> {
+              while (!isStopped.get()) {
+                fixture.editRRsets(patches);
+              }
+              return true;
+            });
+
+    try {
+      assertThatThrownBy(upload::finishUpload).hasMessageContaining("edited faster");
+    } finally {
+      isStopped.set(true);
+      editor.get();
+    }
+    assertThat(fixture.readZone()).hasSize(2000);
   }
 
   @Test

@@ -50,6 +50,7 @@ public final class EditPage {
   private final Set<String> settingNames = new HashSet<>();
   private DomainVersion version;
   private long targetVersion;
+  private long domainVersion;
   private boolean isInterrupted;
 
   public EditPage(long zoneId, DomainVersion fromVersion) {
@@ -83,7 +84,10 @@ public final class EditPage {
     return pipeline
         .addQuery(
             "SELECT version FROM domains WHERE name = (SELECT domain FROM zones WHERE id = ?)",
-            row -> targetVersion = Math.min(maxVersion, row.getLong(1)),
+            row -> {
+              domainVersion = row.getLong(1);
+              targetVersion = Math.min(maxVersion, domainVersion);
+            },
             zoneId)
         .addQuery(
             READ_CHANGES,
@@ -126,6 +130,11 @@ public final class EditPage {
   /** Returns the version that the domain had when the page was read, at most the requested one. */
   public long getTargetVersion() {
     return targetVersion;
+  }
+
+  /** Returns by how many versions the domain was ahead of this page's end when it was read. */
+  public long getBacklog() {
+    return Math.max(0, domainVersion - version.number());
   }
 
   /**
