@@ -94,7 +94,7 @@ A review (model-run), which wrote none of the code, read the removed and changed
 | `StoreAvailabilityTest` | An assertion became part of the wait, so the test passes if the scan ends before the first read | `ActivationTest.doesNotWaitForTheScanOfARequestedRebuild` checks the rule without a race |
 | `BuilderTest.writesNoUnchangedName` | The scope and `rows_read`. The unchanged import no longer reaches the builder's comparison | **Not restored by this review** |
 | `BuilderTest`, the held zone | No test reads a delayed zone's `progress`, which is now 0 or 0.5 | **Not restored by this review** |
-| `LargeZoneTest` | The session is terminated between pages, where it was inside a snapshot | **Not restored by this review** |
+| `LargeZoneTest` | The session is terminated between pages, where it was inside a snapshot | A second test terminates it inside a snapshot |
 
 ### Changed on purpose
 

@@ -35,6 +35,7 @@ A first `soa_serial` that is 2^31 or more above the zone's counter looks older t
   No AXFR failed, and both secondaries ended equal to the zone. A paused export of 200,000 records kept its version across two edits and an import.
 - Sixteen stalled AXFRs of one account did not delay another's. Keys of other accounts, for other zones and of suspended accounts got no record. An account cannot name a key.
 - A record of 64,980 bytes was transferred with a zone name of about 200 bytes, a key name of about 125 and `hmac-sha512`. Seven malformed values of `notify_targets` got 422.
+- `AddressPolicy`, as a pure function, allowed only the right ones of nine non-public addresses for five IPv4 and IPv6 networks.
 - No TSIG secret was in the key list, the cluster's files and logs, or the decompressed backup, as text, base64 or hexadecimal.
 - After `in_sync`, all three edge nodes answered from the new image. With the fix, an import whose file was deleted on the root committed after 6 s. No partial file remained.
 - By reading: the cluster token guards every transfer call, and the append token uploads. Flow control and limits bound the queues, and keepalives end a frozen peer's sessions.

@@ -3,6 +3,7 @@ package io.sablewire.api.zonefile;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import com.google.common.primitives.Ints;
 import io.sablewire.api.write.WriteFixture;
@@ -17,12 +18,14 @@ import io.sablewire.core.model.NameKey;
 import io.sablewire.core.model.NameRecords;
 import io.sablewire.core.model.RRset;
 import io.sablewire.core.model.Zone;
+import io.sablewire.zonedb.Pipeline;
 import io.sablewire.zonedb.TestPostgres;
 import io.sablewire.zonedb.bulk.GenerationCleaner;
 import io.sablewire.zonedb.transfer.VersionLostException;
 import io.sablewire.zonedb.transfer.ZoneStream;
 import java.io.ByteArrayInputStream;
 import java.nio.file.Path;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -107,6 +110,30 @@ class LargeZoneTest {
     ZoneStream stream = openStream();
     terminateExportSessions();
     assertThat(readNames(stream)).hasSize(NAME_COUNT);
+  }
+
+  @Test
+  void streamContinuesAfterItsSessionIsTerminatedInsideASnapshot() throws Exception {
+    importText(generateNames(0));
+    ZoneStream stream = openStream();
+    List<NameRecords> expected = readNames(stream);
+    String terminateBlockedSession =
+        """
+        SELECT pg_terminate_backend(pid, 60000) FROM pg_stat_activity
+        WHERE datname = current_database() AND application_name LIKE 'sablewire-export%'
+          AND wait_event_type = 'Lock'
+        """;
+    try (ExecutorService pool = Executors.newVirtualThreadPerTaskExecutor();
+        Connection blocker = fixture.database.getShard(zone.id()).getPrimaryConnection()) {
+      new Pipeline().addCommand("BEGIN").addCommand("LOCK TABLE name_segments").execute(blocker);
+      Future<List<NameRecords>> names = pool.submit(() -> readNames(stream));
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .until(() -> fixture.queryTexts(zone, terminateBlockedSession).contains("t"));
+      new Pipeline().addCommand("ROLLBACK").execute(blocker);
+
+      assertThat(names.get().equals(expected)).isTrue();
+    }
   }
 
   private void terminateExportSessions() {

@@ -51,7 +51,7 @@ class AuthenticationTest {
     for (JsonNode endpoint : OPERATOR.get("/v1").body().get("endpoints")) {
       String template = endpoint.get("path").asText();
       if (template.startsWith("/v1/zones/{id}")) {
-        String path = template.replace("{id}", zone.id()).replace("{version}", "1");
+        String path = template.replace("{id}", zone.id()).replaceAll("\\{\\w+}", "1");
         String body = path.endsWith("rrsets") || path.endsWith("explain") ? patch : "{}";
         otherAccount
             .send(endpoint.get("method").asText(), path, body)
