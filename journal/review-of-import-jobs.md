@@ -36,11 +36,11 @@ The 30 s limit applies only once the job is ready to commit, so that a burst dur
 | API node | Killed while reading, loading and distributing, with a retry on the other node; paused for 13 s while loading and distributing; stopped while distributing |
 | Other faults | Builder killed; database restarted during the load; partition moved while reading and distributing |
 | Refusals | `If-Match`, revoked token, quota lowered during staging, deleted zone, second import, rollback and revert; another account gets 404 |
-| Retries | 30 times 4 concurrent copies of one key: one version each. A large rollback's retry |
+| Retries | 30 times 4 concurrent copies of one key: one version each. A large rollback's retry, and its asynchronous form |
 | Cancellation | While reading and distributing. 150 races with the commit agreed with the zone, but the cancellation won only one |
 | Clients | One that disconnects frees the zone at once, and one that stalls after 10 s |
 | No builder; a root that cannot store the image | The job commits after 15 s. The zone stays whole and `delayed`, and is identical after the repair |
-| Backup and restore | A backup during staging restores the zone without the import. The restore failed an open upload |
+| Backup and restore | A backup during staging restores the zone without the import. A restore fails an open upload and a staging job |
 | Many jobs | 80 staged imports at once all committed |
 | Leaks | No generation without an owner, and none left importing or retired |
 | Skips, after a shard was put back to a physical copy | Image, listed and unchanged imports, edits during a job, rollback, revert, serials, history, a move before the skip, and an import into the forked domain |
@@ -50,4 +50,4 @@ The 30 s limit applies only once the job is ready to commit, so that a burst dur
 - A partition move took about 110 s while the builder was paused, and under 19 s while it ran. The cause was not examined.
 - From reading only: a loaded job's limit of 10 minutes of outage counts from its first database outage, even if staging went on afterwards. A second outage in so long a staging fails the job, without any change.
 - From reading only: a client that sends a byte each second holds its own zone's job for up to 90 s. `DELETE` frees the zone.
-- Not run: standbys and failover, more than one builder or edge node, a restore that overlaps staging, and more than 500,000 names.
+- Not run: standbys and failover, more than one builder or edge node, and more than 500,000 names.
