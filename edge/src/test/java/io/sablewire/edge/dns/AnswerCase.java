@@ -76,20 +76,20 @@ public record AnswerCase(String file, JsonNode json) {
     return Name.fromConstantString(getZoneText().substring(0, getZoneText().indexOf(' ')));
   }
 
-  /** Compares by the data set's rules, with {@code domainVersion} as the expected SOA serial. */
-  public void assertResponse(Message response, long domainVersion) throws IOException {
+  /** Compares by the data set's rules, with {@code expectedSerial} as the expected SOA serial. */
+  public void assertResponse(Message response, long expectedSerial) throws IOException {
     assertThat(Rcode.string(response.getRcode()))
         .as("rcode of %s", this)
         .isEqualTo(json.at("/expected/rcode").asText());
     assertThat(response.getHeader().printFlags().trim())
         .as("flags of %s", this)
         .isEqualToIgnoringCase(joinExpected("flags", " "));
-    assertSection(response, Section.ANSWER, "answer", domainVersion);
+    assertSection(response, Section.ANSWER, "answer", expectedSerial);
     if (response.getSection(Section.ANSWER).isEmpty()) {
-      assertSection(response, Section.AUTHORITY, "authority", domainVersion);
+      assertSection(response, Section.AUTHORITY, "authority", expectedSerial);
     }
     if (file.equals(FERRET_FILE)) {
-      assertSection(response, Section.ADDITIONAL, "additional", domainVersion);
+      assertSection(response, Section.ADDITIONAL, "additional", expectedSerial);
     }
   }
 

@@ -9,6 +9,7 @@ import io.sablewire.edge.dns.AnswerCase;
 import io.sablewire.launcher.node.Role;
 import io.sablewire.systemtests.harness.TestCluster;
 import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -18,7 +19,9 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
+import org.xbill.DNS.Master;
 import org.xbill.DNS.Name;
+import org.xbill.DNS.SOARecord;
 import org.xbill.DNS.SimpleResolver;
 
 /** Imports each zone of the answer data set through the API and queries it over UDP and TCP. */
@@ -68,6 +71,12 @@ class DnsAnswersTest {
     return groups;
   }
 
+  private static long readSerial(byte[] zoneFile, Name origin) throws IOException {
+    try (Master master = new Master(new ByteArrayInputStream(zoneFile), origin)) {
+      return ((SOARecord) master.nextRecord()).getSerial();
+    }
+  }
+
   private static Void assertCase(ApiClient api, String dnsAddress, AnswerCase answerCase)
       throws IOException {
     String zoneId =
@@ -81,12 +90,17 @@ class DnsAnswersTest {
             .get("version")
             .asLong();
     api.waitUntilInSync(zoneId, version, TestCluster.TIMEOUT);
+    // The serial continues from the file's, and from that of an earlier case with this origin.
+    ByteArrayOutputStream export = new ByteArrayOutputStream();
+    api.exportZoneFile(zoneId, export);
+    long serial = readSerial(export.toByteArray(), answerCase.getOrigin());
+    assertThat(serial).isGreaterThanOrEqualTo(readSerial(zoneFile, answerCase.getOrigin()));
     SimpleResolver resolver = new SimpleResolver(DnsProbe.parseAddress(dnsAddress));
     resolver.setEDNS(null);
     resolver.setTimeout(Duration.ofSeconds(30));
     for (boolean isTcp : List.of(false, true)) {
       resolver.setTCP(isTcp);
-      answerCase.assertResponse(resolver.send(answerCase.createQuery()), version);
+      answerCase.assertResponse(resolver.send(answerCase.createQuery()), serial);
     }
     api.waitUntilInSync(zoneId, api.deleteZone(zoneId).join(), TestCluster.TIMEOUT);
     return null;
