@@ -11,8 +11,8 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The names below a zone's apex that changed after a scan of one generation began. The scan may
- * hold any of their values since then, even if they went from a to b and back.
+ * The names below a zone's apex that changed after a scan began. The scan may hold any of their
+ * values since then, even if they went from a to b and back.
  *
  * @param throughVersion the last change that was considered
  * @param rebuildVersion the first change since the scan began that asks for a rebuild; 0 if none
@@ -22,8 +22,11 @@ record ChangedNames(Set<NameKey> names, long throughVersion, long rebuildVersion
    * Collects the following changes up to the snapshot's version, or as many as have {@code
    * maxNames} names. Returns null if the scan cannot be brought forward: a change is missing, is
    * too large, or may have altered the generation at names that it does not list.
+   *
+   * @param isLive whether the scan followed the live generation, instead of reading a job's
    */
-  @Nullable ChangedNames collectNext(ChangeHistory history, long zoneId, int maxNames) {
+  @Nullable ChangedNames collectNext(
+      ChangeHistory history, long zoneId, boolean isLive, int maxNames) {
     Set<NameKey> next = new HashSet<>();
     long version = throughVersion;
     long firstRebuild = rebuildVersion;
@@ -35,12 +38,13 @@ record ChangedNames(Set<NameKey> names, long throughVersion, long rebuildVersion
       if (change.zoneId() != zoneId) {
         continue;
       }
-      // An import alters only the names that it lists, or makes another generation live.
-      if (change.kind() != Change.Kind.IMPORT) {
+      // No import alters a job's generation at names that it does not list.
+      if (isLive || change.kind() != Change.Kind.IMPORT) {
         if (change.altersUnlistedNames()) {
           return null;
         }
         if (firstRebuild == 0
+            && change.kind() != Change.Kind.IMPORT
             && BuildPlanner.TARGETED.classifyChange(change).kind() == ScopeKind.FULL) {
           firstRebuild = version + 1;
         }

@@ -23,21 +23,24 @@ final class StepPlanner {
   /** An import whose generation is staged needs no step: its commit asks for the switch. */
   void planStep(ZonePlan plan, ZoneState stored, @Nullable ZoneStep step) {
     StagedImage staging = build.getState().staging();
+    if (staging != null && staging.followsLiveGeneration() && plan.hasUnlistedImport()) {
+      staging = null;
+      build.setStaging(null);
+    }
     boolean requestsSwitch =
         staging != null
-            && (plan.hasImport()
+            && ((plan.hasImport() && !staging.followsLiveGeneration())
                 || (step instanceof ZoneStep.Switch request && request.imageId() == staging.id()));
-    if (staging != null && requestsSwitch && staging.generation() == build.getZone().generation()) {
+    if (staging != null && requestsSwitch && staging.isImageOf(build.getZone())) {
       advanceStaging(staging);
       return;
     }
     switch (step) {
       case ZoneStep.Announce announce -> announceImage(stored, announce);
-      case ZoneStep.Discard discard when staging != null && staging.id() == discard.imageId() ->
-          build.setStaging(null);
+      case ZoneStep.Discard discard -> discardImage(discard);
       case ZoneStep.Reconcile reconcile -> reconcileNames(plan, reconcile);
       case ZoneStep.PostponeFold postpone -> postponeFold(postpone);
-      case ZoneStep.Discard _, ZoneStep.Switch _ -> {}
+      case ZoneStep.Switch _ -> {}
       case null -> {}
     }
   }
@@ -52,10 +55,18 @@ final class StepPlanner {
     }
   }
 
+  private void discardImage(ZoneStep.Discard step) {
+    StagedImage staging = build.getState().staging();
+    if (staging != null && staging.id() == step.imageId()) {
+      build.setStaging(null);
+    }
+  }
+
   private void advanceStaging(StagedImage staging) {
     ChangedNames changed =
         new ChangedNames(Set.of(), staging.writtenVersion(), staging.rebuildVersion())
-            .collectNext(history, build.getZoneId(), limits.maxNames());
+            .collectNext(
+                history, build.getZoneId(), staging.followsLiveGeneration(), limits.maxNames());
     if (changed == null) {
       build.setStaging(null);
       return;
@@ -80,7 +91,6 @@ final class StepPlanner {
     ZoneState state = build.getState();
     if (!(state.sync() instanceof ZoneSync.Delayed open)
         || open.build().sequence() != step.sequence()
-        || zone.generation() != step.generation()
         || (plan.hasUnlistedNames() && !state.isHeld())
         || step.names().size() > limits.maxNames()
         || !history.descendsFrom(step.lastVersion())) {
@@ -89,12 +99,12 @@ final class StepPlanner {
     int maxNames = limits.maxNames() - (state.isHeld() ? step.names().size() : 0);
     ChangedNames changed =
         new ChangedNames(Set.of(), step.firstVersion(), 0)
-            .collectNext(history, zone.id(), maxNames);
+            .collectNext(history, zone.id(), true, maxNames);
     while (changed != null && changed.throughVersion() < history.getVersion()) {
       if (state.isHeld()) {
         return;
       }
-      changed = changed.collectNext(history, zone.id(), maxNames);
+      changed = changed.collectNext(history, zone.id(), true, maxNames);
     }
     if (changed != null) {
       build.reconcileNames(step, changed);

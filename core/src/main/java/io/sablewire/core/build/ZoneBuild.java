@@ -204,7 +204,7 @@ final class ZoneBuild {
   void completeFullBuild(ZoneComparison comparison) {
     decideAction(Action.COMPARED);
     StagedImage staging = next.staging();
-    boolean keepsStaging = staging != null && staging.generation() != getZone().generation();
+    boolean keepsStaging = staging != null && !staging.isImageOf(getZone());
     next = ZoneState.createDefault(zoneId).withStaging(keepsStaging ? staging : null);
     stagedNames = Set.of();
     rowsRead += comparison.getRowCount();

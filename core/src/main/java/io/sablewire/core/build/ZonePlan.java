@@ -20,6 +20,7 @@ final class ZonePlan {
   private ScopeKind kind = ScopeKind.NAMES;
   private boolean hasUnlistedNames;
   private boolean hasImport;
+  private boolean hasUnlistedImport;
   private boolean isHistoryUnknown;
   private long lastContentVersion;
   private @Nullable String reason;
@@ -39,6 +40,7 @@ final class ZonePlan {
   void addChange(Change change, BuildScope scope) {
     eventCount++;
     hasImport |= change.kind() == Change.Kind.IMPORT;
+    hasUnlistedImport |= change.kind() == Change.Kind.IMPORT && change.altersUnlistedNames();
     if (change.altersContent()) {
       lastContentVersion = change.version().number();
     }
@@ -111,6 +113,10 @@ final class ZonePlan {
   /** Returns whether writing {@link #names} would leave the zone's keys at no version. */
   boolean hasUnlistedNames() {
     return hasUnlistedNames;
+  }
+
+  boolean hasUnlistedImport() {
+    return hasUnlistedImport;
   }
 
   boolean hasImport() {

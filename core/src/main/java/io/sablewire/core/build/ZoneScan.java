@@ -4,9 +4,12 @@ import com.google.common.base.Throwables;
 import io.sablewire.core.keys.ImageKeys;
 import io.sablewire.core.keys.KeyRange;
 import io.sablewire.core.model.Bytes;
+import io.sablewire.core.model.Change;
 import io.sablewire.core.model.DnsName;
 import io.sablewire.core.model.DomainVersion;
 import io.sablewire.core.model.NameRecords;
+import io.sablewire.core.model.Zone;
+import io.sablewire.core.store.StagedImage;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -24,8 +27,8 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
- * Reads the names below the apex of one generation, in order and in bounded memory. Pages are read
- * in parallel, each from a short snapshot of its own, because an old snapshot slows every write.
+ * Reads the names below the apex of one zone, in order and in bounded memory. Pages are read in
+ * parallel, each from a short snapshot of its own, because an old snapshot slows every write.
  */
 public final class ZoneScan {
   private static final long MAX_PAGE_BYTES = 1 << 20;
@@ -46,30 +49,33 @@ public final class ZoneScan {
 
   private final Context context;
   private final DnsName domain;
+  private final long zoneId;
   private final long generation;
   private final DomainVersion firstVersion;
   private final boolean isLive;
   private final int pageRows;
   private final Set<DomainVersion> readVersions = new HashSet<>();
+  private final Set<Long> readGenerations = new HashSet<>();
   private long rowCount;
 
   /**
    * No page is read at a version below {@code firstVersion}.
    *
-   * @param isLive whether the scan ends when the generation is replaced, and may thus be deleted
+   * @param generation a job's, or {@link StagedImage#LIVE_GENERATION}
    */
   ZoneScan(
       Context context,
       DnsName domain,
+      long zoneId,
       long generation,
-      boolean isLive,
       DomainVersion firstVersion,
       int pageRows) {
     this.context = context;
     this.domain = domain;
+    this.zoneId = zoneId;
     this.generation = generation;
     this.firstVersion = firstVersion;
-    this.isLive = isLive;
+    isLive = generation == StagedImage.LIVE_GENERATION;
     this.pageRows = pageRows;
   }
 
@@ -94,7 +100,7 @@ public final class ZoneScan {
           pending.addLast(startRead(ranges.next(), converter));
         }
         Page<T> page = pending.removeFirst().join();
-        if (isLive && page.row().zones().stream().noneMatch(it -> it.generation() == generation)) {
+        if (isLive && !canContinue(page.row())) {
           return false;
         }
         if (page.unread().contains(page.unread().from())) {
@@ -115,6 +121,18 @@ public final class ZoneScan {
     }
   }
 
+  /** Ends a scan of the live generation early if {@code row} shows that it will be invalid. */
+  private boolean canContinue(ZoneSnapshot.DomainRow row) {
+    Zone zone = row.findZone(zoneId).orElse(null);
+    return zone != null
+        && (!readGenerations.add(zone.generation()) || findLastVersion().isPresent());
+  }
+
+  /** A deleted zone has no live generation, and so reads as empty. */
+  private long selectGeneration(ZoneSnapshot.DomainRow row) {
+    return isLive ? row.findZone(zoneId).map(Zone::generation).orElse(generation) : generation;
+  }
+
   /** No version of a standby shows whether it has all rows of a detached generation. */
   private Supplier<? extends ZoneSnapshot> getPreferredSnapshots() {
     return isLive ? context.standby() : context.primary();
@@ -128,11 +146,12 @@ public final class ZoneScan {
   private List<KeyRange> splitRanges(Bytes start) {
     List<KeyRange> ranges = new ArrayList<>();
     try (ZoneSnapshot snapshot = getPreferredSnapshots().get()) {
+      long splitGeneration = selectGeneration(snapshot.readDomain(domain));
       for (Bytes from = start;
           ranges.size() < 2 * context.parallelism() && ImageKeys.NAMES.contains(from);
           from = ranges.getLast().to()) {
         KeyRange rest = new KeyRange(from, ImageKeys.NAMES.to());
-        ranges.add(new KeyRange(from, snapshot.findSplitKey(generation, rest, pageRows)));
+        ranges.add(new KeyRange(from, snapshot.findSplitKey(splitGeneration, rest, pageRows)));
       }
     }
     return ranges;
@@ -163,7 +182,7 @@ public final class ZoneScan {
       }
       // The slack keeps a range whole when it has a few more rows than the split estimated.
       ZoneSnapshot.RangeQuery query =
-          new ZoneSnapshot.RangeQuery(generation, range, pageRows + pageRows / 4);
+          new ZoneSnapshot.RangeQuery(selectGeneration(row), range, pageRows + pageRows / 4);
       ZoneSnapshot.Page page = snapshot.readRanges(List.of(query), MAX_PAGE_BYTES).getFirst();
       KeyRange unread = new KeyRange(page.next(), range.to());
       return Optional.of(new Page<>(row, unread, KeyDiff.countRows(page.names()), page.names()));
@@ -172,7 +191,8 @@ public final class ZoneScan {
 
   /**
    * Returns the primary's version if its changes lead from {@code firstVersion} through the version
-   * of every page that was read. Otherwise the pages may mix histories.
+   * of every page that was read. Otherwise the pages may mix histories. Pages of the live
+   * generation must also not straddle an import that lists no names.
    */
   Optional<DomainVersion> findLastVersion() {
     try (ZoneSnapshot snapshot = context.primary().get()) {
@@ -182,10 +202,20 @@ public final class ZoneScan {
               .getFirst();
       Set<DomainVersion> unproven = new HashSet<>(readVersions);
       unproven.remove(firstVersion);
+      boolean[] isReplaced = {false};
       ChangeHistory.Chain chain =
           new ChangeHistory(snapshot, row, firstVersion.number())
-              .visitChanges(firstVersion, change -> unproven.remove(change.version()));
-      return chain == ChangeHistory.Chain.COMPLETE && unproven.isEmpty()
+              .visitChanges(
+                  firstVersion,
+                  change -> {
+                    unproven.remove(change.version());
+                    isReplaced[0] |=
+                        isLive
+                            && change.zoneId() == zoneId
+                            && change.kind() == Change.Kind.IMPORT
+                            && change.altersUnlistedNames();
+                  });
+      return chain == ChangeHistory.Chain.COMPLETE && unproven.isEmpty() && !isReplaced[0]
           ? Optional.of(row.version())
           : Optional.empty();
     }

@@ -88,14 +88,14 @@ public final class ZoneStager {
     ZoneState stored = state.getZone(zone.id());
     StagedImage staging = stored.staging();
     PendingImport pending = task.pendingImport();
-    if (staging != null && staging.generation() == zone.generation()) {
+    if (staging != null && staging.isImageOf(zone)) {
       return Optional.of(new ZoneStep.Switch(zone.id(), staging.id()));
     }
     // A held zone does not wait for an import, which may never commit.
     if (pending != null && !stored.isHeld()) {
       return staging != null && staging.generation() == pending.generation()
           ? Optional.empty()
-          : compileImage(task, context, pending.generation(), false, pending.startVersion())
+          : compileImage(task, context, pending.generation(), pending.startVersion())
               .filter(_ -> pending.isOpen().getAsBoolean());
     }
     if (staging != null && !stored.isHeld()) {
@@ -106,7 +106,7 @@ public final class ZoneStager {
     if (shortcut.isPresent() || !(stored.hasOpenWork() || task.needsImage())) {
       return shortcut;
     }
-    return compileImage(task, context, zone.generation(), true, state.version());
+    return compileImage(task, context, StagedImage.LIVE_GENERATION, state.version());
   }
 
   /**
@@ -142,17 +142,18 @@ public final class ZoneStager {
   }
 
   private Optional<ZoneStep> compileImage(
-      Task task,
-      ZoneScan.Context context,
-      long generation,
-      boolean isLive,
-      DomainVersion firstVersion) {
+      Task task, ZoneScan.Context context, long generation, DomainVersion firstVersion) {
     if (!task.progress().test(0)) {
       return Optional.empty();
     }
     ZoneScan scan =
         new ZoneScan(
-            context, task.state().domain(), generation, isLive, firstVersion, limits.scanRows());
+            context,
+            task.state().domain(),
+            task.zoneId(),
+            generation,
+            firstVersion,
+            limits.scanRows());
     long[] nameCount = {0};
     try (ImageSink sink = sinks.get()) {
       boolean isComplete =
@@ -197,7 +198,12 @@ public final class ZoneStager {
     DomainVersion firstVersion = task.state().version();
     ZoneScan scan =
         new ZoneScan(
-            context, zone.domain(), zone.generation(), true, firstVersion, limits.scanRows());
+            context,
+            zone.domain(),
+            zone.id(),
+            StagedImage.LIVE_GENERATION,
+            firstVersion,
+            limits.scanRows());
     Set<NameKey> names = new HashSet<>();
     try {
       boolean isComplete =
@@ -220,7 +226,6 @@ public final class ZoneStager {
                 new ZoneStep.Reconcile(
                     zone.id(),
                     open.build().sequence(),
-                    zone.generation(),
                     firstVersion.number(),
                     lastVersion,
                     Set.copyOf(names),

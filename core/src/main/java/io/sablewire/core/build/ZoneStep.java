@@ -27,14 +27,13 @@ public sealed interface ZoneStep {
 
   /**
    * Closes the open build {@code sequence} by writing the few {@code names} at which a scan found
-   * the store to differ from {@code generation}.
+   * the store to differ from the zone.
    *
    * @param firstVersion no read of that scan was older
    */
   record Reconcile(
       long zoneId,
       long sequence,
-      long generation,
       long firstVersion,
       DomainVersion lastVersion,
       Set<NameKey> names,

@@ -134,8 +134,12 @@ final class HistoryGenerator {
           .filter(name -> !Objects.equals(zone.names().get(name), job.names.get(name)))
           .forEach(listed::add);
     }
+    return commitImport(head, zone.withNames(job.generation, job.names), listed);
+  }
+
+  DomainRevision commitImport(DomainRevision head, ZoneRevision zone, Set<NameKey> listed) {
     SortedMap<Long, ZoneRevision> zones = new TreeMap<>(head.zones);
-    zones.put(zone.id(), zone.withNames(job.generation, job.names));
+    zones.put(zone.id(), zone);
     Change change =
         new Change(
             head.domain,

@@ -13,6 +13,7 @@ import io.sablewire.core.store.BuildState;
 import io.sablewire.core.store.DomainState;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -98,6 +99,56 @@ class ImageTest {
     deleteName(3);
     assertThat(domain.getState().isSettled()).isTrue();
     assertThat(domain.getStoredKeys()).isEqualTo(domain.getExpectedKeys());
+  }
+
+  @Test
+  void releasesAHeldZoneThatGetsASmallImportBeforeEveryStep() {
+    domain.importNames(zoneId, 30, 4);
+    domain.applyBatch();
+
+    for (int stepCount = 0; stepCount < 2; stepCount++) {
+      ZoneStep step = domain.planStep(zoneId);
+      domain.importListedNames(zoneId, 2);
+      domain.applyBatch(step);
+    }
+
+    assertThat(domain.getState().hasOpenWork()).isFalse();
+    assertThat(domain.getStoredKeys()).isEqualTo(domain.getExpectedKeys());
+  }
+
+  @Test
+  void releasesAHeldZoneThatGetsASmallImportAfterEveryPageOfItsScan() {
+    domain.importNames(zoneId, 30, 4);
+    domain.applyBatch();
+
+    Optional<ZoneStep> step =
+        domain.tryPlanStep(zoneId, _ -> domain.importListedNames(zoneId, 9) != null);
+
+    assertThat(step).containsInstanceOf(ZoneStep.Announce.class);
+    domain.applyBatch(step.orElseThrow());
+    assertThat(domain.advanceZone(zoneId).hasOpenWork()).isFalse();
+    assertThat(domain.getStoredKeys()).isEqualTo(domain.getExpectedKeys());
+  }
+
+  @Test
+  void completesARebuildWhoseComparisonASmallImportFollows() {
+    domain.requestRebuild(zoneId);
+    domain.applyBatch();
+    ZoneStep step = domain.planStep(zoneId);
+    domain.importListedNames(zoneId, 2);
+
+    assertThat(domain.applyBatch(step).isSettled()).isTrue();
+  }
+
+  @Test
+  void discardsTheStagedImageOfAHeldZoneAtAnImportThatListsNoNames() {
+    domain.importNames(zoneId, 30, 4);
+    domain.applyBatch();
+    assertThat(domain.advanceZone(zoneId).getZone(zoneId).staging()).isNotNull();
+
+    domain.importNames(zoneId, 35, 4);
+
+    assertThat(domain.applyBatch().getZone(zoneId).staging()).isNull();
   }
 
   private void deleteName(int index) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import io.sablewire.core.build.BatchBuilder;
 import io.sablewire.core.build.BuildLimits;
 import io.sablewire.core.build.BuildMode;
@@ -41,6 +42,7 @@ import java.util.OptionalLong;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.LongPredicate;
 import org.xbill.DNS.Type;
 
 /**
@@ -115,6 +117,17 @@ final class ScriptedDomain {
             .zones
             .get(zoneId)
             .withNames(database.generateId(), createNames(nameCount, rdataBytes)));
+  }
+
+  /** Commits a new generation that differs in {@code nameCount} names, and lists them. */
+  Change importListedNames(long zoneId, int nameCount) {
+    DomainRevision.ZoneRevision zone = getHead().zones.get(zoneId);
+    NavigableMap<NameKey, NameRecords> changed = createNames(nameCount, 4);
+    NavigableMap<NameKey, NameRecords> names = new TreeMap<>(zone.names());
+    names.putAll(changed);
+    Set<NameKey> listed = Sets.union(Set.of(NameKey.APEX), changed.keySet());
+    return generator.commitImport(getHead(), zone.withNames(database.generateId(), names), listed)
+        .change;
   }
 
   /** Imports 20 ordinary names and {@code records}. */
@@ -286,13 +299,16 @@ final class ScriptedDomain {
   }
 
   ZoneStep planStep(long zoneId) {
+    return tryPlanStep(zoneId, _ -> true).orElseThrow();
+  }
+
+  /** Calls {@code progress} between the pages of a scan. */
+  Optional<ZoneStep> tryPlanStep(long zoneId, LongPredicate progress) {
     ModelJob job = database.jobs.get(zoneId);
     ZoneStager.PendingImport pending = job == null ? null : job.toPendingImport(database);
-    return stager
-        .planStep(
-            new ZoneStager.Task(getState(), 0, zoneId, pending, false, _ -> true),
-            new ZoneScan.Context(this::openSnapshot, this::openStandby, Runnable::run, 2))
-        .orElseThrow();
+    return stager.planStep(
+        new ZoneStager.Task(getState(), 0, zoneId, pending, false, progress),
+        new ZoneScan.Context(this::openSnapshot, this::openStandby, Runnable::run, 2));
   }
 
   Map<Bytes, Bytes> getStoredKeys() {
