@@ -9,28 +9,48 @@ import java.time.Duration;
  */
 final class DistributionWait {
   private static final Duration MIN_GRACE_TIME = Duration.ofSeconds(2);
+  private static final Duration RECONNECT_TIME = Duration.ofSeconds(10);
+  private static final Duration CHECK_INTERVAL = Duration.ofMillis(500);
 
   final long imageId;
   final long position;
   private final long startNanos;
   private long majorityNanos;
   private boolean hasMajority;
+  private long checkNanos;
 
   /** The edge log has the image's announcement at {@code position}. */
   DistributionWait(long imageId, long position, long nowNanos) {
     this.imageId = imageId;
     this.position = position;
     startNanos = nowNanos;
+    checkNanos = nowNanos;
   }
 
-  /** The other nodes get as long again as the faster half took. */
-  boolean isOver(ImageAvailability availability, long nowNanos) {
+  /** Returns whether it is time to read again whether the image is still needed. */
+  boolean tryStartCheck(long nowNanos) {
+    boolean isDue = nowNanos - checkNanos >= CHECK_INTERVAL.toNanos();
+    checkNanos = isDue ? nowNanos : checkNanos;
+    return isDue;
+  }
+
+  /**
+   * The other nodes get as long again as the faster half took.
+   *
+   * @param knownCount includes the unreachable nodes. After a root's restart they are the majority.
+   */
+  boolean isOver(ImageAvailability availability, int knownCount, long nowNanos) {
     if (2 * availability.completeCount() < availability.servingCount()) {
+      hasMajority = false;
       return false;
     }
     if (!hasMajority) {
       hasMajority = true;
       majorityNanos = nowNanos;
+    }
+    if (2 * availability.completeCount() < knownCount
+        && nowNanos - majorityNanos < RECONNECT_TIME.toNanos()) {
+      return false;
     }
     return availability.isComplete()
         || nowNanos - majorityNanos

@@ -19,9 +19,6 @@ final class JobPoller implements Node.Task {
   private static final Duration RETRY_INTERVAL = Duration.ofSeconds(1);
   private static final int POLLS_PER_HEARTBEAT = 5;
 
-  /** Without heartbeats the job commits unstaged, and its zone is held until it can be staged. */
-  private static final int MAX_FAILURES = 3;
-
   private final Shard shard;
   private final StagingStore jobs;
   private final BuildScheduler scheduler;
@@ -58,7 +55,8 @@ final class JobPoller implements Node.Task {
         continue;
       }
       work.recordJobPoll();
-      if (sendsHeartbeats && work.failureCount < MAX_FAILURES) {
+      // Without heartbeats the job commits unstaged, and its zone is held until it can be staged.
+      if (sendsHeartbeats && work.isAdvancing()) {
         var _ =
             jobs.recordProgress(job, (double) work.scannedRowCount / Math.max(1, job.rrsetCount()));
       }

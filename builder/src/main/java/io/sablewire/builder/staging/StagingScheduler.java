@@ -7,6 +7,7 @@ import io.sablewire.builder.TransientErrors;
 import io.sablewire.core.build.BuildLimits;
 import io.sablewire.core.build.StoreReader;
 import io.sablewire.core.build.ZoneScan;
+import io.sablewire.core.build.ZoneSnapshot;
 import io.sablewire.core.build.ZoneStager;
 import io.sablewire.core.build.ZoneStep;
 import io.sablewire.core.keys.ImagePointer;
@@ -186,10 +187,13 @@ public final class StagingScheduler {
       DistributionWait wait = work.getDistribution(staging.id(), read.position());
       ImageAvailability availability =
           store.getAvailability(zone.listPointers(work.domain).getLast(), wait.position);
-      if (availability.isLost()) {
+      if (availability.isLost()
+          || (wait.tryStartCheck(System.nanoTime()) && !isImageNeeded(work, staging))) {
         return submitStep(work, new ZoneStep.Discard(work.zoneId, staging.id()));
       }
-      if (!wait.isOver(availability, System.nanoTime())) {
+      int knownCount = store.awaitPosition(0, Duration.ZERO).join().totalCount();
+      if (!wait.isOver(availability, knownCount, System.nanoTime())) {
+        work.recordSuccess();
         return Optional.of(AVAILABILITY_INTERVAL);
       }
     }
@@ -216,7 +220,7 @@ public final class StagingScheduler {
                     () -> findJob(work).filter(open -> open.id() == job.id()).isPresent()),
             (work.isReconcileIgnored && zone.isDelayed()) || isImageLost(zone),
             rowCount -> {
-              work.scannedRowCount = rowCount;
+              work.recordScannedRows(rowCount);
               return scheduler.isOwned(work.domain) && (!stagesJob || work.isJobListed());
             });
     ZoneStep step = stager.planStep(task, createContext(work)).orElse(null);
@@ -233,6 +237,20 @@ public final class StagingScheduler {
     }
     boolean isDue = work.scannedRowCount > 0 || (job != null && !isJobStaged);
     return isDue ? Optional.of(work.recordFailure()) : Optional.empty();
+  }
+
+  /** Reads the job before the zone, so that its commit is not missed. */
+  private boolean isImageNeeded(ZoneWork work, StagedImage staging) {
+    if (findJob(work).filter(job -> job.generation() == staging.generation()).isPresent()) {
+      return true;
+    }
+    try (ZoneSnapshot snapshot = snapshots.openOnPrimary(database.getShard(work.domain))) {
+      return snapshot
+          .readDomain(work.domain)
+          .findZone(work.zoneId)
+          .filter(staging::isImageOf)
+          .isPresent();
+    }
   }
 
   private Optional<StagingJob> findJob(ZoneWork work) {
@@ -269,6 +287,10 @@ public final class StagingScheduler {
     work.isReconcileIgnored = ZoneStager.isReconcileIgnored(step, state);
     boolean isIgnored =
         step instanceof ZoneStep.Announce && state.getZone(work.zoneId).staging() == null;
-    return Optional.of(isIgnored || state.failure() != null ? work.recordFailure() : Duration.ZERO);
+    if (isIgnored || state.failure() != null) {
+      return Optional.of(work.recordFailure());
+    }
+    work.recordSuccess();
+    return Optional.of(Duration.ZERO);
   }
 }

@@ -11,16 +11,22 @@ import org.jspecify.annotations.Nullable;
 final class ZoneWork implements Delayed {
   private static final Duration JOB_TIMEOUT = Duration.ofSeconds(3);
 
+  private static final int MAX_FAILURES = 3;
+
   final DnsName domain;
   final long zoneId;
   long startAtNanos = System.nanoTime();
   boolean isReconcileIgnored;
+  int failureCount;
+  // Whether a scan has read rows since the last failure or step.
+  private boolean hasScanned;
   private final Backoff backoff = new Backoff(Duration.ofMillis(10), Duration.ofSeconds(5));
   private @Nullable DistributionWait distribution;
 
   // The job poller's thread shares these.
   volatile long scannedRowCount;
-  volatile int failureCount;
+  private volatile int failedScanCount;
+  private volatile int consecutiveFailureCount;
   private volatile long jobPollNanos;
 
   ZoneWork(DnsName domain, long zoneId) {
@@ -40,7 +46,32 @@ final class ZoneWork implements Delayed {
   @SuppressWarnings("NonAtomicVolatileUpdate") // One thread at a time takes the zone's step.
   Duration recordFailure() {
     failureCount++;
+    consecutiveFailureCount++;
+    failedScanCount += hasScanned ? 1 : 0;
+    hasScanned = false;
     return backoff.computeNextDelay();
+  }
+
+  /** Records that a step was taken, or that a staged image is being distributed. */
+  void recordSuccess() {
+    consecutiveFailureCount = 0;
+    hasScanned = false;
+  }
+
+  void recordScannedRows(long rowCount) {
+    scannedRowCount = rowCount;
+    if (rowCount > 0) {
+      consecutiveFailureCount = 0;
+      hasScanned = true;
+    }
+  }
+
+  /**
+   * Returns whether an import job should wait for its image. An outage fails many attempts within a
+   * second, so those that read no row count only until the work continues.
+   */
+  boolean isAdvancing() {
+    return failedScanCount < MAX_FAILURES && consecutiveFailureCount < MAX_FAILURES;
   }
 
   void recordJobPoll() {

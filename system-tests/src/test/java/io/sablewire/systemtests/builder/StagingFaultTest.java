@@ -1,0 +1,125 @@
+package io.sablewire.systemtests.builder;
+
+import static io.sablewire.systemtests.builder.BuilderFixture.awaitCondition;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.sablewire.cli.client.ApiClient;
+import io.sablewire.cli.client.ApiRequest;
+import io.sablewire.core.store.StagedImage;
+import io.sablewire.systemtests.builder.BuilderFixture.TestZone;
+import io.sablewire.systemtests.harness.BlockedImages;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+/** Import jobs whose image two of the three edge nodes cannot store for a while. */
+class StagingFaultTest {
+  private static final int HOST_COUNT = 21_000;
+  private static BuilderFixture fixture;
+
+  @BeforeAll
+  static void startCluster() throws IOException {
+    fixture =
+        new BuilderFixture(
+            "--small", "--edges=3", "--root-edges=1", "--set=api:import-staging-timeout=PT10M");
+    // This creates each node's directory of images.
+    TestZone zone = fixture.createZone();
+    fixture.waitUntilInSync(zone, fixture.importHosts(zone, HOST_COUNT, "192.0.2.9"));
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    fixture.close();
+  }
+
+  @Test
+  void discardsTheImageOfACancelledJobBeforeTheNodesHaveIt() throws Exception {
+    TestZone zone = fixture.createZone();
+    try (var _ = new BlockedImages(fixture.cluster, "edge-2", "edge-3")) {
+      String jobPath = startImport(zone, "192.0.2.1");
+      awaitCondition().until(() -> readStagedImage(zone), Objects::nonNull);
+
+      fixture.api.fetchJson(new ApiRequest("DELETE", jobPath, null)).join();
+
+      awaitCondition().until(() -> readStagedImage(zone), Objects::isNull);
+    }
+  }
+
+  @Test
+  void keepsAJobWaitingForItsImageAfterAnOutageOfTheOnlyRoot() throws Exception {
+    TestZone zone = fixture.createZone();
+    String jobPath;
+    try (var _ = new BlockedImages(fixture.cluster, "edge-2", "edge-3")) {
+      jobPath = startImport(zone, "192.0.2.2");
+      awaitCondition().until(() -> readStagedImage(zone), Objects::nonNull);
+      fixture.cluster.killNode("edge-1");
+      awaitCondition().until(() -> countFailures(zone) > 3);
+
+      fixture.cluster.startNode("edge-1");
+
+      for (int count = 0; count < 3; count++) {
+        String heartbeatTime = readHeartbeatTime(zone);
+        awaitCondition().until(() -> !readHeartbeatTime(zone).equals(heartbeatTime));
+      }
+    }
+    JsonNode job =
+        awaitCondition()
+            .until(
+                () -> fixture.api.fetchJson(ApiRequest.get(jobPath)).join(),
+                reply -> reply.get("state").asText().equals("committed"));
+    fixture.waitUntilInSync(zone, job.get("version").asLong());
+    assertThat(fixture.queryAddresses(zone, "h00001")).containsExactly("192.0.2.2");
+  }
+
+  /** Returns the path of the job. */
+  private static String startImport(TestZone zone, String address) throws IOException {
+    String zoneFile =
+        IntStream.range(0, HOST_COUNT)
+            .mapToObj(index -> BuilderFixture.formatHost(index) + " 300 IN A " + address + "\n")
+            .collect(Collectors.joining());
+    JsonNode reply =
+        fixture.api.uploadFile(
+            ApiClient.createImportRequest(zone.id(), Map.of())
+                .withHeader("Prefer", "respond-async"),
+            new ByteArrayInputStream(zoneFile.getBytes(UTF_8)));
+    return ApiClient.getZonePath(zone.id()) + "/imports/" + reply.get("import_id").asText();
+  }
+
+  private static StagedImage readStagedImage(TestZone zone) {
+    return fixture.readState(zone).getZone(Long.parseLong(zone.id())).staging();
+  }
+
+  private static long countFailures(TestZone zone) throws IOException {
+    return fixture
+        .cluster
+        .readLog("builder-1")
+        .lines()
+        .filter(line -> line.contains("Cannot stage the zone") && line.contains(zone.domain()))
+        .count();
+  }
+
+  private static String readHeartbeatTime(TestZone zone) throws SQLException {
+    try (Connection connection =
+            fixture.database.getShard(Long.parseLong(zone.id())).getPrimaryConnection();
+        Statement statement = connection.createStatement();
+        ResultSet row =
+            statement.executeQuery(
+                "SELECT builder_active_at FROM import_jobs WHERE NOT is_staged AND zone_id = "
+                    + zone.id())) {
+      assertThat(row.next()).as("the job waits for its image").isTrue();
+      return row.getString(1);
+    }
+  }
+}
