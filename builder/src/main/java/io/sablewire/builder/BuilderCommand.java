@@ -75,6 +75,7 @@ public final class BuilderCommand implements Callable<Integer> {
             appendOptions.createUploader(client),
             scheduler,
             options.getLimits(),
+            Duration.ofSeconds(options.distributionTimeoutSeconds),
             ids);
     BatchBuilder builder = new BatchBuilder(options.getPlanner(), options.getLimits(), store, ids);
     SnapshotSource targetedSnapshots =

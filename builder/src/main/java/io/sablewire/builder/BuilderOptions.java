@@ -42,6 +42,14 @@ final class BuilderOptions {
   int maxBatchNames = BuildLimits.DEFAULT.maxNames();
 
   @Option(
+      names = "--distribution-timeout-seconds",
+      paramLabel = "SECONDS",
+      description =
+          "An image that most edge nodes lack is discarded, and its import fails, if no further node"
+              + " gets it for this long plus 1 s per MB. Default: ${DEFAULT-VALUE}.")
+  int distributionTimeoutSeconds = 120;
+
+  @Option(
       names = "--max-queue-mib",
       paramLabel = "MIB",
       description =
@@ -75,9 +83,15 @@ final class BuilderOptions {
     if (groupIntervalMillis < 0 || groupIntervalMillis > 100) {
       throw new UsageException("--group-interval-millis=%d must be 0 to 100", groupIntervalMillis);
     }
-    if (IntStream.of(workerCount, bulkWorkerCount, imageThreshold, maxBatchNames, maxQueueMib)
+    if (IntStream.of(
+            workerCount,
+            bulkWorkerCount,
+            imageThreshold,
+            maxBatchNames,
+            maxQueueMib,
+            distributionTimeoutSeconds)
         .anyMatch(value -> value < 1)) {
-      throw new UsageException("Thread counts and sizes of a builder must be at least 1");
+      throw new UsageException("Thread counts, sizes and timeouts of a builder must be at least 1");
     }
   }
 

@@ -12,12 +12,17 @@ final class DistributionWait {
   private static final Duration RECONNECT_TIME = Duration.ofSeconds(10);
   private static final Duration CHECK_INTERVAL = Duration.ofMillis(500);
 
+  /** The rate of a slow link. All nodes download at once, so none may finish for that long. */
+  private static final long MIN_BYTES_PER_SECOND = 1_000_000;
+
   final long imageId;
   final long position;
   private final long startNanos;
   private long majorityNanos;
   private boolean hasMajority;
   private long checkNanos;
+  private long progressNanos;
+  private int maxCompleteCount;
 
   /** The edge log has the image's announcement at {@code position}. */
   DistributionWait(long imageId, long position, long nowNanos) {
@@ -25,6 +30,19 @@ final class DistributionWait {
     this.position = position;
     startNanos = nowNanos;
     checkNanos = nowNanos;
+    progressNanos = nowNanos;
+  }
+
+  /** Returns whether most nodes lack the image, and no further one has got it for too long. */
+  boolean isStalled(
+      ImageAvailability availability, long sizeBytes, Duration timeout, long nowNanos) {
+    if (availability.completeCount() > maxCompleteCount) {
+      maxCompleteCount = availability.completeCount();
+      progressNanos = nowNanos;
+    }
+    return !hasMajority
+        && nowNanos - progressNanos
+            > timeout.plusSeconds(sizeBytes / MIN_BYTES_PER_SECOND).toNanos();
   }
 
   /** Returns whether it is time to read again whether the image is still needed. */

@@ -60,6 +60,7 @@ public final class StagingScheduler {
   private final ZoneDatabase database;
   private final StoreClient store;
   private final BuildScheduler scheduler;
+  private final Duration distributionTimeout;
   private final StagingStore jobs;
   private final ZoneStager stager;
   private final ExecutorService scanPool;
@@ -74,10 +75,12 @@ public final class StagingScheduler {
       ImageUploader uploader,
       BuildScheduler scheduler,
       BuildLimits limits,
+      Duration distributionTimeout,
       LongSupplier imageIds) {
     this.database = database;
     this.store = store;
     this.scheduler = scheduler;
+    this.distributionTimeout = distributionTimeout;
     jobs = new StagingStore(database);
     stager = new ZoneStager(limits, store, () -> new UploadSink(uploader.startUpload()), imageIds);
     scanPool =
@@ -193,6 +196,10 @@ public final class StagingScheduler {
       }
       int knownCount = store.awaitPosition(0, Duration.ZERO).join().totalCount();
       if (!wait.isOver(availability, knownCount, System.nanoTime())) {
+        if (wait.isStalled(
+            availability, staging.file().sizeBytes(), distributionTimeout, System.nanoTime())) {
+          return discardStalledImage(work, staging, availability);
+        }
         work.recordSuccess();
         return Optional.of(AVAILABILITY_INTERVAL);
       }
@@ -235,8 +242,30 @@ public final class StagingScheduler {
     if (step != null) {
       return submitStep(work, step);
     }
+    if (zone.isDelayed() && work.zoneId != state.retainedZoneId()) {
+      // A fork makes every scan invalid, and only a build flags it.
+      scheduler.addOpenWork(work.domain);
+    }
     boolean isDue = work.scannedRowCount > 0 || (job != null && !isJobStaged);
     return isDue ? Optional.of(work.recordFailure()) : Optional.empty();
+  }
+
+  /** A commit without the image would hold the zone, so its job fails. Other work starts again. */
+  private Optional<Duration> discardStalledImage(
+      ZoneWork work, StagedImage staging, ImageAvailability availability)
+      throws ExecutionException, InterruptedException, SQLException {
+    String reason =
+        "Only %d of %d edge nodes could fetch the zone's image of size_bytes=%d"
+            .formatted(
+                availability.completeCount(),
+                availability.servingCount(),
+                staging.file().sizeBytes());
+    LOG.atError().addKeyValue("domain", work.domain).log("Discarding an image: {}", reason);
+    StagingJob job = findJob(work).orElse(null);
+    if (job != null && job.generation() == staging.generation()) {
+      jobs.failJob(job, reason);
+    }
+    return submitStep(work, new ZoneStep.Discard(work.zoneId, staging.id()));
   }
 
   /** Reads the job before the zone, so that its commit is not missed. */

@@ -49,6 +49,8 @@ final class ZoneWork implements Delayed {
     consecutiveFailureCount++;
     failedScanCount += hasScanned ? 1 : 0;
     hasScanned = false;
+    // An outage must not count toward the timeout of a distribution.
+    distribution = null;
     return backoff.computeNextDelay();
   }
 

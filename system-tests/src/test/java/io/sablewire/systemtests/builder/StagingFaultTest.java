@@ -83,6 +83,32 @@ class StagingFaultTest {
     assertThat(fixture.queryAddresses(zone, "h00001")).containsExactly("192.0.2.2");
   }
 
+  @Test
+  void failsAJobWhoseImageDoesNotSpreadAndKeepsServingTheZone() throws Exception {
+    TestZone zone = fixture.createZone();
+    restartBuilder("--set=builder:distribution-timeout-seconds=2");
+    try (var _ = new BlockedImages(fixture.cluster, "edge-2", "edge-3")) {
+      String jobPath = startImport(zone, "192.0.2.3");
+
+      JsonNode job =
+          awaitCondition()
+              .until(
+                  () -> fixture.api.fetchJson(ApiRequest.get(jobPath)).join(),
+                  reply -> !reply.get("state").asText().equals("staging"));
+
+      assertThat(job.get("error").toString()).contains("of 3 edge nodes could fetch");
+      awaitCondition().until(() -> readStagedImage(zone), Objects::isNull);
+      fixture.waitUntilInSync(zone, fixture.setAddress(zone, "www", "192.0.2.4").join());
+    } finally {
+      restartBuilder("--unset=builder:distribution-timeout-seconds");
+    }
+  }
+
+  private static void restartBuilder(String flag) throws Exception {
+    fixture.cluster.stopNode("builder-1");
+    fixture.cluster.startAll(flag);
+  }
+
   /** Returns the path of the job. */
   private static String startImport(TestZone zone, String address) throws IOException {
     String zoneFile =

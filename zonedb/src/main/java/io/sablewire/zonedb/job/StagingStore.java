@@ -97,7 +97,22 @@ public final class StagingStore {
     return updateJob(job, 1, true);
   }
 
+  /** Fails the job with status 503 and {@code reason}, unless it has ended. */
+  public void failJob(StagingJob job, String reason) throws SQLException {
+    var _ =
+        runUpdate(
+            job,
+            "SELECT 0 FROM abort_import_jobs(ARRAY[?::bigint], 'failed', 503, ?)",
+            job.id(),
+            reason);
+  }
+
   private boolean updateJob(StagingJob job, double fraction, boolean isStaged) throws SQLException {
+    return runUpdate(job, UPDATE_JOB, fraction, isStaged, job.id());
+  }
+
+  /** Returns whether {@code sql} returned a row. */
+  private boolean runUpdate(StagingJob job, String sql, Object... parameters) throws SQLException {
     return database.runWithRerouting(
         () -> {
           Shard shard = database.getShard(job.zoneId());
@@ -105,7 +120,7 @@ public final class StagingStore {
           try (Connection connection = shard.getUnconfirmedConnection(PROFILE)) {
             new Pipeline()
                 .addFence(shard, IntStream.of(Partitions.getPartition(job.zoneId())))
-                .addQuery(UPDATE_JOB, row -> ids.add(row.getLong(1)), fraction, isStaged, job.id())
+                .addQuery(sql, row -> ids.add(row.getLong(1)), parameters)
                 .execute(connection);
           }
           return !ids.isEmpty();
