@@ -17,7 +17,6 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.Map;
-import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -49,11 +48,11 @@ class StagingFaultTest {
     TestZone zone = fixture.createZone();
     try (var _ = new BlockedImages(fixture.cluster, "edge-2", "edge-3")) {
       String jobPath = startImport(zone, "192.0.2.1");
-      awaitCondition().until(() -> readStagedImage(zone), Objects::nonNull);
+      awaitCondition().until(() -> readStagedImage(zone) != null);
 
       fixture.api.fetchJson(new ApiRequest("DELETE", jobPath, null)).join();
 
-      awaitCondition().until(() -> readStagedImage(zone), Objects::isNull);
+      awaitCondition().until(() -> readStagedImage(zone) == null);
     }
   }
 
@@ -63,7 +62,7 @@ class StagingFaultTest {
     String jobPath;
     try (var _ = new BlockedImages(fixture.cluster, "edge-2", "edge-3")) {
       jobPath = startImport(zone, "192.0.2.2");
-      awaitCondition().until(() -> readStagedImage(zone), Objects::nonNull);
+      awaitCondition().until(() -> readStagedImage(zone) != null);
       fixture.cluster.killNode("edge-1");
       awaitCondition().until(() -> countFailures(zone) > 3);
 
@@ -97,10 +96,10 @@ class StagingFaultTest {
                   reply -> !reply.get("state").asText().equals("staging"));
 
       assertThat(job.get("error").toString()).contains("of 3 edge nodes could fetch");
-      awaitCondition().until(() -> readStagedImage(zone), Objects::isNull);
+      awaitCondition().until(() -> readStagedImage(zone) == null);
       fixture.waitUntilInSync(zone, fixture.setAddress(zone, "www", "192.0.2.4").join());
     } finally {
-      restartBuilder("--unset=builder:distribution-timeout-seconds");
+      restartBuilder("--set=builder:distribution-timeout-seconds=120");
     }
   }
 
