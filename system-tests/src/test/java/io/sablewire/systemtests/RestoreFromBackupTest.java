@@ -52,11 +52,11 @@ class RestoreFromBackupTest {
     cluster.emptyDataDirectory("database-3");
     Files.createFile(cluster.getContext("database-1").resolveFile("force-promotion"));
     cluster.startAll();
-    long reusedVersion = setAddress(forkedZone, "new.forked.test", "192.0.2.4");
+    long nextVersion = setAddress(forkedZone, "new.forked.test", "192.0.2.4");
 
-    assertThat(reusedVersion).isLessThanOrEqualTo(lostVersion);
+    assertThat(nextVersion).isGreaterThan(lostVersion);
     await().atMost(TIMEOUT).until(() -> getBuildState(forkedZone).equals("failed"));
-    assertThat(api.getChangeStatus(forkedZone, reusedVersion, 0).join().get("status").asText())
+    assertThat(api.getChangeStatus(forkedZone, nextVersion, 0).join().get("status").asText())
         .isEqualTo("failed");
     assertThat(resolveAddresses("www.forked.test")).containsExactly("192.0.2.3");
     assertThat(resolveAddresses("new.forked.test")).isEmpty();

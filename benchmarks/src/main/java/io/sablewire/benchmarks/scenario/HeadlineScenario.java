@@ -10,6 +10,8 @@ import io.sablewire.benchmarks.load.LoadDriver;
 import io.sablewire.benchmarks.load.Workload;
 import io.sablewire.benchmarks.report.SiteBreakdown;
 import io.sablewire.benchmarks.system.SablewireTarget;
+import io.sablewire.cli.client.ApiClient;
+import io.sablewire.cli.client.ApiRequest;
 import io.sablewire.launcher.local.ClusterFile;
 import io.sablewire.runtime.UsageException;
 import java.io.IOException;
@@ -29,6 +31,24 @@ final class HeadlineScenario {
   private static final int MIN_WINDOW_SECONDS = 120;
 
   private HeadlineScenario() {}
+
+  /** An import replaces the edits that were saved before its request arrived. */
+  private static void waitForImportJob(
+      SablewireTarget sablewire, SeededZone zone, CompletableFuture<Window> rewrite)
+      throws InterruptedException {
+    ApiRequest request =
+        ApiRequest.get(ApiClient.getZonePath(sablewire.getZoneId(zone)) + "/imports");
+    while (!rewrite.isDone()
+        && sablewire
+            .getClient()
+            .fetchJson(request)
+            .join()
+            .required("imports")
+            .valueStream()
+            .noneMatch(job -> job.required("state").asText().equals("staging"))) {
+      Thread.sleep(1);
+    }
+  }
 
   static void runHeadline(BenchRun run) throws IOException, InterruptedException {
     run.seedDataset();
@@ -68,11 +88,6 @@ final class HeadlineScenario {
       headlineStreams.add(
           driver.startStream("giant_settings", 30 * factor, Workload.flipSettingsOfZone(giant)));
     }
-    // A peer's reload would discard them.
-    if (run.target instanceof SablewireTarget) {
-      headlineStreams.add(
-          driver.startStream("giant_edits", 100 * factor, Workload.editRecords(_ -> giant)));
-    }
     LoadDriver burstDriver = run.createDriver();
     Workload burstWorkload = Workload.createRecords(_ -> burstZone);
     LoadScenarios.warmUpBursts(run, burstDriver, burstWorkload);
@@ -80,6 +95,13 @@ final class HeadlineScenario {
 
     long startNanos = run.startMeasurement();
     CompletableFuture<Window> rewrite = GiantScenarios.startRewrite(run, loaded.getNextRevision());
+    // A peer's reload would discard them.
+    if (run.target instanceof SablewireTarget sablewire) {
+      waitForImportJob(sablewire, giant, rewrite);
+      run.markEvent("edits to the giant started");
+      headlineStreams.add(
+          driver.startStream("giant_edits", 100 * factor, Workload.editRecords(_ -> giant)));
+    }
     Thread.sleep(BURST_DELAY);
     long burstStartNanos = run.markEvent("burst started");
     ChangeStream burst = burstDriver.startBurst("burst", run.options.burstSize, burstWorkload);
