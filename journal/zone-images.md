@@ -47,3 +47,9 @@ Each snapshot of the primary waits for a standby's confirmation, and there were 
 
 The threshold stays at 20,000 RRsets. The prototype broke even at 3,000 to 10,000 before distribution costs, and an image adds a poll, an upload and a download to an import's latency.
 Priority batches remain, because their removal needs the run on a thin link.
+
+## Corrections after the first draft
+
+- Scans follow the live generation across imports that list their names. Tied to one generation, frequent small imports could keep a zone held forever ([review](review-of-images.md)).
+- A job fails after three failed uploads. At first it committed unstaged, so a full disk on the roots held the zone with no error for the client.
+- `bench headline` first edited the giant during its warm-up. The import rightly replaced those edits, and three runs had no result.

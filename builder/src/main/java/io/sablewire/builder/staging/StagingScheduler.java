@@ -55,6 +55,7 @@ public final class StagingScheduler {
   private static final int MAX_ZONES = 20_000;
 
   private static final int FAILURES_BEFORE_FLAG = 3;
+  private static final int MAX_UPLOAD_FAILURES = 3;
   private static final Duration AVAILABILITY_INTERVAL = Duration.ofMillis(20);
 
   private final ZoneDatabase database;
@@ -82,7 +83,7 @@ public final class StagingScheduler {
     this.scheduler = scheduler;
     this.distributionTimeout = distributionTimeout;
     jobs = new StagingStore(database);
-    stager = new ZoneStager(limits, store, () -> new UploadSink(uploader.startUpload()), imageIds);
+    stager = new ZoneStager(limits, store, () -> new UploadSink(uploader), imageIds);
     scanPool =
         Executors.newFixedThreadPool(
             SCAN_THREADS,
@@ -230,7 +231,17 @@ public final class StagingScheduler {
               work.recordScannedRows(rowCount);
               return scheduler.isOwned(work.domain) && (!stagesJob || work.isJobListed());
             });
-    ZoneStep step = stager.planStep(task, createContext(work)).orElse(null);
+    ZoneStep step;
+    try {
+      step = stager.planStep(task, createContext(work)).orElse(null);
+    } catch (UploadSink.UploadException e) {
+      // The store has answered before each attempt. A commit would hold the zone indefinitely.
+      if (job != null && stagesJob && ++work.uploadFailureCount >= MAX_UPLOAD_FAILURES) {
+        work.uploadFailureCount = 0;
+        jobs.failJob(job, "No edge node could store the zone's image");
+      }
+      throw e;
+    }
     if (step instanceof ZoneStep.Announce announce) {
       LOG.atInfo()
           .addKeyValue("domain", work.domain)

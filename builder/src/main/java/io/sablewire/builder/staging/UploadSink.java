@@ -4,28 +4,49 @@ import io.sablewire.core.build.ImageSink;
 import io.sablewire.core.keys.ImageFile;
 import io.sablewire.core.model.Bytes;
 import io.sablewire.store.ImageUpload;
+import io.sablewire.store.ImageUploader;
+import io.sablewire.store.StoreUnavailableException;
 import io.sablewire.store.image.ImageWriter;
 
 /** Streams an image to a root while it is compiled, so a builder needs no disk. */
 final class UploadSink implements ImageSink {
+  /** Tells a failed upload from a failed read of the store. */
+  static final class UploadException extends RuntimeException {
+    UploadException(StoreUnavailableException cause) {
+      super(cause.getMessage(), cause);
+    }
+  }
+
   private final ImageUpload upload;
   private final ImageWriter writer;
 
-  UploadSink(ImageUpload upload) {
-    this.upload = upload;
+  UploadSink(ImageUploader uploader) {
+    try {
+      upload = uploader.startUpload();
+    } catch (StoreUnavailableException e) {
+      throw new UploadException(e);
+    }
     writer = new ImageWriter(upload);
   }
 
   @Override
   public void addName(Bytes nameKey, Bytes value) {
-    writer.addName(nameKey, value);
+    try {
+      writer.addName(nameKey, value);
+    } catch (StoreUnavailableException e) {
+      throw new UploadException(e);
+    }
   }
 
   @Override
   public ImageFile finish() {
-    ImageFile file = writer.finish();
-    upload.commit(file);
-    return file;
+    try {
+      ImageFile file = writer.finish();
+      upload.commit(file);
+      return file;
+    } catch (StoreUnavailableException e) {
+      throw new UploadException(e);
+    }
   }
 
   @Override

@@ -18,6 +18,7 @@ final class ZoneWork implements Delayed {
   long startAtNanos = System.nanoTime();
   boolean isReconcileIgnored;
   int failureCount;
+  int uploadFailureCount;
   // Whether a scan has read rows since the last failure or step.
   private boolean hasScanned;
   private final Backoff backoff = new Backoff(Duration.ofMillis(10), Duration.ofSeconds(5));

@@ -83,6 +83,23 @@ class StagingFaultTest {
   }
 
   @Test
+  void failsAJobWhoseImageNoRootCanStoreAndKeepsServingTheZone() throws Exception {
+    TestZone zone = fixture.createZone();
+    try (var _ = new BlockedImages(fixture.cluster, "edge-1")) {
+      String jobPath = startImport(zone, "192.0.2.3");
+
+      JsonNode job =
+          awaitCondition()
+              .until(
+                  () -> fixture.api.fetchJson(ApiRequest.get(jobPath)).join(),
+                  reply -> !reply.get("state").asText().equals("staging"));
+
+      assertThat(job.get("error").toString()).contains("No edge node could store");
+      fixture.waitUntilInSync(zone, fixture.setAddress(zone, "www", "192.0.2.4").join());
+    }
+  }
+
+  @Test
   void failsAJobWhoseImageDoesNotSpreadAndKeepsServingTheZone() throws Exception {
     TestZone zone = fixture.createZone();
     restartBuilder("--set=builder:distribution-timeout-seconds=2");

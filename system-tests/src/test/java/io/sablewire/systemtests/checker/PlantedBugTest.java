@@ -73,7 +73,8 @@ class PlantedBugTest {
   @Test
   void acceptsHeldZoneUnlessItIsReportedAsInSync() throws Exception {
     PlantedBug bug = PlantedBug.REPORT_HELD_ZONE_AS_IN_SYNC;
-    Files.createDirectories(cluster.getDataDirectory("edge-1").resolve("images"));
+    // A staged import would fail instead of holding its zone.
+    restartApi("--set=api:import-staging-timeout=PT0S");
     try (CheckerRun control = new CheckerRun(null, true, List.of());
         CheckerRun planted = new CheckerRun(bug, true, List.of())) {
       try (var _ = new BlockedImages(cluster, "edge-1")) {
@@ -88,7 +89,14 @@ class PlantedBugTest {
       assertThat(controlReport.listBrokenPromises()).isSubsetOf(Promise.ISOLATION);
       assertThat(controlReport.getCount("held_zone_reads")).isPositive();
       assertThat(planted.stopAndAnalyze().listBrokenPromises()).contains(bug.brokenPromise);
+    } finally {
+      restartApi("--set=api:import-staging-timeout=PT15S");
     }
+  }
+
+  private static void restartApi(String flag) throws Exception {
+    cluster.stopNode("api-1");
+    cluster.startAll(flag);
   }
 
   @Test
