@@ -43,6 +43,9 @@ Nothing was read from disk.
 These limits take the product's CPU time and bytes as given, and assume that the phases overlap, which they do not. The disk's sustained rate may be below that of 1 GiB.
 Most of the bytes are not the sorted file or the image: 19 GB are written during the load, and 12 GB during the compilation of a 1 GB image.
 
+Without any edits, one run of `full-build --records 60M` on `16dcdd65` also took 89 s for the rewrite, and 79 s when 1% differed, against 33 s for an identical file.
+So the edits are probably not what slows the rewrite.
+
 ## The edits
 
 p50 / p99 / maximum in ms, over the 120 s from the first byte. No timed change was refused or timed out.
