@@ -69,7 +69,11 @@ An edit's limit was not remeasured. It was [2 ms](release-figures.md#one-change)
 An untested guess: commits wait for flushes behind the write-back, checkpoints and vacuum of three PostgreSQL servers on one disk, and the late stall is the deletion or vacuum of a generation.
 `d4e03ba` had a p99 of 78 ms during its upload of the same file, on another machine of this kind, so the shared disk alone does not explain it.
 
-**Not measured:** PostgreSQL's wait events, flush latency, collector pauses, which process wrote the bytes, and when each edge node finished. With three edge nodes there is no 90% mark.
+**Another machine did not show these stalls.** One run of the same headline at `85e31ccd`, with `--no-verify`, beside other tests and at a steal of 2.3, had a p99 of 181 ms and no stall above 0.6 s.
+Its flushes stayed under 60 ms. Its rewrite took 115 s: 42.9 to sort, 49.2 to load, 16.4 to compile and 6.3 to distribute. With 30M records and 20,000 zones, the figures were 177 ms and 46 s.
+The giant's edits paused for about 0.4 s at the switch. This suggests that the stalls of seconds depend on the disk.
+
+**Not measured in the three runs:** PostgreSQL's wait events, flush latency, collector pauses, which process wrote the bytes, and when each edge node finished. With three edge nodes there is no 90% mark.
 
 ## Runs without a result
 
