@@ -69,7 +69,7 @@ class RestoreFromBackupTest {
     cluster.runSablewire("accept-history", "forked.test", "--yes").requireOutput();
 
     await().atMost(TIMEOUT).until(() -> getBuildState(forkedZone).equals("in_sync"));
-    assertThat(api.getZone(forkedZone).join().get("version").asLong()).isGreaterThan(lostVersion);
+    assertThat(api.getZone(forkedZone).join().get("version").asLong()).isGreaterThan(nextVersion);
     assertThat(resolveAddresses("www.forked.test")).containsExactly("192.0.2.1");
     assertThat(resolveAddresses("new.forked.test")).containsExactly("192.0.2.4");
     cluster.assertVerified();

@@ -56,6 +56,7 @@ public final class StagingScheduler {
 
   private static final int FAILURES_BEFORE_FLAG = 3;
   private static final int MAX_UPLOAD_FAILURES = 3;
+  private static final Duration UPLOAD_RETRY_DELAY = Duration.ofSeconds(2);
   private static final Duration AVAILABILITY_INTERVAL = Duration.ofMillis(20);
 
   private final ZoneDatabase database;
@@ -235,10 +236,8 @@ public final class StagingScheduler {
     try {
       step = stager.planStep(task, createContext(work)).orElse(null);
     } catch (UploadSink.UploadException e) {
-      // The store has answered before each attempt. A commit would hold the zone indefinitely.
-      if (job != null && stagesJob && ++work.uploadFailureCount >= MAX_UPLOAD_FAILURES) {
-        work.uploadFailureCount = 0;
-        jobs.failJob(job, "No edge node could store the zone's image");
+      if (job != null && stagesJob) {
+        recordFailedUpload(work, job);
       }
       throw e;
     }
@@ -259,6 +258,18 @@ public final class StagingScheduler {
     }
     boolean isDue = work.scannedRowCount > 0 || (job != null && !isJobStaged);
     return isDue ? Optional.of(work.recordFailure()) : Optional.empty();
+  }
+
+  /** The store has answered before each attempt. A commit would hold the zone indefinitely. */
+  private void recordFailedUpload(ZoneWork work, StagingJob job)
+      throws InterruptedException, SQLException {
+    work.uploadFailureCount = work.uploadJobId == job.id() ? work.uploadFailureCount + 1 : 1;
+    work.uploadJobId = job.id();
+    if (work.uploadFailureCount >= MAX_UPLOAD_FAILURES) {
+      jobs.failJob(job, "No edge node could store the zone's image");
+    } else {
+      Thread.sleep(UPLOAD_RETRY_DELAY);
+    }
   }
 
   /** A commit without the image would hold the zone, so its job fails. Other work starts again. */

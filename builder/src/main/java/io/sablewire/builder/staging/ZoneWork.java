@@ -18,7 +18,9 @@ final class ZoneWork implements Delayed {
   long startAtNanos = System.nanoTime();
   boolean isReconcileIgnored;
   int failureCount;
+  // The failed uploads of the job uploadJobId.
   int uploadFailureCount;
+  long uploadJobId;
   // Whether a scan has read rows since the last failure or step.
   private boolean hasScanned;
   private final Backoff backoff = new Backoff(Duration.ofMillis(10), Duration.ofSeconds(5));

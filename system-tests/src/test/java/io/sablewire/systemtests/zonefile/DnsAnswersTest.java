@@ -94,7 +94,12 @@ class DnsAnswersTest {
     ByteArrayOutputStream export = new ByteArrayOutputStream();
     api.exportZoneFile(zoneId, export);
     long serial = readSerial(export.toByteArray(), answerCase.getOrigin());
-    assertThat(serial).isGreaterThanOrEqualTo(readSerial(zoneFile, answerCase.getOrigin()));
+    long fileSerial = readSerial(zoneFile, answerCase.getOrigin());
+    // A domain's first zone is created at version 1.
+    if (version == 2) {
+      assertThat(serial).isEqualTo(Math.max(version, fileSerial));
+    }
+    assertThat(serial).isGreaterThanOrEqualTo(fileSerial);
     SimpleResolver resolver = new SimpleResolver(DnsProbe.parseAddress(dnsAddress));
     resolver.setEDNS(null);
     resolver.setTimeout(Duration.ofSeconds(30));
