@@ -11,6 +11,7 @@ import com.google.common.base.Ascii;
 import com.google.common.primitives.Longs;
 import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.Change;
+import io.sablewire.core.model.Charge;
 import io.sablewire.core.model.DnsName;
 import io.sablewire.core.model.DomainVersion;
 import io.sablewire.core.model.InvalidInputException;
@@ -34,6 +35,8 @@ public final class EventCodec {
 
   /** An event lists at most this many names and types, which keeps it below the byte limit. */
   public static final int MAX_LIST_LENGTH = 128;
+
+  private static final int MAX_ACCOUNT_LENGTH = 128;
 
   private static final ObjectMapper MAPPER =
       new ObjectMapper(
@@ -73,6 +76,11 @@ public final class EventCodec {
         json.writeString(name);
       }
       json.writeEndArray();
+      if (!change.charge().equals(Charge.NONE)) {
+        json.writeStringField("account", change.charge().account());
+        json.writeNumberField("name_count", change.charge().nameCount());
+        json.writeNumberField("value_bytes", change.charge().valueBytes());
+      }
       json.writeEndObject();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -116,9 +124,20 @@ public final class EventCodec {
         isKnownFormat
             ? readList(event, "types", type -> (int) readInteger("types", type, 1, 0xffff))
             : List.of(),
-        isKnownFormat
-            ? readList(event, "settings", name -> readText("settings", name))
-            : List.of());
+        isKnownFormat ? readList(event, "settings", name -> readText("settings", name)) : List.of(),
+        null,
+        isKnownFormat ? readCharge(event) : Charge.NONE);
+  }
+
+  /** A charge only orders builds, so a malformed member is read as absent. */
+  private static Charge readCharge(JsonNode event) {
+    JsonNode account = event.path("account");
+    return new Charge(
+        account.isTextual() && account.textValue().length() <= MAX_ACCOUNT_LENGTH
+            ? account.textValue()
+            : "",
+        Math.max(0, event.path("name_count").intValue()),
+        Math.max(0, event.path("value_bytes").intValue()));
   }
 
   private static long readToken(JsonNode event, String member) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sablewire.core.model.Change;
+import io.sablewire.core.model.Charge;
 import io.sablewire.core.model.DnsName;
 import io.sablewire.core.model.DomainVersion;
 import io.sablewire.core.model.InvalidInputException;
@@ -29,6 +30,14 @@ class EventCodecTest {
     assertThat(decodeText(EVENT)).isEqualTo(change);
     assertThat(decodeText("\uFEFF " + EVENT.replace("shop.test.", "Shop.TEST") + "\r\n"))
         .isEqualTo(change);
+  }
+
+  @Test
+  void carriesChargeAndIgnoresMalformedOne() {
+    Change change = createChange(List.of(NameKey.APEX)).withCharge(new Charge("acme", 500, 9000));
+    assertThat(EventCodec.decode(EventCodec.encode(change))).isEqualTo(change);
+    assertThat(decodeText(EVENT.replace("}", ",\"account\":7,\"value_bytes\":-1}")).charge())
+        .isEqualTo(Charge.NONE);
   }
 
   @Test

@@ -548,7 +548,7 @@ final class BatchCommitter {
     List<Change> changes = new ArrayList<>(saved.size());
     for (WriteResult result : saved.values()) {
       changes.addAll(result.precedingChanges());
-      changes.add(result.change());
+      changes.add(result.createEvent());
     }
     List<CompletableFuture<Void>> acknowledgements = publisher.publishChanges(changes);
     int index = 0;

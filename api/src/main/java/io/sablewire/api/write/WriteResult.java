@@ -3,6 +3,7 @@ package io.sablewire.api.write;
 import static java.util.Objects.requireNonNull;
 
 import io.sablewire.core.model.Change;
+import io.sablewire.core.model.Charge;
 import io.sablewire.core.model.NameRecords;
 import io.sablewire.core.model.Zone;
 import io.sablewire.zonedb.write.ZoneRow;
@@ -30,6 +31,13 @@ public record WriteResult(
   /** Returns the domain's version after the write. */
   public long getVersion() {
     return change.version().number();
+  }
+
+  /** Returns {@code change} as the change log carries it, with the account and the size. */
+  public Change createEvent() {
+    return row == null
+        ? change
+        : change.withCharge(Charge.of(row.account(), change.names().size(), records));
   }
 
   public Zone zone() {

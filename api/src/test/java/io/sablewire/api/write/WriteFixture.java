@@ -16,6 +16,7 @@ import io.sablewire.api.write.WriteRequest.PatchRRsets;
 import io.sablewire.api.write.WriteRequest.RRsetPatch;
 import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.Change;
+import io.sablewire.core.model.Charge;
 import io.sablewire.core.model.DnsName;
 import io.sablewire.core.model.RRset;
 import io.sablewire.core.model.Zone;
@@ -30,10 +31,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import org.xbill.DNS.Type;
 
-/** A writer on a real database that records the events it publishes. */
+/** A writer on a real database that records the events it publishes, and their charges apart. */
 public final class WriteFixture implements AutoCloseable {
   public final ZoneDatabase database;
   public final Queue<Change> events = new ConcurrentLinkedQueue<>();
+  final Queue<Charge> charges = new ConcurrentLinkedQueue<>();
   public final GroupCommitWriter writer;
   volatile CompletableFuture<Void> acknowledgement = CompletableFuture.completedFuture(null);
 
@@ -47,7 +49,10 @@ public final class WriteFixture implements AutoCloseable {
         new GroupCommitWriter(
             database,
             changes -> {
-              events.addAll(changes);
+              for (Change change : changes) {
+                charges.add(change.charge());
+                events.add(change.withCharge(Charge.NONE));
+              }
               return changes.stream().map(_ -> acknowledgement).toList();
             },
             new PrometheusRegistry(),

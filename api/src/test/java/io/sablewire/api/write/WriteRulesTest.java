@@ -19,6 +19,7 @@ import io.sablewire.api.write.WriteRequest.SwitchGeneration;
 import io.sablewire.api.write.WriteRequest.UpdateZone;
 import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.Change;
+import io.sablewire.core.model.Charge;
 import io.sablewire.core.model.DnsName;
 import io.sablewire.core.model.DomainVersion;
 import io.sablewire.core.model.NameRecords;
@@ -57,6 +58,15 @@ class WriteRulesTest {
   @AfterAll
   static void closeFixture() {
     fixture.close();
+  }
+
+  @Test
+  void chargesAnOperatorsEditToTheZonesAccountWithTheSizeOfItsName() throws Exception {
+    Zone zone = fixture.createZone("charged.test", "charged", ZoneStatus.ACTIVE);
+    fixture.execute(createEdit(zone, createPatch(zone, "www", Type.AAAA, new byte[16])));
+    fixture.execute(createEdit(zone, "www", 1));
+    assertThat(fixture.charges)
+        .endsWith(new Charge("charged", 1, 18), new Charge("charged", 1, 24));
   }
 
   @Test

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  *     set
  * @param status the zone's status after a {@code CREATE_ZONE} or {@code UPDATE_STATUS} change.
  *     Events and the rows of older programs lack it.
+ * @param charge {@link Charge#NONE} unless the change is an event
  */
 public record Change(
     DnsName domain,
@@ -23,7 +24,8 @@ public record Change(
     List<NameKey> names,
     List<Integer> types,
     List<String> settingNames,
-    @Nullable ZoneStatus status) {
+    @Nullable ZoneStatus status,
+    Charge charge) {
   public Change {
     names = List.copyOf(names);
     types = List.copyOf(types);
@@ -40,6 +42,43 @@ public record Change(
       List<Integer> types,
       List<String> settingNames) {
     this(domain, version, previousToken, zoneId, kind, names, types, settingNames, null);
+  }
+
+  public Change(
+      DnsName domain,
+      DomainVersion version,
+      long previousToken,
+      long zoneId,
+      Kind kind,
+      List<NameKey> names,
+      List<Integer> types,
+      List<String> settingNames,
+      @Nullable ZoneStatus status) {
+    this(
+        domain,
+        version,
+        previousToken,
+        zoneId,
+        kind,
+        names,
+        types,
+        settingNames,
+        status,
+        Charge.NONE);
+  }
+
+  public Change withCharge(Charge newCharge) {
+    return new Change(
+        domain,
+        version,
+        previousToken,
+        zoneId,
+        kind,
+        names,
+        types,
+        settingNames,
+        status,
+        newCharge);
   }
 
   /** A restore commits such a change for each domain. A requested rebuild has a predecessor. */
