@@ -23,11 +23,14 @@ public final class GroupSelector {
   /** A group with this many quiet domains leaves its busy ones to another worker. */
   private static final int MIN_STANDBY_GROUP_DOMAINS = 48;
 
+  private static final int MAX_GROUPS_BEFORE_BACKLOG = 3;
+
   private final WorkQueue queue;
   private final long baseIntervalNanos;
   private final LongSupplier nanoClock;
   private long nextStartNanos;
   private long nextCreationNanos;
+  private int groupsSinceBacklog;
   private boolean isSettingsTurn;
   private boolean wasLastGroupCreations;
   // Started, and waiting for a worker.
@@ -54,7 +57,7 @@ public final class GroupSelector {
    * Long#MAX_VALUE}.
    */
   public long computeDelayNanos(boolean isBulk) {
-    if (!isBulk && !busyTasks.isEmpty()) {
+    if (!isBulk && (!busyTasks.isEmpty() || hasBacklog())) {
       return 0;
     }
     if (isBulk) {
@@ -82,13 +85,14 @@ public final class GroupSelector {
     // Creation groups that outlast their interval would otherwise occupy every worker.
     long nowNanos = nanoClock.getAsLong();
     boolean isTargetedTurn =
-        wasLastGroupCreations && hasTargetedWork() && nowNanos - nextStartNanos >= 0;
+        wasLastGroupCreations
+            && (hasBacklog() || (hasTargetedWork() && nowNanos - nextStartNanos >= 0));
     if (!isTargetedTurn && queue.isReady(Lane.CREATIONS) && nowNanos - nextCreationNanos >= 0) {
       wasLastGroupCreations = true;
       nextCreationNanos = nowNanos + MAX_INTERVAL_FACTOR * baseIntervalNanos;
       return new Group(queue.startBuilds(Lane.CREATIONS), false);
     }
-    List<BuildTask> tasks = startTargetedBuilds();
+    List<BuildTask> tasks = startTargetedOrBacklogBuilds();
     List<BuildTask> quietTasks = tasks.stream().filter(BuildTask::isQuiet).toList();
     if (quietTasks.size() < MIN_STANDBY_GROUP_DOMAINS) {
       return new Group(tasks, false);
@@ -96,6 +100,29 @@ public final class GroupSelector {
     // A busy domain changes again before it is read, which costs its group a second round trip.
     busyTasks = tasks.stream().filter(task -> !task.isQuiet()).toList();
     return new Group(quietTasks, true);
+  }
+
+  /** The backlog gets the workers that new work leaves idle, and at least every fourth group. */
+  private List<BuildTask> startTargetedOrBacklogBuilds() {
+    boolean hasBacklog = hasBacklog();
+    List<BuildTask> tasks =
+        hasBacklog && groupsSinceBacklog >= MAX_GROUPS_BEFORE_BACKLOG
+            ? List.of()
+            : startTargetedBuilds();
+    if (!tasks.isEmpty()) {
+      groupsSinceBacklog = hasBacklog ? groupsSinceBacklog + 1 : 0;
+      return tasks;
+    }
+    groupsSinceBacklog = 0;
+    wasLastGroupCreations &= !hasBacklog;
+    return queue.startBuilds(Lane.BACKLOG);
+  }
+
+  /** The check of the other lanes moves their old work to the backlog. */
+  private boolean hasBacklog() {
+    boolean _ = queue.isReady(Lane.EDITS);
+    boolean _ = queue.isReady(Lane.SETTINGS);
+    return queue.isReady(Lane.BACKLOG);
   }
 
   private List<BuildTask> startTargetedBuilds() {

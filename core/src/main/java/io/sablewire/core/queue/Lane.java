@@ -1,6 +1,6 @@
 package io.sablewire.core.queue;
 
-/** Classes of ready work. Each is first in, first out, and none waits behind another. */
+/** Classes of ready work. Accounts share each by weight, and none waits behind another. */
 public enum Lane {
   /** Small record edits and purges. */
   EDITS,
@@ -10,6 +10,8 @@ public enum Lane {
    * New zones. They must not wait behind imports, nor add their range reads to a group of edits.
    */
   CREATIONS,
+  /** Edits and settings whose last event is old. New ones go ahead, as after an outage. */
+  BACKLOG,
   /**
    * Other full builds, large edits, steps of images, repairs and retries. It has its own workers.
    */

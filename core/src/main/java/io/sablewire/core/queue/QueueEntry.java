@@ -10,6 +10,7 @@ import io.sablewire.core.store.EdgeBatch;
 import io.sablewire.core.store.Failure;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +35,8 @@ final class QueueEntry {
 
   final DnsName domain;
   final int partition;
+  // The account of the last work that has one.
+  String account = "";
   // Invariant: each batch's parent is the one before it.
   final List<Unconfirmed> unconfirmed = new ArrayList<>(2);
   private State state = State.WAITING;
@@ -49,9 +52,11 @@ final class QueueEntry {
   @Nullable Long retryAtNanos;
   // The ready set that contains this entry, which follows lane.
   @Nullable Lane listedLane;
+  String listedAccount = "";
   @Nullable Failure scanFailure;
   // What the queue's totals hold for this entry.
   long accountedBytes;
+  int accountedLargeWeight;
   long accountedOffset = Long.MAX_VALUE;
 
   enum State {
@@ -74,6 +79,7 @@ final class QueueEntry {
   }
 
   void append(Work work) {
+    account = work.account.isEmpty() ? account : work.account;
     if (queued == null) {
       queued = work;
     } else {
@@ -96,14 +102,34 @@ final class QueueEntry {
     return lane;
   }
 
+  /** Returns the work of an entry that is READY. */
+  Work getQueuedWork() {
+    return requireNonNull(queued);
+  }
+
+  /** Returns the weight of the large work that targeted workers have taken or will take. */
+  int sumLargeTargetedWeight() {
+    long weight = 0;
+    for (Unconfirmed batch : unconfirmed) {
+      weight += getLargeWeight(batch.work(), batch.work().isTargeted);
+    }
+    weight += running == null ? 0 : getLargeWeight(running, running.isTargeted);
+    weight += queued == null ? 0 : getLargeWeight(queued, lane != null && lane != Lane.BULK);
+    return (int) Math.min(weight, 1 << 16);
+  }
+
+  private static long getLargeWeight(Work work, boolean isTargeted) {
+    return isTargeted && work.isLarge() ? work.getWeight() : 0;
+  }
+
   /** Chooses between WAITING and READY, and the lane. It has no effect in other states. */
-  void updateReadiness() {
+  void updateReadiness(Function<Work, Lane> laneSelector) {
     if (state != State.WAITING && state != State.READY) {
       return;
     }
     if (queued != null && retryAtNanos == null && (unconfirmed.isEmpty() || canPipeline(queued))) {
       state = State.READY;
-      lane = attempt.isIsolated() ? Lane.BULK : queued.getLane();
+      lane = attempt.isIsolated() ? Lane.BULK : laneSelector.apply(queued);
     } else {
       state = State.WAITING;
       lane = null;
@@ -160,6 +186,7 @@ final class QueueEntry {
   Work startWork() {
     checkState(state == State.READY, "Cannot build domain=%s in state=%s", domain, state);
     Work work = requireNonNull(queued);
+    work.isTargeted = lane != Lane.BULK;
     queued = null;
     state = State.RUNNING;
     lane = null;

@@ -19,7 +19,10 @@ final class Work {
 
   private static final int MAX_EXPECTED_ZONES = 4;
   private static final int MAX_HINTED_VERSIONS = 16;
-  private static final int MAX_SMALL_EDIT_NAMES = 2048;
+  private static final int MAX_TARGETED_WEIGHT = 2049;
+
+  /** Work with more weight for each event is large. A burst of small edits is not. */
+  private static final int MAX_SMALL_EVENT_WEIGHT = 4;
 
   final Map<Long, BuildScope> expectedScopes = new HashMap<>(2);
   final Map<Long, BuildScope> repairScopes = new HashMap<>(0);
@@ -28,13 +31,20 @@ final class Work {
   final List<CompletableFuture<DomainState>> results = new ArrayList<>(0);
   // Changes that a hint queued, and whose events have not arrived.
   final List<DomainVersion> hintedVersions = new ArrayList<>(0);
+  // That of the last event that has one.
+  String account = "";
   long createdNanos;
+  // When the last event was queued, or saved if it was read from a backlog.
+  long lastEventNanos;
   long firstOffset = Long.MAX_VALUE;
   long eventVersion;
   long eventToken;
   int eventCount;
   long nameCount;
+  long valueBytes;
   long sizeBytes;
+  // Whether a targeted worker took this work.
+  boolean isTargeted;
   boolean hasEdits;
   // Whether the scope is full for another reason than a new zone, which has no records.
   boolean rebuildsRecords;
@@ -50,7 +60,10 @@ final class Work {
     work.eventVersion = change.version().number();
     work.eventToken = change.version().historyToken();
     work.eventCount = 1;
-    work.nameCount = scope.names().size();
+    work.lastEventNanos = nowNanos;
+    work.account = change.charge().account();
+    work.nameCount = Math.max(scope.names().size(), change.charge().nameCount());
+    work.valueBytes = change.charge().valueBytes();
     work.hasEdits = !scope.names().isEmpty() || scope.kind() == ScopeKind.PURGE;
     work.widestKind = scope.kind();
     work.rebuildsRecords =
@@ -71,11 +84,16 @@ final class Work {
         .forEach(hintedVersions::add);
     // The queue time of an event starts at its arrival, even if older repairs are queued.
     createdNanos = eventCount == 0 ? later.createdNanos : createdNanos;
+    if (eventCount == 0 || (later.eventCount > 0 && later.lastEventNanos - lastEventNanos > 0)) {
+      lastEventNanos = later.lastEventNanos;
+    }
+    account = later.account.isEmpty() ? account : later.account;
     firstOffset = Math.min(firstOffset, later.firstOffset);
     eventToken = later.eventVersion >= eventVersion ? later.eventToken : eventToken;
     eventVersion = Math.max(eventVersion, later.eventVersion);
     eventCount += later.eventCount;
     nameCount += later.nameCount;
+    valueBytes += later.valueBytes;
     hasEdits |= later.hasEdits;
     rebuildsRecords |= later.rebuildsRecords;
     widestKind = widestKind.join(later.widestKind);
@@ -96,7 +114,7 @@ final class Work {
   }
 
   Lane getLane() {
-    if (eventCount == 0 || rebuildsRecords || nameCount > MAX_SMALL_EDIT_NAMES) {
+    if (eventCount == 0 || rebuildsRecords || getWeight() > MAX_TARGETED_WEIGHT) {
       return Lane.BULK;
     }
     if (widestKind == ScopeKind.FULL) {
@@ -105,8 +123,12 @@ final class Work {
     return hasEdits ? Lane.EDITS : Lane.SETTINGS;
   }
 
-  /** Returns about how many keys the build handles. */
+  /** Returns the expected cost of the build, in the unit of {@link Weights}. */
   long getWeight() {
-    return 1 + nameCount;
+    return 1 + nameCount + valueBytes / Weights.BYTES_PER_UNIT;
+  }
+
+  boolean isLarge() {
+    return getWeight() > (long) MAX_SMALL_EVENT_WEIGHT * eventCount;
   }
 }

@@ -44,11 +44,14 @@ import org.jspecify.annotations.Nullable;
 public final class WorkQueue {
   private static final int MAX_GROUP_DOMAINS = 256;
   private static final int MAX_GROUP_WEIGHT = 2048;
-  private static final int MAX_FINISHED_HINTS = 4096;
+  private static final int MAX_FINISHED_HINTS = 32_768;
   private static final int ENTRY_BYTES = 800;
 
   /** A longer queue keeps no retry of a failed domain. The store still lists it as open work. */
   public static final int MAX_DOMAINS_FOR_RETRY = 50_000;
+
+  /** Work without a newer event belongs to the backlog. */
+  private static final long BACKLOG_AGE_NANOS = Duration.ofSeconds(1).toNanos();
 
   private static final Duration IDLE_DELAY = Duration.ofMillis(250);
   private static final Duration FIRST_RETRY_DELAY = Duration.ofMillis(50);
@@ -59,7 +62,8 @@ public final class WorkQueue {
   private final Map<DnsName, QueueEntry> entries = new HashMap<>();
   // Batches that another batch's confirmation showed to be accepted, until their own arrives.
   private final Set<Long> acceptedBatchIds = new HashSet<>();
-  private final Map<Lane, SequencedSet<QueueEntry>> readyEntries = new EnumMap<>(Lane.class);
+  private final Map<Lane, FairQueue<String, QueueEntry>> readyEntries = new EnumMap<>(Lane.class);
+  private final LargeEditBudget largeEdits = new LargeEditBudget();
   private final PriorityQueue<QueueEntry> backoffEntries =
       new PriorityQueue<>(
           (a, b) -> Long.signum(requireNonNull(a.retryAtNanos) - requireNonNull(b.retryAtNanos)));
@@ -94,12 +98,21 @@ public final class WorkQueue {
     this.nanoClock = nanoClock;
     lastEventNanos = nanoClock.getAsLong() - IDLE_DELAY.toNanos();
     for (Lane lane : Lane.values()) {
-      readyEntries.put(lane, new LinkedHashSet<>());
+      readyEntries.put(lane, new FairQueue<>());
     }
   }
 
   /** The first planning pass: classifies an event and merges it into its domain's entry. */
   public void addEvent(Change change, int partition, long offset) {
+    addEvent(change, partition, offset, 0);
+  }
+
+  /** Adds an event that waited in the change log. It may arrive after newer ones. */
+  public void addBacklogEvent(Change change, int partition, long offset) {
+    addEvent(change, partition, offset, BACKLOG_AGE_NANOS + 1);
+  }
+
+  private void addEvent(Change change, int partition, long offset, long ageNanos) {
     lastEventNanos = nanoClock.getAsLong();
     if (finishedHints.remove(new HintedChange(change.domain(), change.version()))) {
       return;
@@ -117,8 +130,9 @@ public final class WorkQueue {
         && entry.retryAtNanos - nanoClock.getAsLong() > Duration.ofSeconds(1).toNanos()) {
       delayEntry(entry, Duration.ofMillis(500));
     }
-    addWork(
-        entry, Work.ofEvent(change, planner.classifyChange(change), offset, nanoClock.getAsLong()));
+    Work work = Work.ofEvent(change, planner.classifyChange(change), offset, lastEventNanos);
+    work.lastEventNanos -= ageNanos;
+    addWork(entry, work);
   }
 
   /** Queues a committed change ahead of its event, which then starts no further build. */
@@ -194,7 +208,28 @@ public final class WorkQueue {
       entry.retryAtNanos = null;
       updateEntry(entry);
     }
-    return !getReadyEntries(lane).isEmpty();
+    FairQueue<String, QueueEntry> ready = getReadyEntries(lane);
+    if (lane == Lane.EDITS || lane == Lane.SETTINGS) {
+      for (QueueEntry next = ready.peek();
+          next != null && isBacklog(next.getQueuedWork());
+          next = ready.peek()) {
+        updateEntry(next);
+      }
+    }
+    return ready.size() > 0;
+  }
+
+  private boolean isBacklog(Work work) {
+    return nanoClock.getAsLong() - work.lastEventNanos > BACKLOG_AGE_NANOS;
+  }
+
+  private Lane selectLane(String account, Work work) {
+    Lane lane = work.getLane();
+    if (lane == Lane.BULK
+        || (work.isLarge() && !largeEdits.hasCapacity(account, work.getWeight()))) {
+      return Lane.BULK;
+    }
+    return lane != Lane.CREATIONS && isBacklog(work) ? Lane.BACKLOG : lane;
   }
 
   int countReadyDomains(Lane lane) {
@@ -220,13 +255,16 @@ public final class WorkQueue {
     long weight = 0;
     for (Lane lane : lanes) {
       while (weight < MAX_GROUP_WEIGHT && tasks.size() < MAX_GROUP_DOMAINS && isReady(lane)) {
-        QueueEntry entry = getReadyEntries(lane).getFirst();
+        QueueEntry entry = requireNonNull(getReadyEntries(lane).peek());
         if (entry.attempt.isIsolated() && !tasks.isEmpty()) {
           break;
         }
         Work work = entry.startWork();
         tasks.add(new BuildTask(entry, work));
-        weight += entry.attempt.isIsolated() ? MAX_GROUP_WEIGHT : work.getWeight();
+        long taskWeight =
+            Math.max(work.getWeight(), entry.attempt.isIsolated() ? MAX_GROUP_WEIGHT : 0);
+        weight += taskWeight;
+        getReadyEntries(lane).charge(entry.account, taskWeight);
         updateEntry(entry);
       }
     }
@@ -245,6 +283,11 @@ public final class WorkQueue {
     entry.endBuild();
     switch (outcome) {
       case BuildOutcome.Built built -> {
+        // No event tells the size of a full build.
+        if (!task.work.isTargeted && built.rowsRead() > task.work.getWeight()) {
+          getReadyEntries(Lane.BULK)
+              .charge(entry.account, built.rowsRead() - task.work.getWeight());
+        }
         entry.builtVersion = built.batch().state().version().number();
         entry.unconfirmed.add(
             new QueueEntry.Unconfirmed(built.batch(), task.work, built.batch().hasPointerWrite()));
@@ -353,17 +396,7 @@ public final class WorkQueue {
   /** Restores the invariants of the ready sets, the entry map and the size after a change. */
   private void updateEntry(QueueEntry entry) {
     List<Work> remaining = entry.listWork();
-    entry.updateReadiness();
-    Lane lane = entry.getLane();
-    if (lane != entry.listedLane) {
-      if (entry.listedLane != null) {
-        getReadyEntries(entry.listedLane).remove(entry);
-      }
-      if (lane != null) {
-        getReadyEntries(lane).add(entry);
-      }
-      entry.listedLane = lane;
-    }
+    updateLane(entry);
     long entryBytes = 0;
     long oldestOffset = Long.MAX_VALUE;
     for (Work work : remaining) {
@@ -385,7 +418,26 @@ public final class WorkQueue {
     }
   }
 
-  private SequencedSet<QueueEntry> getReadyEntries(Lane lane) {
+  private void updateLane(QueueEntry entry) {
+    // A domain's own batches do not count against its next one: their number is bounded.
+    largeEdits.removeWeight(entry.listedAccount, entry.accountedLargeWeight);
+    entry.updateReadiness(work -> selectLane(entry.account, work));
+    entry.accountedLargeWeight = entry.sumLargeTargetedWeight();
+    largeEdits.addWeight(entry.account, entry.accountedLargeWeight);
+    Lane lane = entry.getLane();
+    if (lane != entry.listedLane || !entry.account.equals(entry.listedAccount)) {
+      if (entry.listedLane != null) {
+        getReadyEntries(entry.listedLane).remove(entry.listedAccount, entry);
+      }
+      if (lane != null) {
+        getReadyEntries(lane).add(entry.account, entry);
+      }
+      entry.listedLane = lane;
+      entry.listedAccount = entry.account;
+    }
+  }
+
+  private FairQueue<String, QueueEntry> getReadyEntries(Lane lane) {
     return requireNonNull(readyEntries.get(lane));
   }
 
