@@ -93,5 +93,4 @@ Sites list missing staged and live images apart, each sorted by id and truncated
 
 ## Not done
 
-- Checkpoints still use their own transfer. `FileExchange` takes any file that ends with a manifest; table files would need theirs as a separate piece, and joining nodes would have to agree on one checkpoint.
 - Distribution starts when the upload has ended, because the hash names the file. It does not overlap with compilation.

@@ -12,8 +12,6 @@ import io.sablewire.edge.replica.ImageMaintenance;
 import io.sablewire.edge.replica.ImageStatus;
 import io.sablewire.edge.replica.RocksSettings;
 import io.sablewire.edge.replica.StarvationMonitor;
-import io.sablewire.edge.replication.CheckpointInstaller;
-import io.sablewire.edge.replication.CheckpointSource;
 import io.sablewire.edge.replication.CpuMeter;
 import io.sablewire.edge.replication.DigestCoordinator;
 import io.sablewire.edge.replication.EdgeMetrics;
@@ -33,7 +31,7 @@ import io.sablewire.edge.replication.TieBreaker;
 import io.sablewire.edge.replication.TreeTopology;
 import io.sablewire.edge.replication.Upstream;
 import io.sablewire.edge.transfer.DiskReserve;
-import io.sablewire.edge.transfer.ImageTransfers;
+import io.sablewire.edge.transfer.FileTransfers;
 import io.sablewire.edge.transfer.ReplicaDemand;
 import io.sablewire.runtime.KafkaOptions;
 import io.sablewire.runtime.KafkaTopics;
@@ -126,27 +124,19 @@ public final class EdgeCommand implements Callable<Integer> {
             kafka.isConfigured()
                 ? connectToKafka(node, transport, status, subtree, reportedHeads, metrics, services)
                 : new ParentUpstream(options.parents, transport, frames, status, subtree, metrics));
-    CheckpointSource checkpoints =
-        new CheckpointSource(
-            directory.resolve("checkpoints"),
-            store,
-            options.checkpointMegabytesPerSecond << 20,
-            status::isLagging);
-
     services.add(new StoreService(store, subtree, reportedHeads, tieBreaker));
     services.add(
-        new ReplicationService(
-            status, subtree, reportedHeads, frames, priorityLog, upstream, checkpoints));
-    ImageTransfers transfers =
-        new ImageTransfers(
-            store.getImages(),
+        new ReplicationService(status, subtree, reportedHeads, frames, priorityLog, upstream));
+    FileTransfers transfers =
+        new FileTransfers(
+            store,
             new ReplicaDemand(store),
             new TreeTopology(status, subtree, upstream),
             transport,
-            new ImageTransfers.Limits(
-                directory.resolve("image-downloads"),
+            new FileTransfers.Limits(
+                directory,
                 DiskReserve.create(directory),
-                options.imageMegabytesPerSecond << 20,
+                options.transferMegabytesPerSecond << 20,
                 status::isLagging),
             node.getMetrics());
     services.add(transfers);
@@ -158,21 +148,26 @@ public final class EdgeCommand implements Callable<Integer> {
             options.storeAddress,
             nodeOptions.getTlsFiles().map(tls -> tls.readKeyManagers(node.getVertx())),
             services);
-    CheckpointInstaller installer =
-        new CheckpointInstaller(directory.resolve("download"), store, transport);
     node.startThread("heartbeat", subtree::runHeartbeats);
     node.startThread(
         "starvation-monitor",
         new StarvationMonitor(store, status::isFarBehind, responder::allowPriority)::runChecks);
-    node.startThread("checkpoint-expiry", checkpoints::runExpiry);
+    node.startThread("checkpoint-expiry", transfers::runCheckpointExpiry);
     ImageMaintenance imageMaintenance = new ImageMaintenance(store, status::isLagging);
     node.startThread("image-cleanup", imageMaintenance::runCleanup);
     node.startThread("image-scrub", imageMaintenance::runScrub);
     node.startThread("image-fetcher", transfers::runDownloads);
-    node.startThread("image-sender", transfers::runSender);
+    node.startThread("chunk-sender", transfers::runSender);
     Replicator replicator =
         new Replicator(
-            upstream, status, frames, priorityLog, subtree, reportedHeads, installer, metrics);
+            upstream,
+            status,
+            frames,
+            priorityLog,
+            subtree,
+            reportedHeads,
+            transfers.getCheckpointInstaller(),
+            metrics);
     node.startThread(
         "replication",
         () -> {

@@ -81,16 +81,11 @@ final class EdgeOptions {
   long frameRetentionMegabytes = 2048;
 
   @Option(
-      names = "--checkpoint-megabytes-per-second",
+      names = "--transfer-megabytes-per-second",
       paramLabel = "MIB",
-      description = "Total rate of checkpoint uploads. Default: ${DEFAULT-VALUE}.")
-  long checkpointMegabytesPerSecond = Math.min(500, 24 * CORE_COUNT);
-
-  @Option(
-      names = "--image-megabytes-per-second",
-      paramLabel = "MIB",
-      description = "Total rate at which images are sent to peers. Default: ${DEFAULT-VALUE}.")
-  long imageMegabytesPerSecond = Math.min(1000, 32 * CORE_COUNT);
+      description =
+          "Total rate at which images and checkpoints are sent to peers. Default: ${DEFAULT-VALUE}.")
+  long transferMegabytesPerSecond = Math.min(1000, 32 * CORE_COUNT);
 
   @Option(
       names = "--digest-interval-seconds",
@@ -130,8 +125,7 @@ final class EdgeOptions {
     checkMinimum("--max-children", maxChildCount, 1);
     checkMinimum("--cache-megabytes", cacheMegabytes, 8);
     checkMinimum("--frame-retention-megabytes", frameRetentionMegabytes, 1);
-    checkMinimum("--checkpoint-megabytes-per-second", checkpointMegabytesPerSecond, 1);
-    checkMinimum("--image-megabytes-per-second", imageMegabytesPerSecond, 1);
+    checkMinimum("--transfer-megabytes-per-second", transferMegabytesPerSecond, 1);
     checkMinimum("--digest-interval-seconds", digestIntervalSeconds, 1);
     checkMinimum("--append-interval-millis", appendIntervalMillis, 0);
     checkMinimum("--dns-threads", dnsThreadCount, 1);

@@ -30,9 +30,9 @@ record Candidate(HostAndPort address, ProbeReply reply, int linkDelayMicros) {
     return isAvailable() && reply.getHasFrames() && !reply.getIsDegraded();
   }
 
-  /** Returns whether an upload from the candidate would have its full rate and delay no child. */
-  boolean isIdleLeaf() {
-    return reply.getUploadCount() == 0 && reply.getChildCount() == 0;
+  /** Returns whether an upload from the candidate would delay no child. */
+  boolean isLeaf() {
+    return reply.getChildCount() == 0;
   }
 
   /** Returns whether the candidate is the node {@code name} or one of its descendants. */

@@ -3,6 +3,7 @@ package io.sablewire.edge.replication;
 import com.google.common.base.Stopwatch;
 import com.google.common.net.HostAndPort;
 import io.sablewire.edge.replica.LogCursor;
+import io.sablewire.edge.transfer.CheckpointPeer;
 import io.sablewire.runtime.DamagedBatches;
 import io.sablewire.runtime.KafkaOptions;
 import io.sablewire.runtime.Timeouts;
@@ -248,7 +249,7 @@ public final class KafkaUpstream implements Upstream {
         .filter(site -> ClusterMonitor.isAnswering(site) && isSuitable.test(site))
         .min(Comparator.comparing(site -> !site.getParent().isEmpty()))
         .map(site -> HostAndPort.fromString(site.getAddress()))
-        .map(address -> new Poll(List.of(), CheckpointPeer.withoutUploadLimit(address)));
+        .map(address -> new Poll(List.of(), new CheckpointPeer(address, 0)));
   }
 
   private Poll readFrames(LogCursor start) throws InterruptedException {

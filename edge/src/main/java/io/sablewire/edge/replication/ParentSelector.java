@@ -176,7 +176,7 @@ final class ParentSelector {
               .filter(candidate -> candidate.linkDelayMicros() <= ACCEPTED_DETOUR_MICROS)
               .filter(candidate -> candidate.getCostMicros() <= maxDelayMicros)
               .filter(candidate -> !candidate.reply().getIsDegraded())
-              .filter(candidate -> candidate.reply().getHasFrames() || candidate.isIdleLeaf())
+              .filter(candidate -> candidate.reply().getHasFrames() || candidate.isLeaf())
               .toList();
       return near.stream().filter(candidate -> !candidate.dependsOn(parentName)).count() >= 2
           || near.size() >= FALLBACK_COUNT;
@@ -267,35 +267,16 @@ final class ParentSelector {
     }
 
     /**
-     * Chooses at random among the nearest nodes with the fewest uploads, because many may bootstrap
-     * at once. The margin is wide, because a process that has just started measures delays
-     * imprecisely. Uploads share one rate, so an idle relay at any distance goes before a busy
-     * node.
+     * Chooses at random among the nearest nodes with the fewest children. The margin is wide,
+     * because a process that has just started measures delays imprecisely.
      */
     private static Optional<Candidate> selectCheckpointSource(List<Candidate> available) {
-      Optional<Candidate> source = selectNearSource(available);
-      if (source.orElseThrow().reply().getUploadCount() == 0) {
-        return source;
-      }
-      // All sites depend on a root's CPU time.
-      return selectNearSource(
-              available.stream()
-                  .filter(
-                      node -> node.reply().getUploadCount() == 0 && node.reply().getPathCount() > 1)
-                  .toList())
-          .or(() -> source);
-    }
-
-    private static Optional<Candidate> selectNearSource(List<Candidate> available) {
       int lowestDelayMicros =
           available.stream().mapToInt(Candidate::linkDelayMicros).min().orElse(0);
       List<Candidate> nearest = new ArrayList<>(available);
       nearest.removeIf(node -> node.linkDelayMicros() > lowestDelayMicros + ACCEPTED_DETOUR_MICROS);
       Collections.shuffle(nearest);
-      return nearest.stream()
-          .min(
-              Comparator.comparingInt((Candidate node) -> node.reply().getUploadCount())
-                  .thenComparingInt(node -> node.reply().getChildCount()));
+      return nearest.stream().min(Comparator.comparingInt(node -> node.reply().getChildCount()));
     }
 
     private void probeRound(List<HostAndPort> addresses, ProbeRequest roundRequest)

@@ -9,6 +9,7 @@ import io.sablewire.edge.replica.LogCursor;
 import io.sablewire.edge.replica.ReplicaException;
 import io.sablewire.edge.replication.ParentSelector.Selection;
 import io.sablewire.edge.rpc.Calls;
+import io.sablewire.edge.transfer.CheckpointPeer;
 import io.sablewire.runtime.Backoff;
 import io.sablewire.store.StoreTransport;
 import io.sablewire.store.proto.ReplicationGrpc;
@@ -251,7 +252,7 @@ public final class ParentUpstream implements Upstream {
     } else if (!best.reply().getHasFrames()) {
       if (finished.position() == cursor.position() && (current == null || current.isIdle())) {
         closeLinks("the node needs a checkpoint");
-        return new CheckpointPeer(best.address(), best.reply().getUploadCount());
+        return new CheckpointPeer(best.address(), best.linkDelayMicros());
       }
     } else if (current == null) {
       subscribe(best);

@@ -10,11 +10,7 @@ import io.sablewire.store.ClusterMonitor;
 import io.sablewire.store.proto.ReplicationGrpc.ReplicationImplBase;
 import io.sablewire.store.proto.ReplicationRpc.BarrierReply;
 import io.sablewire.store.proto.ReplicationRpc.BarrierRequest;
-import io.sablewire.store.proto.ReplicationRpc.CheckpointManifest;
-import io.sablewire.store.proto.ReplicationRpc.CheckpointRequest;
 import io.sablewire.store.proto.ReplicationRpc.ChildMessage;
-import io.sablewire.store.proto.ReplicationRpc.FileChunk;
-import io.sablewire.store.proto.ReplicationRpc.FileRequest;
 import io.sablewire.store.proto.ReplicationRpc.FramesReply;
 import io.sablewire.store.proto.ReplicationRpc.FramesRequest;
 import io.sablewire.store.proto.ReplicationRpc.Heartbeat;
@@ -30,7 +26,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
-/** What a node offers to its children and to nodes that bootstrap. */
+/** What a node offers to its children and to nodes that search for a parent. */
 public final class ReplicationService extends ReplicationImplBase {
   private static final int MAX_LISTED_VACANCIES = 256;
 
@@ -40,7 +36,6 @@ public final class ReplicationService extends ReplicationImplBase {
   private final FrameCache frames;
   private final PriorityLog priorityLog;
   private final Upstream upstream;
-  private final CheckpointSource checkpoints;
 
   public ReplicationService(
       NodeStatus status,
@@ -48,15 +43,13 @@ public final class ReplicationService extends ReplicationImplBase {
       ReportedHeads reportedHeads,
       FrameCache frames,
       PriorityLog priorityLog,
-      Upstream upstream,
-      CheckpointSource checkpoints) {
+      Upstream upstream) {
     this.status = status;
     this.subtree = subtree;
     this.reportedHeads = reportedHeads;
     this.frames = frames;
     this.priorityLog = priorityLog;
     this.upstream = upstream;
-    this.checkpoints = checkpoints;
   }
 
   @Override
@@ -98,7 +91,6 @@ public final class ReplicationService extends ReplicationImplBase {
                     || frames.findFrame(request.getPosition() + 1) != null))
         .setHasNoLaterFrame(!prefersCheckpoint && request.getPosition() >= position)
         .setChildCount(subtree.getChildCount())
-        .setUploadCount(checkpoints.countUploads())
         .addAllRootAddresses(Lists.transform(upstream.listRootAddresses(), HostAndPort::toString))
         .addAllVacancies(request.getListsVacancies() ? listVacancies() : List.of())
         .build();
@@ -151,16 +143,5 @@ public final class ReplicationService extends ReplicationImplBase {
             upstream
                 .appendBarrier()
                 .thenApply(position -> BarrierReply.newBuilder().setPosition(position).build()));
-  }
-
-  @Override
-  public void openCheckpoint(
-      CheckpointRequest request, StreamObserver<CheckpointManifest> responses) {
-    Calls.sendReply(responses, () -> checkpoints.openCheckpoint(request));
-  }
-
-  @Override
-  public void readCheckpointFile(FileRequest request, StreamObserver<FileChunk> responses) {
-    checkpoints.startTransfer(request, new ServerStream<>(responses));
   }
 }

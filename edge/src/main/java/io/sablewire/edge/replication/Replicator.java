@@ -8,6 +8,8 @@ import io.sablewire.edge.replica.FrameCache;
 import io.sablewire.edge.replica.LogCursor;
 import io.sablewire.edge.replica.PriorityBatches;
 import io.sablewire.edge.replica.ReplicaException;
+import io.sablewire.edge.transfer.CheckpointInstaller;
+import io.sablewire.edge.transfer.CheckpointPeer;
 import io.sablewire.runtime.Backoff;
 import io.sablewire.runtime.ThreadPriority;
 import io.sablewire.runtime.Timeouts;

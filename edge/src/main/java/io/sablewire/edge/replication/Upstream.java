@@ -3,6 +3,7 @@ package io.sablewire.edge.replication;
 import com.google.common.net.HostAndPort;
 import io.sablewire.edge.replica.LogCursor;
 import io.sablewire.edge.replica.PriorityBatches;
+import io.sablewire.edge.transfer.CheckpointPeer;
 import io.sablewire.runtime.Timeouts;
 import io.sablewire.store.format.Frames;
 import io.sablewire.store.proto.StoreRpc.Site;

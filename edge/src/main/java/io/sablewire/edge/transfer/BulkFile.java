@@ -5,8 +5,6 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import java.io.Closeable;
-import java.io.EOFException;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
@@ -16,12 +14,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A large file that is written within the {@link DiskReserve}. It is flushed in the background as
  * it grows, because one large fsync would delay all others on the disk. Not thread-safe.
  */
-final class BulkFile implements Closeable {
+final class BulkFile implements DownloadTarget {
   private static final int FLUSH_BYTES = 32 << 20;
 
   final Path path;
@@ -38,7 +37,8 @@ final class BulkFile implements Closeable {
     channel = FileChannel.open(path, CREATE, READ, WRITE);
   }
 
-  void writeBytes(long offset, ByteBuffer bytes) throws IOException {
+  @Override
+  public void writeBytes(long offset, ByteBuffer bytes) throws IOException {
     if (writtenBytes >= nextCheckBytes) {
       nextCheckBytes = writtenBytes + FLUSH_BYTES;
       reserve.checkSpace(bytes.remaining());
@@ -53,14 +53,14 @@ final class BulkFile implements Closeable {
     }
   }
 
-  static byte[] readBytes(FileChannel channel, long offset, int length) throws IOException {
-    ByteBuffer bytes = ByteBuffer.allocate(length);
-    while (bytes.hasRemaining()) {
-      if (channel.read(bytes, offset + bytes.position()) < 0) {
-        throw new EOFException("The file ends at offset=" + (offset + bytes.position()));
-      }
-    }
-    return bytes.array();
+  @Override
+  public byte[] readBytes(long offset, int length) throws IOException {
+    return new ChannelReader(channel).readBytes(offset, length);
+  }
+
+  @Override
+  public @Nullable SliceReader tryOpenReader() throws IOException {
+    return SliceReader.tryOpenFile(path);
   }
 
   private void startFlush() {

@@ -14,11 +14,10 @@ import io.sablewire.store.format.FormatException;
 import io.sablewire.store.image.ImageManifest;
 import io.sablewire.store.proto.TransferRpc.ExchangeReply;
 import io.sablewire.store.proto.TransferRpc.ExchangeRequest;
+import java.io.Closeable;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
-import java.nio.file.NoSuchFileException;
-import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
@@ -27,7 +26,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
-import java.util.function.IntConsumer;
+import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -48,27 +47,41 @@ final class ChunkServer {
   private static final Duration RAMP_UP_PERIOD = Duration.ofMillis(200);
 
   /** The downloads of this node, whose verified chunks it serves. */
-  final Map<ImageFile, PartialFile> partialFiles = new ConcurrentHashMap<>();
+  private final Map<ImageFile, PartialFile> partialFiles = new ConcurrentHashMap<>();
 
-  private final SharedFiles files;
+  private final List<SharedFiles> catalogs;
   private final Topology topology;
   private final RateLimiter bytesLimiter;
   private final BooleanSupplier isLagging;
-  private final IntConsumer sentBytesListener;
+  private final ObjIntConsumer<SliceReader> sentBytesListener;
   private final Set<Session> sessions = ConcurrentHashMap.newKeySet();
   private final Semaphore wakeups = new Semaphore(0);
 
   ChunkServer(
-      SharedFiles files,
+      List<SharedFiles> catalogs,
       Topology topology,
       long bytesPerSecond,
       BooleanSupplier isLagging,
-      IntConsumer sentBytesListener) {
-    this.files = files;
+      ObjIntConsumer<SliceReader> sentBytesListener) {
+    this.catalogs = catalogs;
     this.topology = topology;
     this.isLagging = isLagging;
     this.sentBytesListener = sentBytesListener;
     bytesLimiter = RateLimiter.create((double) bytesPerSecond, RAMP_UP_PERIOD);
+  }
+
+  /** Serves the verified chunks of {@code partial} until the result is closed. */
+  Closeable offerFile(PartialFile partial) {
+    partialFiles.put(partial.file, partial);
+    return () -> partialFiles.remove(partial.file, partial);
+  }
+
+  boolean isDownloading(ImageFile file) {
+    return partialFiles.containsKey(file);
+  }
+
+  private void requestScrub(ImageFile file) {
+    catalogs.forEach(catalog -> catalog.requestScrub(file));
   }
 
   /** Starts an {@code Exchange} call. */
@@ -108,7 +121,7 @@ final class ChunkServer {
     // Only the sender uses the fields below.
     private @Nullable ImageFile file;
     // Either the complete file, or that of partial.
-    private @Nullable FileChannel channel;
+    private @Nullable SliceReader reader;
     private @Nullable PartialFile partial;
     private int announcedCount;
     private long nextAnnouncementNanos = System.nanoTime();
@@ -159,8 +172,8 @@ final class ChunkServer {
       } catch (FormatException e) {
         endCall(Status.INVALID_ARGUMENT.withDescription(e.getMessage()));
       } catch (IOException e) {
-        if (file != null && channel != null) {
-          files.requestScrub(file);
+        if (file != null && reader != null) {
+          requestScrub(file);
         }
         endCall(Status.UNAVAILABLE.withDescription(e.toString()));
       }
@@ -179,7 +192,7 @@ final class ChunkServer {
                     HostAndPort::toString));
       } else if (request.getReportsWrongBytes()) {
         endCall(Status.OK);
-        files.requestScrub(file);
+        requestScrub(file);
         return;
       } else {
         reply.setSlice(UnsafeByteOperations.unsafeWrap(readSlice(file, request)));
@@ -193,7 +206,7 @@ final class ChunkServer {
       if (length == 0) {
         return new byte[0];
       }
-      if (channel == null
+      if (reader == null
           || length < 0
           || length > ImageManifest.CHUNK_BYTES
           || offset < 0
@@ -202,8 +215,8 @@ final class ChunkServer {
             "The node has announced no slice at offset=%d of length=%d".formatted(offset, length));
       }
       bytesLimiter.acquire(isLagging.getAsBoolean() ? LAGGING_RATE_DIVISOR * length : length);
-      byte[] slice = BulkFile.readBytes(channel, offset, length);
-      sentBytesListener.accept(length);
+      byte[] slice = reader.readBytes(offset, length);
+      sentBytesListener.accept(reader, length);
       return slice;
     }
 
@@ -211,23 +224,20 @@ final class ChunkServer {
         ImageFile subscribed, ExchangeReply.Builder reply) throws IOException {
       nextAnnouncementNanos = System.nanoTime() + ANNOUNCEMENT_INTERVAL.toNanos();
       PartialFile current = partialFiles.get(subscribed);
-      if (channel == null || (partial != null && !partial.equals(current))) {
-        Path path = files.findFile(subscribed);
-        FileChannel complete = tryOpenFile(path);
-        if (complete != null) {
-          replaceSource(complete, null);
-          return reply.setHasAllChunks(true);
-        }
-        if (path != null) {
-          // A mapping outlives its file, so the node would report an image that no peer can get.
-          files.requestScrub(subscribed);
+      if (reader == null || (partial != null && !partial.equals(current))) {
+        for (SharedFiles catalog : catalogs) {
+          SliceReader complete = catalog.tryOpenFile(subscribed);
+          if (complete != null) {
+            replaceSource(complete, null);
+            return reply.setHasAllChunks(true);
+          }
         }
         if (partial != null) {
           replaceSource(null, null);
           throw new IOException("The node's own download has ended");
         }
-        channel = current == null ? null : tryOpenFile(current.getPath());
-        partial = channel == null ? null : current;
+        reader = current == null ? null : current.output.tryOpenReader();
+        partial = reader == null ? null : current;
       }
       if (partial != null) {
         reply.addAllNewChunks(partial.listChunksAfter(announcedCount));
@@ -236,24 +246,15 @@ final class ChunkServer {
       return reply;
     }
 
-    /** Returns null if the file was just installed or deleted. */
-    private static @Nullable FileChannel tryOpenFile(@Nullable Path path) throws IOException {
+    private void replaceSource(@Nullable SliceReader newReader, @Nullable PartialFile newPartial) {
       try {
-        return path == null ? null : FileChannel.open(path);
-      } catch (NoSuchFileException e) {
-        return null;
-      }
-    }
-
-    private void replaceSource(@Nullable FileChannel newChannel, @Nullable PartialFile newPartial) {
-      try {
-        if (channel != null) {
-          channel.close();
+        if (reader != null) {
+          reader.close();
         }
       } catch (IOException e) {
         LOG.warn("Cannot close a file that was being served", e);
       }
-      channel = newChannel;
+      reader = newReader;
       partial = newPartial;
     }
 
@@ -261,7 +262,7 @@ final class ChunkServer {
       sessions.remove(this);
       replaceSource(null, null);
       if (file != null && requests.stream().anyMatch(ExchangeRequest::getReportsWrongBytes)) {
-        files.requestScrub(file);
+        requestScrub(file);
       }
       if (status.isOk()) {
         responses.onCompleted();

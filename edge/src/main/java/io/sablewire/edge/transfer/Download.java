@@ -140,7 +140,6 @@ final class Download {
       rejectSession(session, String.valueOf(e.getMessage()));
       return;
     }
-    progressNanos = reply.getSlice().isEmpty() ? progressNanos : System.nanoTime();
     if (piece != null
         && partial.needsPiece(piece.index())
         && !partial.tryAddPiece(piece.index(), piece.bytes().asReadOnlyByteBuffer())) {
@@ -148,6 +147,8 @@ final class Download {
     } else {
       requestSlices(session);
     }
+    // Checking an earlier download's chunks can take longer than the timeout.
+    progressNanos = reply.getSlice().isEmpty() ? progressNanos : System.nanoTime();
   }
 
   private void addCandidate(HostAndPort address) {
@@ -165,6 +166,7 @@ final class Download {
     nextConnectNanos = System.nanoTime() + CONNECT_INTERVAL.toNanos();
     List<HostAndPort> upstream = topology.listUpstreamAddresses();
     upstream.forEach(this::addCandidate);
+    topology.pollNewPeers().forEach(this::addCandidate);
     upstream.stream().filter(this::canConnect).forEach(this::openSession);
     boolean isStalled = System.nanoTime() - progressNanos > STALL_TIMEOUT.toNanos();
     if (isStalled) {

@@ -7,8 +7,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.IntConsumer;
 
 /**
- * Downloads files that end with a manifest, whatever their content, and has {@code server} offer
- * their chunks meanwhile. Thread-safe.
+ * Downloads images and patches, and has {@code server} offer their chunks meanwhile. Thread-safe.
  */
 record FileExchange(
     ChunkServer server,
@@ -30,12 +29,9 @@ record FileExchange(
     try (BulkFile output = workDirectory.openFile(path)) {
       PartialFile partial = new PartialFile(file, output);
       workDirectory.reserve.checkSpace(partial.estimateMissingBytes());
-      server.partialFiles.put(file, partial);
-      try {
+      try (var _ = server.offerFile(partial)) {
         new Download(partial, topology, channels, receivedBytesListener).fetchPieces(isCancelled);
         installer.installFile(output);
-      } finally {
-        server.partialFiles.remove(file, partial);
       }
     } catch (IOException e) {
       if (!(e instanceof Download.NoSourceException) && !Thread.currentThread().isInterrupted()) {

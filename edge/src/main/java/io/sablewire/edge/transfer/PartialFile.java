@@ -5,9 +5,9 @@ import static java.util.Objects.requireNonNull;
 import io.sablewire.core.keys.ImageFile;
 import io.sablewire.store.image.DamagedImageException;
 import io.sablewire.store.image.ImageManifest;
+import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -22,8 +22,8 @@ import org.jspecify.annotations.Nullable;
 final class PartialFile {
   final ImageFile file;
   final int chunkCount;
+  final DownloadTarget output;
 
-  private final BulkFile output;
   private final BitSet missingChunks = new BitSet();
   // The indexes of the first verifiedCount chunks that were verified, in that order.
   private final int[] verifiedChunks;
@@ -31,28 +31,37 @@ final class PartialFile {
   private @Nullable ImageManifest manifest;
 
   /** Keeps the intact chunks that an earlier download has left in {@code output}. */
-  PartialFile(ImageFile file, BulkFile output) throws IOException {
+  PartialFile(ImageFile file, DownloadTarget output) throws IOException {
     this.file = file;
     this.output = output;
     chunkCount = ImageManifest.getChunkCount(file);
     verifiedChunks = new int[chunkCount];
     missingChunks.set(0, chunkCount);
     try {
-      manifest = ImageManifest.readManifest(output.channel, file);
-    } catch (DamagedImageException e) {
-      output.channel.truncate(0);
-      return;
-    }
-    for (int index = 0; index < chunkCount; index++) {
-      byte[] chunk = BulkFile.readBytes(output.channel, getOffset(index), getLength(index));
-      if (manifest.isChunkIntact(index, ByteBuffer.wrap(chunk))) {
-        markVerified(index);
-      }
+      tryUseManifest(output.readBytes(getOffset(chunkCount), getLength(chunkCount)));
+    } catch (EOFException _) {
+      // The chunks are checked when the manifest arrives.
     }
   }
 
-  Path getPath() {
-    return output.path;
+  /** Returns false if {@code bytes} are not the manifest. Otherwise it finds the intact chunks. */
+  private boolean tryUseManifest(byte[] bytes) throws IOException {
+    try {
+      manifest = new ImageManifest(file, bytes);
+    } catch (DamagedImageException e) {
+      return false;
+    }
+    for (int index = 0; index < chunkCount; index++) {
+      try {
+        byte[] chunk = output.readBytes(getOffset(index), getLength(index));
+        if (manifest.isChunkIntact(index, ByteBuffer.wrap(chunk))) {
+          markVerified(index);
+        }
+      } catch (EOFException _) {
+        // The chunk is missing.
+      }
+    }
+    return true;
   }
 
   long getOffset(int piece) {
@@ -95,9 +104,7 @@ final class PartialFile {
     if (piece == chunkCount) {
       byte[] copy = new byte[bytes.remaining()];
       bytes.duplicate().get(copy);
-      try {
-        manifest = new ImageManifest(file, copy);
-      } catch (DamagedImageException e) {
+      if (!tryUseManifest(copy)) {
         return false;
       }
     } else if (!requireNonNull(manifest).isChunkIntact(piece, bytes)) {

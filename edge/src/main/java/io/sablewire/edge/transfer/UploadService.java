@@ -149,8 +149,7 @@ final class UploadService extends ImageUploadsImplBase {
     var _ = ImageManifest.readManifest(output.channel, file);
     int lastIndex = ImageManifest.getChunkCount(file) - 1;
     byte[] lastChunk =
-        BulkFile.readBytes(
-            output.channel,
+        output.readBytes(
             ImageManifest.getChunkOffset(lastIndex),
             Math.max(0, ImageManifest.getChunkLength(file, lastIndex)));
     Hasher hasher = Hashing.sha256().newHasher();

@@ -106,36 +106,16 @@ final class ParentSelectorTest {
   }
 
   @Test
-  void takesACheckpointFromTheNearLeafWithTheFewestUploads() throws InterruptedException {
+  void takesACheckpointFromTheNearNodeWithTheFewestChildren() throws InterruptedException {
     root.setHasFrames(false).setSlotCostMicros(0);
     for (int i = 0; i < 14; i++) {
-      addRelay("busy-" + i, 105, 1).setHasFrames(false).setUploadCount(2);
+      addRelay("busy-" + i, 105, 1).setHasFrames(false).setChildCount(3);
     }
     ProbeReply.Builder leaf = addRelay("leaf", 120, 1).setHasFrames(false);
-    ProbeReply.Builder parent = addRelay("parent", 105, 1).setHasFrames(false).setChildCount(1);
+    addRelay("parent", 105, 1).setHasFrames(false).setChildCount(1);
     assertThat(selectParent(null, true)).isEqualTo("leaf");
-    leaf.setUploadCount(1);
+    leaf.setChildCount(2);
     assertThat(selectParent(null, true)).isEqualTo("parent");
-    parent.setUploadCount(1);
-    assertThat(selectParent(null, true)).isEqualTo("leaf");
-  }
-
-  @Test
-  void spreadsJoiningNodesOverDistantRelaysWhileTheOnlyNearOneUploads()
-      throws InterruptedException {
-    root.setHasFrames(false).setSlotCostMicros(0);
-    addRelay("near", 105, 1).setHasFrames(false);
-    for (int index = 1; index <= 4; index++) {
-      addRelay("far-" + index, 105, 30 * index).setHasFrames(false);
-    }
-
-    List<String> sources = new ArrayList<>();
-    for (int index = 0; index < 5; index++) {
-      sources.add(selectParent(null, true));
-      requireNonNull(replies.get(sources.getLast())).setUploadCount(1);
-    }
-
-    assertThat(sources).containsExactly("near", "far-1", "far-2", "far-3", "far-4");
   }
 
   @Test

@@ -45,8 +45,7 @@ final class ReportedHeadsTest {
               heads,
               frames,
               new PriorityLog(Ticker.systemTicker()),
-              new ParentUpstream(List.of(), transport, frames, status, subtree, metrics),
-              new CheckpointSource(directory.resolve("checkpoints"), store, 1, () -> false));
+              new ParentUpstream(List.of(), transport, frames, status, subtree, metrics));
       Server server = transport.startServer(address, Optional.empty(), List.of(service));
       ManagedChannel channel =
           transport.openChannel(HostAndPort.fromParts(address.getHost(), server.getPort()));

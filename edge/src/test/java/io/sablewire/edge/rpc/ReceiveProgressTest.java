@@ -9,9 +9,10 @@ import io.grpc.Server;
 import io.grpc.stub.StreamObserver;
 import io.sablewire.runtime.Token;
 import io.sablewire.store.StoreTransport;
-import io.sablewire.store.proto.ReplicationGrpc;
-import io.sablewire.store.proto.ReplicationRpc.FileChunk;
-import io.sablewire.store.proto.ReplicationRpc.FileRequest;
+import io.sablewire.store.proto.TransferGrpc;
+import io.sablewire.store.proto.TransferRpc.FileId;
+import io.sablewire.store.proto.TransferRpc.PatchReply;
+import io.sablewire.store.proto.TransferRpc.PatchRequest;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -26,11 +27,12 @@ final class ReceiveProgressTest {
   @Test
   void reportsThePartsOfOneMessage() throws Exception {
     var service =
-        new ReplicationGrpc.ReplicationImplBase() {
+        new TransferGrpc.TransferImplBase() {
           @Override
-          public void readCheckpointFile(FileRequest request, StreamObserver<FileChunk> responses) {
+          public void findPatch(PatchRequest request, StreamObserver<PatchReply> responses) {
             ByteString data = ByteString.copyFrom(new byte[MESSAGE_BYTES]);
-            responses.onNext(FileChunk.newBuilder().setData(data).build());
+            responses.onNext(
+                PatchReply.newBuilder().setPatch(FileId.newBuilder().setHash(data)).build());
             responses.onCompleted();
           }
         };
@@ -42,13 +44,12 @@ final class ReceiveProgressTest {
         transport.openChannel(HostAndPort.fromParts("127.0.0.1", server.getPort()));
     AtomicInteger partCount = new AtomicInteger();
     try {
-      FileChunk chunk =
-          ReplicationGrpc.newBlockingStub(channel)
+      PatchReply reply =
+          TransferGrpc.newBlockingStub(channel)
               .withInterceptors(new ReceiveProgress(partCount::incrementAndGet))
-              .readCheckpointFile(FileRequest.getDefaultInstance())
-              .next();
+              .findPatch(PatchRequest.getDefaultInstance());
 
-      assertThat(chunk.getData().size()).isEqualTo(MESSAGE_BYTES);
+      assertThat(reply.getPatch().getHash().size()).isEqualTo(MESSAGE_BYTES);
       assertThat(partCount).hasValueGreaterThanOrEqualTo(MESSAGE_BYTES / HTTP2_FRAME_BYTES / 2);
     } finally {
       channel.shutdownNow();

@@ -52,7 +52,9 @@ final class TransferNode implements Topology, ImageDemand, ServerInterceptor, Au
   private static final RocksSettings SETTINGS = new RocksSettings(8 << 20, 1 << 20, false);
 
   final Path directory;
+  final EdgeStore store;
   final ImageDirectory images;
+  final CheckpointInstaller installer;
   final List<ImagePointer> pointers = new CopyOnWriteArrayList<>();
   final List<HostAndPort> upstreamAddresses = new CopyOnWriteArrayList<>();
   final List<HostAndPort> peerAddresses = new CopyOnWriteArrayList<>();
@@ -63,7 +65,6 @@ final class TransferNode implements Topology, ImageDemand, ServerInterceptor, Au
   volatile Function<Message, Optional<Message>> replyFilter = Optional::of;
 
   private final boolean isRoot;
-  private final EdgeStore store;
   private final PrometheusRegistry registry = new PrometheusRegistry();
   private final Server server;
   private final HostAndPort address;
@@ -75,15 +76,15 @@ final class TransferNode implements Topology, ImageDemand, ServerInterceptor, Au
     this.isRoot = isRoot;
     store = new EdgeStore(directory.resolve("replica"), SETTINGS);
     images = store.getImages();
-    ImageTransfers transfers =
-        new ImageTransfers(
-            images,
+    FileTransfers transfers =
+        new FileTransfers(
+            store,
             this,
             this,
             TRANSPORT,
-            new ImageTransfers.Limits(
-                directory.resolve("work"), this::checkSpace, bytesPerSecond, () -> false),
+            new FileTransfers.Limits(directory, this::checkSpace, bytesPerSecond, () -> false),
             registry);
+    installer = transfers.getCheckpointInstaller();
     List<BindableService> allServices = new ArrayList<>(Arrays.asList(services));
     allServices.add(() -> ServerInterceptors.intercept(transfers, this));
     allServices.add(transfers.createUploadService(APPEND_TOKEN));
@@ -148,7 +149,7 @@ final class TransferNode implements Topology, ImageDemand, ServerInterceptor, Au
 
   List<Path> listWorkFiles() {
     try {
-      return MoreFiles.listFiles(directory.resolve("work"));
+      return MoreFiles.listFiles(directory.resolve("image-downloads"));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -162,7 +163,7 @@ final class TransferNode implements Topology, ImageDemand, ServerInterceptor, Au
     return readCounter("sablewire_edge_image_bytes_sent");
   }
 
-  private long readCounter(String name) {
+  long readCounter(String name) {
     CounterSnapshot counter = (CounterSnapshot) registry.scrape(name::equals).get(0);
     return (long) counter.getDataPoints().getFirst().getValue();
   }

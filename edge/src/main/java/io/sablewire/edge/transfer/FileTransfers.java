@@ -5,6 +5,7 @@ import io.grpc.stub.StreamObserver;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.sablewire.core.keys.ImageFile;
+import io.sablewire.edge.replica.EdgeStore;
 import io.sablewire.edge.replica.ImageDirectory;
 import io.sablewire.edge.rpc.Calls;
 import io.sablewire.runtime.Counters;
@@ -12,38 +13,43 @@ import io.sablewire.runtime.Token;
 import io.sablewire.store.StoreTransport;
 import io.sablewire.store.format.FileIds;
 import io.sablewire.store.proto.TransferGrpc.TransferImplBase;
+import io.sablewire.store.proto.TransferRpc.CheckpointReply;
+import io.sablewire.store.proto.TransferRpc.CheckpointRequest;
 import io.sablewire.store.proto.TransferRpc.ExchangeReply;
 import io.sablewire.store.proto.TransferRpc.ExchangeRequest;
 import io.sablewire.store.proto.TransferRpc.PatchReply;
 import io.sablewire.store.proto.TransferRpc.PatchRequest;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** A node's part in the distribution of images: its downloads, and its service to peers. */
-public final class ImageTransfers extends TransferImplBase {
+/**
+ * A node's part in the distribution of images and checkpoints: its downloads, and its service to
+ * peers.
+ */
+public final class FileTransfers extends TransferImplBase {
   /**
    * The resources that transfers may use.
    *
-   * @param workDirectory holds incomplete files, on the file system of the images
+   * @param directory holds incomplete files and checkpoints, on the file system of the replica
    * @param isLagging whether uploads must slow down, because they compete with frames
    */
   public record Limits(
-      Path workDirectory,
-      DiskReserve reserve,
-      long uploadBytesPerSecond,
-      BooleanSupplier isLagging) {}
+      Path directory, DiskReserve reserve, long uploadBytesPerSecond, BooleanSupplier isLagging) {}
 
   private final ImageDirectory images;
   private final WorkDirectory workDirectory;
   private final PatchCatalog catalog;
   private final ChunkServer server;
   private final ImageFetcher fetcher;
+  private final CheckpointSource checkpoints;
+  private final CheckpointInstaller installer;
 
-  public ImageTransfers(
-      ImageDirectory images,
+  public FileTransfers(
+      EdgeStore store,
       ImageDemand demand,
       Topology topology,
       StoreTransport transport,
@@ -60,16 +66,37 @@ public final class ImageTransfers extends TransferImplBase {
             registry,
             "sablewire_edge_image_bytes_sent_total",
             "Bytes of images and patches sent to peers.");
-    this.images = images;
-    workDirectory = new WorkDirectory(limits.workDirectory(), limits.reserve());
+    Counter receivedCheckpointBytes =
+        Counters.registerCounter(
+            registry,
+            "sablewire_edge_checkpoint_bytes_received_total",
+            "Bytes of checkpoints downloaded from peers.");
+    Counter sentCheckpointBytes =
+        Counters.registerCounter(
+            registry,
+            "sablewire_edge_checkpoint_bytes_sent_total",
+            "Bytes of checkpoints sent to peers.");
+    images = store.getImages();
+    checkpoints = new CheckpointSource(limits.directory().resolve("checkpoints"), store);
+    workDirectory =
+        new WorkDirectory(limits.directory().resolve("image-downloads"), limits.reserve());
     catalog = new PatchCatalog(images, workDirectory);
     server =
         new ChunkServer(
-            new ImagesAndPatches(images, catalog),
+            List.of(new ImagesAndPatches(images, catalog), checkpoints),
             topology,
             limits.uploadBytesPerSecond(),
             limits.isLagging(),
-            sentBytes::inc);
+            (reader, length) ->
+                (reader.isCheckpoint() ? sentCheckpointBytes : sentBytes).inc(length));
+    installer =
+        new CheckpointInstaller(
+            limits.directory().resolve("download"),
+            store,
+            transport,
+            server,
+            topology,
+            receivedCheckpointBytes::inc);
     FileExchange exchange =
         new FileExchange(
             server, topology, new PeerChannels(transport), workDirectory, receivedBytes::inc);
@@ -90,6 +117,20 @@ public final class ImageTransfers extends TransferImplBase {
     fetcher.runDownloads();
   }
 
+  public CheckpointInstaller getCheckpointInstaller() {
+    return installer;
+  }
+
+  /** Deletes the checkpoints that no peer downloads, until interrupted. */
+  public void runCheckpointExpiry() throws InterruptedException {
+    checkpoints.runExpiry();
+  }
+
+  @Override
+  public void openCheckpoint(CheckpointRequest request, StreamObserver<CheckpointReply> responses) {
+    Calls.sendReply(responses, () -> checkpoints.openCheckpoint(request));
+  }
+
   /** Serves peers until interrupted. */
   public void runSender() throws InterruptedException {
     server.runSender();
@@ -107,16 +148,21 @@ public final class ImageTransfers extends TransferImplBase {
         () ->
             CompletableFuture.completedFuture(
                 catalog.findPatch(
-                    request,
-                    server.partialFiles.containsKey(FileIds.decode(request.getTarget())))));
+                    request, server.isDownloading(FileIds.decode(request.getTarget())))));
   }
 
   private record ImagesAndPatches(ImageDirectory images, PatchCatalog catalog)
       implements SharedFiles {
     @Override
-    public @Nullable Path findFile(ImageFile file) {
+    public @Nullable SliceReader tryOpenFile(ImageFile file) throws IOException {
       Path path = images.findFile(file);
-      return path != null ? path : catalog.findPatchFile(file);
+      SliceReader reader =
+          SliceReader.tryOpenFile(path != null ? path : catalog.findPatchFile(file));
+      if (reader == null && path != null) {
+        // A mapping outlives its file, so the node would report an image that no peer can get.
+        images.requestScrub(file);
+      }
+      return reader;
     }
 
     @Override
