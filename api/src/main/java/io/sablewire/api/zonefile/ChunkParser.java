@@ -6,15 +6,14 @@ import io.sablewire.api.zonefile.ChunkReader.Chunk;
 import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.DnsName;
 import io.sablewire.core.model.InvalidInputException;
-import io.sablewire.core.model.NameKey;
 import io.sablewire.core.rdata.CharacterStrings;
 import io.sablewire.core.rdata.EntryTokenizer;
 import io.sablewire.core.rdata.RdataCodec;
 import io.sablewire.core.rdata.RecordTypes;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -44,14 +43,14 @@ final class ChunkParser {
   private static final String OCTAL_WILDCARD = "\\052";
 
   private static final int SOA_FIELD_COUNT = 7;
-  private static final int AUTOMATIC_TTL = 1;
+  static final int AUTOMATIC_TTL = 1;
   private static final int RESOLVED_AUTOMATIC_TTL = 300;
 
   private final DnsName domain;
   private final Chunk chunk;
   private final Supplier<Inherited> previousChunk;
   private final ImportReport report;
-  private final Consumer<ParsedRecord> consumer;
+  private final RunBuffer run;
   private final List<Runnable> deferredRecords = new ArrayList<>();
   private final RecordLinter linter;
   private Directives directives;
@@ -67,53 +66,79 @@ final class ChunkParser {
       Chunk chunk,
       Supplier<Inherited> previousChunk,
       ImportReport report,
-      Consumer<ParsedRecord> consumer) {
+      RunBuffer run) {
     this.domain = domain;
     this.chunk = chunk;
     this.previousChunk = previousChunk;
     this.report = report;
-    this.consumer = consumer;
+    this.run = run;
     linter = new RecordLinter(domain, report);
     directives = chunk.directives();
   }
 
   /**
-   * Passes the records to the consumer in any order, and returns what the next chunk inherits.
-   * {@code checkpoint} runs before each record of a {@code $GENERATE}, and may block or throw.
+   * Adds the records to the run in any order, and returns what the next chunk inherits. {@code
+   * checkpoint} runs before each record of a {@code $GENERATE}, and may block or throw.
    */
   Inherited parseChunk(Runnable checkpoint) {
-    EntryTokenizer tokenizer = new EntryTokenizer(chunk.text(), 0, chunk.end());
-    while (tokenizer.hasRemaining()) {
-      long line = chunk.firstLine() + tokenizer.getLineBreakCount();
-      boolean isDirective = chunk.text()[tokenizer.getOffset()] == '$';
-      boolean isIndented = tokenizer.isNextEntryIndented();
-      List<String> tokens = List.of();
-      try {
-        tokens = tokenizer.readEntry();
-        comment = tokenizer.getComment();
-        attachedComment = tokenizer.getAttachedComment();
-        if (isDirective) {
-          parseDirective(tokens, line, checkpoint);
-        } else if (!tokens.isEmpty()) {
-          if (!isIndented) {
-            lastOwner = isMisspelledApexSoa(tokens) ? domain : parseOwner(tokens.getFirst(), line);
-          }
-          parseRecord(lastOwner, tokens, isIndented ? 0 : 1, line, false);
-        }
-      } catch (InvalidInputException e) {
-        // An earlier line may be wrong too.
-        deferredRecords.forEach(Runnable::run);
-        throw !(e instanceof ZoneFileException) && RecordLinter.hasNoBreakSpace(tokens)
-            ? new ZoneFileException(line, RecordLinter.NO_BREAK_SPACE_REASON)
-            : ZoneFileException.addLine(line, e);
+    PlainEntryParser plainParser = new PlainEntryParser(chunk.text(), chunk.end(), domain, run);
+    plainParser.setDirectives(directives);
+    long line = chunk.firstLine();
+    for (int offset = 0; offset < chunk.end(); ) {
+      int next = plainParser.parseEntry(offset, line);
+      if (next != PlainEntryParser.DECLINED) {
+        offset = next;
+        line++;
+        continue;
       }
+      takeInherited(plainParser);
+      EntryTokenizer tokenizer = new EntryTokenizer(chunk.text(), offset, chunk.end());
+      parseEntry(tokenizer, line, checkpoint);
+      if (chunk.text()[offset] == '$') {
+        plainParser.setDirectives(directives);
+      }
+      offset = tokenizer.getOffset();
+      line += tokenizer.getLineBreakCount();
     }
+    takeInherited(plainParser);
     deferredRecords.forEach(Runnable::run);
     boolean needsTtl = directives.defaultTtl() == Directives.NO_TTL;
     return new Inherited(
         lastOwner != null ? lastOwner : previousChunk.get().owner(),
         needsTtl ? getLastTtl() : Directives.NO_TTL,
         needsTtl ? getSoaTtl() : Directives.NO_TTL);
+  }
+
+  private void takeInherited(PlainEntryParser plainParser) {
+    DnsName owner = plainParser.takeLastOwner();
+    lastOwner = owner != null ? owner : lastOwner;
+    int ttl = plainParser.takeLastTtl();
+    lastTtl = ttl != Directives.NO_TTL ? ttl : lastTtl;
+  }
+
+  private void parseEntry(EntryTokenizer tokenizer, long line, Runnable checkpoint) {
+    boolean isDirective = chunk.text()[tokenizer.getOffset()] == '$';
+    boolean isIndented = tokenizer.isNextEntryIndented();
+    List<String> tokens = List.of();
+    try {
+      tokens = tokenizer.readEntry();
+      comment = tokenizer.getComment();
+      attachedComment = tokenizer.getAttachedComment();
+      if (isDirective) {
+        parseDirective(tokens, line, checkpoint);
+      } else if (!tokens.isEmpty()) {
+        if (!isIndented) {
+          lastOwner = isMisspelledApexSoa(tokens) ? domain : parseOwner(tokens.getFirst(), line);
+        }
+        parseRecord(lastOwner, tokens, isIndented ? 0 : 1, line, false);
+      }
+    } catch (InvalidInputException e) {
+      // An earlier line may be wrong too.
+      deferredRecords.forEach(Runnable::run);
+      throw !(e instanceof ZoneFileException) && RecordLinter.hasNoBreakSpace(tokens)
+          ? new ZoneFileException(line, RecordLinter.NO_BREAK_SPACE_REASON)
+          : ZoneFileException.addLine(line, e);
+    }
   }
 
   private void parseDirective(List<String> tokens, long line, Runnable checkpoint) {
@@ -318,8 +343,8 @@ final class ChunkParser {
     }
     linter.checkRecord(owner, entry);
     if (owner.isWithin(domain)) {
-      NameKey name = domain.relativize(owner);
-      consumer.accept(ParsedRecord.encode(name, type, line, ttl, entry.rdata()));
+      ByteBuffer key = ByteBuffer.wrap(domain.relativize(owner).bytes().array());
+      run.addRecord(key, type, line, ttl, ByteBuffer.wrap(entry.rdata().array()));
     } else {
       report.addOutOfZoneRecord(line, owner);
     }

@@ -12,8 +12,7 @@ import org.xbill.DNS.Name;
 
 /**
  * Cuts a zone file between entries and tracks its directives, so that the chunks can be parsed in
- * parallel. After a syntax error it returns the faulty text as the last chunk, whose parser reports
- * the error.
+ * parallel. It leaves a syntax error to the chunk's parser, and may end the file with that chunk.
  */
 final class ChunkReader {
   /** Holds the largest record, 65,535 bytes, with every byte escaped. */
@@ -29,6 +28,9 @@ final class ChunkReader {
   record Chunk(byte[] text, int end, long firstLine, Directives directives) {
     /** Returns whether a line starts as {@code $GENERATE} does. */
     boolean mayGenerateRecords() {
+      if (ByteCounts.countByte(text, end, '$') == 0) {
+        return false;
+      }
       for (int i = 0; i + 1 < end; i++) {
         if (text[i] == '$'
             && (text[i + 1] == 'G' || text[i + 1] == 'g')
@@ -103,6 +105,12 @@ final class ChunkReader {
     int limit = text.length - (text[text.length - 1] == '\r' ? 1 : 0);
     while (limit > 0 && text[limit - 1] != '\n' && text[limit - 1] != '\r') {
       limit--;
+    }
+    if (ByteCounts.countByte(text, limit, '(') == 0
+        && ByteCounts.countByte(text, limit, '$') == 0) {
+      // Each line is an entry, and none is a directive.
+      line += ByteCounts.countLineBreaks(text, limit);
+      return limit;
     }
     EntryTokenizer tokenizer = new EntryTokenizer(text, 0, limit);
     int end = 0;

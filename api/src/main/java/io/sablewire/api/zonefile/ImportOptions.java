@@ -10,12 +10,12 @@ public final class ImportOptions {
       names = "--import-threads",
       paramLabel = "COUNT",
       description =
-          "Threads that parse zone files. Default: a quarter of the cores, at most 8, and at most"
+          "Threads that parse and load zone files, at a low priority. Default: half of the cores, at most 8, and at most"
               + " one for each 256 MiB of heap.")
   int threadCount =
       Math.clamp(
           Math.min(
-              Runtime.getRuntime().availableProcessors() / 4,
+              Runtime.getRuntime().availableProcessors() / 2,
               Runtime.getRuntime().maxMemory() >> 28),
           1,
           8);

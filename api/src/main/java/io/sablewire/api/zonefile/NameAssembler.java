@@ -116,7 +116,7 @@ final class NameAssembler extends AbstractIterator<NameRecords> {
     distinct.put(first.getRdata(), first);
     // Past the size limit, the RRset constructor fails.
     for (int rdataBytes = 0; hasNextAt(name, type) && rdataBytes <= RRset.MAX_WIRE_BYTES; ) {
-      ParsedRecord record = readRecord();
+      ParsedRecord record = readRecord().copy();
       Bytes rdata = record.getRdata();
       if (distinct.putIfAbsent(rdata, record) == null) {
         rdataBytes += rdata.length();

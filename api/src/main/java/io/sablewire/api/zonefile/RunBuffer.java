@@ -2,8 +2,10 @@ package io.sablewire.api.zonefile;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.annotations.VisibleForTesting;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.function.Consumer;
 
 /**
  * The records of one run in one array, each after its 32-bit length. As objects they survived young
@@ -18,6 +20,7 @@ final class RunBuffer {
   /** Above the longest name key, type and line together. */
   private static final int MAX_RADIX_DEPTH = 1_000;
 
+  private final Consumer<RunBuffer> overflowHandler;
   private ByteBuffer data;
 
   /** The offset of each record in the low bits. The sort keeps its current digit above them. */
@@ -25,7 +28,14 @@ final class RunBuffer {
 
   private int recordCount;
 
+  @VisibleForTesting
   RunBuffer(int expectedBytes) {
+    this(expectedBytes, _ -> {});
+  }
+
+  /** {@code overflowHandler} must empty the buffer, which is too full for another record. */
+  RunBuffer(int expectedBytes, Consumer<RunBuffer> overflowHandler) {
+    this.overflowHandler = overflowHandler;
     data = ByteBuffer.allocate(expectedBytes);
   }
 
@@ -33,22 +43,36 @@ final class RunBuffer {
     return recordCount;
   }
 
-  boolean isFull() {
+  private boolean isFull() {
     return data.position() > OFFSET_MASK;
   }
 
+  /** The key and the RDATA are the remaining bytes of their buffers, which stay unchanged. */
+  void addRecord(ByteBuffer key, int type, long line, int ttl, ByteBuffer rdata) {
+    startRecord(key.remaining() + rdata.remaining() + ParsedRecord.OVERHEAD_BYTES);
+    ParsedRecord.encodeRecord(data, key, type, line, ttl, rdata);
+  }
+
+  @VisibleForTesting
   void addRecord(ParsedRecord record) {
-    checkState(!isFull(), "The run is full with %s records", recordCount);
-    byte[] bytes = record.getBytes();
-    if (data.remaining() < Integer.BYTES + bytes.length) {
-      int capacity = Math.min(2 * data.position(), OFFSET_MASK) + Integer.BYTES + bytes.length;
+    startRecord(record.getLength());
+    record.copyTo(data);
+  }
+
+  private void startRecord(int length) {
+    if (isFull()) {
+      overflowHandler.accept(this);
+      checkState(!isFull(), "The run is full with %s records", recordCount);
+    }
+    if (data.remaining() < Integer.BYTES + length) {
+      int capacity = Math.min(2 * data.position(), OFFSET_MASK) + Integer.BYTES + length;
       data = ByteBuffer.allocate(capacity + (64 << 10)).put(data.flip());
     }
     if (recordCount == entries.length) {
       entries = Arrays.copyOf(entries, 2 * recordCount);
     }
     entries[recordCount++] = data.position();
-    data.putInt(bytes.length).put(bytes);
+    data.putInt(length);
   }
 
   void clearRecords() {
@@ -97,14 +121,9 @@ final class RunBuffer {
   }
 
   private long readDigit(int index, int depth) {
-    byte[] bytes = data.array();
     int start = getOffset(index) + Integer.BYTES;
-    int length = getLength(index);
-    long digit = 0;
-    for (int i = depth; i < depth + DIGIT_BYTES; i++) {
-      digit = digit << 8 | (i < length ? bytes[start + i] & 0xff : 0);
-    }
-    return digit;
+    return ParsedRecord.readPrefix(data.array(), start + depth, start + getLength(index))
+        >>> (Long.SIZE - Byte.SIZE * DIGIT_BYTES);
   }
 
   private int getOffset(int index) {

@@ -184,9 +184,10 @@ final class SpillFile implements AutoCloseable {
         if (!block.hasRemaining()) {
           block = ByteBuffer.wrap(blocks.next());
         }
-        byte[] bytes = new byte[block.getInt()];
-        block.get(bytes);
-        ParsedRecord record = new ParsedRecord(bytes);
+        int start = block.position() + Integer.BYTES;
+        int end = start + block.getInt();
+        block.position(end);
+        ParsedRecord record = new ParsedRecord(block.array(), start, end);
         isInRange = isInRange || !record.isNameBefore(range.from());
         if (isInRange) {
           return record.isNameBefore(range.to()) ? record : null;

@@ -10,13 +10,14 @@ import java.io.PushbackInputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
 import java.util.regex.Pattern;
 
 /**
@@ -30,6 +31,8 @@ final class ZoneFileSorter implements AutoCloseable {
       Pattern.compile("(?i);;\\s+Domain:\\s+\\S+\\s+;;\\s+Exported:");
 
   private final ExecutorService pool;
+  private final ExecutorService bulkPool =
+      Executors.newCachedThreadPool(BulkThreads.createFactory("import-sorter-"));
   private final Semaphore idleThreads;
   private final int chunkBytes;
 
@@ -54,7 +57,25 @@ final class ZoneFileSorter implements AutoCloseable {
       SpillFile spillFile,
       BooleanSupplier isAbandoned)
       throws IOException, InterruptedException {
+    var _ =
+        BulkThreads.callSupervisor(
+            IOException.class,
+            () -> {
+              sortChunks(domain, input, report, spillFile, isAbandoned);
+              return true;
+            });
+    report.checkZoneMatches(spillFile.getRecordCount());
+  }
+
+  private void sortChunks(
+      DnsName domain,
+      InputStream input,
+      ImportReport report,
+      SpillFile spillFile,
+      BooleanSupplier isAbandoned)
+      throws IOException, InterruptedException {
     ChunkReader reader = new ChunkReader(detectFormat(input, report), domain.toName(), chunkBytes);
+    Queue<RunBuffer> idleRuns = new ConcurrentLinkedQueue<>();
     Deque<CompletableFuture<Inherited>> pending = new ArrayDeque<>();
     CompletableFuture<Inherited> last = CompletableFuture.completedFuture(Inherited.NONE);
     try {
@@ -74,10 +95,16 @@ final class ZoneFileSorter implements AutoCloseable {
             CompletableFuture.supplyAsync(
                 () -> {
                   try (permit) {
-                    return sortChunk(domain, chunk, previous, report, spillFile, checkpoint);
+                    RunBuffer run = takeRun(idleRuns, chunk, spillFile);
+                    Inherited inherited =
+                        new ChunkParser(domain, chunk, previous::join, report, run)
+                            .parseChunk(checkpoint);
+                    spillFile.addRun(run);
+                    idleRuns.add(run);
+                    return inherited;
                   }
                 },
-                pool);
+                spillFile.getRecordCount() < BulkThreads.MIN_RECORD_COUNT ? pool : bulkPool);
         pending.add(last);
         if (chunk.mayGenerateRecords()) {
           // Later chunks would keep their permits while they wait for this one.
@@ -95,7 +122,6 @@ final class ZoneFileSorter implements AutoCloseable {
       throw e;
     }
     awaitChunks(pending);
-    report.checkZoneMatches(spillFile.getRecordCount());
   }
 
   /** Examines the header of the file, and returns the whole file. */
@@ -111,25 +137,9 @@ final class ZoneFileSorter implements AutoCloseable {
     return file;
   }
 
-  private static Inherited sortChunk(
-      DnsName domain,
-      Chunk chunk,
-      CompletableFuture<Inherited> previous,
-      ImportReport report,
-      SpillFile spillFile,
-      Runnable checkpoint) {
-    RunBuffer run = new RunBuffer(chunk.end() + chunk.end() / 2);
-    Consumer<ParsedRecord> consumer =
-        record -> {
-          run.addRecord(record);
-          if (run.isFull()) {
-            spillFile.addRun(run);
-          }
-        };
-    Inherited inherited =
-        new ChunkParser(domain, chunk, previous::join, report, consumer).parseChunk(checkpoint);
-    spillFile.addRun(run);
-    return inherited;
+  private static RunBuffer takeRun(Queue<RunBuffer> idleRuns, Chunk chunk, SpillFile spillFile) {
+    RunBuffer run = idleRuns.poll();
+    return run != null ? run : new RunBuffer(chunk.end() + chunk.end() / 2, spillFile::addRun);
   }
 
   /** Waits until no parser uses the spill file, then throws the error of the earliest chunk. */
@@ -148,5 +158,6 @@ final class ZoneFileSorter implements AutoCloseable {
   @Override
   public void close() {
     pool.shutdown();
+    bulkPool.shutdown();
   }
 }

@@ -16,7 +16,7 @@ import org.xbill.DNS.Type;
  * {@link RRset#encodedRdata} (2), then those bytes. The apex SOA has serial 0.
  */
 public final class NameValue {
-  private static final int RRSET_HEADER_BYTES = 8;
+  static final int RRSET_HEADER_BYTES = 8;
 
   private NameValue() {}
 
