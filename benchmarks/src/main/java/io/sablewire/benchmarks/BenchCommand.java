@@ -1,6 +1,7 @@
 package io.sablewire.benchmarks;
 
 import com.google.common.collect.ImmutableMap;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.sablewire.benchmarks.load.Findings;
 import io.sablewire.benchmarks.report.Report;
 import io.sablewire.benchmarks.scenario.BenchRun;
@@ -12,6 +13,7 @@ import io.sablewire.cli.SablewireCommand;
 import io.sablewire.runtime.UsageException;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
@@ -53,8 +55,17 @@ public final class BenchCommand implements Callable<Integer> {
   @Option(
       names = "--json",
       paramLabel = "FILE",
-      description = "Also writes per-second timelines and each node's histograms and peak RSS.")
+      description =
+          "Also writes the tables, per-second timelines and each node's histograms and peak RSS.")
   private @Nullable Path jsonFile;
+
+  @Option(
+      names = "--markdown",
+      paramLabel = "FILE",
+      description = "Also writes the tables, as a page for the journal.")
+  private @Nullable Path markdownFile;
+
+  private boolean isReported;
 
   public static void main(String[] arguments) {
     System.exit(SablewireCommand.createCommandLine(new BenchCommand()).execute(arguments));
@@ -62,9 +73,8 @@ public final class BenchCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    if (jsonFile != null && !Files.isWritable(jsonFile.toAbsolutePath().resolveSibling("."))) {
-      throw new UsageException("The directory of --json %s is not writable", jsonFile);
-    }
+    checkWritable("--json", jsonFile);
+    checkWritable("--markdown", markdownFile);
     PrintWriter output = spec.commandLine().getOut();
     Report report =
         new Report(
@@ -76,13 +86,59 @@ public final class BenchCommand implements Callable<Integer> {
     Findings findings = new Findings();
     try (Target target = targetOptions.openTarget(scenarioOptions.createDataset());
         BenchRun run = new BenchRun(scenarioOptions, target, report, findings, output)) {
-      scenario.runScenario(run);
-      run.checkFinalState();
+      Thread stopHook = new Thread(() -> reportPartialRun(run, report, findings));
+      Runtime.getRuntime().addShutdownHook(stopHook);
+      try {
+        scenario.runScenario(run);
+        run.checkFinalState();
+      } catch (IOException | RuntimeException e) {
+        if (run.hasMeasurement()) {
+          reportPartialRun(run, report, findings);
+        }
+        throw e;
+      } finally {
+        removeHook(stopHook);
+      }
     }
-    report.printSummary(output, findings);
-    if (jsonFile != null) {
-      report.writeJson(jsonFile, findings);
-    }
+    publishReport(report, findings);
     return findings.hasViolation() ? 1 : 0;
+  }
+
+  private static void checkWritable(String option, @Nullable Path file) {
+    if (file != null && !Files.isWritable(file.toAbsolutePath().resolveSibling("."))) {
+      throw new UsageException("The directory of %s %s is not writable", option, file);
+    }
+  }
+
+  private static void removeHook(Thread hook) {
+    try {
+      Runtime.getRuntime().removeShutdownHook(hook);
+    } catch (IllegalStateException _) {
+      // The hook is running, and needs the run to stay open.
+      Uninterruptibles.joinUninterruptibly(hook);
+    }
+  }
+
+  private synchronized void reportPartialRun(BenchRun run, Report report, Findings findings) {
+    run.abortMeasurement();
+    publishReport(report, findings);
+  }
+
+  private synchronized void publishReport(Report report, Findings findings) {
+    if (isReported) {
+      return;
+    }
+    isReported = true;
+    report.printSummary(spec.commandLine().getOut(), findings);
+    try {
+      if (markdownFile != null) {
+        Files.writeString(markdownFile, report.formatMarkdown(findings));
+      }
+      if (jsonFile != null) {
+        report.writeJson(jsonFile, findings);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException("Cannot write the report", e);
+    }
   }
 }

@@ -1,9 +1,12 @@
 package io.sablewire.benchmarks;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.common.base.Suppliers;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import io.sablewire.benchmarks.load.SiteProbe;
+import io.sablewire.benchmarks.monitor.ClusterMonitor;
+import io.sablewire.benchmarks.system.HostCounters;
 import io.sablewire.benchmarks.system.ProcessUsage;
 import io.sablewire.cli.client.DnsProbe;
 import io.sablewire.launcher.local.ClusterFile.NodeEntry;
@@ -11,9 +14,12 @@ import io.sablewire.launcher.local.ClusterFiles;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.function.Supplier;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -22,7 +28,7 @@ import picocli.CommandLine.Option;
     name = "probe",
     description =
         "Runs on each host of a deployment until it is killed: polls the host's edge nodes for"
-            + " 'bench --probe-port', and reports the CPU time and memory of the host's nodes.",
+            + " 'bench --probe-port', echoes, runs the query load, and reports the counters of /proc.",
     mixinStandardHelpOptions = true)
 final class ProbeCommand implements Callable<Integer> {
   private static final ObjectMapper JSON = new ObjectMapper();
@@ -51,8 +57,18 @@ final class ProbeCommand implements Callable<Integer> {
             .map(DnsProbe::parseAddress)
             .toList();
     HttpServer server = HttpServer.create(address, 0, "/", this::sendUsage);
-    server.start();
     try (SiteProbe probe = new SiteProbe(address, edgeNodes)) {
+      // A restarted node has another pid.
+      Supplier<List<NodeEntry>> nodes =
+          Suppliers.memoizeWithExpiration(this::describeNodes, Duration.ofSeconds(5));
+      server.createContext(
+          ClusterMonitor.COUNTERS_PATH,
+          exchange -> {
+            Map<String, Double> counters = HostCounters.readCounters(nodes.get());
+            counters.putAll(probe.getCounters());
+            sendJson(exchange, counters);
+          });
+      server.start();
       probe.serveRequests();
     } finally {
       server.stop(0);
@@ -66,14 +82,18 @@ final class ProbeCommand implements Callable<Integer> {
 
   /** Answers {@code GET /NODE_NAME}. */
   private void sendUsage(HttpExchange exchange) throws IOException {
+    sendJson(
+        exchange,
+        describeNodes().stream()
+            .filter(node -> exchange.getRequestURI().getPath().equals("/" + node.name()))
+            .map(ProcessUsage::measureNode)
+            .findFirst()
+            .orElse(ProcessUsage.UNKNOWN));
+  }
+
+  private static void sendJson(HttpExchange exchange, Object value) throws IOException {
     try (exchange) {
-      ProcessUsage usage =
-          describeNodes().stream()
-              .filter(node -> exchange.getRequestURI().getPath().equals("/" + node.name()))
-              .map(ProcessUsage::measureNode)
-              .findFirst()
-              .orElse(ProcessUsage.UNKNOWN);
-      byte[] body = JSON.writeValueAsBytes(usage);
+      byte[] body = JSON.writeValueAsBytes(value);
       exchange.sendResponseHeaders(200, body.length);
       exchange.getResponseBody().write(body);
     }

@@ -247,7 +247,15 @@ public final class Node implements AutoCloseable {
   private void sendMetrics(RoutingContext context) {
     try {
       ByteArrayOutputStream output = new ByteArrayOutputStream();
-      PrometheusTextFormatWriter.create().write(output, metrics.scrape());
+      // The registry knows a counter by its name without the suffix.
+      List<String> names = context.queryParam("name[]");
+      PrometheusTextFormatWriter.create()
+          .write(
+              output,
+              names.isEmpty()
+                  ? metrics.scrape()
+                  : metrics.scrape(
+                      name -> names.contains(name) || names.contains(name + "_total")));
       context
           .response()
           .putHeader(HttpHeaders.CONTENT_TYPE, PrometheusTextFormatWriter.CONTENT_TYPE)

@@ -30,6 +30,7 @@ final class BenchmarkTest {
         runBenchmark(
             "headline",
             "--records=5000",
+            "--mixed-types",
             "--burst-size=200",
             "--duration=3",
             "--no-verify",
@@ -44,6 +45,9 @@ final class BenchmarkTest {
     assertThat(report.at("/latencies/burst/count").asInt()).isEqualTo(200);
     assertThat(report.at("/timelines/edits")).isNotEmpty();
     assertThat(report.at("/nodes/builder-1/peak_rss_bytes").asLong()).isPositive();
+    assertThat(report.at("/site_rewrites/0/switch_s").asDouble()).isPositive().isFinite();
+    assertThat(report.at("/tables").findValuesAsText("title"))
+        .contains("Changes on each site", "What the machines did", "Stages");
   }
 
   @Test

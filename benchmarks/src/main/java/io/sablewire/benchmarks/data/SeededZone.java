@@ -11,8 +11,10 @@ import io.sablewire.runtime.KafkaTopics;
  * @param name the absolute domain name
  * @param index the index in the {@link Dataset}, or -1 for an additional zone
  * @param salt determines the zone's labels and addresses
+ * @param otherRecordsPerName the records of other types that its zone file has for each A record
  */
-public record SeededZone(String name, String account, int index, long salt, long recordCount) {
+public record SeededZone(
+    String name, String account, int index, long salt, long recordCount, int otherRecordsPerName) {
   public static final int TTL_SECONDS = 300;
   public static final int LABEL_LENGTH = 12;
 
@@ -22,6 +24,19 @@ public record SeededZone(String name, String account, int index, long salt, long
   private static final String LABEL_ALPHABET = "abcdefghijklmnopqrstuvwxyz234567";
   private static final long LABEL_MASK = (1L << (5 * LABEL_LENGTH)) - 1;
   private static final int FIRST_OCTET = 10;
+
+  public SeededZone(String name, String account, int index, long salt, long recordCount) {
+    this(name, account, index, salt, recordCount, 0);
+  }
+
+  /** Returns a zone with the same total, of which two thirds are records of other types. */
+  public SeededZone withMixedTypes() {
+    return new SeededZone(name, account, index, salt, Math.ceilDiv(recordCount, 3), 2);
+  }
+
+  public long getTotalRecordCount() {
+    return recordCount * (1 + otherRecordsPerName);
+  }
 
   /** Returns a pseudorandom label. Every step is a bijection on 60 bits, so labels are distinct. */
   public String getLabel(long nameIndex) {

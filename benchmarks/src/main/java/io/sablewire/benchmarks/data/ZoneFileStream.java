@@ -32,7 +32,42 @@ public final class ZoneFileStream {
           for (int shift = 16; shift >= 0; shift -= 8) {
             text.append('.').append((address >>> shift) & 255);
           }
+          for (int i = 0; i < zone.otherRecordsPerName(); i++) {
+            appendOtherRecord(text.append('\n'), zone.getLabel(nameIndex), nameIndex + i, address);
+          }
         });
+  }
+
+  /**
+   * Consecutive values of {@code typeIndex} select different types. The RDATA holds {@code value}.
+   */
+  private static void appendOtherRecord(
+      StringBuilder text, String label, long typeIndex, long value) {
+    switch ((int) (typeIndex % 10)) {
+      case 0, 3, 6 ->
+          text.append(label)
+              .append(" AAAA 2001:db8::")
+              .append(Long.toHexString(value >>> 16))
+              .append(':')
+              .append(Long.toHexString(value & 0xffff));
+      case 1 -> text.append(label).append(" MX 10 m").append(value).append(".mail.example.");
+      case 2 -> text.append(label).append(" TXT \"v=spf1 a:h").append(value).append(" -all\"");
+      case 4, 7 ->
+          text.append("www-")
+              .append(label)
+              .append(" CNAME h")
+              .append(value)
+              .append(".cdn.example.");
+      case 5 ->
+          text.append("_sip._tcp.")
+              .append(label)
+              .append(" SRV 0 5 5060 h")
+              .append(value)
+              .append(".sip.example.");
+      case 8 ->
+          text.append("sub-").append(label).append(" NS ns").append(value).append(".example.");
+      default -> text.append(label).append(" CAA 0 issue \"ca").append(value).append(".example\"");
+    }
   }
 
   /** Returns one line from {@code lineWriter} for each record index of {@code zone}. */

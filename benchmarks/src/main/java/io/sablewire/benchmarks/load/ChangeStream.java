@@ -17,6 +17,7 @@ public final class ChangeStream {
   }
 
   private final String name;
+  private final boolean isBurst;
   private final LatencySeries visibility = new LatencySeries();
   private final LatencySeries replies = new LatencySeries();
   private final LatencySeries sendDelays = new LatencySeries();
@@ -39,6 +40,7 @@ public final class ChangeStream {
 
   ChangeStream(String name, Arrivals arrivals, RandomGenerator random, Submitter submitter) {
     this.name = name;
+    isBurst = arrivals.changeCount() > 0;
     rate = arrivals.rate();
     remainingReplyCount = new AtomicLong(arrivals.changeCount());
     thread =
@@ -95,6 +97,10 @@ public final class ChangeStream {
     Uninterruptibles.joinUninterruptibly(thread);
   }
 
+  public boolean isBurst() {
+    return isBurst;
+  }
+
   public String getName() {
     return name;
   }
@@ -108,7 +114,7 @@ public final class ChangeStream {
     nodeVisibilities.add(change);
   }
 
-  /** Returns the timed changes since {@link LoadDriver#retainNodeVisibilities}. */
+  /** Returns the latency of each timed change on each node. */
   public List<Visibility> listNodeVisibilities() {
     return List.copyOf(nodeVisibilities);
   }

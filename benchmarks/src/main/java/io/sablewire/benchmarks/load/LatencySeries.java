@@ -68,7 +68,7 @@ public final class LatencySeries {
     return merged;
   }
 
-  private record Sample(long scheduledNanos, long latencyNanos) {}
+  public record Sample(long scheduledNanos, long latencyNanos) {}
 
   private synchronized Stream<Sample> streamSamples() {
     ImmutableLongArray times = scheduledTimes.build();
@@ -77,7 +77,12 @@ public final class LatencySeries {
         .mapToObj(i -> new Sample(times.get(i), values.get(i)));
   }
 
-  private Stream<Sample> streamSamples(Window window) {
+  /** Returns the lowest latency, or 0 without samples. */
+  public long getMinimumNanos() {
+    return streamSamples().mapToLong(Sample::latencyNanos).min().orElse(0);
+  }
+
+  public Stream<Sample> streamSamples(Window window) {
     return streamSamples().filter(sample -> window.contains(sample.scheduledNanos()));
   }
 

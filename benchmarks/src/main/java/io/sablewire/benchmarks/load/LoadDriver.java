@@ -6,7 +6,6 @@ import io.sablewire.benchmarks.load.ChangeWriter.Outcome;
 import io.sablewire.benchmarks.load.Findings.Kind;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +14,7 @@ import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
@@ -38,6 +38,9 @@ public final class LoadDriver implements AutoCloseable {
 
   private static final int MAX_READ_BACK_QUERIES = 500_000;
 
+  /** Distant sites answer only a few thousand queries a second, because of their round trips. */
+  private static final int MAX_READ_BACK_QUERIES_WITH_PROBES = 50_000;
+
   private final ChangeWriter writer;
   private final ProbeSettings settings;
   private final Findings findings;
@@ -45,9 +48,8 @@ public final class LoadDriver implements AutoCloseable {
   private final VisibilityTracker tracker;
   private final long runNonce = ThreadLocalRandom.current().nextLong();
   private final Map<Register, RegisterHistory> histories = new ConcurrentHashMap<>(1 << 20);
-  private final List<ChangeStream> streams = new ArrayList<>();
+  private final List<ChangeStream> streams = new CopyOnWriteArrayList<>();
   private final AtomicInteger outstandingCount = new AtomicInteger();
-  private volatile boolean retainsNodeVisibilities;
 
   /** Takes ownership of {@code writer}. */
   public LoadDriver(ChangeWriter writer, ProbeSettings settings, Findings findings, long seed)
@@ -191,9 +193,7 @@ public final class LoadDriver implements AutoCloseable {
 
   private void addSample(ChangeStream stream, Visibility change) {
     stream.getVisibility().addSample(change.scheduledNanos(), change.getLatencyNanos());
-    if (retainsNodeVisibilities) {
-      stream.addNodeVisibility(change);
-    }
+    stream.addNodeVisibility(change);
   }
 
   /** Stops all streams and waits until each change is visible, refused or timed out. */
@@ -203,14 +203,38 @@ public final class LoadDriver implements AutoCloseable {
   }
 
   /**
+   * Stops all streams. A saved change that is not visible after {@code timeout} gets an infinite
+   * latency; one without a reply stays outstanding.
+   */
+  public void abortStreams(Duration timeout) {
+    streams.forEach(ChangeStream::stop);
+    waitUntilDrained(timeout);
+    tracker.expireWatches();
+    waitUntilDrained(Duration.ofMillis(500));
+  }
+
+  private void waitUntilDrained(Duration timeout) {
+    long startNanos = System.nanoTime();
+    while (outstandingCount.get() > 0 && System.nanoTime() - startNanos < timeout.toNanos()) {
+      LockSupport.parkNanos(1_000_000);
+    }
+  }
+
+  /** Returns how far the node was behind half of the nodes since the last call. */
+  public Duration takeNodeLag(int nodeIndex) {
+    return tracker.takeNodeLag(nodeIndex);
+  }
+
+  /**
    * Checks that the last saved write of every register is served: by all nodes or, in a large run,
    * by one at random. Returns the number of registers checked.
    */
   public long readBackRegisters() {
     drainStreams();
     int nodeCount = settings.nodes().size();
-    int requiredNodeCount =
-        (long) histories.size() * nodeCount <= MAX_READ_BACK_QUERIES ? nodeCount : 1;
+    int maxQueryCount =
+        settings.probePort() == 0 ? MAX_READ_BACK_QUERIES : MAX_READ_BACK_QUERIES_WITH_PROBES;
+    int requiredNodeCount = (long) histories.size() * nodeCount <= maxQueryCount ? nodeCount : 1;
     long registerCount = 0;
     for (RegisterHistory history : histories.values()) {
       if (history.getSavedOrdinal() == 0 || findings.hasViolation()) {
@@ -251,11 +275,6 @@ public final class LoadDriver implements AutoCloseable {
   /** Returns the number of changes that await their reply or, if timed, their visibility. */
   public int getOutstandingCount() {
     return outstandingCount.get();
-  }
-
-  /** Makes the streams keep the latency of each timed change on each node. */
-  public void retainNodeVisibilities() {
-    retainsNodeVisibilities = true;
   }
 
   public long getQueryCount() {

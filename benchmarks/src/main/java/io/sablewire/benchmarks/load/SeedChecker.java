@@ -19,6 +19,10 @@ import org.xbill.DNS.Section;
 /** Waits until seeded zones are served. */
 public final class SeedChecker {
   private static final int MAX_QUERY_COUNT = 200_000;
+
+  /** Each batch waits for a round trip to the most distant node. */
+  private static final int MAX_REMOTE_QUERY_COUNT = 20_000;
+
   private static final long RESEND_NANOS = Duration.ofMillis(300).toNanos();
 
   private record Check(Register register, int nodeIndex) {}
@@ -26,14 +30,15 @@ public final class SeedChecker {
   private SeedChecker() {}
 
   /**
-   * Queries the last name of each zone on each node, or an even sample of those pairs past 200,000.
+   * Queries the last name of each zone on each node, or an even sample of those pairs past a limit.
    * Throws IllegalStateException if one batch is not served within {@code timeout}.
    */
   public static void waitUntilServed(
       IntFunction<SeededZone> zones, int zoneCount, List<InetSocketAddress> nodes, Duration timeout)
       throws IOException {
     long pairCount = (long) zoneCount * nodes.size();
-    long checkCount = Math.min(pairCount, MAX_QUERY_COUNT);
+    boolean isLocal = nodes.stream().allMatch(node -> node.getAddress().isLoopbackAddress());
+    long checkCount = Math.min(pairCount, isLocal ? MAX_QUERY_COUNT : MAX_REMOTE_QUERY_COUNT);
     Stream<Check> checks =
         LongStream.range(0, checkCount)
             .mapToObj(

@@ -17,6 +17,7 @@ import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.locks.LockSupport;
 import org.xbill.DNS.Message;
 import org.xbill.DNS.Rcode;
@@ -63,6 +64,8 @@ final class VisibilityTracker implements AutoCloseable {
     final long[] nodeLatencyNanos;
     long nextPollNanos = System.nanoTime();
     int nextNodeIndex;
+    int pollCount;
+    long medianLatencyNanos;
     boolean isComplete;
 
     Watch(
@@ -93,7 +96,11 @@ final class VisibilityTracker implements AutoCloseable {
       new PriorityQueue<>(Comparator.comparingLong(watch -> watch.nextPollNanos));
   private final SplittableRandom random = new SplittableRandom(0);
   private final Thread thread;
+  // By node index: the highest age of a change that it lacked and half of the nodes served.
+  private final AtomicLongArray nodeLagNanos;
   private int pendingCount;
+  private int lastConfirmingNodeIndex;
+  private volatile boolean isExpired;
   private volatile boolean isClosed;
 
   VisibilityTracker(ProbeSettings settings, Findings findings) throws IOException {
@@ -102,6 +109,7 @@ final class VisibilityTracker implements AutoCloseable {
     socket = new QuerySocket<>(settings.nodes(), settings.probePort());
     monitor = new NodeMonitor<>(settings, findings, socket);
     nodeCount = settings.nodes().size();
+    nodeLagNanos = new AtomicLongArray(nodeCount);
     hasRemoteNodes =
         settings.probePort() != 0
             || settings.nodes().stream().anyMatch(node -> !node.getAddress().isLoopbackAddress());
@@ -126,6 +134,16 @@ final class VisibilityTracker implements AutoCloseable {
     return socket.getQueryCount();
   }
 
+  /** Returns how far the node was behind half of the nodes since the last call. Thread-safe. */
+  Duration takeNodeLag(int nodeIndex) {
+    return Duration.ofNanos(nodeLagNanos.getAndSet(nodeIndex, 0));
+  }
+
+  /** Makes every present and future watch time out at once. Thread-safe. */
+  void expireWatches() {
+    isExpired = true;
+  }
+
   boolean isRunning() {
     return thread.isAlive();
   }
@@ -142,7 +160,7 @@ final class VisibilityTracker implements AutoCloseable {
         int pollCount = 0;
         while (pollCount < MAX_POLLS_PER_ITERATION
             && !pollQueue.isEmpty()
-            && nowNanos - pollQueue.element().nextPollNanos >= 0) {
+            && (isExpired || nowNanos - pollQueue.element().nextPollNanos >= 0)) {
           pollNodes(pollQueue.remove(), nowNanos);
           pollCount++;
         }
@@ -170,7 +188,9 @@ final class VisibilityTracker implements AutoCloseable {
       return;
     }
     long ageNanos = nowNanos - watch.startNanos;
-    if (watch.visibility.isCancelled() || ageNanos > settings.visibilityTimeout().toNanos()) {
+    if (isExpired
+        || watch.visibility.isCancelled()
+        || ageNanos > settings.visibilityTimeout().toNanos()) {
       for (int i = 0; i < nodeCount; i++) {
         if (isAwaited(watch, i)) {
           watch.nodeLatencyNanos[i] = LatencySeries.INFINITE;
@@ -183,8 +203,11 @@ final class VisibilityTracker implements AutoCloseable {
     if (watch.confirmedNodes.isEmpty() && (!hasRemoteNodes || watch.requiredNodeCount == 1)) {
       // While any one node lacks the change, so does the slowest: one query per interval suffices.
       watch.nextNodeIndex = monitor.findNextAnsweringNode(watch.nextNodeIndex);
-      sendPoll(watch, watch.nextNodeIndex);
+      // If any node suffices, every second poll goes to one that is current, instead of the next.
+      boolean prefersCurrentNode = watch.requiredNodeCount == 1 && watch.pollCount++ % 2 == 1;
+      sendPoll(watch, prefersCurrentNode ? lastConfirmingNodeIndex : watch.nextNodeIndex);
     } else {
+      recordLags(watch, ageNanos);
       queryCount = queryUnconfirmedNodes(watch);
     }
     if (settings.probePort() != 0) {
@@ -200,6 +223,17 @@ final class VisibilityTracker implements AutoCloseable {
                 settings.pollInterval().toNanos(),
                 Math.max(ageNanos / AGE_PER_INTERVAL, budgetNanos));
     pollQueue.add(watch);
+  }
+
+  private void recordLags(Watch watch, long ageNanos) {
+    if (2 * watch.confirmedNodes.cardinality() < nodeCount) {
+      return;
+    }
+    for (int i = 0; i < nodeCount; i++) {
+      if (isAwaited(watch, i)) {
+        nodeLagNanos.accumulateAndGet(i, ageNanos - watch.medianLatencyNanos, Math::max);
+      }
+    }
   }
 
   private boolean isAwaited(Watch watch, int nodeIndex) {
@@ -250,6 +284,10 @@ final class VisibilityTracker implements AutoCloseable {
         settings.subtractsNetworkDelay() ? roundTripNanos : hasRemoteNodes ? roundTripNanos / 2 : 0;
     watch.nodeLatencyNanos[nodeIndex] = Math.max(0, receivedNanos - delayNanos - watch.startNanos);
     watch.confirmedNodes.set(nodeIndex);
+    lastConfirmingNodeIndex = nodeIndex;
+    if (watch.confirmedNodes.cardinality() == Math.ceilDiv(nodeCount, 2)) {
+      watch.medianLatencyNanos = receivedNanos - watch.startNanos;
+    }
     if (!completeIfVisible(watch) && !hasRemoteNodes && watch.confirmedNodes.cardinality() == 1) {
       queryUnconfirmedNodes(watch);
     }

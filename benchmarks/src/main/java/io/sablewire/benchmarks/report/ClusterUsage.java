@@ -5,10 +5,8 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Sets;
 import io.sablewire.benchmarks.system.ProcessUsage;
 import io.sablewire.launcher.node.Role;
-import java.io.PrintWriter;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -31,21 +29,25 @@ public final class ClusterUsage {
             .toList();
   }
 
-  /** Prints each stage's mean and percentiles over all nodes, and adds them to {@code report}. */
-  public void reportStages(Report report, PrintWriter output) {
+  /** Adds each stage's mean and percentiles over all nodes to {@code report}. */
+  public void reportStages(Report report) {
     Map<String, StageSummary> stages =
         StageSummary.summarizeStages(increases.stream().map(NodeSnapshot::samples).toList());
     report.addDetail("stages", stages);
+    Table table =
+        new Table(
+            "Stages",
+            "The nodes' own histograms, summed over all nodes.",
+            "Stage",
+            "Count",
+            "Mean, ms",
+            "p50",
+            "p99");
     stages.forEach(
         (stage, summary) ->
-            output.printf(
-                Locale.ROOT,
-                "stage %-32s count=%-8d mean=%-8.2f p50=%-8.2f p99=%.2f ms%n",
-                stage,
-                summary.count(),
-                summary.meanMs(),
-                summary.p50Ms(),
-                summary.p99Ms()));
+            table.addRow(
+                stage, summary.count(), summary.meanMs(), summary.p50Ms(), summary.p99Ms()));
+    report.addTable(table);
   }
 
   /** Returns the changes per second that all API nodes together have saved. */

@@ -3,6 +3,7 @@ package io.sablewire.benchmarks.report;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.collect.ImmutableMap;
+import io.sablewire.benchmarks.monitor.ClusterMonitor;
 import io.sablewire.benchmarks.system.ProcessUsage;
 import io.sablewire.launcher.local.ClusterFile;
 import io.sablewire.launcher.local.ClusterFile.NodeEntry;
@@ -14,7 +15,6 @@ import java.net.http.HttpResponse.BodyHandlers;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Gatherers;
 
@@ -55,8 +55,7 @@ public record NodeSnapshot(
   }
 
   private static ProcessUsage fetchUsage(HttpClient client, NodeEntry node, int probePort) {
-    String host =
-        URI.create(Objects.requireNonNullElse(node.adminUrl(), "//" + node.address())).getHost();
+    String host = ClusterMonitor.getHost(node);
     Optional<String> text =
         fetchText(client, "http://%s:%d/%s".formatted(host, probePort, node.name()));
     try {

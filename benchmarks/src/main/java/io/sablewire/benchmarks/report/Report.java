@@ -28,6 +28,8 @@ public final class Report {
   private final Map<String, Object> details = new LinkedHashMap<>();
   private final Map<String, Number> results = new LinkedHashMap<>();
   private final List<String> lines = new ArrayList<>();
+  private final List<Table> tables = new ArrayList<>();
+  private boolean isPartial;
 
   public Report(Map<String, Object> parameters) {
     this.parameters = parameters;
@@ -73,8 +75,36 @@ public final class Report {
     lines.add(line);
   }
 
+  void addTable(Table table) {
+    if (!table.rows().isEmpty()) {
+      tables.add(table);
+    }
+  }
+
+  /** Records that the run was stopped or has failed, so that it has figures but no result. */
+  public void markPartial() {
+    isPartial = true;
+  }
+
+  private boolean isValid(Findings findings) {
+    return !isPartial && !findings.hasViolation();
+  }
+
+  /** Returns the tables as a page for the journal. */
+  public String formatMarkdown(Findings findings) {
+    return "# Where the time goes\n\nArguments: `%s`. %sFindings: %s.\n\n%s"
+        .formatted(
+            parameters.get("arguments"),
+            isPartial ? "**The run ended early: its figures are partial and unchecked.** " : "",
+            findings.getCounts().isEmpty() ? "none" : findings.getCounts(),
+            tables.stream().map(Table::formatMarkdown).collect(Collectors.joining("\n")));
+  }
+
   /** Prints the summary. Its last line starts with RESULT, or with NO RESULT after a violation. */
   public void printSummary(PrintWriter output, Findings findings) {
+    if (!tables.isEmpty()) {
+      output.println(formatMarkdown(findings));
+    }
     lines.forEach(output::println);
     if (!latencies.isEmpty()) {
       output.printf(
@@ -101,23 +131,25 @@ public final class Report {
     String label =
         "scenario=%s target=%s".formatted(parameters.get("scenario"), parameters.get("target"));
     output.println(
-        findings.hasViolation()
+        !isValid(findings)
             ? "NO RESULT " + label
             : "RESULT " + label + " " + formatValues(results));
     output.flush();
   }
 
-  public void writeJson(Path file, Findings findings) throws IOException {
+  public synchronized void writeJson(Path file, Findings findings) throws IOException {
     Map<String, Object> document = new LinkedHashMap<>();
     document.put("parameters", parameters);
-    document.put("valid", !findings.hasViolation());
-    document.put("results", findings.hasViolation() ? Map.of() : results);
+    document.put("valid", isValid(findings));
+    document.put("partial", isPartial);
+    document.put("results", isValid(findings) ? results : Map.of());
     document.put("metrics", metrics);
     document.put("latencies", latencies);
     document.put(
         "findings", Map.of("counts", findings.getCounts(), "examples", findings.getExamples()));
     document.put("events", events);
     document.put("timelines", timelines);
+    document.put("tables", tables);
     document.putAll(details);
     new ObjectMapper()
         .setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)

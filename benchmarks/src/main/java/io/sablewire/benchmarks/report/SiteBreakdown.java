@@ -1,8 +1,5 @@
 package io.sablewire.benchmarks.report;
 
-import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Multiset;
-import com.google.common.collect.Multisets;
 import io.sablewire.benchmarks.load.ChangeStream;
 import io.sablewire.benchmarks.load.LatencySeries;
 import io.sablewire.benchmarks.load.LatencySeries.Summary;
@@ -16,13 +13,11 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Reports on which edge nodes, and when in {@code window}, changes were slow. */
 public record SiteBreakdown(Report report, Window window) {
   private static final Duration TIMELINE_INTERVAL = Duration.ofSeconds(15);
-  private static final int LISTED_SITE_COUNT = 10;
 
   /** Reports the latency of all streams on each node, and ranks the nodes by their p99. */
   public void reportNodes(List<ChangeStream> streams, int nodeCount) {
@@ -75,34 +70,6 @@ public record SiteBreakdown(Report report, Window window) {
     }
   }
 
-  /** Reports the sites that were most often last, for all changes and for the slowest 2%. */
-  public void reportLastSites(List<ChangeStream> streams, ClusterFile cluster) {
-    List<NodeEntry> nodes = cluster.findNodes(Role.EDGE);
-    List<Visibility> changes =
-        listChanges(streams).stream()
-            .sorted(Comparator.comparingLong(Visibility::getLatencyNanos).reversed())
-            .toList();
-    report.addLine(
-        "last site, of %d changes: %s".formatted(changes.size(), formatLastSites(changes, nodes)));
-    List<Visibility> slowest = changes.subList(0, Math.ceilDiv(changes.size(), 50));
-    report.addLine(
-        "last site, of the slowest %d: %s"
-            .formatted(slowest.size(), formatLastSites(slowest, nodes)));
-  }
-
-  private static String formatLastSites(List<Visibility> changes, List<NodeEntry> nodes) {
-    Multiset<String> counts = HashMultiset.create();
-    changes.stream()
-        .map(Visibility::findLastNodeIndex)
-        .filter(index -> index >= 0)
-        .map(nodes::get)
-        .forEach(node -> counts.add("%s(%s)".formatted(node.name(), node.dnsAddress())));
-    return Multisets.copyHighestCountFirst(counts).entrySet().stream()
-        .limit(LISTED_SITE_COUNT)
-        .map(entry -> entry.getElement() + "=" + entry.getCount())
-        .collect(Collectors.joining(" "));
-  }
-
   private List<Visibility> listChanges(List<ChangeStream> streams) {
     return streams.stream()
         .flatMap(stream -> stream.listNodeVisibilities().stream())
@@ -111,7 +78,7 @@ public record SiteBreakdown(Report report, Window window) {
   }
 
   /** Returns the latency of each change on the slowest of {@code nodeIndexes}. */
-  private static LatencySeries selectNodes(List<Visibility> changes, int... nodeIndexes) {
+  static LatencySeries selectNodes(List<Visibility> changes, int... nodeIndexes) {
     LatencySeries series = new LatencySeries();
     for (Visibility change : changes) {
       change

@@ -11,11 +11,18 @@ import io.sablewire.benchmarks.load.LatencySeries.Summary;
 import io.sablewire.benchmarks.load.LatencySeries.Window;
 import io.sablewire.benchmarks.load.LoadDriver;
 import io.sablewire.benchmarks.load.ProbeSettings;
+import io.sablewire.benchmarks.load.QueryLoad;
 import io.sablewire.benchmarks.load.SeedChecker;
 import io.sablewire.benchmarks.load.Workload;
+import io.sablewire.benchmarks.monitor.ClusterMonitor;
+import io.sablewire.benchmarks.monitor.ProgressLog;
 import io.sablewire.benchmarks.report.ClusterUsage;
+import io.sablewire.benchmarks.report.EditCostTable;
+import io.sablewire.benchmarks.report.EditTables;
+import io.sablewire.benchmarks.report.MachineTables;
 import io.sablewire.benchmarks.report.NodeSnapshot;
 import io.sablewire.benchmarks.report.Report;
+import io.sablewire.benchmarks.report.RewriteTables;
 import io.sablewire.benchmarks.system.NodeProcesses;
 import io.sablewire.benchmarks.system.SablewireTarget;
 import io.sablewire.benchmarks.system.Target;
@@ -25,18 +32,24 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.net.InetSocketAddress;
 import java.time.Duration;
-import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** The state of one run, and the steps that scenarios share. */
 public final class BenchRun implements AutoCloseable {
   static final Duration SEEDING_TIMEOUT = Duration.ofMinutes(30);
 
   private static final int VERIFY_EXIT_STILL_CHANGING = 3;
+  private static final Duration ABORT_TIMEOUT = Duration.ofSeconds(2);
   private static final int MAX_VERIFY_ATTEMPTS = 3;
 
   final ScenarioOptions options;
@@ -45,9 +58,15 @@ public final class BenchRun implements AutoCloseable {
   final Report report;
   final Findings findings;
   private final PrintWriter log;
-  private final List<LoadDriver> drivers = new ArrayList<>();
+  private final List<LoadDriver> drivers = new CopyOnWriteArrayList<>();
   private final long createdNanos = System.nanoTime();
-  private long measurementStartNanos;
+  private volatile long measurementStartNanos;
+  // Whether a measurement has started whose tables are not in the report yet.
+  private final AtomicBoolean isMeasuring = new AtomicBoolean();
+  private volatile @Nullable ClusterMonitor monitor;
+  private volatile @Nullable ProgressLog progressLog;
+  private volatile @Nullable TimedRewrite reportedRewrite;
+  private volatile @Nullable Window endedWindow;
   private double startCpuSeconds;
   private double startStealSeconds;
   private Map<String, NodeSnapshot> startSnapshots = Map.of();
@@ -97,7 +116,25 @@ public final class BenchRun implements AutoCloseable {
         SEEDING_TIMEOUT);
   }
 
+  /** Starts the sampling, the echo and the query load, unless they run or the target is a peer. */
+  void startMonitor(int queryRate) throws IOException {
+    if (queryRate < 0 || queryRate > QueryLoad.MAX_RATE) {
+      throw new UsageException("--query-rate must be from 0 to %d", QueryLoad.MAX_RATE);
+    }
+    if (monitor == null && target instanceof SablewireTarget sablewire) {
+      ClusterMonitor started = new ClusterMonitor(sablewire, options.probePort, dataset, queryRate);
+      monitor = started;
+      progressLog = new ProgressLog(started, drivers, line -> logProgress("%s", line));
+    }
+  }
+
+  /** {@code rewrite} must start with the measurement. */
+  void setReportedRewrite(TimedRewrite rewrite) {
+    reportedRewrite = rewrite;
+  }
+
   LoadDriver createDriver() throws IOException {
+    startMonitor(options.getQueryRate(/* isHeadline= */ false));
     ProbeSettings settings =
         new ProbeSettings(
             target.getDnsAddresses(),
@@ -136,6 +173,7 @@ public final class BenchRun implements AutoCloseable {
     startCpuSeconds = NodeProcesses.getCpuSeconds(ProcessHandle.current());
     startStealSeconds = NodeProcesses.getStealSeconds();
     measurementStartNanos = System.nanoTime();
+    isMeasuring.set(true);
     return measurementStartNanos;
   }
 
@@ -149,7 +187,7 @@ public final class BenchRun implements AutoCloseable {
   /** Stops the load, waits for its changes and returns the window since time zero. */
   Window endMeasurement() {
     Window window = Window.since(measurementStartNanos);
-
+    endedWindow = window;
     drivers.forEach(driver -> driver.getStreams().forEach(ChangeStream::stop));
     drivers.forEach(LoadDriver::drainStreams);
     double drainedSeconds = Window.since(measurementStartNanos).getSeconds();
@@ -158,15 +196,67 @@ public final class BenchRun implements AutoCloseable {
         (NodeProcesses.getCpuSeconds(ProcessHandle.current()) - startCpuSeconds) / drainedSeconds);
     report.addMetric(
         "steal_cores", (NodeProcesses.getStealSeconds() - startStealSeconds) / drainedSeconds);
+    reportMeasurement(window);
+    return window;
+  }
+
+  public boolean hasMeasurement() {
+    return isMeasuring.get() || endedWindow != null;
+  }
+
+  /** Reports what has been measured so far, in a run that was stopped or has failed. */
+  public void abortMeasurement() {
+    report.markPartial();
+    if (!isMeasuring.get()) {
+      return;
+    }
+    Window window = Objects.requireNonNullElse(endedWindow, Window.since(measurementStartNanos));
+    drivers.forEach(driver -> driver.getStreams().forEach(ChangeStream::stop));
+    drivers.forEach(driver -> driver.abortStreams(ABORT_TIMEOUT));
+    report.addMetric(
+        "changes_without_reply", drivers.stream().mapToInt(LoadDriver::getOutstandingCount).sum());
+    reportMeasurement(window);
+  }
+
+  private synchronized void reportMeasurement(Window window) {
+    if (!isMeasuring.getAndSet(false)) {
+      return;
+    }
     ClusterUsage usage = new ClusterUsage(startSnapshots, captureSnapshots());
-    usage.reportStages(report, log);
+    stopMonitor();
+    ClusterMonitor stopped = monitor;
+    if (stopped != null) {
+      reportTables(stopped, window);
+    }
+    usage.reportStages(report);
     usage.addToReport(report);
     for (LoadDriver driver : drivers) {
       driver
           .getStreams()
           .forEach(stream -> report.addTimeline(stream.getName(), stream.getVisibility(), window));
     }
-    return window;
+  }
+
+  private void reportTables(ClusterMonitor stopped, Window window) {
+    List<ChangeStream> streams =
+        drivers.stream().flatMap(driver -> driver.getStreams().stream()).toList();
+    new EditTables(stopped, streams, window).addTo(report, options.subtractsNetworkDelay);
+    Map<String, Window> phases = new LinkedHashMap<>(Map.of("whole window", window));
+    Window steadyPeriod = window;
+    TimedRewrite rewrite = reportedRewrite;
+    if (rewrite != null) {
+      RewriteTables tables = new RewriteTables(stopped, rewrite.getTimeline(), window);
+      tables.addTo(report);
+      phases.putAll(tables.listSampledPhases());
+      steadyPeriod = tables.getReferencePeriod();
+    }
+    new EditCostTable(stopped, steadyPeriod).addTo(report);
+    new MachineTables(stopped, phases).addTo(report);
+  }
+
+  private void stopMonitor() {
+    Optional.ofNullable(progressLog).ifPresent(ProgressLog::close);
+    Optional.ofNullable(monitor).ifPresent(ClusterMonitor::close);
   }
 
   /** Reports each stream and their union, and returns the union's summary. */
@@ -229,6 +319,7 @@ public final class BenchRun implements AutoCloseable {
 
   @Override
   public void close() {
+    stopMonitor();
     drivers.forEach(LoadDriver::close);
     drivers.clear();
   }

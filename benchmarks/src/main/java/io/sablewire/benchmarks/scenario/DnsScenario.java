@@ -16,7 +16,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
@@ -131,7 +130,7 @@ final class DnsScenario {
   private void measureDuringRewrite(LargeZone revision, QueryMix mix)
       throws IOException, InterruptedException {
     writeQueries(mix);
-    CompletableFuture<Window> rewrite = GiantScenarios.startRewrite(run, revision);
+    TimedRewrite rewrite = new TimedRewrite(run, revision);
     Duration duration = run.options.getDuration(10);
     FutureTask<String> probe =
         new FutureTask<>(
@@ -165,7 +164,7 @@ final class DnsScenario {
     run.report.addResult(
         "rewrite_p99_ms",
         run.report.addLatency("query during the rewrite", latencies, new Window(0, 1)).p99Ms());
-    double rewriteSeconds = rewrite.join().getSeconds();
+    double rewriteSeconds = rewrite.waitUntilVisible().getSeconds();
     run.report.addMetric("rewrite_s", rewriteSeconds);
     run.report.addResult("rewrite_overlap", Math.min(1, rewriteSeconds / duration.toSeconds()));
     revision.checkRevisionServed(run);

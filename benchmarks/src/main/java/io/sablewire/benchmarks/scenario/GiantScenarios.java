@@ -11,14 +11,12 @@ import io.sablewire.benchmarks.load.LoadDriver;
 import io.sablewire.benchmarks.load.Workload;
 import io.sablewire.benchmarks.report.NodeSnapshot;
 import io.sablewire.benchmarks.system.SablewireTarget;
-import io.sablewire.benchmarks.system.Target.AcceptedImport;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.LongToIntFunction;
@@ -50,11 +48,11 @@ final class GiantScenarios {
 
   private static void timeImport(BenchRun run, LargeZone giant, List<String> victims)
       throws IOException, InterruptedException {
-    CompletableFuture<Window> window = startRewrite(run, giant);
+    TimedRewrite rewrite = new TimedRewrite(run, giant);
     injectFaults(run, giant.zone(), victims);
-    double seconds = window.join().getSeconds();
+    double seconds = rewrite.waitUntilVisible().getSeconds();
     run.report.addResult("visible_s", seconds);
-    run.report.addResult("records_per_s", Math.round(giant.zone().recordCount() / seconds));
+    run.report.addResult("records_per_s", Math.round(giant.zone().getTotalRecordCount() / seconds));
   }
 
   /** Times an import, a rebuild, and imports in which all, none and 1% of the records differ. */
@@ -75,9 +73,9 @@ final class GiantScenarios {
 
     LargeZone rewritten = giant.getNextRevision();
     long imageBytes = fetchImageBytes(sablewire);
-    CompletableFuture<Window> rewrite = startRewrite(run, rewritten);
+    TimedRewrite rewrite = new TimedRewrite(run, rewritten);
     injectFaults(run, zone, run.options.victims);
-    run.report.addResult("rewrite_s", rewrite.join().getSeconds());
+    run.report.addResult("rewrite_s", rewrite.waitUntilVisible().getSeconds());
     run.report.addMetric("rewrite_image_bytes", fetchImageBytes(sablewire) - imageBytes);
     rewritten.checkRevisionServed(run);
 
@@ -114,24 +112,6 @@ final class GiantScenarios {
                     .getOrDefault("sablewire_edge_image_bytes_received_total", 0.0)
                     .longValue())
         .sum();
-  }
-
-  /** Imports {@code revision}. The result runs from the first byte until every node serves it. */
-  static CompletableFuture<Window> startRewrite(BenchRun run, LargeZone revision) {
-    long startNanos = run.markEvent("rewrite started");
-    return CompletableFuture.supplyAsync(
-        () -> {
-          try {
-            AcceptedImport accepted = revision.importFile(run);
-            run.markEvent("rewrite saved");
-            accepted.waitUntilVisible();
-          } catch (IOException | InterruptedException e) {
-            throw new CompletionException(e);
-          }
-          run.markEvent("rewrite visible");
-          return Window.since(startNanos);
-        },
-        task -> Thread.ofPlatform().daemon().name("rewrite").start(task));
   }
 
   /** Fails each of {@code victims} in turn, choosing the nodes that work on {@code zone}. */

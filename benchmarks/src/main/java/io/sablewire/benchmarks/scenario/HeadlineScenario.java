@@ -10,15 +10,12 @@ import io.sablewire.benchmarks.load.LoadDriver;
 import io.sablewire.benchmarks.load.Workload;
 import io.sablewire.benchmarks.report.SiteBreakdown;
 import io.sablewire.benchmarks.system.SablewireTarget;
-import io.sablewire.cli.client.ApiClient;
-import io.sablewire.cli.client.ApiRequest;
 import io.sablewire.launcher.local.ClusterFile;
 import io.sablewire.runtime.UsageException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -31,24 +28,6 @@ final class HeadlineScenario {
   private static final int MIN_WINDOW_SECONDS = 120;
 
   private HeadlineScenario() {}
-
-  /** An import replaces the edits that were saved before its request arrived. */
-  private static void waitForImportJob(
-      SablewireTarget sablewire, SeededZone zone, CompletableFuture<Window> rewrite)
-      throws InterruptedException {
-    ApiRequest request =
-        ApiRequest.get(ApiClient.getZonePath(sablewire.getZoneId(zone)) + "/imports");
-    while (!rewrite.isDone()
-        && sablewire
-            .getClient()
-            .fetchJson(request)
-            .join()
-            .required("imports")
-            .valueStream()
-            .noneMatch(job -> job.required("state").asText().equals("staging"))) {
-      Thread.sleep(1);
-    }
-  }
 
   static void runHeadline(BenchRun run) throws IOException, InterruptedException {
     run.seedDataset();
@@ -69,8 +48,8 @@ final class HeadlineScenario {
     // The rates sum to 800 edits and 120 setting changes per second, times this factor.
     double factor =
         (double) run.options.getRate(LoadScenarios.STEADY_RATE) / LoadScenarios.STEADY_RATE;
+    run.startMonitor(run.options.getQueryRate(/* isHeadline= */ true));
     LoadDriver driver = run.createDriver();
-    driver.retainNodeVisibilities();
     driver.startStream("edits", 600 * factor, Workload.editRecords(run.dataset::sampleZone));
     driver.startStream(
         "settings", 90 * factor, run.createSettingsWorkload(run.dataset::sampleZone));
@@ -94,10 +73,11 @@ final class HeadlineScenario {
     run.waitForWarmup();
 
     long startNanos = run.startMeasurement();
-    CompletableFuture<Window> rewrite = GiantScenarios.startRewrite(run, loaded.getNextRevision());
+    TimedRewrite rewrite = new TimedRewrite(run, loaded.getNextRevision());
+    run.setReportedRewrite(rewrite);
     // A peer's reload would discard them.
-    if (run.target instanceof SablewireTarget sablewire) {
-      waitForImportJob(sablewire, giant, rewrite);
+    if (run.target instanceof SablewireTarget) {
+      rewrite.waitForImportJob();
       run.markEvent("edits to the giant started");
       headlineStreams.add(
           driver.startStream("giant_edits", 100 * factor, Workload.editRecords(_ -> giant)));
@@ -107,9 +87,10 @@ final class HeadlineScenario {
     ChangeStream burst = burstDriver.startBurst("burst", run.options.burstSize, burstWorkload);
     burst.waitUntilSent();
     burstDriver.drainStreams();
+    rewrite.recordBurstEnd();
     Window burstWindow = Window.since(burstStartNanos);
     GiantScenarios.injectFaults(run, giant, run.options.victims);
-    Window rewriteWindow = rewrite.join();
+    Window rewriteWindow = rewrite.waitUntilVisible();
     run.report.addMetric("rewrite_s", rewriteWindow.getSeconds());
     Thread.sleep(
         run.options.getDuration(MIN_WINDOW_SECONDS).minusNanos(System.nanoTime() - startNanos));
@@ -126,7 +107,6 @@ final class HeadlineScenario {
     if (run.target instanceof SablewireTarget sablewire) {
       ClusterFile cluster = sablewire.getController().readClusterFile();
       breakdown.reportTimeline(headlineStreams, cluster);
-      breakdown.reportLastSites(headlineStreams, cluster);
     }
     headlineStreams.forEach(
         stream ->

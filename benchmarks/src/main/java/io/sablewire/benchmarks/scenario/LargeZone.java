@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.xbill.DNS.Rcode;
 import org.xbill.DNS.Type;
 
@@ -26,7 +27,10 @@ record LargeZone(SeededZone zone, int revision) {
   }
 
   static SeededZone defineGiant(BenchRun run, String label) {
-    return run.dataset.defineZone(label, run.options.getRecordCount(DEFAULT_RECORD_COUNT));
+    int recordCount = run.options.getRecordCount(DEFAULT_RECORD_COUNT);
+    return run.options.hasMixedTypes
+        ? run.dataset.defineZone(label + "-mixed", recordCount).withMixedTypes()
+        : run.dataset.defineZone(label, recordCount);
   }
 
   /** Creates {@code zone} if necessary, and finds the revision that an earlier run has left. */
@@ -35,14 +39,21 @@ record LargeZone(SeededZone zone, int revision) {
     if (run.target.isFreshData()) {
       return new LargeZone(zone, NO_REVISION);
     }
-    long nameIndex = zone.recordCount() - 1;
-    List<String> rdata = queryAddress(run.target.getDnsAddresses().getFirst(), zone, nameIndex);
+    // An earlier run may have edited a name, least probably one of the last.
     return new LargeZone(
         zone,
-        IntStream.rangeClosed(0, SeededZone.MAX_REVISION)
-            .filter(revision -> rdata.equals(getRdata(zone, nameIndex, revision)))
-            .findFirst()
+        LongStream.range(Math.max(0, zone.recordCount() - 4), zone.recordCount())
+            .mapToInt(nameIndex -> findRevision(run, zone, nameIndex))
+            .max()
             .orElse(NO_REVISION));
+  }
+
+  private static int findRevision(BenchRun run, SeededZone zone, long nameIndex) {
+    List<String> rdata = queryAddress(run.target.getDnsAddresses().getFirst(), zone, nameIndex);
+    return IntStream.rangeClosed(0, SeededZone.MAX_REVISION)
+        .filter(revision -> rdata.equals(getRdata(zone, nameIndex, revision)))
+        .findFirst()
+        .orElse(NO_REVISION);
   }
 
   /** Returns {@code zone} with all its records visible. */

@@ -34,6 +34,17 @@ final class RecoveryScenarios {
 
   private RecoveryScenarios() {}
 
+  /** Creates the small zones and, with {@code --records}, the giant. Later runs reuse both. */
+  static void runSeed(BenchRun run) throws IOException, InterruptedException {
+    run.startMonitor(0);
+    run.startMeasurement();
+    run.seedDataset();
+    if (run.options.recordCount != null) {
+      LargeZone.load(run, LargeZone.defineGiant(run));
+    }
+    run.endMeasurement();
+  }
+
   /** Copies the data set into the database, times the backfill, and then runs the steady load. */
   static void runBackfill(BenchRun run) throws IOException, InterruptedException {
     SablewireTarget sablewire = run.getSablewire();

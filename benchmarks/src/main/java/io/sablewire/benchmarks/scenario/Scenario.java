@@ -33,7 +33,7 @@ public enum Scenario {
       throw new UsageException("--joining-nodes must be from 0 to %d", nodeCount - 1);
     }
     switch (this) {
-      case SEED -> run.seedDataset();
+      case SEED -> RecoveryScenarios.runSeed(run);
       case STEADY -> LoadScenarios.runSteady(run);
       case THROUGHPUT -> ThroughputScenarios.runThroughput(run);
       case SATURATION -> ThroughputScenarios.runSaturation(run);

@@ -28,8 +28,21 @@ public final class ScenarioOptions {
   @Option(
       names = "--records",
       converter = CountConverter.class,
-      description = "Records in the large zone. Default: 1M, or 50k for many-rebuilds.")
+      description =
+          "Records in the large zone. Default: 1M, or 50k for many-rebuilds; seed creates it only with this option.")
   @Nullable Integer recordCount;
+
+  @Option(
+      names = "--mixed-types",
+      description =
+          "A third of the large zone's records are A; the others AAAA, MX, TXT, CAA, CNAME, SRV and NS.")
+  boolean hasMixedTypes;
+
+  @Option(
+      names = "--query-rate",
+      description =
+          "Queries per second on each edge node, which include a probe's polls. Default: 2000 for headline or with --probe-port, otherwise 0.")
+  @Nullable Integer queryRate;
 
   @Option(
       names = "--rate",
@@ -187,6 +200,10 @@ public final class ScenarioOptions {
 
   int getRate(int defaultRate) {
     return Objects.requireNonNullElse(rate, defaultRate);
+  }
+
+  int getQueryRate(boolean isHeadline) {
+    return Objects.requireNonNullElse(queryRate, isHeadline || probePort != 0 ? 2000 : 0);
   }
 
   int getCount(int defaultCount) {

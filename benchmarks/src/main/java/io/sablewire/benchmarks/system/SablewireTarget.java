@@ -89,7 +89,7 @@ public final class SablewireTarget implements Target {
         .streamZones()
         .limit(Dataset.ACCOUNT_COUNT)
         .forEach(zone -> updateWriters.addAccount(zone.account()));
-    if (dataset.streamZones().allMatch(zoneIds::containsZone)) {
+    if (dataset.streamZones().parallel().allMatch(zoneIds::containsZone)) {
       return;
     }
     if (dataset.zoneCount() <= MAX_API_SEEDED_ZONES) {
@@ -126,7 +126,7 @@ public final class SablewireTarget implements Target {
       JsonNode reply =
           client.importZoneFile(getZoneId(zone), zoneFile, Map.of("allow_mass_deletion", "true"));
       Preconditions.checkState(
-          reply.path("record_count").asLong() == zone.recordCount(),
+          reply.path("record_count").asLong() == zone.getTotalRecordCount(),
           "Import of %s replied %s",
           zone,
           reply);

@@ -75,7 +75,6 @@ final class LoadDriverTest {
           createTimerExecutor(200).execute(() -> edges.getLast().addresses.put(name, value));
           return SAVED;
         });
-    driver.retainNodeVisibilities();
     Summary summary = runChanges(newNames);
     assertThat(driver.getStreams().getFirst().listNodeVisibilities())
         .hasSize(CHANGE_COUNT)
