@@ -29,10 +29,10 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.DelayQueue;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -43,11 +43,11 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Runs the {@link ZoneStager} for the owned zones that have open work or an import job, and queues
- * its steps. Concurrent scans share one pool page by page, so a small zone passes a giant.
+ * its steps. Accounts share one pool page by page, so a small zone passes a giant.
  */
 public final class StagingScheduler {
   private static final Logger LOG = LoggerFactory.getLogger(StagingScheduler.class);
-  private static final int CONCURRENT_ZONES = 8;
+  private static final int CONCURRENT_ZONES = 16;
   private static final int SCAN_THREADS =
       Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 8);
 
@@ -66,10 +66,11 @@ public final class StagingScheduler {
   private final StagingStore jobs;
   private final ZoneStager stager;
   private final ExecutorService scanPool;
+  private final FairExecutor pageReaders;
   private final SnapshotSource snapshots =
       new SnapshotSource("scan", SCAN_THREADS + CONCURRENT_ZONES, Duration.ofSeconds(30));
   private final Map<Long, ZoneWork> workByZoneId = new ConcurrentHashMap<>();
-  private final DelayQueue<ZoneWork> queue = new DelayQueue<>();
+  private final StagerQueue queue = new StagerQueue(CONCURRENT_ZONES);
 
   public StagingScheduler(
       ZoneDatabase database,
@@ -97,6 +98,7 @@ public final class StagingScheduler {
                           ThreadPriority.lowerCurrentThread();
                           task.run();
                         }));
+    pageReaders = new FairExecutor(scanPool);
   }
 
   public void startThreads(Node node) {
@@ -150,8 +152,10 @@ public final class StagingScheduler {
   private void runWork() throws InterruptedException {
     ThreadPriority.lowerCurrentThread();
     while (true) {
-      ZoneWork work = queue.take();
+      StagerQueue.Turn turn = queue.takeTurn();
+      ZoneWork work = turn.work();
       Optional<Duration> delay = scheduler.isOwned(work.domain) ? tryStep(work) : Optional.empty();
+      queue.endTurn(turn);
       if (delay.isPresent()) {
         work.startAtNanos = System.nanoTime() + delay.get().toNanos();
         queue.add(work);
@@ -163,6 +167,10 @@ public final class StagingScheduler {
 
   /** Returns the delay before the zone's next step, or nothing if it needs none. */
   private Optional<Duration> tryStep(ZoneWork work) throws InterruptedException {
+    if (work.account == null) {
+      work.account = findAccount(work);
+      return Optional.of(Duration.ZERO);
+    }
     try {
       return takeStep(work);
     } catch (CancellationException e) {
@@ -178,6 +186,15 @@ public final class StagingScheduler {
         scheduler.addScanFailure(work.domain, Ascii.truncate(cause, 500, "..."));
       }
       return Optional.of(work.recordFailure());
+    }
+  }
+
+  /** The account only orders the work, so a failed query does not delay it. */
+  private String findAccount(ZoneWork work) {
+    try {
+      return jobs.findAccount(work.zoneId).orElse("");
+    } catch (SQLException e) {
+      return "";
     }
   }
 
@@ -328,7 +345,7 @@ public final class StagingScheduler {
             readsPrimary
                 ? snapshots.openOnPrimary(database.getShard(work.domain))
                 : snapshots.openPreferringStandby(database.getShard(work.domain)),
-        scanPool,
+        pageReaders.forAccount(Objects.requireNonNullElse(work.account, "")),
         SCAN_THREADS + 1);
   }
 

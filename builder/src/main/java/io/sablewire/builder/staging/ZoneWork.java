@@ -3,12 +3,10 @@ package io.sablewire.builder.staging;
 import io.sablewire.core.model.DnsName;
 import io.sablewire.runtime.Backoff;
 import java.time.Duration;
-import java.util.concurrent.Delayed;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** What a builder remembers about one zone between its steps. Losing it costs only time. */
-final class ZoneWork implements Delayed {
+final class ZoneWork {
   private static final Duration JOB_TIMEOUT = Duration.ofSeconds(3);
 
   private static final int MAX_FAILURES = 3;
@@ -16,6 +14,8 @@ final class ZoneWork implements Delayed {
   final DnsName domain;
   final long zoneId;
   long startAtNanos = System.nanoTime();
+  // Null until the first turn has read it.
+  @Nullable String account;
   boolean isReconcileIgnored;
   int failureCount;
   // The failed uploads of the job uploadJobId.
@@ -23,6 +23,7 @@ final class ZoneWork implements Delayed {
   long uploadJobId;
   // Whether a scan has read rows since the last failure or step.
   private boolean hasScanned;
+  private boolean hasSucceeded;
   private final Backoff backoff = new Backoff(Duration.ofMillis(10), Duration.ofSeconds(5));
   private @Nullable DistributionWait distribution;
 
@@ -37,6 +38,14 @@ final class ZoneWork implements Delayed {
     this.zoneId = zoneId;
   }
 
+  /**
+   * Returns the flow of the next turn in the {@link StagerQueue}. The short turns before and after
+   * a scan have their own, so that they do not wait for the account's other scans.
+   */
+  String getFlow() {
+    return account == null || hasSucceeded ? "zone " + zoneId : account;
+  }
+
   /** The store has the staged image {@code imageId} at {@code position}. */
   DistributionWait getDistribution(long imageId, long position) {
     if (distribution == null || distribution.imageId != imageId) {
@@ -48,6 +57,7 @@ final class ZoneWork implements Delayed {
   /** Returns the delay before the next attempt. */
   @SuppressWarnings("NonAtomicVolatileUpdate") // One thread at a time takes the zone's step.
   Duration recordFailure() {
+    hasSucceeded = false;
     failureCount++;
     consecutiveFailureCount++;
     failedScanCount += hasScanned ? 1 : 0;
@@ -59,6 +69,7 @@ final class ZoneWork implements Delayed {
 
   /** Records that a step was taken, or that a staged image is being distributed. */
   void recordSuccess() {
+    hasSucceeded = true;
     consecutiveFailureCount = 0;
     hasScanned = false;
   }
@@ -86,15 +97,5 @@ final class ZoneWork implements Delayed {
   /** Returns whether a recent poll found the zone's import job. */
   boolean isJobListed() {
     return System.nanoTime() - jobPollNanos < JOB_TIMEOUT.toNanos();
-  }
-
-  @Override
-  public long getDelay(TimeUnit unit) {
-    return unit.convert(startAtNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
-  }
-
-  @Override
-  public int compareTo(Delayed other) {
-    return Long.signum(startAtNanos - ((ZoneWork) other).startAtNanos);
   }
 }

@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.IntStream;
 
 /** The builders' view of the import jobs that wait for an image. Thread-safe; methods block. */
@@ -56,6 +57,17 @@ public final class StagingStore {
 
   public StagingStore(ZoneDatabase database) {
     this.database = database;
+  }
+
+  /** Returns the account of a zone, which never changes, so the read needs no confirmation. */
+  public Optional<String> findAccount(long zoneId) throws SQLException {
+    try (PrimaryConnection connection =
+        database.getShard(zoneId).getUnconfirmedConnection(PROFILE)) {
+      return Pipeline.queryRows(
+              connection, "SELECT account FROM zones WHERE id = ?", row -> row.getString(1), zoneId)
+          .stream()
+          .findAny();
+    }
   }
 
   /**
