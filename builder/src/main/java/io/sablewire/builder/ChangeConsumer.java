@@ -45,6 +45,9 @@ final class ChangeConsumer implements Node.Task, ConsumerRebalanceListener {
   private static final Duration COMMIT_INTERVAL = Timeouts.scaleMillis(250);
   private static final Duration LEAVE_TIMEOUT = Duration.ofSeconds(1);
 
+  /** An event of this age shows that the consumer may be far behind. */
+  private static final Duration BACKLOG_AGE = Duration.ofSeconds(1);
+
   /** So large a poll means that this thread is near its limit. */
   private static final int MIN_PARALLEL_RECORDS = 1000;
 
@@ -56,6 +59,7 @@ final class ChangeConsumer implements Node.Task, ConsumerRebalanceListener {
   private final BuilderMetrics metrics;
   private final long maxQueueBytes;
   private final RecordPoller poller = new RecordPoller();
+  private final BacklogReader backlog;
   private final RecordCopier copier = new RecordCopier();
   private final PollPacer pacer = new PollPacer(System.nanoTime());
   // The offset after the last consumed record, by partition.
@@ -63,6 +67,8 @@ final class ChangeConsumer implements Node.Task, ConsumerRebalanceListener {
   // With the last consumed epoch, Kafka resumes where a log was truncated instead of at its start.
   private final Map<Integer, Integer> leaderEpochs = new HashMap<>();
   private final Map<Integer, Long> committedOffsets = new HashMap<>();
+  private boolean hasReadOldEvent;
+  private long skipAtNanos = System.nanoTime();
   private volatile Map<Integer, Long> lagByPartition = Map.of();
 
   ChangeConsumer(
@@ -81,6 +87,9 @@ final class ChangeConsumer implements Node.Task, ConsumerRebalanceListener {
     properties.put(PartitionAssignor.MEMBER_CONFIG, member);
     properties.put(ConsumerConfig.MAX_POLL_RECORDS_CONFIG, RecordPoller.MAX_POLL_RECORDS);
     this.consumer = new KafkaConsumer<>(properties);
+    Properties backlogProperties = kafka.createConsumerProperties(clientId + "-backlog");
+    backlogProperties.put(ConsumerConfig.MAX_POLL_RECORDS_CONFIG, RecordPoller.MAX_POLL_RECORDS);
+    backlog = new BacklogReader(() -> new KafkaConsumer<>(backlogProperties));
     this.producer = producer;
     this.scheduler = scheduler;
     this.member = member;
@@ -105,7 +114,18 @@ final class ChangeConsumer implements Node.Task, ConsumerRebalanceListener {
           } else {
             consumer.resume(consumer.paused());
           }
-          int recordCount = poller.pollRecords(consumer, POLL_TIMEOUT, this::queueRecords);
+          // A quarter of the queue is reserved for new events.
+          boolean readsBacklog =
+              backlog.hasUnreadEvents()
+                  && !copier.isFull()
+                  && scheduler.getSizeBytes() <= maxQueueBytes / 4 * 3;
+          int recordCount =
+              poller.pollRecords(
+                  consumer, readsBacklog ? Duration.ZERO : POLL_TIMEOUT, this::queueLiveRecords);
+          if (readsBacklog) {
+            recordCount += backlog.pollRecords(this::queueRecords);
+          }
+          skipBacklogIfBehind();
           if (member.recordPoll(recordCount)) {
             consumer.enforceRebalance("The builder's status or the partition map changed");
           }
@@ -132,6 +152,7 @@ final class ChangeConsumer implements Node.Task, ConsumerRebalanceListener {
     } finally {
       // Leaving the group hands the partitions over without a session timeout.
       boolean _ = Thread.interrupted();
+      backlog.close();
       consumer.close(CloseOptions.timeout(LEAVE_TIMEOUT));
     }
   }
@@ -148,6 +169,25 @@ final class ChangeConsumer implements Node.Task, ConsumerRebalanceListener {
     }
   }
 
+  private void skipBacklogIfBehind() {
+    if (hasReadOldEvent && System.nanoTime() - skipAtNanos >= 0) {
+      backlog.skipBacklog(consumer, consumedOffsets);
+      skipAtNanos = System.nanoTime() + BACKLOG_AGE.toNanos();
+    }
+  }
+
+  private void queueLiveRecords(List<ConsumerRecord<byte[], byte[]>> records) {
+    for (ConsumerRecord<byte[], byte[]> record : records) {
+      consumedOffsets.put(record.partition(), record.offset() + 1);
+      record.leaderEpoch().ifPresent(epoch -> leaderEpochs.put(record.partition(), epoch));
+      backlog.recordLiveOffset(record.partition(), record.offset());
+    }
+    hasReadOldEvent =
+        !records.isEmpty()
+            && System.currentTimeMillis() - records.getLast().timestamp() > BACKLOG_AGE.toMillis();
+    queueRecords(records);
+  }
+
   private void queueRecords(List<ConsumerRecord<byte[], byte[]>> records) {
     List<BuildScheduler.Event> events = new ArrayList<>(records.size());
     for (DecodedRecord decoded :
@@ -156,8 +196,6 @@ final class ChangeConsumer implements Node.Task, ConsumerRebalanceListener {
             .toList()) {
       ConsumerRecord<byte[], byte[]> record = decoded.record();
       Change change = decoded.change();
-      consumedOffsets.put(record.partition(), record.offset() + 1);
-      record.leaderEpoch().ifPresent(epoch -> leaderEpochs.put(record.partition(), epoch));
       if (change == null) {
         LOG.warn(
             "Unreadable event at partition={} offset={}: {}",
@@ -202,6 +240,7 @@ final class ChangeConsumer implements Node.Task, ConsumerRebalanceListener {
             (partition, oldest) ->
                 finished.computeIfPresent(partition, (_, offset) -> Math.min(offset, oldest)));
     copier.limitOffsets(finished);
+    backlog.limitOffsets(finished);
 
     Map<TopicPartition, OffsetAndMetadata> commits = new HashMap<>();
     Map<Integer, Long> lags = new HashMap<>();
@@ -244,6 +283,7 @@ final class ChangeConsumer implements Node.Task, ConsumerRebalanceListener {
   public void onPartitionsRevoked(Collection<TopicPartition> partitions) {
     Set<Integer> indexes = getIndexes(partitions);
     poller.removePartitions(indexes);
+    backlog.removePartitions(indexes);
     consumedOffsets.keySet().removeAll(indexes);
     committedOffsets.keySet().removeAll(indexes);
     scheduler.removePartitions(indexes);

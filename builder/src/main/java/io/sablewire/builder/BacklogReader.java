@@ -1,0 +1,146 @@
+package io.sablewire.builder;
+
+import io.sablewire.runtime.KafkaTopics;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.apache.kafka.clients.consumer.CloseOptions;
+import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.TimeoutException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Lets a consumer that is far behind skip to the end of the change log, and reads the skipped
+ * events with a second one, so that new events do not wait for them. Builds accept events in any
+ * order. Used by the consumer thread alone. See journal/fairness.md.
+ */
+final class BacklogReader implements AutoCloseable {
+  static final int MIN_SKIPPED_EVENTS = 256;
+
+  private static final Logger LOG = LoggerFactory.getLogger(BacklogReader.class);
+  private static final Duration OFFSET_TIMEOUT = Duration.ofMillis(500);
+  private static final Duration POLL_TIMEOUT = Duration.ofMillis(2);
+
+  /** The unread offsets of one partition, which exclude {@code endOffset}. */
+  private record Range(long nextOffset, long endOffset) {}
+
+  private final Supplier<Consumer<byte[], byte[]>> consumerFactory;
+  private final RecordPoller poller = new RecordPoller();
+  private final Map<Integer, Range> ranges = new HashMap<>();
+  // Open while there are ranges.
+  private @Nullable Consumer<byte[], byte[]> consumer;
+
+  /** {@code consumerFactory} returns consumers without a group. */
+  BacklogReader(Supplier<Consumer<byte[], byte[]>> consumerFactory) {
+    this.consumerFactory = consumerFactory;
+  }
+
+  boolean hasUnreadEvents() {
+    return !ranges.isEmpty();
+  }
+
+  /**
+   * Moves {@code live} to the end of each partition in which it lags, unless an earlier range of
+   * that partition is unread. {@code consumedOffsets} follows the new positions.
+   */
+  void skipBacklog(Consumer<byte[], byte[]> live, Map<Integer, Long> consumedOffsets) {
+    try {
+      for (var end : live.endOffsets(live.assignment(), OFFSET_TIMEOUT).entrySet()) {
+        TopicPartition partition = end.getKey();
+        long position = live.position(partition, OFFSET_TIMEOUT);
+        if (end.getValue() - position >= MIN_SKIPPED_EVENTS
+            && !ranges.containsKey(partition.partition())) {
+          if (consumer == null) {
+            consumer = consumerFactory.get();
+          }
+          ranges.put(partition.partition(), new Range(position, end.getValue()));
+          updateAssignment();
+          consumer.seek(partition, position);
+          live.seek(partition, end.getValue());
+          consumedOffsets.put(partition.partition(), end.getValue());
+          LOG.info(
+              "Reading event_count={} of partition={} as a backlog",
+              end.getValue() - position,
+              partition.partition());
+        }
+      }
+    } catch (TimeoutException e) {
+      LOG.debug("Cannot read the end of the change log", e);
+    }
+  }
+
+  /** Passes the next skipped records to {@code handler}, and returns how many it read. */
+  int pollRecords(RecordPoller.Handler handler) {
+    if (consumer == null) {
+      return 0;
+    }
+    int recordCount =
+        poller.pollRecords(
+            consumer,
+            POLL_TIMEOUT,
+            records -> handler.handleRecords(records.stream().filter(this::advanceRange).toList()));
+    if (ranges.values().removeIf(range -> range.nextOffset() >= range.endOffset())) {
+      updateAssignment();
+    }
+    return recordCount;
+  }
+
+  /** Returns false for a record that the live consumer reads. */
+  private boolean advanceRange(ConsumerRecord<byte[], byte[]> record) {
+    Range range = ranges.get(record.partition());
+    if (range == null) {
+      return false;
+    }
+    ranges.put(record.partition(), new Range(record.offset() + 1, range.endOffset()));
+    return record.offset() < range.endOffset();
+  }
+
+  /** After a truncation of the log, the live consumer reads from {@code offset} on by itself. */
+  void recordLiveOffset(int partition, long offset) {
+    Range range = ranges.get(partition);
+    if (range != null && offset < range.endOffset()) {
+      ranges.put(partition, new Range(range.nextOffset(), offset));
+    }
+  }
+
+  /** Lowers {@code offsets} to the first unread one of each partition. */
+  void limitOffsets(Map<Integer, Long> offsets) {
+    ranges.forEach(
+        (partition, range) ->
+            offsets.computeIfPresent(
+                partition, (_, offset) -> Math.min(offset, range.nextOffset())));
+  }
+
+  void removePartitions(Set<Integer> partitions) {
+    if (ranges.keySet().removeAll(partitions)) {
+      updateAssignment();
+    }
+  }
+
+  private void updateAssignment() {
+    if (ranges.isEmpty()) {
+      close();
+    } else if (consumer != null) {
+      List<TopicPartition> partitions =
+          ranges.keySet().stream()
+              .map(index -> new TopicPartition(KafkaTopics.CHANGES, index))
+              .toList();
+      consumer.assign(partitions);
+    }
+  }
+
+  @Override
+  public void close() {
+    if (consumer != null) {
+      consumer.close(CloseOptions.timeout(Duration.ZERO));
+      consumer = null;
+    }
+  }
+}
