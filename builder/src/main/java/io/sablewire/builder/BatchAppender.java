@@ -4,12 +4,14 @@ import com.google.common.collect.Lists;
 import io.sablewire.core.store.DomainState;
 import io.sablewire.core.store.EdgeBatch;
 import io.sablewire.runtime.Node;
-import io.sablewire.store.AcceptedRange;
-import io.sablewire.store.EdgeLogWriter;
+import io.sablewire.store.AppendVerdict;
+import io.sablewire.store.RemoteLogWriter;
 import io.sablewire.store.StoreUnavailableException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -17,8 +19,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Appends built batches to the edge log. Its thread reads their outcomes, many in one call, and
- * reports them to the queues. Thread-safe.
+ * Appends built batches to the edge log. Its thread reports their outcomes to the queues, and reads
+ * the domains' states only for appends that the root has not reported as accepted. Thread-safe.
  */
 final class BatchAppender implements Node.Task {
   private static final Logger LOG = LoggerFactory.getLogger(BatchAppender.class);
@@ -26,34 +28,32 @@ final class BatchAppender implements Node.Task {
   private static final int MUTATION_OVERHEAD_BYTES = 100;
   private static final int MAX_DOMAINS_PER_READ = 2048;
 
-  /** Fewer states cost the root less than the second call that follows a rejection. */
-  private static final int MIN_BATCHES_TO_READ_RANGE = 8;
-
-  /** No change waits for a confirmation while its domain can pipeline further batches. */
-  private static final Duration CONFIRMATION_LINGER_TIME = Duration.ofMillis(20);
-
-  private final EdgeLogWriter log;
+  private final RemoteLogWriter log;
   private final MonotonicStore store;
   private final StallDetector stalls;
   private final BuilderMetrics metrics;
   private final Consumer<DomainState> stateListener;
   private final Semaphore unconfirmedBytes = new Semaphore(MAX_UNCONFIRMED_BYTES);
-  private final CombiningQueue<Append> appends = new CombiningQueue<>(CONFIRMATION_LINGER_TIME);
+  // unconfirmedBytes bounds it.
+  private final BlockingQueue<Append> appends = new LinkedBlockingQueue<>();
 
-  /** The batches of one group, which the log has acknowledged unless {@code error} is set. */
+  /**
+   * The batches of one group, which the log has committed unless {@code error} is set.
+   *
+   * @param endNanos when the root had the log's acknowledgement, apart from the reply's way back
+   */
   private record Append(
       ShardQueue shard,
       List<EdgeBatch> batches,
       int permits,
-      long positionBefore,
       Consumer<Duration> onResolved,
-      long position,
+      AppendVerdict verdict,
       long endNanos,
       @Nullable Throwable error) {}
 
   /** {@code stateListener} receives each confirmed state and must not block. */
   BatchAppender(
-      EdgeLogWriter log,
+      RemoteLogWriter log,
       MonotonicStore store,
       StallDetector stalls,
       BuilderMetrics metrics,
@@ -68,11 +68,9 @@ final class BatchAppender implements Node.Task {
   /**
    * Returns without waiting for the outcome, unless too many bytes are unconfirmed.
    *
-   * @param isUrgent whether further work is likely to wait for the confirmation
    * @param onResolved receives the time that the confirmation took, or zero if it failed
    */
-  void appendBatches(
-      ShardQueue shard, List<EdgeBatch> batches, boolean isUrgent, Consumer<Duration> onResolved)
+  void appendBatches(ShardQueue shard, List<EdgeBatch> batches, Consumer<Duration> onResolved)
       throws InterruptedException {
     long sizeBytes = 0;
     for (EdgeBatch batch : batches) {
@@ -82,34 +80,35 @@ final class BatchAppender implements Node.Task {
     int permits = (int) Math.min(sizeBytes, MAX_UNCONFIRMED_BYTES);
     unconfirmedBytes.acquire(permits);
     stalls.recordAppendStart();
-    long positionBefore = store.getPosition();
     long startNanos = System.nanoTime();
     // BatchBuilder emits only batches that the log accepts, so an exception here is a bug.
     var _ =
-        log.append(batches)
+        log.appendForVerdict(batches)
             .whenComplete(
-                (position, error) ->
-                    appends.addItem(
-                        new Append(
-                            shard,
-                            batches,
-                            permits,
-                            positionBefore,
-                            onResolved,
-                            error == null ? position : 0,
-                            metrics.edgeLogStage.recordSince(startNanos),
-                            error),
-                        isUrgent));
+                (result, error) -> {
+                  AppendVerdict verdict = error == null ? result : AppendVerdict.UNKNOWN;
+                  long applyNanos = verdict.applyTime().toNanos();
+                  long endNanos =
+                      metrics.edgeLogStage.recordSince(startNanos + applyNanos) - applyNanos;
+                  appends.add(
+                      new Append(shard, batches, permits, onResolved, verdict, endNanos, error));
+                });
   }
 
   @Override
   public void run() throws InterruptedException {
     while (true) {
+      List<Append> finished = Lists.newArrayList(appends.take());
+      appends.drainTo(finished);
       List<Append> combined = new ArrayList<>();
       int domainCount = 0;
-      for (Append append : appends.takeItems()) {
+      for (Append append : finished) {
         if (append.error() != null) {
           reportUnknownOutcome(append, append.error());
+          continue;
+        }
+        if (append.verdict().isAccepted()) {
+          confirmBatches(append, Lists.transform(append.batches(), EdgeBatch::state));
           continue;
         }
         combined.add(append);
@@ -144,16 +143,10 @@ final class BatchAppender implements Node.Task {
 
   /** Returns a state for each batch that shows whether it was accepted. */
   private List<DomainState> findStates(List<Append> combined) {
-    long position = combined.stream().mapToLong(Append::position).max().orElseThrow();
+    long position =
+        combined.stream().mapToLong(append -> append.verdict().position()).max().orElseThrow();
     List<EdgeBatch> batches =
         combined.stream().flatMap(append -> append.batches().stream()).toList();
-    if (batches.size() >= MIN_BATCHES_TO_READ_RANGE) {
-      AcceptedRange range = store.readAcceptedRange(position);
-      if (combined.stream()
-          .allMatch(append -> range.containsAppend(append.positionBefore(), append.position()))) {
-        return Lists.transform(batches, EdgeBatch::state);
-      }
-    }
     metrics.confirmationReads.inc(batches.size());
     return store.readStates(position, Lists.transform(batches, EdgeBatch::domain));
   }

@@ -206,12 +206,7 @@ final class BuildWorker implements Node.Task {
     }
     if (!batches.isEmpty()) {
       queue.appendOrder.awaitParents(batches);
-      pool.appender()
-          .appendBatches(
-              queue,
-              batches,
-              pool.isBulk() || tasks.stream().anyMatch(BuildTask::limitsPipelining),
-              onResolved);
+      pool.appender().appendBatches(queue, batches, onResolved);
       queue.appendOrder.removeBatches(batches);
     } else {
       onResolved.accept(Duration.ZERO);

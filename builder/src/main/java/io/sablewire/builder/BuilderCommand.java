@@ -11,7 +11,7 @@ import io.sablewire.runtime.KafkaOptions;
 import io.sablewire.runtime.Node;
 import io.sablewire.runtime.NodeOptions;
 import io.sablewire.store.AppendOptions;
-import io.sablewire.store.EdgeLogWriter;
+import io.sablewire.store.RemoteLogWriter;
 import io.sablewire.store.StoreClient;
 import io.sablewire.store.StoreOptions;
 import io.sablewire.zonedb.DatabaseOptions;
@@ -56,8 +56,7 @@ public final class BuilderCommand implements Callable<Integer> {
     StoreClient client = node.closeOnShutdown(storeOptions.createClient(nodeOptions));
     ChangeLogProducer producer =
         node.closeOnShutdown(ChangeLogProducer.open(kafkaOptions, name + "-copier"));
-    EdgeLogWriter log =
-        node.closeOnShutdown(appendOptions.openWriter(client, kafkaOptions, name + "-edge-log"));
+    RemoteLogWriter log = node.closeOnShutdown(appendOptions.openWriter(client));
     database.awaitSchema();
 
     BuilderMetrics metrics = new BuilderMetrics(node.getMetrics());

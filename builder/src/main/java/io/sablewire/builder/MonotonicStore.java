@@ -3,7 +3,6 @@ package io.sablewire.builder;
 import io.sablewire.core.build.StoreReader;
 import io.sablewire.core.model.DnsName;
 import io.sablewire.core.store.DomainState;
-import io.sablewire.store.AcceptedRange;
 import io.sablewire.store.StoreClient;
 import java.util.List;
 import java.util.function.Supplier;
@@ -50,9 +49,5 @@ final class MonotonicStore implements StoreReader {
 
   List<DomainState> readStates(long minPosition, List<DnsName> domains) {
     return readLatest(Query.ofDomains(minPosition, domains)).states();
-  }
-
-  AcceptedRange readAcceptedRange(long minPosition) {
-    return client.readAcceptedRange(Math.max(minPosition, getPosition()));
   }
 }

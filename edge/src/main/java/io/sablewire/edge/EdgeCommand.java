@@ -122,7 +122,8 @@ public final class EdgeCommand implements Callable<Integer> {
     Upstream upstream =
         node.closeOnShutdown(
             kafka.isConfigured()
-                ? connectToKafka(node, transport, status, subtree, reportedHeads, metrics, services)
+                ? connectToKafka(
+                    node, transport, store, status, subtree, reportedHeads, metrics, services)
                 : new ParentUpstream(options.parents, transport, frames, status, subtree, metrics));
     services.add(new StoreService(store, subtree, reportedHeads, tieBreaker));
     services.add(
@@ -208,6 +209,7 @@ public final class EdgeCommand implements Callable<Integer> {
   private Upstream connectToKafka(
       Node node,
       StoreTransport transport,
+      EdgeStore store,
       NodeStatus status,
       Subtree subtree,
       ReportedHeads reportedHeads,
@@ -238,7 +240,8 @@ public final class EdgeCommand implements Callable<Integer> {
                 LOG_CONNECTION_COUNT,
                 Duration.ofMillis(options.appendIntervalMillis)));
     services.add(
-        StoreTransport.requireAppendToken(new EdgeLogService(writer), appendOptions.readToken()));
+        StoreTransport.requireAppendToken(
+            new EdgeLogService(writer, store), appendOptions.readToken()));
     DigestCoordinator coordinator =
         new DigestCoordinator(status, subtree, peers, writer, tieBreaker, metrics);
     node.startThread(

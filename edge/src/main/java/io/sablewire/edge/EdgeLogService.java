@@ -3,11 +3,13 @@ package io.sablewire.edge;
 import com.google.common.base.Throwables;
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
+import io.sablewire.edge.replica.EdgeStore;
 import io.sablewire.edge.rpc.ServerStream;
-import io.sablewire.store.KafkaLogWriter;
+import io.sablewire.store.EdgeLogWriter;
 import io.sablewire.store.proto.EdgeLogGrpc.EdgeLogImplBase;
 import io.sablewire.store.proto.StoreRpc.AppendReply;
 import io.sablewire.store.proto.StoreRpc.AppendRequest;
+import io.sablewire.store.proto.StoreRpc.AppliedPosition;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -15,10 +17,12 @@ import java.util.concurrent.atomic.AtomicBoolean;
 
 /** Appends the builders' entries to the edge log. Only roots have this service. */
 final class EdgeLogService extends EdgeLogImplBase {
-  private final KafkaLogWriter writer;
+  private final EdgeLogWriter writer;
+  private final VerdictReader verdicts;
 
-  EdgeLogService(KafkaLogWriter writer) {
+  EdgeLogService(EdgeLogWriter writer, EdgeStore store) {
     this.writer = writer;
+    verdicts = new VerdictReader(store);
   }
 
   @Override
@@ -30,16 +34,19 @@ final class EdgeLogService extends EdgeLogImplBase {
       @Override
       public void onNext(AppendRequest request) {
         AppendReply.Builder reply = AppendReply.newBuilder().setRequestId(request.getRequestId());
+        AppliedPosition before = verdicts.store().getAppliedPosition();
         CompletableFuture<Long> append = writer.appendEntries(request.getEntriesList());
         openAppends.put(reply.getRequestId(), append);
         var _ =
             append.whenComplete(
                 (position, error) -> {
                   openAppends.remove(reply.getRequestId());
-                  if (error == null) {
-                    stream.queueMessage(reply.setPosition(position).build());
-                  } else {
+                  if (error != null) {
                     closeStream(Throwables.getRootCause(error).toString());
+                  } else if (request.getNeedsVerdict()) {
+                    verdicts.addVerdict(reply.setPosition(position), before, stream::queueMessage);
+                  } else {
+                    stream.queueMessage(reply.setPosition(position).build());
                   }
                 });
       }

@@ -97,9 +97,8 @@ final class EdgeOptions {
       names = "--append-interval-millis",
       paramLabel = "MILLIS",
       description =
-          "On a root: least time between appends to the edge log. A lower value cuts latency by"
-              + " half the difference, and costs CPU on all brokers and edge nodes."
-              + " Default: ${DEFAULT-VALUE}.")
+          "On a root: least mean time between appends to Kafka. A lower value cuts latency under"
+              + " load, and costs CPU on all brokers and edge nodes. Default: ${DEFAULT-VALUE}.")
   long appendIntervalMillis = 3;
 
   @Option(

@@ -253,8 +253,7 @@ final class StoreService extends StoreImplBase {
   private static ReadReply.Builder createReply(ReplicaSnapshot snapshot) {
     return ReadReply.newBuilder()
         .setLogId(snapshot.getLogId())
-        .setPosition(snapshot.getCursor().position())
-        .setLastRejectionPosition(snapshot.getLastRejectionPosition());
+        .setPosition(snapshot.getCursor().position());
   }
 
   private static ReadReply readAll(ReplicaSnapshot snapshot, ReadRequest request) {

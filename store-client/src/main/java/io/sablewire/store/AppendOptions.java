@@ -1,23 +1,18 @@
 package io.sablewire.store;
 
-import io.sablewire.runtime.KafkaOptions;
 import io.sablewire.runtime.Token;
+import io.sablewire.runtime.UsageException;
 import java.nio.file.Path;
-import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** How builders reach the edge log. */
 public final class AppendOptions {
-  // Generated clusters set it. It has no default because it is a secret, and not the cluster token
-  // because relays hold that. With it, the log's latency does not grow with the number of builders;
-  // without it, one or two builders save a hop of about 1 ms (journal/edge-log-designs.md).
+  // It is not the cluster token, because relays hold that.
   @Option(
       names = "--append-token-file",
       paramLabel = "FILE",
-      description =
-          "A secret of builders and roots. With it, builders append to the edge log through a root,"
-              + " in shared requests. Without it, each builder appends to Kafka itself.")
+      description = "A secret of builders and roots, for appends to the edge log and uploads.")
   @Nullable Path tokenFile;
 
   public @Nullable Token readToken() {
@@ -25,11 +20,17 @@ public final class AppendOptions {
   }
 
   /** Returns a builder's writer, which must be closed before {@code store}. */
-  public EdgeLogWriter openWriter(StoreClient store, KafkaOptions kafka, String clientId) {
+  public RemoteLogWriter openWriter(StoreClient store) {
+    return store.openLogWriter(requireToken());
+  }
+
+  /** Throws a {@link UsageException} if the flag is not set. */
+  public Token requireToken() {
     Token token = readToken();
-    return token == null
-        ? new KafkaLogWriter(kafka, clientId, 1, Duration.ZERO)
-        : store.openLogWriter(token);
+    if (token == null) {
+      throw new UsageException("Set --append-token-file to the same secret on builders and roots");
+    }
+    return token;
   }
 
   /** Returns a builder's uploader, which is usable until {@code store} is closed. */

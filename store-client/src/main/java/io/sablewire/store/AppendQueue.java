@@ -3,6 +3,8 @@ package io.sablewire.store;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import io.sablewire.store.proto.StoreRpc.LogEntry;
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -23,9 +25,22 @@ final class AppendQueue {
     final long startNanos = System.nanoTime();
     private int openEntryCount;
     private long maxPosition;
+    private boolean isAccepted = true;
+    private long maxApplyMicros;
 
     private Append(int entryCount) {
       openEntryCount = entryCount;
+    }
+
+    /** Must precede {@link #acknowledgeEntry} for the same entry. */
+    synchronized void recordVerdict(boolean isEntryAccepted, long applyMicros) {
+      isAccepted &= isEntryAccepted;
+      maxApplyMicros = Math.max(maxApplyMicros, applyMicros);
+    }
+
+    synchronized AppendVerdict getVerdict() {
+      return new AppendVerdict(
+          maxPosition, isAccepted, Duration.of(maxApplyMicros, ChronoUnit.MICROS));
     }
 
     void acknowledgeEntry(long entryPosition) {
@@ -105,13 +120,13 @@ final class AppendQueue {
   private final EntryQueue smallQueue = new EntryQueue();
   private final EntryQueue bulkQueue = new EntryQueue();
 
-  CompletableFuture<Long> addEntries(List<LogEntry> contents) {
+  Append addEntries(List<LogEntry> contents) {
     Append append = new Append(contents.size());
     for (LogEntry content : contents) {
       boolean isBulk = content.hasFrame() || bulkQueue.orderKeys.contains(content.getOrderKey());
       (isBulk ? bulkQueue : smallQueue).addEntry(new Entry(content, append));
     }
-    return append.position;
+    return append;
   }
 
   long getHeapBytes() {

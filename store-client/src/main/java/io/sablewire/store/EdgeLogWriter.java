@@ -22,8 +22,7 @@ import java.util.concurrent.ThreadLocalRandom;
  * Appends batches to the edge log. Batches of one domain keep the order of their calls, and small
  * batches pass the large ones of other domains. Thread-safe.
  */
-public abstract sealed class EdgeLogWriter implements AutoCloseable
-    permits KafkaLogWriter, RemoteLogWriter {
+public abstract class EdgeLogWriter implements AutoCloseable {
   static final int MAX_SMALL_BATCH_BYTES = 16 << 10;
   private static final HashFunction ORDER_HASH = Hashing.murmur3_32_fixed();
 
@@ -35,14 +34,15 @@ public abstract sealed class EdgeLogWriter implements AutoCloseable
    * @throws IllegalArgumentException if a batch exceeds {@link EdgeBatch#MAX_BYTES}
    */
   public final CompletableFuture<Long> append(List<EdgeBatch> batches) {
-    if (batches.isEmpty()) {
-      return appendBarrier();
-    }
+    return batches.isEmpty() ? appendBarrier() : appendEntries(encodeBatches(batches));
+  }
+
+  static List<LogEntry> encodeBatches(List<EdgeBatch> batches) {
     List<LogEntry> entries = new ArrayList<>(batches.size());
     // One value for all batches, so that the compression of a frame removes its copies.
     long builtAtMillis = System.currentTimeMillis();
     batches.forEach(batch -> encodeBatch(batch, builtAtMillis, entries));
-    return appendEntries(entries);
+    return entries;
   }
 
   /** Returns a position at or after every record that was committed before this call. */

@@ -1,18 +1,22 @@
 package io.sablewire.store;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
 import io.grpc.ClientInterceptor;
 import io.grpc.stub.ClientCallStreamObserver;
 import io.grpc.stub.ClientResponseObserver;
+import io.sablewire.core.store.EdgeBatch;
 import io.sablewire.runtime.Timeouts;
 import io.sablewire.runtime.Token;
+import io.sablewire.store.AppendQueue.Append;
 import io.sablewire.store.AppendQueue.Entry;
 import io.sablewire.store.format.Frames;
 import io.sablewire.store.proto.EdgeLogGrpc;
 import io.sablewire.store.proto.StoreRpc.AppendReply;
 import io.sablewire.store.proto.StoreRpc.AppendRequest;
+import io.sablewire.store.proto.StoreRpc.AppliedPosition;
 import io.sablewire.store.proto.StoreRpc.LogEntry;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -26,19 +30,20 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A builder's writer: it streams entries to a root's {@link KafkaLogWriter}.
+ * A builder's writer: it streams entries to a root, which appends them to the log.
  *
  * <p>All builders prefer the same root, so that they share requests, but any number of roots may
  * append at once. When a root fails, the unacknowledged entries go to another one in their order.
  * They may then be in the log twice, and the guard rejects the second copy.
  */
-final class RemoteLogWriter extends EdgeLogWriter {
+public final class RemoteLogWriter extends EdgeLogWriter {
   private static final Logger LOG = LoggerFactory.getLogger(RemoteLogWriter.class);
   private static final Duration CHECK_PERIOD = Timeouts.scaleMillis(50);
 
@@ -82,6 +87,7 @@ final class RemoteLogWriter extends EdgeLogWriter {
   private final ClusterMonitor monitor;
   private final ClientInterceptor authorization;
   private final Duration appendTimeout;
+  private final Predicate<AppliedPosition> appliedListener;
   private final ScheduledExecutorService timer =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("edge-log-failover").daemon().factory());
@@ -100,7 +106,16 @@ final class RemoteLogWriter extends EdgeLogWriter {
   private long progressNanos;
   private boolean isClosed;
 
-  RemoteLogWriter(ClusterMonitor monitor, Token appendToken, Duration appendTimeout) {
+  /**
+   * @param appliedListener receives the position of each verdict before its caller, and returns
+   *     false if that is of a previous log
+   */
+  RemoteLogWriter(
+      ClusterMonitor monitor,
+      Token appendToken,
+      Duration appendTimeout,
+      Predicate<AppliedPosition> appliedListener) {
+    this.appliedListener = appliedListener;
     authorization = StoreTransport.attachAppendToken(appendToken);
     this.monitor = monitor;
     this.appendTimeout = appendTimeout;
@@ -112,8 +127,20 @@ final class RemoteLogWriter extends EdgeLogWriter {
             TimeUnit.MILLISECONDS);
   }
 
+  /** Like {@link #append}, for at least one batch, with the guard's verdict. */
+  public CompletableFuture<AppendVerdict> appendForVerdict(List<EdgeBatch> batches) {
+    checkArgument(!batches.isEmpty(), "batches must not be empty");
+    return queueEntries(encodeBatches(batches))
+        .thenCompose(append -> append.position.thenApply(_ -> append.getVerdict()));
+  }
+
   @Override
-  public synchronized CompletableFuture<Long> appendEntries(List<LogEntry> entries) {
+  public CompletableFuture<Long> appendEntries(List<LogEntry> entries) {
+    return queueEntries(entries).thenCompose(append -> append.position);
+  }
+
+  /** Returns a completed future. */
+  private synchronized CompletableFuture<Append> queueEntries(List<LogEntry> entries) {
     try {
       while (queue.getHeapBytes() + openHeapBytes >= MAX_UNACKNOWLEDGED_BYTES && !isClosed) {
         wait();
@@ -125,9 +152,9 @@ final class RemoteLogWriter extends EdgeLogWriter {
     if (isClosed) {
       return CompletableFuture.failedFuture(createClosedException());
     }
-    CompletableFuture<Long> position = queue.addEntries(entries);
+    Append append = queue.addEntries(entries);
     sendQueuedEntries();
-    return position;
+    return CompletableFuture.completedFuture(append);
   }
 
   private void sendQueuedEntries() {
@@ -320,7 +347,11 @@ final class RemoteLogWriter extends EdgeLogWriter {
       if (!isEnded) {
         requireNonNull(requests)
             .onNext(
-                AppendRequest.newBuilder().setRequestId(requestId).addAllEntries(entries).build());
+                AppendRequest.newBuilder()
+                    .setRequestId(requestId)
+                    .addAllEntries(entries)
+                    .setNeedsVerdict(entries.stream().anyMatch(entry -> entry.getOrderKey() != 0))
+                    .build());
       }
     }
 
@@ -346,6 +377,14 @@ final class RemoteLogWriter extends EdgeLogWriter {
         entries = removeRequest(reply.getRequestId());
         sendQueuedEntries();
       }
+      boolean isAccepted =
+          reply.getIsAccepted()
+              && appliedListener.test(
+                  AppliedPosition.newBuilder()
+                      .setLogId(reply.getLogId())
+                      .setPosition(reply.getPosition())
+                      .build());
+      entries.forEach(entry -> entry.append().recordVerdict(isAccepted, reply.getApplyMicros()));
       AppendQueue.acknowledgeEntries(entries, reply.getPosition());
     }
 

@@ -82,8 +82,8 @@ public final class StoreClient implements StoreReader, AutoCloseable {
   }
 
   /** Returns a writer that appends through the roots. Close it before this client. */
-  EdgeLogWriter openLogWriter(Token appendToken) {
-    return new RemoteLogWriter(monitor, appendToken, APPEND_TIMEOUT);
+  public RemoteLogWriter openLogWriter(Token appendToken) {
+    return new RemoteLogWriter(monitor, appendToken, APPEND_TIMEOUT, this::tryRecordApplied);
   }
 
   /** {@code appendToken} may be null only if the roots have none. */
@@ -100,14 +100,6 @@ public final class StoreClient implements StoreReader, AutoCloseable {
   public Supplier<Result> startRead(Query query) {
     CompletableFuture<ReadReply> reply = sendRead(query);
     return () -> decodeResult(getResult(reply));
-  }
-
-  /** Reads the accepted end of the log, from a node that has applied {@code minPosition}. */
-  public AcceptedRange readAcceptedRange(long minPosition) {
-    ReadReply reply = getResult(sendRead(Query.ofDomains(minPosition, List.of())));
-    return new AcceptedRange(
-        reply.hasLastRejectionPosition() ? reply.getLastRejectionPosition() : reply.getPosition(),
-        reply.getPosition());
   }
 
   /**
@@ -257,7 +249,7 @@ public final class StoreClient implements StoreReader, AutoCloseable {
     return Math.max(monitor.getLogId(), requireNonNull(lastRead.get()).getLogId());
   }
 
-  /** Returns the highest position at which this client has read the log {@link #getLogId}. */
+  /** Returns the highest position of the log {@link #getLogId} in a read or a verdict. */
   public long getReadPosition() {
     AppliedPosition read = requireNonNull(lastRead.get());
     return read.getLogId() < monitor.getLogId() ? 0 : read.getPosition();
@@ -336,20 +328,26 @@ public final class StoreClient implements StoreReader, AutoCloseable {
 
   /** Throws for a root that still follows a previous log, so that the call is repeated. */
   private ReadReply acceptReply(ReadReply reply) {
-    long logId = getLogId();
-    if (reply.getLogId() < logId) {
-      throw Status.UNAVAILABLE
-          .withDescription(
-              "logId=%d is below the known logId=%d".formatted(reply.getLogId(), logId))
-          .asRuntimeException();
-    }
-    lastRead.accumulateAndGet(
+    if (!tryRecordApplied(
         AppliedPosition.newBuilder()
             .setLogId(reply.getLogId())
             .setPosition(reply.getPosition())
-            .build(),
-        BinaryOperator.maxBy(LogIdentity.POSITION_ORDER));
+            .build())) {
+      throw Status.UNAVAILABLE
+          .withDescription(
+              "logId=%d is below the known logId=%d".formatted(reply.getLogId(), getLogId()))
+          .asRuntimeException();
+    }
     return reply;
+  }
+
+  /** Raises {@link #getReadPosition}, or returns false if {@code applied} is of a previous log. */
+  private boolean tryRecordApplied(AppliedPosition applied) {
+    if (applied.getLogId() < getLogId()) {
+      return false;
+    }
+    lastRead.accumulateAndGet(applied, BinaryOperator.maxBy(LogIdentity.POSITION_ORDER));
+    return true;
   }
 
   private static Result decodeResult(ReadReply reply) {

@@ -173,7 +173,7 @@ public final class StoreTransport {
   }
 
   /** Returns an interceptor that passes {@link #requireAppendToken}. */
-  static ClientInterceptor attachAppendToken(Token token) {
+  public static ClientInterceptor attachAppendToken(Token token) {
     return attachToken(APPEND_AUTHORIZATION, token);
   }
 

@@ -41,6 +41,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Root selection, failover and the bulk window, against scripted roots on real sockets. */
@@ -59,13 +60,14 @@ final class RemoteLogWriterTest {
           .toList();
   private final ClusterMonitor monitor =
       new ClusterMonitor(Lists.transform(roots, FakeRoot::getAddress), transport, null, ticker);
-  private final List<EdgeLogWriter> writers = new ArrayList<>();
+  private final List<RemoteLogWriter> writers = new ArrayList<>();
 
   /** Records the entries that arrive, and holds their replies while it is stalled. */
   private final class FakeRoot extends EdgeLogImplBase {
     final Server server;
     final List<String> receivedEntries = new CopyOnWriteArrayList<>();
     volatile boolean isSilent;
+    volatile AppendReply verdict = AppendReply.getDefaultInstance();
 
     /** A stream fails when this entry arrives on it. */
     volatile String refusedEntry;
@@ -139,7 +141,7 @@ final class RemoteLogWriterTest {
       heldReplies.add(
           () ->
               responses.onNext(
-                  AppendReply.newBuilder()
+                  verdict.toBuilder()
                       .setRequestId(request.getRequestId())
                       .setPosition(position.incrementAndGet())
                       .build()));
@@ -261,7 +263,7 @@ final class RemoteLogWriterTest {
 
   @Test
   void cannotAppendWithTheClusterTokenAlone() {
-    writers.add(new RemoteLogWriter(monitor, clusterToken, Duration.ofSeconds(2)));
+    writers.add(new RemoteLogWriter(monitor, clusterToken, Duration.ofSeconds(2), _ -> true));
     assertThatThrownBy(appendBatch(writers.getLast(), "a.test", 1, 1)::join)
         .hasMessageContaining("--append-token-file is wrong");
     assertThat(roots).allMatch(root -> root.receivedEntries.isEmpty());
@@ -277,8 +279,27 @@ final class RemoteLogWriterTest {
     assertThat(writer.appendBarrier()).isCompletedExceptionally();
   }
 
-  private EdgeLogWriter openWriter(Duration appendTimeout) {
-    writers.add(new RemoteLogWriter(monitor, appendToken, appendTimeout));
+  @ParameterizedTest
+  @CsvSource({"7, true, true", "7, false, false", "6, true, false"})
+  void reportsAcceptanceOnlyFromAVerdictOfTheCurrentLog(
+      long logId, boolean isAccepted, boolean expected) {
+    roots.forEach(
+        root ->
+            root.verdict =
+                AppendReply.newBuilder().setLogId(logId).setIsAccepted(isAccepted).build());
+    AppendVerdict verdict =
+        openWriter(Duration.ofSeconds(50))
+            .appendForVerdict(
+                List.of(TestBatches.createBatch("a.test", 1, TestBatches.createPuts(1, 1, 10))))
+            .join();
+    assertThat(verdict.isAccepted()).isEqualTo(expected);
+    assertThat(verdict.position()).isPositive();
+  }
+
+  private RemoteLogWriter openWriter(Duration appendTimeout) {
+    writers.add(
+        new RemoteLogWriter(
+            monitor, appendToken, appendTimeout, applied -> applied.getLogId() >= 7));
     return writers.getLast();
   }
 

@@ -17,7 +17,6 @@ public final class BuildTask {
   final Work work;
   private final BuildRequest request;
   private final Attempt.ReadMode readMode;
-  private final boolean limitsPipelining;
   private final @Nullable String failureToRecord;
 
   BuildTask(QueueEntry entry, Work work) {
@@ -26,7 +25,6 @@ public final class BuildTask {
     // A repair or a step has no event version by which a standby's lag would show.
     this.readMode =
         work.results.isEmpty() ? entry.attempt.readMode() : Attempt.ReadMode.STORE_THEN_PRIMARY;
-    this.limitsPipelining = entry.limitsPipelining(work);
     this.failureToRecord = entry.attempt.failureToRecord();
     this.request =
         new BuildRequest(
@@ -73,11 +71,6 @@ public final class BuildTask {
   /** Returns whether one event is all that is known to be happening to the domain. */
   boolean isQuiet() {
     return work.eventCount == 1 && request.unconfirmedBatches().isEmpty() && !needsPrimary();
-  }
-
-  /** Returns whether the domain's next build is likely to wait until this one is confirmed. */
-  public boolean limitsPipelining() {
-    return limitsPipelining;
   }
 
   /** Returns the reason to pass to {@link BatchBuilder#flagFailure} instead of building, if any. */

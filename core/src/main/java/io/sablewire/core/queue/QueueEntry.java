@@ -176,12 +176,6 @@ final class QueueEntry {
             .allMatch(batch -> batch.work().eventCount <= MAX_EVENTS_BEFORE_PIPELINING);
   }
 
-  boolean limitsPipelining(Work work) {
-    return work.eventCount > MAX_EVENTS_BEFORE_PIPELINING
-        || !work.steps.isEmpty()
-        || unconfirmed.size() >= MAX_UNCONFIRMED_BATCHES / 2;
-  }
-
   /** Moves queued work to running. */
   Work startWork() {
     checkState(state == State.READY, "Cannot build domain=%s in state=%s", domain, state);

@@ -1,16 +1,16 @@
-package io.sablewire.store;
+package io.sablewire.edge;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-class AcceptedRangeTest {
+final class VerdictReaderTest {
   @ParameterizedTest
   @CsvSource({"10, 11, true", "19, 20, true", "9, 15, false", "15, 21, false", "15, 15, false"})
-  void containsOnlyAnAppendThatBeganAfterTheLastRejection(
+  void acceptsOnlyAnAppendThatBeganAfterTheLastRejection(
       long positionBefore, long appendPosition, boolean expected) {
-    assertThat(new AcceptedRange(10, 20).containsAppend(positionBefore, appendPosition))
+    assertThat(VerdictReader.isRangeAccepted(10, 20, positionBefore, appendPosition))
         .isEqualTo(expected);
   }
 }
