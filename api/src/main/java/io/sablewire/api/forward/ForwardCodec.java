@@ -20,6 +20,7 @@ import io.sablewire.api.write.WriteResult;
 import io.sablewire.api.write.ZoneTarget;
 import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.Change;
+import io.sablewire.core.model.Charge;
 import io.sablewire.core.model.DnsName;
 import io.sablewire.core.model.DomainVersion;
 import io.sablewire.core.model.NameKey;
@@ -47,7 +48,7 @@ import java.util.function.Supplier;
  * enums that it holds, needs a new {@link #PATH}: nodes of different versions then do not connect.
  */
 final class ForwardCodec {
-  static final String PATH = "/v1/forwarded-writes/5";
+  static final String PATH = "/v1/forwarded-writes/6";
 
   private static final int MAX_PATCH_COUNT = 16;
   private static final int MAX_RDATA_BYTES = 4096;
@@ -167,7 +168,10 @@ final class ForwardCodec {
     writeList(output, change.names(), name -> writeBytes(output, name.bytes().array()));
     writeList(output, change.types(), output::writeShort);
     writeList(output, change.settingNames(), name -> writeText(output, name));
-    if (change.kind() != Change.Kind.EDIT_RECORDS) {
+    if (change.kind() == Change.Kind.EDIT_RECORDS) {
+      writeText(output, result.charge().account());
+      output.writeInt(result.charge().valueBytes());
+    } else {
       ZoneRow row = requireNonNull(result.row());
       writeText(output, row.zone().status().toString());
       writeText(output, row.zone().settings().toString());
@@ -190,7 +194,8 @@ final class ForwardCodec {
             readList(input, input::readUnsignedShort),
             readList(input, () -> readText(input)));
     if (change.kind() == Change.Kind.EDIT_RECORDS) {
-      return new WriteResult(change, null, List.of());
+      Charge charge = new Charge(readText(input), change.names().size(), input.readInt());
+      return new WriteResult(change, null, List.of(), List.of(), charge);
     }
     Zone zone =
         new Zone(

@@ -5,12 +5,12 @@ import com.google.common.base.Ticker;
 import com.google.common.collect.EvictingQueue;
 import com.google.common.math.Quantiles;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
-import io.sablewire.api.overload.Flow;
 import io.sablewire.api.overload.OverloadPolicy;
 import io.sablewire.api.write.WriteException;
 import io.sablewire.api.write.WriteRequest;
 import io.sablewire.api.write.WriteResult;
 import io.sablewire.api.write.ZoneWriter;
+import io.sablewire.core.build.StoreReader;
 import io.sablewire.core.model.Change;
 import io.sablewire.runtime.LatencyHistogram;
 import io.sablewire.runtime.Timeouts;
@@ -80,8 +80,8 @@ public final class PropagationSampler implements ZoneWriter {
     if (!isTargeted(request)) {
       return delegate.submit(request);
     }
-    Flow flow = request.getFlow();
-    if (overload.shouldRefuseChange(flow)) {
+    String account = overload.findPayingAccount(request.getFlow());
+    if (overload.shouldRefuseChange(account)) {
       return CompletableFuture.failedFuture(
           new WriteException(
               WriteException.Reason.OVERLOADED,
@@ -94,17 +94,10 @@ public final class PropagationSampler implements ZoneWriter {
         result.whenComplete(
             (saved, error) -> {
               if (error == null) {
-                overload.recordSavedChange(flow, request.getEventCount());
-              }
-              if (entry == null) {
-                return;
-              }
-              if (error == null) {
-                waitingWrites.markSaved(entry);
-                measureChange(saved.change(), startNanos, entry);
-              } else if (isOutage(error)) {
+                recordSavedChange(account, saved, startNanos, entry);
+              } else if (entry != null && isOutage(error)) {
                 waitingWrites.removeFailedWrite(entry);
-              } else {
+              } else if (entry != null) {
                 waitingWrites.removeWrite(entry);
               }
             });
@@ -165,16 +158,36 @@ public final class PropagationSampler implements ZoneWriter {
         && nextSampleNanos.compareAndSet(nextNanos, nowNanos + SAMPLE_INTERVAL.toNanos());
   }
 
-  private void measureChange(Change change, long startNanos, WaitingWrites.Entry entry) {
-    OverloadPolicy.Completion sample = overload.startBacklogSample();
+  /** {@code entry} is null unless the change's latency is measured. */
+  private void recordSavedChange(
+      String account, WriteResult saved, long startNanos, WaitingWrites.@Nullable Entry entry) {
+    Change change = saved.change();
+    OverloadPolicy.Completion sample =
+        overload.recordSavedChange(account, change.zoneId(), saved.charge(), entry != null);
+    if (sample == null) {
+      return;
+    }
     long version = change.version().number();
-    var _ =
+    CompletableFuture<StoreReader.Result> applied =
         store
             .awaitVersion(change.domain(), version, TIMEOUT)
             .whenComplete(
                 (result, error) ->
                     sample.reportOutcome(
-                        error == null && result.states().getFirst().version().number() >= version))
+                        error == null && result.states().getFirst().version().number() >= version));
+    if (entry != null) {
+      waitingWrites.markSaved(entry);
+      measureChange(change, applied, startNanos, entry);
+    }
+  }
+
+  private void measureChange(
+      Change change,
+      CompletableFuture<StoreReader.Result> applied,
+      long startNanos,
+      WaitingWrites.Entry entry) {
+    var _ =
+        applied
             .thenCompose(
                 result ->
                     switch (result.states().getFirst().getProgress(change)) {

@@ -7,12 +7,16 @@ import com.google.common.collect.Multisets;
 import com.google.common.primitives.Longs;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Bounds the events that this node has saved and the edge store has not applied. One sampled change
- * stands for the group of events saved since the previous sample. While the store applies nothing,
- * every write is admitted, because the change log exists to bridge such outages. Thread-safe. See
- * journal/overload.md.
+ * Bounds the weight of the changes that this node has saved and the edge store has not applied. One
+ * sampled change stands for the group of changes saved since the previous sample. Builders delay
+ * only a heavy account's own changes, so such an account has its own samples and groups. While the
+ * store applies nothing, every write is admitted, because the change log exists to bridge such
+ * outages. Thread-safe. See journal/overload.md.
  */
 final class BacklogLimiter {
   private static final long SECOND_NANOS = Duration.ofSeconds(1).toNanos();
@@ -30,22 +34,33 @@ final class BacklogLimiter {
   /** For this long after a lag begins, the recent seconds may include idle time or a failover. */
   private static final long LAG_ONSET_NANOS = Duration.ofSeconds(4).toNanos();
 
-  private static final long MIN_EVENT_LIMIT = 20_000;
+  private static final long MIN_WEIGHT_LIMIT = 20_000;
 
-  /** Saved events by account, which count as applied when the group's sample is. */
-  record Group(Multiset<String> events, long savedNanos, long earlierAppliedCount) {}
+  /** An account that saves this much between two samples is heavy. */
+  private static final int HEAVY_WEIGHT = 256;
+
+  private static final long HEAVY_SAMPLE_INTERVAL_NANOS = Duration.ofMillis(50).toNanos();
+
+  /** An account without a further sample in this time is no longer heavy. */
+  private static final long HEAVY_TIMEOUT_NANOS = Duration.ofSeconds(1).toNanos();
+
+  private static final int MAX_HEAVY_ACCOUNTS = 16;
+
+  /** Saved weight by account, which count as applied when the group's sample is. */
+  record Group(Multiset<String> weights, long savedNanos, long earlierAppliedCount) {}
 
   private final Ticker ticker;
   private final long startNanos;
   private final Multiset<String> backlog = HashMultiset.create();
   // A ring, whose newest element is that of currentSecond.
   private final long[] appliedCountsBySecond = new long[LIMIT_SECONDS];
-  private Multiset<String> ungroupedEvents = HashMultiset.create();
+  private final Multiset<String> ungroupedWeights = HashMultiset.create();
+  private final Map<String, Long> sampleNanosByHeavyAccount = new HashMap<>();
   private long currentSecond;
   private long lagStartNanos;
   private long lagEndNanos;
   private long appliedCount;
-  // The events applied per second while the last late group waited.
+  // The weight applied per second while the last late group waited.
   private long saturatedRate;
   private volatile long limitEndNanos;
 
@@ -62,7 +77,7 @@ final class BacklogLimiter {
       return true;
     }
     synchronized (this) {
-      long limit = Math.max(MIN_EVENT_LIMIT, estimateCapacity());
+      long limit = Math.max(MIN_WEIGHT_LIMIT, estimateCapacity());
       return backlog.count(account) < limit - backlog.size()
           || !SenderFilter.hasMeanShare(backlog, account);
     }
@@ -76,21 +91,40 @@ final class BacklogLimiter {
         : Arrays.stream(appliedCountsBySecond).sum();
   }
 
-  synchronized void recordSaved(String account, int eventCount) {
-    backlog.add(account, eventCount);
-    ungroupedEvents.add(account, eventCount);
-  }
-
-  /** Returns the events saved since the last call. The caller must release the group. */
-  synchronized Group closeGroup() {
-    Group group = new Group(ungroupedEvents, ticker.read(), appliedCount);
-    ungroupedEvents = HashMultiset.create();
-    return group;
+  /**
+   * Counts a change. Returns a group if the change is a sample, as {@code isSampled} or a heavy
+   * account demands. The caller must then release the group.
+   */
+  synchronized @Nullable Group recordSaved(String account, int weight, boolean isSampled) {
+    backlog.add(account, weight);
+    boolean isHeavy = ungroupedWeights.add(account, weight) + weight >= HEAVY_WEIGHT;
+    if (!isSampled && !isHeavy) {
+      return null;
+    }
+    long nowNanos = ticker.read();
+    Long sampleNanos = sampleNanosByHeavyAccount.get(account);
+    if (isHeavy
+        && (sampleNanos == null
+            ? sampleNanosByHeavyAccount.size() < MAX_HEAVY_ACCOUNTS
+            : nowNanos - sampleNanos >= HEAVY_SAMPLE_INTERVAL_NANOS)) {
+      sampleNanosByHeavyAccount.put(account, nowNanos);
+    } else if (!isSampled) {
+      return null;
+    }
+    Multiset<String> weights = HashMultiset.create();
+    if (isSampled) {
+      sampleNanosByHeavyAccount.values().removeIf(nanos -> nowNanos - nanos > HEAVY_TIMEOUT_NANOS);
+      weights.addAll(
+          Multisets.filter(ungroupedWeights, key -> !sampleNanosByHeavyAccount.containsKey(key)));
+    }
+    weights.setCount(account, ungroupedWeights.count(account));
+    Multisets.removeOccurrences(ungroupedWeights, weights);
+    return new Group(weights, nowNanos, appliedCount);
   }
 
   /** {@code isApplied} is false if the sample failed or timed out. */
   synchronized void releaseGroup(Group group, boolean isApplied) {
-    Multisets.removeOccurrences(backlog, group.events());
+    Multisets.removeOccurrences(backlog, group.weights());
     if (!isApplied) {
       return;
     }
@@ -100,8 +134,8 @@ final class BacklogLimiter {
     while (currentSecond < second) {
       appliedCountsBySecond[Math.floorMod(++currentSecond, LIMIT_SECONDS)] = 0;
     }
-    appliedCountsBySecond[Math.floorMod(second, LIMIT_SECONDS)] += group.events().size();
-    appliedCount += group.events().size();
+    appliedCountsBySecond[Math.floorMod(second, LIMIT_SECONDS)] += group.weights().size();
+    appliedCount += group.weights().size();
     long delayNanos = nowNanos - group.savedNanos();
     if (delayNanos > LATE_GROUP_NANOS) {
       saturatedRate = (appliedCount - group.earlierAppliedCount()) * SECOND_NANOS / delayNanos;
@@ -120,7 +154,7 @@ final class BacklogLimiter {
     limitEndNanos = nowNanos + Math.max(SLOW_GROUP_NANOS, lagEndNanos - nowNanos);
   }
 
-  synchronized int getEventCount() {
+  synchronized int getWeight() {
     return backlog.size();
   }
 }

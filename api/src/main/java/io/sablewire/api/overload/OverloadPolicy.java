@@ -2,17 +2,22 @@ package io.sablewire.api.overload;
 
 import static io.sablewire.runtime.Counters.registerCounter;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.base.Ticker;
 import io.netty.channel.Channel;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.sablewire.core.model.Charge;
 import io.sablewire.core.model.Labels;
+import io.sablewire.core.queue.Weights;
 import io.vertx.core.Context;
 import io.vertx.core.Vertx;
 import java.net.InetAddress;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +31,8 @@ import org.jspecify.annotations.Nullable;
 public final class OverloadPolicy {
   /** The memory of the admitted writes of all shards. */
   public static final long MAX_WRITE_BYTES = Runtime.getRuntime().maxMemory() / 3;
+
+  private static final int MAX_CACHED_ZONES = 50_000;
 
   /** The receive queue of a one-second burst drains sooner. */
   private static final long DATAGRAM_OVERLOAD_NANOS = Duration.ofMillis(1500).toNanos();
@@ -49,6 +56,9 @@ public final class OverloadPolicy {
   private final Counter refusals;
   private final HandshakeShedder handshakes;
   private final BacklogLimiter backlog;
+  // The zones that the operator has written to recently.
+  private final Cache<Long, String> accountsByZoneId =
+      Caffeine.newBuilder().maximumSize(MAX_CACHED_ZONES).executor(Runnable::run).build();
 
   // Each shard admits separately, so that one that is down cannot fill the others' capacity.
   private final Map<Integer, AdmissionControl> admissionsByShard = new ConcurrentHashMap<>();
@@ -81,9 +91,10 @@ public final class OverloadPolicy {
         .callback(callback -> callback.call(writeBytes.doubleValue()))
         .register(metrics);
     GaugeWithCallback.builder()
-        .name("sablewire_write_backlog_events")
-        .help("Estimated events that this node has saved and no root edge node has applied")
-        .callback(callback -> callback.call(backlog.getEventCount()))
+        .name("sablewire_write_backlog_weight")
+        .help(
+            "Estimated keys, and units of 256 bytes, that this node has saved and no root has applied")
+        .callback(callback -> callback.call(backlog.getWeight()))
         .register(metrics);
   }
 
@@ -111,22 +122,33 @@ public final class OverloadPolicy {
     return countRefusal(Bottleneck.DATAGRAMS, filter.shouldRefuse(source, lagNanos, nowNanos));
   }
 
-  /** Returns true if the edge store lags behind the saved changes and {@code flow} is a cause. */
-  public boolean shouldRefuseChange(Flow flow) {
-    return countRefusal(Bottleneck.BUILDERS, !backlog.isAdmitted(flow.account()));
+  /**
+   * Returns the account that pays for the writes of {@code flow}. For the operator, that is the
+   * zone's account once this node has saved a change of the zone.
+   */
+  public String findPayingAccount(Flow flow) {
+    return flow.account().equals(Flow.OPERATOR) && flow.target() instanceof Long zoneId
+        ? Objects.requireNonNullElse(accountsByZoneId.getIfPresent(zoneId), Flow.OPERATOR)
+        : flow.account();
   }
 
-  public void recordSavedChange(Flow flow, int eventCount) {
-    backlog.recordSaved(flow.account(), eventCount);
+  /** Returns true if the edge store lags behind the saved changes and the account is a cause. */
+  public boolean shouldRefuseChange(String payingAccount) {
+    return countRefusal(Bottleneck.BUILDERS, !backlog.isAdmitted(payingAccount));
   }
 
   /**
-   * Lets one sampled change stand for those that were saved since the last sample. The caller
-   * reports whether the edge store applied it.
+   * Counts a saved change. It may stand for others as a sample, and always does if {@code
+   * isSampled}. The caller then gets a completion, to report whether the edge store applied it.
    */
-  public Completion startBacklogSample() {
-    BacklogLimiter.Group group = backlog.closeGroup();
-    return isApplied -> backlog.releaseGroup(group, isApplied);
+  public @Nullable Completion recordSavedChange(
+      String payingAccount, long zoneId, Charge charge, boolean isSampled) {
+    if (payingAccount.equals(Flow.OPERATOR)) {
+      accountsByZoneId.put(zoneId, charge.account());
+    }
+    BacklogLimiter.Group group =
+        backlog.recordSaved(payingAccount, Weights.weighCharge(charge), isSampled);
+    return group == null ? null : isApplied -> backlog.releaseGroup(group, isApplied);
   }
 
   /**
@@ -138,15 +160,16 @@ public final class OverloadPolicy {
   public @Nullable Completion tryAdmitWrite(int shardIndex, Cost capacity, Flow flow, Cost cost) {
     AdmissionControl admission =
         admissionsByShard.computeIfAbsent(shardIndex, _ -> new AdmissionControl(capacity, ticker));
+    Flow payingFlow = new Flow(findPayingAccount(flow), flow.target());
     if (countRefusal(
         Bottleneck.DATABASE,
-        writeBytes.get() > MAX_WRITE_BYTES || !admission.tryAcquire(flow, cost))) {
+        writeBytes.get() > MAX_WRITE_BYTES || !admission.tryAcquire(payingFlow, cost))) {
       return null;
     }
     long startNanos = ticker.read();
     writeBytes.addAndGet(cost.byteCount());
     return isSaved -> {
-      admission.release(flow, cost, startNanos, isSaved);
+      admission.release(payingFlow, cost, startNanos, isSaved);
       writeBytes.addAndGet(-cost.byteCount());
     };
   }

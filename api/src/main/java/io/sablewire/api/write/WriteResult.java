@@ -23,7 +23,21 @@ public record WriteResult(
     Change change,
     @Nullable ZoneRow row,
     List<NameRecords> records,
-    List<Change> precedingChanges) {
+    List<Change> precedingChanges,
+    Charge charge) {
+  public WriteResult(
+      Change change,
+      @Nullable ZoneRow row,
+      List<NameRecords> records,
+      List<Change> precedingChanges) {
+    this(
+        change,
+        row,
+        records,
+        precedingChanges,
+        row == null ? Charge.NONE : Charge.of(row.account(), change.names().size(), records));
+  }
+
   public WriteResult(Change change, @Nullable ZoneRow row, List<NameRecords> records) {
     this(change, row, records, List.of());
   }
@@ -35,9 +49,7 @@ public record WriteResult(
 
   /** Returns {@code change} as the change log carries it, with the account and the size. */
   public Change createEvent() {
-    return row == null
-        ? change
-        : change.withCharge(Charge.of(row.account(), change.names().size(), records));
+    return change.withCharge(charge);
   }
 
   public Zone zone() {

@@ -80,8 +80,10 @@ class BacklogLimiterTest {
     simulateLoad(5, 10_000, 20_000, _ -> "product");
     simulateLoad(25, 10_000, 0, _ -> "product");
     assertThat(refusals).isEmpty();
+    // The last changes of a heavy account join a later sample.
+    simulateLoad(2, 0, 0, _ -> "product");
     groups.forEach(group -> limiter.releaseGroup(group, false));
-    assertThat(limiter.getEventCount()).isZero();
+    assertThat(limiter.getWeight()).isZero();
   }
 
   @Test
@@ -92,6 +94,31 @@ class BacklogLimiterTest {
     assertThat(refusals).isEmpty();
   }
 
+  /** Fair builders apply the customer's changes at once, and 10 large ones in each step. */
+  @Test
+  void refusesFewLargeEditsAlthoughEveryLatencySampleIsFast() {
+    long buildBudget = 0;
+    for (int step = 0; step < 60 * STEPS_PER_SECOND; step++) {
+      nowNanos += MILLISECONDS.toNanos(1000 / STEPS_PER_SECOND);
+      for (int index = 0; index < 100; index++) {
+        submitWrite("large", 940, false);
+      }
+      submitWrite("customer", 1, true);
+      limiter.releaseGroup(groups.removeLast(), true);
+      buildBudget += 10 * 940;
+      while (!groups.isEmpty() && groups.getFirst().weights().size() <= buildBudget) {
+        BacklogLimiter.Group group = groups.removeFirst();
+        buildBudget -= group.weights().size();
+        appliedCount += group.weights().size();
+        maxDelayNanos = Math.max(maxDelayNanos, nowNanos - group.savedNanos());
+        limiter.releaseGroup(group, true);
+      }
+    }
+    assertThat(refusals.elementSet()).containsExactly("large");
+    assertThat(maxDelayNanos).isLessThan(MILLISECONDS.toNanos(10_000));
+    assertThat(appliedCount).isGreaterThan(58L * STEPS_PER_SECOND * 10 * 940);
+  }
+
   /** Rates are per second. A customer adds one write in each step. */
   private void simulateLoad(
       int seconds, int offeredRate, int buildRate, IntFunction<String> accounts) {
@@ -99,24 +126,26 @@ class BacklogLimiterTest {
     for (int step = 0; step < seconds * STEPS_PER_SECOND; step++) {
       nowNanos += MILLISECONDS.toNanos(1000 / STEPS_PER_SECOND);
       for (int index = 0; index < offeredRate / STEPS_PER_SECOND; index++) {
-        submitWrite(accounts.apply(index));
+        submitWrite(accounts.apply(index), 1, false);
       }
-      submitWrite("customer");
-      groups.addLast(limiter.closeGroup());
+      submitWrite("customer", 1, true);
       buildBudget += step % batchSteps == 0 ? batchSteps * buildRate / STEPS_PER_SECOND : 0;
-      while (!groups.isEmpty() && groups.getFirst().events().size() <= buildBudget) {
+      while (!groups.isEmpty() && groups.getFirst().weights().size() <= buildBudget) {
         BacklogLimiter.Group group = groups.removeFirst();
-        buildBudget -= group.events().size();
-        appliedCount += group.events().size();
+        buildBudget -= group.weights().size();
+        appliedCount += group.weights().size();
         maxDelayNanos = Math.max(maxDelayNanos, nowNanos - group.savedNanos());
         limiter.releaseGroup(group, true);
       }
     }
   }
 
-  private void submitWrite(String account) {
+  private void submitWrite(String account, int weight, boolean isSampled) {
     if (limiter.isAdmitted(account)) {
-      limiter.recordSaved(account, 1);
+      BacklogLimiter.Group group = limiter.recordSaved(account, weight, isSampled);
+      if (group != null) {
+        groups.addLast(group);
+      }
     } else {
       refusals.add(account);
     }
