@@ -7,6 +7,7 @@ import io.sablewire.core.build.BuildOutcome;
 import io.sablewire.core.build.BuildRequest;
 import io.sablewire.core.queue.BuildTask;
 import io.sablewire.core.queue.GroupSelector;
+import io.sablewire.core.queue.Weights;
 import io.sablewire.core.queue.WorkQueue;
 import io.sablewire.core.store.DomainState;
 import io.sablewire.core.store.EdgeBatch;
@@ -161,8 +162,9 @@ final class BuildWorker implements Node.Task {
     }
   }
 
+  /** A large value counts as several keys. */
   private static int countKeys(BuildOutcome outcome) {
-    return outcome instanceof BuildOutcome.Built built ? built.batch().mutations().size() : 0;
+    return outcome instanceof BuildOutcome.Built built ? Weights.weighBatch(built.batch()) : 0;
   }
 
   private List<BuildOutcome> buildDomains(
