@@ -18,10 +18,12 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A large file that is written within the {@link DiskReserve}. It is flushed in the background as
- * it grows, because one large fsync would delay all others on the disk. Not thread-safe.
+ * it grows, because one large fsync would delay all others on the disk. The writer waits for a
+ * flush that falls behind, so that the next one is no larger (journal/disk-stalls.md). Not
+ * thread-safe.
  */
 final class BulkFile implements DownloadTarget {
-  private static final int FLUSH_BYTES = 32 << 20;
+  private static final int FLUSH_BYTES = 8 << 20;
 
   final Path path;
   final FileChannel channel;
@@ -42,7 +44,7 @@ final class BulkFile implements DownloadTarget {
     if (writtenBytes >= nextCheckBytes) {
       nextCheckBytes = writtenBytes + FLUSH_BYTES;
       reserve.checkSpace(bytes.remaining());
-      if (writtenBytes > 0 && flush.isDone()) {
+      if (writtenBytes > 0) {
         awaitFlush();
         startFlush();
       }
