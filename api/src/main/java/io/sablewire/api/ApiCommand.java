@@ -3,6 +3,7 @@ package io.sablewire.api;
 import com.google.common.base.Ticker;
 import com.google.common.net.HostAndPort;
 import io.sablewire.api.auth.AccountRegistry;
+import io.sablewire.api.auth.ApiToken;
 import io.sablewire.api.auth.Authenticator;
 import io.sablewire.api.auth.RevocationLog;
 import io.sablewire.api.auth.RevocationReconciler;
@@ -156,6 +157,7 @@ public final class ApiCommand implements Callable<Integer> {
               "record-counter-" + shard.getIndex(), new RecordCounter(shard)::runCounting);
         });
     OverloadPolicy overload = new OverloadPolicy(Ticker.systemTicker(), node.getMetrics());
+    ApiToken apiToken = ApiToken.startRefresh(node, accounts);
     PropagationSampler writer =
         new PropagationSampler(
             forwardOptions.startForwarding(
@@ -163,6 +165,7 @@ public final class ApiCommand implements Callable<Integer> {
                 nodeOptions,
                 database,
                 authenticator,
+                apiToken,
                 WritePath.start(
                     node,
                     database,
@@ -170,6 +173,7 @@ public final class ApiCommand implements Callable<Integer> {
                     store,
                     writeOptions,
                     overload,
+                    apiToken,
                     shard ->
                         forwardOptions.ownsShard(
                             nodeOptions, database.getPartitionMap(), shard.getIndex()))),

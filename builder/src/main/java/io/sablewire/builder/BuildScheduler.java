@@ -12,6 +12,8 @@ import io.sablewire.core.plan.BuildScope;
 import io.sablewire.core.queue.WorkQueue;
 import io.sablewire.core.store.DomainState;
 import io.sablewire.runtime.KafkaTopics;
+import java.time.Duration;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -86,6 +88,23 @@ public final class BuildScheduler {
     while (!ownsPartitionOf(shardIndex)) {
       wait();
     }
+  }
+
+  /** Returns {@link #listOwnedLogicalPartitions} as a set. */
+  BitSet getLogicalPartitions() {
+    BitSet partitions = new BitSet();
+    listOwnedLogicalPartitions().forEach(partitions::set);
+    return partitions;
+  }
+
+  /** Returns {@link #getLogicalPartitions} once it may differ from {@code known}, or on timeout. */
+  @SuppressWarnings("WaitNotInLoop") // An early return is harmless.
+  synchronized BitSet awaitLogicalPartitions(BitSet known, Duration timeout)
+      throws InterruptedException {
+    if (getLogicalPartitions().equals(known)) {
+      wait(timeout.toMillis());
+    }
+    return getLogicalPartitions();
   }
 
   public boolean isOwned(DnsName domain) {
@@ -163,8 +182,14 @@ public final class BuildScheduler {
                                         event.change(), event.partition(), event.offset()))));
   }
 
-  /** Adds the hints of one shard that are for owned domains of that shard. */
-  void addHints(int shardIndex, List<Change> changes) {
+  /** Adds the hints that are for owned domains, under one lock for each shard. */
+  void addHints(List<Change> changes) {
+    changes.stream()
+        .collect(Collectors.groupingBy(change -> routes.getShardIndex(change.domain())))
+        .forEach(this::addShardHints);
+  }
+
+  private void addShardHints(int shardIndex, List<Change> changes) {
     queues
         .get(shardIndex)
         .run(

@@ -186,7 +186,7 @@ final class BuildWorker implements Node.Task {
                     () ->
                         readsStandby
                             ? pool.snapshots().openPreferringStandby(shard)
-                            : pool.snapshots().openOnPrimary(shard)));
+                            : pool.snapshots().openUnconfirmed(shard)));
   }
 
   private void completeBuilds(

@@ -1,5 +1,6 @@
 package io.sablewire.builder;
 
+import com.google.common.net.HostAndPort;
 import io.sablewire.builder.audit.AuditOptions;
 import io.sablewire.builder.audit.Auditor;
 import io.sablewire.builder.staging.StagingScheduler;
@@ -7,6 +8,7 @@ import io.sablewire.changelog.ChangeLogProducer;
 import io.sablewire.core.build.BatchBuilder;
 import io.sablewire.core.queue.WorkQueue;
 import io.sablewire.core.store.EdgeBatch;
+import io.sablewire.runtime.AdminSockets;
 import io.sablewire.runtime.KafkaOptions;
 import io.sablewire.runtime.Node;
 import io.sablewire.runtime.NodeOptions;
@@ -17,11 +19,13 @@ import io.sablewire.store.StoreOptions;
 import io.sablewire.zonedb.DatabaseOptions;
 import io.sablewire.zonedb.Shard;
 import io.sablewire.zonedb.ZoneDatabase;
+import io.sablewire.zonedb.query.AccountStore;
 import io.sablewire.zonedb.snapshot.SnapshotSource;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Semaphore;
 import java.util.function.LongSupplier;
@@ -111,7 +115,12 @@ public final class BuilderCommand implements Callable<Integer> {
       pools.add(pool);
       node.startThread(poolName + "-confirm", pool.appender());
     }
-    database.addShardListener(shard -> startShardThreads(node, shard, scheduler, pools, metrics));
+    database.addShardListener(shard -> startShardThreads(node, shard, scheduler, pools));
+    subscribeToHints(
+        node,
+        database,
+        scheduler,
+        new HintListener(scheduler, builder.getReplicatedVersions(), metrics));
     staging.startThreads(node);
     Auditor.startThreads(
         node, database, client, store::readLatest, log, scheduler, metrics, auditOptions);
@@ -132,13 +141,20 @@ public final class BuilderCommand implements Callable<Integer> {
     node.startThread("change-consumer", consumer);
   }
 
+  private void subscribeToHints(
+      Node node, ZoneDatabase database, BuildScheduler scheduler, HintListener listener) {
+    AdminSockets sockets = new AdminSockets(node.getVertx(), nodeOptions.getTlsFiles());
+    AccountStore accounts = new AccountStore(database);
+    for (HostAndPort address : Set.copyOf(options.apiAddresses)) {
+      node.startThread(
+          "hints-" + address,
+          new HintSubscription(address, sockets, accounts, scheduler, listener::queueHints));
+    }
+  }
+
   /** The threads wait, and open no connection, until this builder has work for the shard. */
   private void startShardThreads(
-      Node node,
-      Shard shard,
-      BuildScheduler scheduler,
-      List<BuildWorker.Pool> pools,
-      BuilderMetrics metrics) {
+      Node node, Shard shard, BuildScheduler scheduler, List<BuildWorker.Pool> pools) {
     ShardQueue queue =
         new ShardQueue(
             new WorkQueue(options.getPlanner(), System::nanoTime),
@@ -152,6 +168,5 @@ public final class BuilderCommand implements Callable<Integer> {
             new BuildWorker(pool, shard, queue, standbys));
       }
     }
-    node.startThread("hint-" + shard.getIndex(), new HintListener(shard, scheduler, metrics));
   }
 }

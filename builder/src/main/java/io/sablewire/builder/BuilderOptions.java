@@ -1,8 +1,11 @@
 package io.sablewire.builder;
 
+import com.google.common.net.HostAndPort;
 import io.sablewire.core.build.BuildLimits;
 import io.sablewire.core.plan.BuildPlanner;
+import io.sablewire.runtime.AddressConverter;
 import io.sablewire.runtime.UsageException;
+import java.util.List;
 import java.util.stream.IntStream;
 import picocli.CommandLine.Option;
 
@@ -15,6 +18,16 @@ final class BuilderOptions {
     PRIMARY,
     STANDBY
   }
+
+  @Option(
+      names = "--api-peers",
+      split = ",",
+      paramLabel = "HOST:PORT",
+      converter = AddressConverter.class,
+      description =
+          "Admin addresses of all API nodes, which send this builder their commits ahead of the"
+              + " change log. Default: none, so only the change log starts builds.")
+  List<HostAndPort> apiAddresses = List.of();
 
   @Option(
       names = "--workers",

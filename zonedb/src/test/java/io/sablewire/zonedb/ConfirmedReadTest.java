@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -81,6 +82,21 @@ class ConfirmedReadTest {
     assertThat(call).isNotDone();
     standby.start();
     assertThat(call.get(60, SECONDS)).isEqualTo(1L);
+  }
+
+  @Test
+  void confirmsAnUnconfirmedSnapshotOnlyOnRequest() throws Exception {
+    try (PostgresSnapshot snapshot = SNAPSHOTS.openUnconfirmed(shard)) {
+      exposeUnreplicatedCommit();
+      snapshot.readDomain(DnsName.parse("example.com."));
+
+      FutureTask<Object> call = startCall(Executors.callable(snapshot::confirmReads));
+      await().atMost(TIMEOUT).until(() -> call.isDone() || !listWaitingPids().isEmpty());
+
+      assertThat(call).isNotDone();
+      standby.start();
+      call.get(60, SECONDS);
+    }
   }
 
   @Test

@@ -6,8 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import com.google.common.collect.Lists;
-import io.sablewire.zonedb.HintChannel.Hint;
 import java.net.InetAddress;
 import java.net.NetworkInterface;
 import java.nio.file.Files;
@@ -15,13 +13,9 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.FutureTask;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -165,40 +159,6 @@ class ShardTest {
             + primary.enableTls();
     try (Shard shard = ZoneDatabase.open(List.of(url)).getShards().getFirst()) {
       waitUntilConnected(shard);
-    }
-  }
-
-  @Test
-  void deliversEveryHintInOrderOverTls() throws Exception {
-    primary.enableTls();
-    try (Shard shard = openShard("?sslmode=require", primary)) {
-      waitUntilConnected(shard);
-      List<Hint> received = new CopyOnWriteArrayList<>();
-      CountDownLatch listening = new CountDownLatch(1);
-      FutureTask<Void> listener =
-          new FutureTask<>(
-              () -> {
-                HintChannel.receiveHints(
-                    shard,
-                    hints -> {
-                      received.addAll(hints);
-                      listening.countDown();
-                    });
-                return null;
-              });
-      Thread.ofPlatform().daemon().start(listener);
-      listening.await();
-      // Groups of several TLS records, which arrive in parts.
-      List<Hint> hints =
-          IntStream.range(0, 500)
-              .mapToObj(index -> new Hint(Instant.ofEpochSecond(index), "x".repeat(15 * index)))
-              .toList();
-      for (List<Hint> group : Lists.partition(hints, 10)) {
-        HintChannel.sendHints(shard, group);
-      }
-      await().atMost(TIMEOUT).until(() -> received.size() >= hints.size());
-      assertThat(received).isEqualTo(hints);
-      listener.cancel(true);
     }
   }
 

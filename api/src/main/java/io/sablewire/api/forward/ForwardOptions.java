@@ -1,7 +1,5 @@
 package io.sablewire.api.forward;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.net.HostAndPort;
 import io.sablewire.api.auth.Authenticator;
 import io.sablewire.api.write.ArrivalClock;
@@ -9,29 +7,18 @@ import io.sablewire.api.write.GroupCommitWriter;
 import io.sablewire.api.write.ZoneWriter;
 import io.sablewire.core.model.PartitionMap;
 import io.sablewire.runtime.AddressConverter;
-import io.sablewire.runtime.Backoff;
 import io.sablewire.runtime.Node;
 import io.sablewire.runtime.NodeOptions;
 import io.sablewire.runtime.Token;
-import io.sablewire.zonedb.SqlErrors;
 import io.sablewire.zonedb.ZoneDatabase;
-import io.sablewire.zonedb.query.AccountStore;
-import java.sql.SQLException;
-import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Option;
 
 /** The flags with which API nodes divide the logical partitions among themselves. */
 public final class ForwardOptions {
-  private static final Logger LOG = LoggerFactory.getLogger(ForwardOptions.class);
-  private static final Duration TOKEN_REFRESH_INTERVAL = Duration.ofSeconds(10);
-
   @Option(
       names = "--api-peers",
       split = ",",
@@ -69,20 +56,8 @@ public final class ForwardOptions {
       NodeOptions options,
       ZoneDatabase database,
       Authenticator authenticator,
-      GroupCommitWriter localWriter)
-      throws InterruptedException {
-    AccountStore accounts = new AccountStore(database);
-    AtomicReference<Token> latestToken = new AtomicReference<>(awaitToken(accounts));
-    // A shard 0 that replaces a lost one has another token.
-    node.startThread(
-        "api-token",
-        () -> {
-          while (true) {
-            Thread.sleep(TOKEN_REFRESH_INTERVAL);
-            latestToken.set(awaitToken(accounts));
-          }
-        });
-    Supplier<Token> token = () -> requireNonNull(latestToken.get());
+      Supplier<Token> token,
+      GroupCommitWriter localWriter) {
     // After a pause, a write's cancellation may still be unread behind it.
     BooleanSupplier isReady = () -> node.isReady() && !ArrivalClock.getShared().isDraining();
     new ForwardServer(localWriter, token, isReady, authenticator::createTokenCheck)
@@ -100,19 +75,5 @@ public final class ForwardOptions {
         authenticator.isRecentlyPatched(request.guard().credential())
             ? localWriter.submit(request)
             : forwardingWriter.submit(request);
-  }
-
-  private static Token awaitToken(AccountStore accounts) throws InterruptedException {
-    Backoff backoff = new Backoff(Duration.ofMillis(100), Duration.ofSeconds(1));
-    while (true) {
-      try {
-        return new Token(accounts.readApiToken());
-      } catch (SQLException e) {
-        if (!SqlErrors.isTransient(e)) {
-          LOG.warn("Cannot read the API nodes' token; retrying: {}", e.toString());
-        }
-        backoff.sleep();
-      }
-    }
   }
 }

@@ -7,12 +7,10 @@ import io.sablewire.api.write.WriteException.Reason;
 import io.sablewire.api.write.WriteResult;
 import io.sablewire.api.write.ZoneWriter;
 import io.sablewire.core.model.Bytes;
-import io.sablewire.runtime.Problems;
+import io.sablewire.runtime.AdminSockets;
 import io.sablewire.runtime.Token;
-import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.ServerWebSocket;
 import io.vertx.ext.web.Router;
-import io.vertx.ext.web.RoutingContext;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -38,16 +36,7 @@ record ForwardServer(
   private static final long LINGER_MILLIS = 1;
 
   void registerRoute(Router adminRouter) {
-    adminRouter.get(ForwardCodec.PATH).handler(this::upgradeRequest);
-  }
-
-  private void upgradeRequest(RoutingContext context) {
-    String header = context.request().getHeader(HttpHeaders.AUTHORIZATION);
-    if (token.get().matches(Token.parseBearerHeader(header))) {
-      context.request().toWebSocket().onSuccess(this::serveSocket);
-    } else {
-      Problems.sendProblem(context.response(), 401, "The token of the API nodes is required");
-    }
+    AdminSockets.registerRoute(adminRouter, ForwardCodec.PATH, token, this::serveSocket);
   }
 
   private void serveSocket(ServerWebSocket socket) {

@@ -1,17 +1,13 @@
 package io.sablewire.api.forward;
 
 import com.google.common.net.HostAndPort;
+import io.sablewire.runtime.AdminSockets;
 import io.sablewire.runtime.TlsFiles;
 import io.sablewire.runtime.Token;
 import io.vertx.core.Context;
 import io.vertx.core.Future;
 import io.vertx.core.Vertx;
-import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.WebSocket;
-import io.vertx.core.http.WebSocketClient;
-import io.vertx.core.http.WebSocketClientOptions;
-import io.vertx.core.http.WebSocketConnectOptions;
-import io.vertx.core.net.OpenSSLEngineOptions;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -27,32 +23,19 @@ record Peers(
     List<HostAndPort> addresses,
     HostAndPort self,
     Context context,
-    WebSocketClient client,
+    AdminSockets sockets,
     Supplier<Token> token) {
-  private static final int MAX_CONNECTIONS = 1024;
-
   static Peers create(
       List<HostAndPort> addresses,
       HostAndPort self,
       Vertx vertx,
       Optional<TlsFiles> tls,
       Supplier<Token> token) {
-    WebSocketClientOptions options =
-        new WebSocketClientOptions()
-            .setMaxConnections(MAX_CONNECTIONS)
-            .setClosingTimeout(1)
-            .setConnectTimeout((int) PeerChannel.STALL_TIMEOUT.toMillis());
-    if (tls.isPresent()) {
-      options.setSsl(true).setTrustOptions(tls.get().createTrustOptions());
-      if (OpenSSLEngineOptions.isAvailable()) {
-        options.setSslEngineOptions(new OpenSSLEngineOptions());
-      }
-    }
     return new Peers(
         sortAddresses(addresses),
         self,
         vertx.getOrCreateContext(),
-        vertx.createWebSocketClient(options),
+        new AdminSockets(vertx, tls),
         token);
   }
 
@@ -68,12 +51,6 @@ record Peers(
   }
 
   Future<WebSocket> connect(HostAndPort address) {
-    return client.connect(
-        new WebSocketConnectOptions()
-            .setHost(address.getHost())
-            .setPort(address.getPort())
-            .setURI(ForwardCodec.PATH)
-            .setTimeout(PeerChannel.STALL_TIMEOUT.multipliedBy(2).toMillis())
-            .putHeader(HttpHeaders.AUTHORIZATION, token.get().toBearerHeader()));
+    return sockets.connect(address, ForwardCodec.PATH, token.get());
   }
 }

@@ -17,13 +17,6 @@ public final class WriteOptions {
       description = "Least time for which zones' histories are kept, in ISO 8601 (default: P7D).")
   Duration historyRetention = Duration.ofDays(7);
 
-  @Option(
-      names = "--hint-rate",
-      paramLabel = "N",
-      description =
-          "Up to this many changes a second, each is also sent to builders directly; 0 for none (default: ${DEFAULT-VALUE}).")
-  int hintsPerSecond = 2000;
-
   // PT0.012S saves a third of a cluster's CPU time at 920 changes a second. It is not the default
   // because it adds 3 ms at p50 and 5 ms at p99: set it where cores matter more
   // (journal/steady-cpu.md).

@@ -7,6 +7,7 @@ import io.sablewire.changelog.ChangeLogProducer;
 import io.sablewire.changelog.KafkaOffsetReader;
 import io.sablewire.runtime.KafkaOptions;
 import io.sablewire.runtime.Node;
+import io.sablewire.runtime.Token;
 import io.sablewire.runtime.UsageException;
 import io.sablewire.store.StoreClient;
 import io.sablewire.zonedb.Shard;
@@ -14,6 +15,7 @@ import io.sablewire.zonedb.ZoneDatabase;
 import io.sablewire.zonedb.history.HistoryBlocks;
 import io.sablewire.zonedb.write.ActivationIntents;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /** Starts the write path of an API node. */
 public final class WritePath {
@@ -27,6 +29,7 @@ public final class WritePath {
       StoreClient store,
       WriteOptions options,
       OverloadPolicy overload,
+      Supplier<Token> apiToken,
       Predicate<Shard> ownsShard)
       throws InterruptedException {
     if (options.historyRetention.toSeconds() < 1) {
@@ -55,12 +58,12 @@ public final class WritePath {
             node.startThread(
                 "history-expiry-" + shard.getIndex(),
                 new HistoryBlocks(shard, options.historyRetention)::runExpiry));
+    HintServer hints = new HintServer();
+    hints.registerRoute(node.getAdminRouter(), apiToken);
     return node.closeOnShutdown(
         new GroupCommitWriter(
             database,
-            options.hintsPerSecond > 0
-                ? new HintSender(node, database, options.hintsPerSecond).addHints(log)
-                : log,
+            hints.addHints(log),
             node.getMetrics(),
             overload,
             GroupCommitWriter.Limits.createDefault(database.getShards().size())

@@ -21,6 +21,7 @@ public final class BatchBuilder {
   private final BuildLimits limits;
   private final StoreReader store;
   private final LongSupplier batchIds;
+  private final ReplicatedVersions replicatedVersions = new ReplicatedVersions();
 
   /** {@code batchIds} must return values that are non-zero and unique across all builders. */
   public BatchBuilder(
@@ -31,14 +32,19 @@ public final class BatchBuilder {
     this.batchIds = batchIds;
   }
 
+  public ReplicatedVersions getReplicatedVersions() {
+    return replicatedVersions;
+  }
+
   /**
    * Builds distinct domains of one shard and returns their outcomes in order. A failed read throws.
    * Every batch is valid and fits the edge log.
    *
    * @param minPosition an edge-log position that includes every batch that this builder has
    *     confirmed or built on
-   * @param snapshots opens a new database snapshot. The caller closes it at the next call or after
-   *     this method, so that a batch need not wait for the end of the transaction.
+   * @param snapshots opens a new database snapshot, which may be unconfirmed. The caller closes it
+   *     at the next call or after this method, so that a batch need not wait for the end of the
+   *     transaction.
    */
   public List<BuildOutcome> buildDomains(
       List<BuildRequest> requests, long minPosition, Supplier<? extends ZoneSnapshot> snapshots) {
@@ -99,7 +105,12 @@ public final class BatchBuilder {
       long minPosition) {
     StoredValues stored = new StoredValues(store, minPosition, requests, limits.maxReadBytes());
     return new GroupBuild(
-        planner, new DomainLimits(ownerLimits, otherLimits), batchIds, stored, requests);
+        planner,
+        new DomainLimits(ownerLimits, otherLimits),
+        batchIds,
+        stored,
+        replicatedVersions,
+        requests);
   }
 
   private List<BuildOutcome> runGroup(

@@ -26,6 +26,7 @@ import java.util.Objects;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** One attempt to build a group of domains, with each kind of read made once for all of them. */
@@ -45,6 +46,7 @@ final class GroupBuild {
   private final LongSupplier batchIds;
   private final List<BuildRequest> requests;
   private final StoredValues stored;
+  private final ReplicatedVersions replicatedVersions;
   private final @Nullable BuildOutcome[] outcomes;
   // The builds that have no outcome yet, by request index.
   private final Map<Integer, DomainBuild> builds = new LinkedHashMap<>();
@@ -58,6 +60,7 @@ final class GroupBuild {
       DomainLimits attemptLimits,
       LongSupplier batchIds,
       StoredValues stored,
+      ReplicatedVersions replicatedVersions,
       List<BuildRequest> requests) {
     this.planner = planner;
     this.mode = requests.size() == 1 ? requests.getFirst().mode() : BuildMode.SHARED;
@@ -66,6 +69,7 @@ final class GroupBuild {
     this.limits = domainLimits.owner();
     this.batchIds = batchIds;
     this.stored = stored;
+    this.replicatedVersions = replicatedVersions;
     this.requests = requests;
     this.outcomes = new BuildOutcome[requests.size()];
   }
@@ -88,6 +92,11 @@ final class GroupBuild {
     }
     ZoneSnapshot snapshot = snapshots.get();
     List<ZoneSnapshot.DomainRow> rows = snapshot.readDomains(queries, expectedScopes);
+    if (readsStoreFirst
+        || !IntStream.range(0, rows.size())
+            .allMatch(i -> isProvenReplicated(requests.get(i), states.get().get(i), rows.get(i)))) {
+      snapshot.confirmReads();
+    }
     planDomains(snapshot, readsStoreFirst && snapshot.isPrimary(), queries, rows, states.get());
     purgeZones();
     if (mode == BuildMode.SHARED) {
@@ -122,6 +131,19 @@ final class GroupBuild {
           () -> setOutcome(entry.getKey(), entry.getValue().createOutcome(stored, batchIds)));
     }
     return Arrays.stream(outcomes).map(Objects::requireNonNull).toList();
+  }
+
+  /**
+   * Returns whether {@code row} is safe to build even if its server has been replaced, or shows
+   * commits that no standby has. Before a first build, an earlier store may have served a later
+   * version. A snapshot below an event's version may finish that event only if it is current.
+   */
+  private boolean isProvenReplicated(
+      BuildRequest request, DomainState state, ZoneSnapshot.DomainRow row) {
+    return state.version().number() > 0
+        && row.version().number() >= request.eventVersion()
+        && (row.version().equals(state.version())
+            || replicatedVersions.containsVersion(row.domain(), row.version()));
   }
 
   /** Returns whether {@link #run} threw while it built the zone of the domain's owner. */

@@ -23,6 +23,13 @@ public interface ZoneSnapshot extends AutoCloseable {
   boolean isPrimary();
 
   /**
+   * Returns once this snapshot is known to survive a failover, and to hold every commit that was
+   * acknowledged before it. Only a primary's snapshot that was opened as unconfirmed needs it,
+   * after its first read.
+   */
+  void confirmReads();
+
+  /**
    * Reads domains. One that does not exist has {@link DomainVersion#INITIAL} and no zones.
    *
    * @param expectedScopes scopes, by zone id, whose rows may be read in the same round trip. They

@@ -20,5 +20,10 @@ enum Fault {
   FAILING_DOMAINS,
   CORRUPT_KEYS,
   /** Every copy of an image is lost. */
-  LOST_IMAGES
+  LOST_IMAGES,
+  /**
+   * A primary that a failover replaces shows a commit that no standby has, whose product may
+   * publish its event, or lacks the commits of its successor.
+   */
+  DEPOSED_PRIMARIES
 }

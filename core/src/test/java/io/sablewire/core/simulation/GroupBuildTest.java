@@ -26,6 +26,7 @@ import java.util.OptionalLong;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.xbill.DNS.Type;
 
@@ -101,6 +102,75 @@ class GroupBuildTest {
         .isInstanceOf(Mutation.Put.class);
   }
 
+  @Test
+  void skipsTheBarrierIfHintsProveEveryVersion() {
+    createZone(first);
+    createZone(second);
+    addHint(editNames(first, 1, 4));
+    addHint(editNames(second, 1, 4));
+    assertThat(countBarriers()).isZero();
+  }
+
+  @Test
+  void waitsForTheBarrierIfOneVersionHasOnlyAnEvent() {
+    createZone(first);
+    createZone(second);
+    addHint(editNames(first, 1, 4));
+    queue.addEvent(editNames(second, 1, 4), 0, 0);
+    assertThat(countBarriers()).isOne();
+  }
+
+  @Test
+  void waitsForTheBarrierIfTheSnapshotIsAheadOfTheHint() {
+    createZone(first);
+    addHint(editNames(first, 1, 4));
+    editNames(first, 2, 4);
+    assertThat(countBarriers()).isOne();
+  }
+
+  @Test
+  void waitsForTheBarrierIfTheSnapshotIsBehindAnEvent() {
+    createZone(first);
+    addHint(editNames(first, 1, 4));
+    DomainRevision replaced = database.heads.get(first);
+    queue.addEvent(editNames(first, 2, 4), 0, 0);
+    database.heads.put(first, replaced);
+    assertThat(countBarriers()).isOne();
+  }
+
+  @Test
+  void waitsForTheBarrierInAFirstBuild() {
+    addHint(commitCreation(first));
+    assertThat(countBarriers()).isOne();
+  }
+
+  @Test
+  void waitsForTheBarrierInARepair() {
+    createZone(first);
+    addHint(editNames(first, 1, 4));
+    var _ = queue.addRepair(first, 0, Map.of());
+    assertThat(countBarriers()).isOne();
+  }
+
+  private void addHint(Change change) {
+    builder.getReplicatedVersions().addChanges(List.of(change));
+    queue.addHint(change, 0);
+  }
+
+  /** Builds all queued work as one group. */
+  private int countBarriers() {
+    AtomicInteger barrierCount = new AtomicInteger();
+    ModelSnapshot snapshot = new ModelSnapshot(database, true, 0, random, () -> {});
+    snapshot.confirmation = barrierCount::incrementAndGet;
+    List<BuildTask> tasks = queue.startBuilds(Lane.values());
+    assertThat(
+            builder.buildDomains(
+                tasks.stream().map(BuildTask::getRequest).toList(), 0, () -> snapshot))
+        .isNotEmpty()
+        .hasOnlyElementsOfType(BuildOutcome.Built.class);
+    return barrierCount.get();
+  }
+
   private static NameKey parseName(String name) {
     return DnsName.parse(name).key();
   }
@@ -110,13 +180,18 @@ class GroupBuildTest {
   }
 
   private void createZone(DnsName domain) {
-    long id = database.generateZoneId(domain);
-    generator.commitZone(
-        database.heads.get(domain),
-        Change.Kind.CREATE_ZONE,
-        new DomainRevision.ZoneRevision(id, ZoneStatus.ACTIVE, Map.of(), id, new TreeMap<>()),
-        List.of());
+    commitCreation(domain);
     applyBatch(BuildRequest.of(domain, 0));
+  }
+
+  private Change commitCreation(DnsName domain) {
+    long id = database.generateZoneId(domain);
+    return generator.commitZone(
+            database.heads.get(domain),
+            Change.Kind.CREATE_ZONE,
+            new DomainRevision.ZoneRevision(id, ZoneStatus.ACTIVE, Map.of(), id, new TreeMap<>()),
+            List.of())
+        .change;
   }
 
   private Change editNames(DnsName domain, int nameCount, int rdataBytes) {

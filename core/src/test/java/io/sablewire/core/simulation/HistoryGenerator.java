@@ -84,6 +84,11 @@ final class HistoryGenerator {
     return deleteZone(head, zone);
   }
 
+  /** Commits a product's setting change. {@code head} must have a zone. */
+  DomainRevision commitSettingChange(DomainRevision head) {
+    return updateSetting(head, Kind.UPDATE_SETTINGS, chooseElement(head.zones.values()));
+  }
+
   /** Commits the zone's job, staged or not, or else one that begins now. */
   private DomainRevision importRows(DomainRevision head, ZoneRevision zone) {
     return commitJob(database.jobs.computeIfAbsent(zone.id(), _ -> createJob(head, zone)));

@@ -62,6 +62,11 @@ final class Invariants {
     DomainRevision revision = database.findRevision(state);
     check(
         revision != null && revision.version.equals(state.version()), "KnownVersion", "%s", state);
+    check(
+        !database.unreplicatedTokens.contains(state.version().historyToken()),
+        "OnlyReplicatedCommits",
+        "%s",
+        state);
     check(state.sequence() == previous.sequence() + 1, "GaplessSequence", "%s", state);
     checkHistory(previous, revision);
     checkPhysicalKeys(state, after);

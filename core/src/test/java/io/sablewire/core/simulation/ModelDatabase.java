@@ -17,6 +17,8 @@ final class ModelDatabase {
   // The changes up to these versions are no longer retained.
   final Map<DnsName, Long> droppedVersions = new HashMap<>();
   final Set<DnsName> restoredDomains = new HashSet<>();
+  // The history tokens of commits that only a deposed primary has had.
+  final Set<Long> unreplicatedTokens = new HashSet<>();
   // Reading the rows of these domains fails with an error that is not transient.
   final Set<DnsName> failingDomains = new HashSet<>();
   // By zone id.

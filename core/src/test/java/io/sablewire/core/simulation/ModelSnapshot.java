@@ -39,6 +39,7 @@ final class ModelSnapshot implements ZoneSnapshot {
   private final boolean isPrimary;
   private final Random random;
   private final Runnable beforeRead;
+  Runnable confirmation = () -> {};
 
   /** The snapshot lags by up to {@code maxLag} commits of each domain. */
   ModelSnapshot(
@@ -67,6 +68,11 @@ final class ModelSnapshot implements ZoneSnapshot {
   @Override
   public boolean isPrimary() {
     return isPrimary;
+  }
+
+  @Override
+  public void confirmReads() {
+    confirmation.run();
   }
 
   @Override

@@ -16,6 +16,7 @@ import io.sablewire.core.build.ZoneStager;
 import io.sablewire.core.build.ZoneStep;
 import io.sablewire.core.keys.EdgeKeys;
 import io.sablewire.core.keys.ImageFile;
+import io.sablewire.core.model.Change;
 import io.sablewire.core.model.DnsName;
 import io.sablewire.core.model.InvalidInputException;
 import io.sablewire.core.plan.BuildPlanner;
@@ -120,7 +121,12 @@ final class SimulatedBuilder {
   private void consumeEvents() {
     int hintedOffset = nextOffset + random.nextInt(8);
     if (hintedOffset < simulation.events.size()) {
-      queue.addHint(simulation.events.get(hintedOffset), PARTITION);
+      Change change = simulation.events.get(hintedOffset);
+      // An API node sends a hint only after its commit is replicated.
+      if (!simulation.database.unreplicatedTokens.contains(change.version().historyToken())) {
+        builder.getReplicatedVersions().addChanges(List.of(change));
+        queue.addHint(change, PARTITION);
+      }
     }
     for (int count = random.nextInt(6);
         count > 0 && nextOffset < simulation.events.size();
@@ -158,11 +164,20 @@ final class SimulatedBuilder {
       return builder.buildDomains(
           tasks.stream().map(BuildTask::getRequest).toList(),
           position,
-          () -> simulation.openSnapshot(readsStandby));
+          () ->
+              readsStandby
+                  ? simulation.openSnapshot(true)
+                  : simulation.openUnconfirmedSnapshot(this::receiveEarlyEvent));
     } catch (InvalidInputException e) {
       return Collections.nCopies(
           tasks.size(),
           tasks.size() == 1 ? new BuildOutcome.Failed(e) : new BuildOutcome.NeedsIsolation());
+    }
+  }
+
+  private void receiveEarlyEvent(Change change) {
+    if (simulation.options.bugs().contains(Simulation.PlantedBug.TRUSTS_EVERY_EVENT)) {
+      builder.getReplicatedVersions().addChanges(List.of(change));
     }
   }
 

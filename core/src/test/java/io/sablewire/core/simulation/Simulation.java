@@ -29,6 +29,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.BiPredicate;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 
 /**
@@ -88,11 +89,12 @@ final class Simulation {
     }
   }
 
-  /** Wrong rules of an API node or a stager. */
+  /** Wrong rules of an API node, a builder or a stager. */
   enum PlantedBug {
     TRUSTS_HIGHER_VERSION,
     OMITS_UNCHANGED_NAMES,
-    TREATS_SCAN_AS_ONE_SNAPSHOT
+    TREATS_SCAN_AS_ONE_SNAPSHOT,
+    TRUSTS_EVERY_EVENT
   }
 
   /** An unreachable database or store. */
@@ -286,6 +288,32 @@ final class Simulation {
     interruptRead();
     boolean isStandby = prefersStandby && options.faults().contains(Fault.LAGGING_STANDBYS);
     return new ModelSnapshot(database, !isStandby, isStandby ? 3 : 0, random, this::interruptRead);
+  }
+
+  /** Opens a snapshot on what the builder takes for the primary, without a barrier. */
+  ZoneSnapshot openUnconfirmedSnapshot(Consumer<Change> earlyEventListener) {
+    interruptRead();
+    if (!isInjected(Fault.DEPOSED_PRIMARIES, 20)) {
+      return new ModelSnapshot(database, true, 0, random, this::interruptRead);
+    }
+    countSituation("deposed primary");
+    DomainRevision head = database.heads.get(chooseDomain());
+    boolean hasLostCommit = !head.zones.isEmpty() && random.nextBoolean();
+    if (hasLostCommit) {
+      Change lost = generator.commitSettingChange(head).change;
+      database.unreplicatedTokens.add(lost.version().historyToken());
+      events.add(lost);
+      earlyEventListener.accept(lost);
+    }
+    ModelSnapshot snapshot =
+        new ModelSnapshot(database, true, hasLostCommit ? 0 : 3, random, this::interruptRead);
+    database.heads.put(head.domain, head);
+    snapshot.confirmation =
+        () -> {
+          countSituation("failed barrier");
+          throw new TransientFailure();
+        };
+    return snapshot;
   }
 
   private void interruptRead() {

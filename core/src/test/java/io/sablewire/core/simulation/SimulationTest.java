@@ -66,6 +66,8 @@ class SimulationTest {
               "catch-up round",
               "switch of a held zone",
               "switch without a hold",
+              "deposed primary",
+              "failed barrier",
               "flagged failure",
               "flagged fork",
               "pipelined batch",
@@ -95,6 +97,7 @@ class SimulationTest {
   @CsvSource({
     "TRUSTS_HIGHER_VERSION, RESTORES, NoInSyncAfterFork",
     "OMITS_UNCHANGED_NAMES, UNRELIABLE_EVENTS, ExactBytes",
+    "TRUSTS_EVERY_EVENT, DEPOSED_PRIMARIES, OnlyReplicatedCommits",
     "TREATS_SCAN_AS_ONE_SNAPSHOT, INTERLEAVED_READS, ExactBytes"
   })
   void detectsAPlantedBug(Simulation.PlantedBug bug, Fault fault, String invariant) {

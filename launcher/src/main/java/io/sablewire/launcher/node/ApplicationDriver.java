@@ -85,14 +85,14 @@ record ApplicationDriver(NodeContext context) implements RoleDriver {
       String password = context.readSecret(Secret.DATABASE_PASSWORD);
       flags.putAll("database-url", layout.listDatabaseUrls(password, authority));
       flags.put("store-addresses", rootAddresses);
-    }
-    if (node.role() == Role.API) {
-      flags.put("listen", node.formatAddress("client"));
       flags.put(
           "api-peers",
           layout.findNodes(Role.API).stream()
               .map(peer -> peer.formatAddress("admin"))
               .collect(Collectors.joining(",")));
+    }
+    if (node.role() == Role.API) {
+      flags.put("listen", node.formatAddress("client"));
       if (!Files.exists(context.resolveFile(NodeSpec.FILE_NAME))) {
         flags.put("allow-example-nameservers", true);
       }

@@ -19,14 +19,15 @@ import org.awaitility.core.ConditionFactory;
 import org.junit.jupiter.api.Test;
 import picocli.CommandLine;
 
-/** Without hints, so that only the change log starts builds. */
+/** Builders have no API addresses, and thus no hints, so that only the change log starts builds. */
 class ChangeLogGrowthTest {
   private static final int PARTITION_COUNT = 256;
 
   @Test
   void growsUnderLoadAndKeepsEachBuilderOnOneShard() throws Exception {
     try (TestCluster cluster =
-            TestCluster.start("--small", "--builders=2", "--shards=2", "--set=api:hint-rate=0");
+            TestCluster.start(
+                "--small", "--builders=2", "--shards=2", "--set=builder:api-peers=,");
         EditLoad load = new EditLoad(cluster.readFile())) {
       KafkaOptions kafka = cluster.readFile().createKafkaOptions();
       KafkaTopics.ensureTopics(

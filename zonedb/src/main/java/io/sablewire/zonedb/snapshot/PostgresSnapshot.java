@@ -18,6 +18,7 @@ import io.sablewire.core.model.ZoneTraits;
 import io.sablewire.core.plan.BuildScope;
 import io.sablewire.core.store.LogHead;
 import io.sablewire.zonedb.Pipeline;
+import io.sablewire.zonedb.PrimaryConnection;
 import io.sablewire.zonedb.Rows;
 import io.sablewire.zonedb.Shard;
 import io.sablewire.zonedb.bulk.SegmentStore;
@@ -57,6 +58,7 @@ public final class PostgresSnapshot implements ZoneSnapshot {
   private final Map<Long, Long> importedRowCounts = new HashMap<>();
 
   private ReadAhead readAhead = new ReadAhead();
+  private boolean isConfirmationPending;
 
   /** A domain and its version number. */
   public record ListedDomain(DnsName name, long version) {}
@@ -78,9 +80,28 @@ public final class PostgresSnapshot implements ZoneSnapshot {
     segments = new SegmentStore(connection);
   }
 
+  /** Returns a snapshot whose results the caller must prove, or {@link #confirmReads}. */
+  static PostgresSnapshot createUnconfirmed(Shard shard, PrimaryConnection connection) {
+    PostgresSnapshot snapshot = new PostgresSnapshot(shard, connection, true);
+    snapshot.isConfirmationPending = true;
+    return snapshot;
+  }
+
   @Override
   public boolean isPrimary() {
     return isPrimary;
+  }
+
+  @Override
+  public void confirmReads() {
+    if (isConfirmationPending) {
+      try {
+        ((PrimaryConnection) connection).confirmReads();
+      } catch (SQLException e) {
+        throw new SnapshotException(e);
+      }
+      isConfirmationPending = false;
+    }
   }
 
   @Override

@@ -45,6 +45,15 @@ public final class SnapshotSource {
     }
   }
 
+  /** Opens a snapshot on the primary that waits for a standby only in {@code confirmReads}. */
+  public PostgresSnapshot openUnconfirmed(Shard shard) {
+    try {
+      return PostgresSnapshot.createUnconfirmed(shard, shard.getUnconfirmedConnection(profile));
+    } catch (SQLException e) {
+      throw new SnapshotException(e);
+    }
+  }
+
   /** Opens a snapshot on the next standby in turn; empty if no standby answers. It may lag. */
   public Optional<PostgresSnapshot> openOnStandby(Shard shard) {
     if (shard.getStandbyCount() == 0) {
@@ -59,11 +68,8 @@ public final class SnapshotSource {
 
   /** Returns an unconfirmed WAL position, so that a slow standby fails no liveness probe. */
   public String probePrimary(Shard shard) {
-    try (PostgresSnapshot snapshot =
-        new PostgresSnapshot(shard, shard.getUnconfirmedConnection(profile), true)) {
+    try (PostgresSnapshot snapshot = openUnconfirmed(shard)) {
       return snapshot.readWalPosition().lsn();
-    } catch (SQLException e) {
-      throw new SnapshotException(e);
     }
   }
 
