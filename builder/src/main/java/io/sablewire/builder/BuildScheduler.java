@@ -192,7 +192,7 @@ public final class BuildScheduler {
   private void addShardHints(int shardIndex, List<Change> changes) {
     queues
         .get(shardIndex)
-        .run(
+        .addGroup(
             queue -> {
               Routes current = routes;
               for (Change change : changes) {

@@ -73,8 +73,8 @@ final class BuilderOptions {
       names = "--group-interval-millis",
       paramLabel = "MS",
       description =
-          "Least time between groups of targeted builds of one shard; up to 8 times longer under"
-              + " load. 0 saves latency and costs CPU. Default: ${DEFAULT-VALUE}.")
+          "Least time before a shard's next group of targeted builds, unless a hint starts it; up to"
+              + " 8 times longer under load. Default: ${DEFAULT-VALUE}.")
   int groupIntervalMillis = 3;
 
   // Standby reads take the builds' load off the primary, but a standby at another version than the

@@ -88,6 +88,15 @@ final class ShardQueue {
         });
   }
 
+  /** Like {@link #run}, and the work that is then ready starts without waiting for more. */
+  void addGroup(Consumer<WorkQueue> action) {
+    run(
+        locked -> {
+          action.accept(locked);
+          selector.endInterval();
+        });
+  }
+
   /** Waits for a group of builds from the bulk lane, or from the other lanes. */
   GroupSelector.Group takeGroup(boolean isBulk) throws InterruptedException {
     lock.lockInterruptibly();

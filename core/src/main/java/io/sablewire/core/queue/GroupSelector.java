@@ -9,7 +9,8 @@ import java.util.function.LongSupplier;
  *
  * <p>A group costs as much as dozens of its domains, on the builder, the database, the log and
  * every edge node. Targeted groups therefore keep a minimum interval, which grows with their size.
- * Work that arrives at an idle queue starts at once. See journal/builder-throughput.md.
+ * Work that arrives at an idle queue starts at once, and so does a transaction that its writer has
+ * already spaced from the previous one. See journal/builder-throughput.md.
  */
 public final class GroupSelector {
   /** Each further multiple of this many domains adds the base interval once. */
@@ -70,6 +71,11 @@ public final class GroupSelector {
     return queue.isReady(Lane.CREATIONS)
         ? Math.min(delayNanos, Math.max(0, nextCreationNanos - nanoClock.getAsLong()))
         : delayNanos;
+  }
+
+  /** Makes the next targeted group due now. */
+  public void endInterval() {
+    nextStartNanos = nanoClock.getAsLong();
   }
 
   /** Starts a group from the bulk lane or from the others. It is empty if none is due. */
