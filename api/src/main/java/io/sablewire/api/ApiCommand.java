@@ -12,6 +12,7 @@ import io.sablewire.api.dnsupdate.DatagramShedder;
 import io.sablewire.api.dnsupdate.DnsOperations;
 import io.sablewire.api.dnsupdate.DnsUpdateHandler;
 import io.sablewire.api.forward.ForwardOptions;
+import io.sablewire.api.forward.OwnerTracker;
 import io.sablewire.api.history.HistoryRoutes;
 import io.sablewire.api.http.ApiServer;
 import io.sablewire.api.http.RouteGroup;
@@ -158,6 +159,9 @@ public final class ApiCommand implements Callable<Integer> {
         });
     OverloadPolicy overload = new OverloadPolicy(Ticker.systemTicker(), node.getMetrics());
     ApiToken apiToken = ApiToken.startRefresh(node, accounts);
+    PeerProbe peers = new PeerProbe(node, nodeOptions, forwardOptions.getAddresses());
+    OwnerTracker owners =
+        forwardOptions.startOwnerTracker(node, nodeOptions, database, peers::readBody);
     PropagationSampler writer =
         new PropagationSampler(
             forwardOptions.startForwarding(
@@ -166,6 +170,7 @@ public final class ApiCommand implements Callable<Integer> {
                 database,
                 authenticator,
                 apiToken,
+                owners,
                 WritePath.start(
                     node,
                     database,
@@ -174,9 +179,7 @@ public final class ApiCommand implements Callable<Integer> {
                     writeOptions,
                     overload,
                     apiToken,
-                    shard ->
-                        forwardOptions.ownsShard(
-                            nodeOptions, database.getPartitionMap(), shard.getIndex()))),
+                    owners::ownsShard)),
             store,
             node.getMetrics(),
             overload);
@@ -209,7 +212,6 @@ public final class ApiCommand implements Callable<Integer> {
             new AccountRoutes(accounts, authenticator, revocations, zones),
             new AccountLimitRoutes(accounts, authenticator, database),
             new OperationsRoutes(nodeOptions.getName(), writer, lagReader, database, store));
-    PeerProbe peers = new PeerProbe(node, nodeOptions, forwardOptions.getAddresses());
     new WarmUp(node.getVertx(), database, warmUpTimeout).runRounds(peers::isOutage);
     ApiServer server =
         node.closeOnShutdown(

@@ -7,9 +7,10 @@ import io.sablewire.runtime.NodeOptions;
 import io.sablewire.runtime.Timeouts;
 import io.sablewire.runtime.TlsFiles;
 import io.vertx.core.Future;
+import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpClient;
 import io.vertx.core.http.HttpClientOptions;
-import io.vertx.core.http.HttpClientRequest;
+import io.vertx.core.http.HttpClientResponse;
 import io.vertx.core.http.HttpResponseExpectation;
 import io.vertx.core.http.RequestOptions;
 import java.lang.management.ManagementFactory;
@@ -66,13 +67,14 @@ final class PeerProbe {
 
   /** Returns whether any node answers {@code path} with status 200. */
   boolean isAnyOk(String path) {
-    return Future.any(apiNodes.stream().map(address -> probeNode(address, path)).toList())
+    return Future.any(apiNodes.stream().map(address -> readBody(address, path)).toList())
         .map(true)
         .otherwise(false)
         .await();
   }
 
-  private Future<?> probeNode(HostAndPort address, String path) {
+  /** Fails unless the node answers with status 200. */
+  Future<Buffer> readBody(HostAndPort address, String path) {
     return client
         .request(
             new RequestOptions()
@@ -80,7 +82,11 @@ final class PeerProbe {
                 .setPort(address.getPort())
                 .setURI(path)
                 .setTimeout(PEER_TIMEOUT.toMillis()))
-        .compose(HttpClientRequest::send)
-        .expecting(HttpResponseExpectation.SC_OK);
+        .compose(
+            request ->
+                request
+                    .send()
+                    .expecting(HttpResponseExpectation.SC_OK)
+                    .compose(HttpClientResponse::body));
   }
 }

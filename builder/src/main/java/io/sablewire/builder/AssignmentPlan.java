@@ -9,6 +9,7 @@ import com.google.common.collect.Multisets;
 import io.sablewire.core.model.PartitionMap;
 import io.sablewire.core.model.Partitions;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -20,8 +21,9 @@ import java.util.stream.IntStream;
 
 /**
  * Distributes the change log's partitions among builders. In order of priority: a partition goes to
- * a builder that is available for it, slow starts are respected, the counts are even, and each
- * builder has few shards. A partition moves only if that improves one of these.
+ * a builder that is available for it, slow starts are respected, the builder is near the primary,
+ * the counts are even, and each builder has few shards. A partition moves only if that improves one
+ * of these.
  */
 final class AssignmentPlan {
   private final int partitionCount;
@@ -34,6 +36,7 @@ final class AssignmentPlan {
     final SequencedSet<Integer> partitions = new LinkedHashSet<>();
     private final Multiset<Integer> shards = HashMultiset.create();
     private final List<Availability> availability;
+    private final BitSet distantPartitions = new BitSet();
     private final int partitionLimit;
 
     private Member(MemberStatus status) {
@@ -41,6 +44,9 @@ final class AssignmentPlan {
           IntStream.range(0, partitionCount)
               .mapToObj(partition -> status.getAvailability(partition, partitionCount))
               .toList();
+      for (int partition = 0; partition < partitionCount; partition++) {
+        distantPartitions.set(partition, status.isDistant(partition, partitionCount));
+      }
       partitionLimit = Math.ceilDiv(status.shareLimit() * partitionCount, SlowStart.SHARE_COUNT);
     }
 
@@ -61,6 +67,17 @@ final class AssignmentPlan {
 
     private boolean isAvailable(int partition) {
       return availability.get(partition) == Availability.AVAILABLE;
+    }
+
+    private boolean isDistant(int partition) {
+      return distantPartitions.get(partition);
+    }
+
+    /**
+     * Returns whether this builder is available, and no farther from the primary than the owner.
+     */
+    private boolean canReplace(Member owner, int partition) {
+      return isAvailable(partition) && (!isDistant(partition) || owner.isDistant(partition));
     }
 
     private int countOnSameShard(int partition) {
@@ -95,7 +112,7 @@ final class AssignmentPlan {
             .toList();
     unowned.forEach(partition -> selectMember(partition).addPartition(partition));
     boolean hasStall = moveStalledPartitions();
-    while (moveSurplusPartition()) {}
+    while (moveDistantPartition() || moveSurplusPartition()) {}
     // A swap pauses two healthy partitions, so it is no part of the reaction to a failure.
     while (unowned.isEmpty() && !hasStall && swapPartitions()) {}
   }
@@ -106,6 +123,7 @@ final class AssignmentPlan {
         members,
         comparing((Member member) -> member.availability.get(partition))
             .thenComparing(Member::isFull)
+            .thenComparing(member -> member.isDistant(partition))
             .thenComparingInt(member -> Math.max(evenCount - 1, member.partitions.size()))
             .thenComparingInt(member -> -member.countOnSameShard(partition))
             .thenComparingInt(member -> member.partitions.size()));
@@ -125,6 +143,22 @@ final class AssignmentPlan {
     return hasMoved;
   }
 
+  /** Moves one partition to a builder in its primary's site, and returns whether it did. */
+  private boolean moveDistantPartition() {
+    for (Member owner : members) {
+      for (int partition : owner.partitions.reversed()) {
+        if (owner.isDistant(partition)) {
+          Member target = selectMember(partition);
+          if (target.isAvailable(partition) && !target.isFull() && !target.isDistant(partition)) {
+            owner.movePartition(partition, target);
+            return true;
+          }
+        }
+      }
+    }
+    return false;
+  }
+
   /** Moves one partition if that makes the counts more even, and returns whether it did. */
   private boolean moveSurplusPartition() {
     List<Member> sorted =
@@ -136,7 +170,7 @@ final class AssignmentPlan {
         }
         Optional<Integer> partition =
             source.partitions.reversed().stream()
-                .filter(target::isAvailable)
+                .filter(p -> target.canReplace(source, p))
                 .min(comparingInt(p -> source.countOnSameShard(p) - target.countOnSameShard(p)));
         if (partition.isPresent()) {
           source.movePartition(partition.get(), target);
@@ -179,7 +213,8 @@ final class AssignmentPlan {
     Set<Integer> seenShards = new HashSet<>();
     return source.partitions.reversed().stream()
         .filter(
-            partition -> target.isAvailable(partition) && seenShards.add(shardIndexes[partition]))
+            partition ->
+                target.canReplace(source, partition) && seenShards.add(shardIndexes[partition]))
         .toList();
   }
 }

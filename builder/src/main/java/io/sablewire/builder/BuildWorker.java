@@ -72,7 +72,7 @@ final class BuildWorker implements Node.Task {
         continue;
       }
       try (WorkerSnapshot snapshot = new WorkerSnapshot()) {
-        runBuilds(group.tasks(), standbys.readsStandby(group), snapshot);
+        runBuilds(group.tasks(), standbys.readsStandby(group, shard.hasFartherStandby()), snapshot);
       } finally {
         if (isLarge) {
           pool.largeBuildPermits().release();

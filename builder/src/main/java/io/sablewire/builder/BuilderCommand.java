@@ -126,7 +126,9 @@ public final class BuilderCommand implements Callable<Integer> {
         node, database, client, store::readLatest, log, scheduler, metrics, auditOptions);
     node.startThread("open-work", new OpenWorkPoller(client, log, scheduler, staging, metrics));
     kafkaOptions.startLinkMonitor(node);
-    new WarmUp(kafkaOptions, name, database, pools.getFirst(), log).runRounds();
+    WarmUp warmUp = new WarmUp(kafkaOptions, name, database, pools.getFirst(), log);
+    warmUp.runRounds();
+    node.startThread("warm-up", () -> warmUp.repeatWhileIdle(scheduler));
     GroupMember member = new GroupMember(database, scheduler, stalls);
     ChangeConsumer consumer =
         new ChangeConsumer(

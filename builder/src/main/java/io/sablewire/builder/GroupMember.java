@@ -1,10 +1,12 @@
 package io.sablewire.builder;
 
 import io.sablewire.core.model.PartitionMap;
+import io.sablewire.core.model.Partitions;
 import io.sablewire.runtime.KafkaTopics;
 import io.sablewire.runtime.Timeouts;
 import io.sablewire.zonedb.ZoneDatabase;
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -81,8 +83,15 @@ final class GroupMember implements PartitionAssignor.LocalMember {
   }
 
   private MemberStatus getStatus() {
+    BitSet distantPartitions = new BitSet();
+    for (int partition = 0; partition < Partitions.COUNT; partition++) {
+      distantPartitions.set(partition, database.getShardOfPartition(partition).isPrimaryDistant());
+    }
     return new MemberStatus(
-        slowStart.getShareLimit(), stalls.listAvailability(), scheduler.getPartitionCount());
+        slowStart.getShareLimit(),
+        stalls.listAvailability(),
+        scheduler.getPartitionCount(),
+        distantPartitions);
   }
 
   @Override

@@ -4,6 +4,7 @@ import com.google.common.collect.Comparators;
 import io.sablewire.core.model.Partitions;
 import io.sablewire.runtime.KafkaTopics;
 import java.nio.ByteBuffer;
+import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -13,14 +14,18 @@ import java.util.stream.IntStream;
  * @param shareLimit see {@link SlowStart}
  * @param availability by logical partition
  * @param partitionCount the change log's partition count by which it routes its present work
+ * @param distantPartitions the logical partitions whose primary is in another site; not modified
  */
 @SuppressWarnings("EnumOrdinal") // The order of the constants is the wire format.
-record MemberStatus(int shareLimit, List<Availability> availability, int partitionCount) {
+record MemberStatus(
+    int shareLimit, List<Availability> availability, int partitionCount, BitSet distantPartitions) {
   ByteBuffer encode() {
-    ByteBuffer buffer = ByteBuffer.allocate(2 * Integer.BYTES + Partitions.COUNT);
+    byte[] distantBytes = distantPartitions.toByteArray();
+    ByteBuffer buffer =
+        ByteBuffer.allocate(2 * Integer.BYTES + Partitions.COUNT + distantBytes.length);
     buffer.putInt(shareLimit);
     availability.forEach(value -> buffer.put((byte) value.ordinal()));
-    return buffer.putInt(partitionCount).flip();
+    return buffer.putInt(partitionCount).put(distantBytes).flip();
   }
 
   /** During a rolling upgrade, a builder of release 0.1.0 sends only its limit. */
@@ -31,7 +36,8 @@ record MemberStatus(int shareLimit, List<Availability> availability, int partiti
         IntStream.range(0, Partitions.COUNT)
             .mapToObj(_ -> Availability.values()[buffer.hasRemaining() ? buffer.get() : 0])
             .toList(),
-        buffer.hasRemaining() ? buffer.getInt() : KafkaTopics.CHANGE_PARTITION_COUNT);
+        buffer.hasRemaining() ? buffer.getInt() : KafkaTopics.CHANGE_PARTITION_COUNT,
+        BitSet.valueOf(buffer));
   }
 
   /** Returns the worst availability among the logical partitions of one of {@code count}. */
@@ -43,9 +49,17 @@ record MemberStatus(int shareLimit, List<Availability> availability, int partiti
     return worst;
   }
 
+  /** Returns whether most logical partitions of one of {@code count} have a distant primary. */
+  boolean isDistant(int partition, int count) {
+    long distantCount =
+        distantPartitions.stream().filter(logical -> logical % count == partition).count();
+    return 2 * distantCount * count > Partitions.COUNT;
+  }
+
   /** Returns whether the assignment may change if this status replaces {@code announced}. */
   boolean needsRebalance(MemberStatus announced) {
     return shareLimit != announced.shareLimit
+        || !distantPartitions.equals(announced.distantPartitions)
         || IntStream.range(0, Partitions.COUNT)
             .anyMatch(
                 index ->

@@ -23,11 +23,12 @@ final class StandbyPolicy {
     resumeAtNanos = nanoClock.getAsLong();
   }
 
-  boolean readsStandby(GroupSelector.Group group) {
+  boolean readsStandby(GroupSelector.Group group, boolean hasFartherStandby) {
     return switch (source) {
       case PRIMARY -> false;
       case STANDBY -> group.tasks().stream().noneMatch(BuildTask::needsPrimary);
-      case AUTO -> group.suitsStandby() && nanoClock.getAsLong() - resumeAtNanos >= 0;
+      case AUTO ->
+          group.suitsStandby() && !hasFartherStandby && nanoClock.getAsLong() - resumeAtNanos >= 0;
     };
   }
 

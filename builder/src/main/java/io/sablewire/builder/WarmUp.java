@@ -46,6 +46,8 @@ record WarmUp(
   private static final Duration MAX_DURATION = Duration.ofSeconds(8);
   private static final Duration IDLE_TIMEOUT = Duration.ofMillis(300);
   private static final int MAX_ROUND_COUNT = 250;
+  private static final int MAX_IDLE_ROUND_COUNT = 5000;
+  private static final Duration REPEAT_INTERVAL = Duration.ofSeconds(15);
 
   static Properties createConsumerProperties(KafkaOptions kafka, String nodeName) {
     Properties properties = kafka.createConsumerProperties(nodeName + "-warm-up");
@@ -54,18 +56,29 @@ record WarmUp(
     return properties;
   }
 
-  void runRounds() throws InterruptedException {
+  /** A builder far from every primary has no work until a failover gives it a whole shard. */
+  void repeatWhileIdle(BuildScheduler scheduler) throws InterruptedException {
+    for (int roundCount = 0; roundCount < MAX_IDLE_ROUND_COUNT; ) {
+      Thread.sleep(REPEAT_INTERVAL);
+      if (scheduler.getOwnedPartitions().isEmpty()) {
+        roundCount += runRounds();
+      }
+    }
+  }
+
+  /** Returns the number of groups that it built. */
+  int runRounds() throws InterruptedException {
+    int roundCount = 0;
     Properties properties = createConsumerProperties(kafka, nodeName);
     try (KafkaOffsetReader offsets = new KafkaOffsetReader(kafka);
         KafkaConsumer<byte[], byte[]> consumer = new KafkaConsumer<>(properties)) {
       if (offsets.readOwners().values().stream().allMatch(nodeName::equals)) {
-        return;
+        return 0;
       }
       Stopwatch stopwatch = Stopwatch.createStarted();
       List<TopicPartition> partitions = offsets.listPartitions();
       consumer.assign(partitions);
       partitions.forEach(partition -> consumer.position(partition, MAX_DURATION));
-      int roundCount = 0;
       for (; roundCount < MAX_ROUND_COUNT; roundCount++) {
         ConsumerRecords<byte[], byte[]> records = consumer.poll(IDLE_TIMEOUT);
         if (records.isEmpty() || stopwatch.elapsed().compareTo(MAX_DURATION) > 0) {
@@ -79,6 +92,7 @@ record WarmUp(
     } catch (ExecutionException | RuntimeException e) {
       LOG.info("Ending the warm-up: {}", e.toString());
     }
+    return roundCount;
   }
 
   private void buildAndDiscard(ConsumerRecords<byte[], byte[]> records)

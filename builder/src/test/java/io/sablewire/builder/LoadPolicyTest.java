@@ -17,18 +17,19 @@ class LoadPolicyTest {
   @Test
   void leavesTheStandbysForAWhileAfterALaggingOrSlowRead() {
     StandbyPolicy policy = new StandbyPolicy(BuilderOptions.ReadSource.AUTO, nanos::get);
-    assertThat(policy.readsStandby(new GroupSelector.Group(List.of(), false))).isFalse();
+    assertThat(policy.readsStandby(new GroupSelector.Group(List.of(), false), false)).isFalse();
+    assertThat(policy.readsStandby(QUIET_GROUP, true)).isFalse();
     policy.recordOutcomes(
         List.of(new BuildOutcome.Lagging(), new BuildOutcome.NeedsIsolation()), 0);
-    assertThat(policy.readsStandby(QUIET_GROUP)).isTrue();
+    assertThat(policy.readsStandby(QUIET_GROUP, false)).isTrue();
 
     policy.recordOutcomes(List.of(new BuildOutcome.Lagging()), 0);
-    assertThat(policy.readsStandby(QUIET_GROUP)).isFalse();
+    assertThat(policy.readsStandby(QUIET_GROUP, false)).isFalse();
     nanos.addAndGet(StandbyPolicy.SUSPENSION.toNanos());
-    assertThat(policy.readsStandby(QUIET_GROUP)).isTrue();
+    assertThat(policy.readsStandby(QUIET_GROUP, false)).isTrue();
 
     policy.recordOutcomes(List.of(), nanos.get() - 2 * StandbyPolicy.MAX_BUILD_TIME.toNanos());
-    assertThat(policy.readsStandby(QUIET_GROUP)).isFalse();
+    assertThat(policy.readsStandby(QUIET_GROUP, false)).isFalse();
   }
 
   @Test

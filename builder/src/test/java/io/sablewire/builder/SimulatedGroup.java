@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sablewire.core.model.PartitionMap;
 import io.sablewire.core.model.Partitions;
 import io.sablewire.runtime.KafkaTopics;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -38,7 +39,8 @@ final class SimulatedGroup {
 
     @Override
     public MemberStatus announceStatus() {
-      return new MemberStatus(status.shareLimit(), status.availability(), knownCount);
+      return new MemberStatus(
+          status.shareLimit(), status.availability(), knownCount, status.distantPartitions());
     }
 
     @Override
@@ -68,7 +70,8 @@ final class SimulatedGroup {
   }
 
   static MemberStatus createStatus(int shareLimit, List<Availability> availability) {
-    return new MemberStatus(shareLimit, availability, KafkaTopics.CHANGE_PARTITION_COUNT);
+    return new MemberStatus(
+        shareLimit, availability, KafkaTopics.CHANGE_PARTITION_COUNT, new BitSet());
   }
 
   List<Integer> getPartitions(String name) {

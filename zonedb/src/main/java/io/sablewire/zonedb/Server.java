@@ -1,6 +1,7 @@
 package io.sablewire.zonedb;
 
 import com.google.common.net.HostAndPort;
+import io.sablewire.runtime.DistanceTracker;
 import io.sablewire.runtime.JdbcAddresses;
 import io.sablewire.runtime.Timeouts;
 import java.net.ConnectException;
@@ -76,6 +77,7 @@ final class Server implements AutoCloseable, StandbyProbes.Target {
   private final Thread prober;
   private final SocketGroup probeSockets = new SocketGroup();
   private final Semaphore probeRequests = new Semaphore(0);
+  private final DistanceTracker distance = new DistanceTracker();
 
   /** The outcome of the next probe that starts. */
   private volatile CompletableFuture<Long> nextProbe = new CompletableFuture<>();
@@ -117,6 +119,11 @@ final class Server implements AutoCloseable, StandbyProbes.Target {
 
   HostAndPort getAddress() {
     return address;
+  }
+
+  /** Returns whether this server is in another site than this process. */
+  boolean isDistant() {
+    return distance.isDistant();
   }
 
   /** Returns the role in the last probe, or null if the server did not answer it. */
@@ -229,7 +236,9 @@ final class Server implements AutoCloseable, StandbyProbes.Target {
             nextProbe = new CompletableFuture<>();
             statement.setBoolean(1, expectsStandby);
             statement.setString(2, sessionName.get());
+            long startNanos = System.nanoTime();
             try (ResultSet row = statement.executeQuery()) {
+              distance.recordProbe(startNanos, System.nanoTime());
               row.next();
               hasAnswered = true;
               DurabilityCheck.refuseSetting(row.getString(3));

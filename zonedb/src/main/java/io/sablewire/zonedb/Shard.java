@@ -37,6 +37,7 @@ public final class Shard implements AutoCloseable {
   // Guarded by this. Holds exactly the pools in primary and standbys.
   private final Map<Server, ServerPools> poolsByServer = new HashMap<>();
   private volatile @Nullable ServerPools primary;
+  private volatile @Nullable Server lastPrimary;
   private volatile List<ServerPools> standbys = List.of();
   private volatile long backoffEndNanos = System.nanoTime();
   private volatile boolean isClosed;
@@ -75,6 +76,18 @@ public final class Shard implements AutoCloseable {
   /** Returns the number of standbys that answer. */
   public int getStandbyCount() {
     return standbys.size();
+  }
+
+  /** Returns whether the primary, or the last one during a failover, is in another site. */
+  public boolean isPrimaryDistant() {
+    Server server = lastPrimary;
+    return server != null && server.isDistant();
+  }
+
+  /** Returns whether a read of the next standby may take much longer than one of the primary. */
+  public boolean hasFartherStandby() {
+    return !isPrimaryDistant()
+        && standbys.stream().anyMatch(pools -> pools.getServer().isDistant());
   }
 
   /**
@@ -261,6 +274,9 @@ public final class Shard implements AutoCloseable {
       }
     }
     primary = nextPrimary;
+    if (nextPrimary != null) {
+      lastPrimary = nextPrimary.getServer();
+    }
     standbys = List.copyOf(nextStandbys);
     // Last, so that the calls that this fails are repeated on the new servers.
     retiredPools.forEach(ServerPools::close);

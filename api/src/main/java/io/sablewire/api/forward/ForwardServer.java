@@ -32,15 +32,12 @@ record ForwardServer(
     Function<Bytes, CredentialCheck> tokenChecks) {
   private static final Logger LOG = LoggerFactory.getLogger(ForwardServer.class);
 
-  /** The outcomes of one transaction are known within this time. */
-  private static final long LINGER_MILLIS = 1;
-
   void registerRoute(Router adminRouter) {
     AdminSockets.registerRoute(adminRouter, ForwardCodec.PATH, token, this::serveSocket);
   }
 
   private void serveSocket(ServerWebSocket socket) {
-    MessageBatcher replies = new MessageBatcher(socket, LINGER_MILLIS, () -> {});
+    MessageBatcher replies = new MessageBatcher(socket, () -> {});
     Set<Long> awaitedSequences = ConcurrentHashMap.newKeySet();
     AtomicBoolean isClosed = new AtomicBoolean();
     socket.closeHandler(_ -> isClosed.set(true));

@@ -13,22 +13,23 @@ import io.sablewire.api.write.WriteRequest;
 import io.sablewire.api.write.WriteRequest.ZoneWrite;
 import io.sablewire.api.write.WriteResult;
 import io.sablewire.api.write.ZoneWriter;
-import io.sablewire.core.model.PartitionMap;
 import io.sablewire.core.model.Partitions;
 import io.sablewire.runtime.RateMeter;
+import io.sablewire.zonedb.Shard;
 import io.sablewire.zonedb.ZoneDatabase;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Under sustained load, sends each write to the API node that owns its partition, so that
- * transactions are large and no two nodes compete for a hot domain. Row locks remain the safety
- * mechanism. A forwarded write has a request id and a deadline, so this node can repeat it when no
- * reply arrives. Thread-safe. See journal/write-forwarding.md.
+ * Sends each write to the API node that owns its shard: under sustained load, so that a shard has
+ * one sequence of large transactions, and whenever only the owner is near the primary. Row locks
+ * remain the safety mechanism. A forwarded write has a request id and a deadline, so this node can
+ * repeat it when no reply arrives. Thread-safe. See journal/write-forwarding.md.
  */
 final class ForwardingWriter implements ZoneWriter {
   /** A burst ends before new connections and cold code would repay their delay. */
@@ -39,17 +40,16 @@ final class ForwardingWriter implements ZoneWriter {
 
   private record Route(int nodeIndex, int shardIndex) {}
 
-  private record Routing(PartitionMap map, PartitionOwners owners) {}
-
   private final GroupCommitWriter localWriter;
+  private final ZoneDatabase database;
   private final Peers peers;
+  private final IntFunction<ShardOwners> ownersOfShard;
   private final int minRate;
   private final InstantSource clock;
   private final Map<Route, PeerChannel> channels = new ConcurrentHashMap<>();
   private final RateMeter rate = new RateMeter(System.nanoTime());
   private final Counter forwardedWrites;
   private final Counter repeatedWrites;
-  private volatile Routing routing;
   private volatile long loadStartNanos = System.nanoTime();
   private volatile long loadEndNanos = loadStartNanos;
 
@@ -58,18 +58,19 @@ final class ForwardingWriter implements ZoneWriter {
       GroupCommitWriter localWriter,
       ZoneDatabase database,
       Peers peers,
+      IntFunction<ShardOwners> ownersOfShard,
       int minRate,
       InstantSource clock,
       PrometheusRegistry metrics) {
     this.localWriter = localWriter;
+    this.database = database;
     this.peers = peers;
+    this.ownersOfShard = ownersOfShard;
     this.minRate = minRate;
     this.clock = clock;
-    routing = createRouting(database.getPartitionMap(), peers);
-    database.addMapListener(map -> routing = createRouting(map, peers));
     forwardedWrites =
         registerCounter(
-            metrics, "sablewire_write_forwarded_total", "Writes sent to their partition's owner");
+            metrics, "sablewire_write_forwarded_total", "Writes sent to their shard's owner");
     repeatedWrites =
         registerCounter(
             metrics,
@@ -77,24 +78,21 @@ final class ForwardingWriter implements ZoneWriter {
             "Forwarded writes that this node then executed itself");
   }
 
-  private static Routing createRouting(PartitionMap map, Peers peers) {
-    return new Routing(map, new PartitionOwners(map, peers.addresses().size()));
-  }
-
   @Override
   public CompletableFuture<WriteResult> submit(WriteRequest request) {
-    if (!ForwardCodec.isForwardable(request) || !isLoadSustained()) {
+    if (!ForwardCodec.isForwardable(request)) {
       return localWriter.submit(request);
     }
     ZoneWrite write = (ZoneWrite) request;
-    int partition = Partitions.getPartition(write.target().zoneId());
-    Routing current = routing;
-    int shardIndex = current.map().getShardIndex(partition);
-    int owner = current.owners().getOwner(partition);
+    Shard shard = database.getShardOfPartition(Partitions.getPartition(write.target().zoneId()));
+    int shardIndex = shard.getIndex();
+    ShardOwners owners = ownersOfShard.apply(shardIndex);
+    int owner = owners.getOwner(shardIndex);
     CompletableFuture<WriteResult> reply = null;
-    if (!peers.isSelf(owner)) {
+    if ((isLoadSustained() || (shard.isPrimaryDistant() && owners.isNear(owner, shardIndex)))
+        && !peers.isSelf(owner)) {
       reply = tryForward(write, new Route(owner, shardIndex));
-      int substitute = current.owners().getSubstitute(partition);
+      int substitute = owners.getSubstitute(shardIndex);
       if (reply == null && !peers.isSelf(substitute)) {
         reply = tryForward(write, new Route(substitute, shardIndex));
       }

@@ -3,29 +3,34 @@ package io.sablewire.api.forward;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.sablewire.runtime.RateMeter;
 import io.vertx.core.Context;
 import io.vertx.core.Vertx;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.WebSocketBase;
 import java.util.function.Consumer;
 
-/** Joins the entries of a linger time into one WebSocket message. Thread-safe. */
+/** Joins entries into WebSocket messages, and waits for more only at a high rate. Thread-safe. */
 final class MessageBatcher {
   /** With one more entry, a message stays below the 256 KiB that Vert.x accepts. */
   private static final int FULL_MESSAGE_BYTES = 48 << 10;
 
+  /** From this many entries a second, a message for each would occupy the event loop. */
+  private static final int MIN_LINGER_RATE = 2000;
+
+  private static final long LINGER_MILLIS = 1;
+
   private final WebSocketBase socket;
   private final Context context;
-  private final long lingerMillis;
+  private final RateMeter rate = new RateMeter(System.nanoTime());
   private final Runnable beforeFlush;
   private final ByteBuf entries = Unpooled.buffer();
   private boolean isFlushScheduled;
 
   /** Must be called on the event loop of {@code socket}. {@code beforeFlush} may add entries. */
-  MessageBatcher(WebSocketBase socket, long lingerMillis, Runnable beforeFlush) {
+  MessageBatcher(WebSocketBase socket, Runnable beforeFlush) {
     this.beforeFlush = beforeFlush;
     this.socket = socket;
-    this.lingerMillis = lingerMillis;
     context = Vertx.currentContext();
   }
 
@@ -38,12 +43,16 @@ final class MessageBatcher {
 
   synchronized void addEntry(Consumer<ByteBuf> writer) {
     writer.accept(entries);
+    boolean lingers = rate.recordEvents(1, System.nanoTime()) >= MIN_LINGER_RATE;
     if (entries.readableBytes() >= FULL_MESSAGE_BYTES) {
       Buffer message = removeEntries();
       context.runOnContext(_ -> socket.writeBinaryMessage(message));
     } else if (!isFlushScheduled) {
       isFlushScheduled = true;
-      context.runOnContext(_ -> context.owner().setTimer(lingerMillis, _ -> flushEntries()));
+      context.runOnContext(
+          lingers
+              ? _ -> context.owner().setTimer(LINGER_MILLIS, _ -> flushEntries())
+              : _ -> flushEntries());
     }
   }
 

@@ -36,7 +36,6 @@ final class PeerChannel {
 
   private static final Logger LOG = LoggerFactory.getLogger(PeerChannel.class);
   private static final int MAX_PENDING_WRITES = 16_384;
-  private static final long LINGER_MILLIS = 3;
   private static final long STALL_CHECK_MILLIS = 100;
   private static final long MIN_BACKOFF_NANOS = Duration.ofMillis(500).toNanos();
   private static final long MAX_BACKOFF_NANOS = Duration.ofSeconds(8).toNanos();
@@ -113,7 +112,7 @@ final class PeerChannel {
           message -> MessageBatcher.readEntries(message, this::readReply));
       synchronized (PeerChannel.this) {
         socket = connected;
-        batcher = new MessageBatcher(connected, LINGER_MILLIS, this::reportAbandonedWrites);
+        batcher = new MessageBatcher(connected, this::reportAbandonedWrites);
         timerId = context.owner().setPeriodic(STALL_CHECK_MILLIS, _ -> checkProgress());
         var _ = sendWrite(probe).whenComplete((_, error) -> finishProbe(error));
       }

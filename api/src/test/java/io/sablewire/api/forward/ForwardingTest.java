@@ -22,7 +22,6 @@ import io.sablewire.api.write.WriteRequest.ZoneWrite;
 import io.sablewire.api.write.WriteResult;
 import io.sablewire.api.write.ZoneTarget;
 import io.sablewire.core.KnownBug;
-import io.sablewire.core.model.PartitionMap;
 import io.sablewire.core.model.Zone;
 import io.sablewire.runtime.Token;
 import io.sablewire.zonedb.TestPostgres;
@@ -35,6 +34,7 @@ import io.vertx.ext.web.Router;
 import java.net.InetAddress;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
@@ -47,7 +47,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** An entry node that owns no partition, and an owner, on one database. */
+/** An entry node that owns no shard, and an owner, on one database. */
 class ForwardingTest {
   private final Vertx vertx = Vertx.vertx();
   private final BlockingQueue<WriteRequest> heldRequests = new LinkedBlockingQueue<>();
@@ -79,6 +79,7 @@ class ForwardingTest {
             entry.writer,
             entry.database,
             peers,
+            _ -> new ShardOwners(1, List.of(new BitSet())),
             0,
             () -> Instant.now().plus(clockOffset),
             new PrometheusRegistry());
@@ -251,18 +252,6 @@ class ForwardingTest {
     Peers stranger = createPeers(Token.generate());
     assertThatThrownBy(() -> stranger.connect(stranger.addresses().getFirst()).await())
         .hasMessageContaining("401");
-  }
-
-  @Test
-  void givesEachShardOneOwnerAndEachPartitionAnotherSubstitute() {
-    PartitionMap map = PartitionMap.createInitial(8);
-    PartitionOwners owners = new PartitionOwners(map, 8);
-    for (int shard = 0; shard < 8; shard++) {
-      assertThat(map.listPartitions(shard)).map(owners::getOwner).containsOnly(shard);
-      assertThat(map.listPartitions(shard).stream().map(owners::getSubstitute).distinct())
-          .hasSize(7)
-          .doesNotContain(shard);
-    }
   }
 
   private CompletableFuture<WriteResult> submitToOwner(WriteRequest request) {

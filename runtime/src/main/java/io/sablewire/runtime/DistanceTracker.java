@@ -1,0 +1,47 @@
+package io.sablewire.runtime;
+
+import java.time.Duration;
+
+/**
+ * Tells from a server's probes whether it is in another site. It uses the lowest round-trip time of
+ * the last one or two windows, which load hardly raises. Only {@link #isDistant} is thread-safe.
+ * See journal/colocation.md.
+ */
+public final class DistanceTracker {
+  /** Between these two the result stays as it is, because each change moves partitions. */
+  static final Duration MAX_NEAR_TIME = Duration.ofMillis(6);
+
+  static final Duration MIN_DISTANT_TIME = Duration.ofMillis(9);
+  static final Duration WINDOW = Duration.ofSeconds(5);
+
+  /** The first probes of a process, and those around a pause, are slow at any distance. */
+  static final int MIN_PROBE_COUNT = 8;
+
+  private long previousMinNanos = Long.MAX_VALUE;
+  private long minNanos = Long.MAX_VALUE;
+  private long windowStartNanos;
+  private int windowProbeCount;
+  private volatile boolean isDistant;
+
+  public void recordProbe(long startNanos, long endNanos) {
+    if (windowProbeCount >= MIN_PROBE_COUNT && endNanos - windowStartNanos >= WINDOW.toNanos()) {
+      previousMinNanos = minNanos;
+      minNanos = Long.MAX_VALUE;
+      windowProbeCount = 0;
+    }
+    if (windowProbeCount++ == 0) {
+      windowStartNanos = endNanos;
+    }
+    minNanos = Math.min(minNanos, endNanos - startNanos);
+    long lowestNanos = Math.min(minNanos, previousMinNanos);
+    if (lowestNanos <= MAX_NEAR_TIME.toNanos()) {
+      isDistant = false;
+    } else if (lowestNanos >= MIN_DISTANT_TIME.toNanos() && windowProbeCount >= MIN_PROBE_COUNT) {
+      isDistant = true;
+    }
+  }
+
+  public boolean isDistant() {
+    return isDistant;
+  }
+}
