@@ -61,6 +61,7 @@ public final class BuilderCommand implements Callable<Integer> {
     ChangeLogProducer producer =
         node.closeOnShutdown(ChangeLogProducer.open(kafkaOptions, name + "-copier"));
     RemoteLogWriter log = node.closeOnShutdown(appendOptions.openWriter(client));
+    node.startThread("root-distances", client::runDistanceProbes);
     database.awaitSchema();
 
     BuilderMetrics metrics = new BuilderMetrics(node.getMetrics());

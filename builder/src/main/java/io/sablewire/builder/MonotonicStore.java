@@ -32,7 +32,7 @@ final class MonotonicStore implements StoreReader {
   /** The stage's histogram holds the time that a worker waits for the result. */
   @Override
   public Supplier<Result> startRead(Query query) {
-    Supplier<Result> pending = client.startRead(query);
+    Supplier<Result> pending = client.startNearRead(query);
     return () -> {
       long startNanos = System.nanoTime();
       Result result = pending.get();

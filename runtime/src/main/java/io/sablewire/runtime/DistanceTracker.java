@@ -4,8 +4,7 @@ import java.time.Duration;
 
 /**
  * Tells from a server's probes whether it is in another site. It uses the lowest round-trip time of
- * the last one or two windows, which load hardly raises. Only {@link #isDistant} is thread-safe.
- * See journal/colocation.md.
+ * the last one or two windows, which load hardly raises. Thread-safe. See journal/colocation.md.
  */
 public final class DistanceTracker {
   /** Between these two the result stays as it is, because each change moves partitions. */
@@ -23,7 +22,7 @@ public final class DistanceTracker {
   private int windowProbeCount;
   private volatile boolean isDistant;
 
-  public void recordProbe(long startNanos, long endNanos) {
+  public synchronized void recordProbe(long startNanos, long endNanos) {
     if (windowProbeCount >= MIN_PROBE_COUNT && endNanos - windowStartNanos >= WINDOW.toNanos()) {
       previousMinNanos = minNanos;
       minNanos = Long.MAX_VALUE;

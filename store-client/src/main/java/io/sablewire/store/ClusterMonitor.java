@@ -477,6 +477,30 @@ public final class ClusterMonitor implements AutoCloseable {
     }
   }
 
+  /** Like {@link #selectRoot}, but among the healthy roots in this site if others are distant. */
+  RootConnection selectNearRoot(@Nullable RootConnection failedRoot) {
+    synchronized (lock) {
+      return roots.stream().noneMatch(root -> root.distance.isDistant())
+          ? selectRoot(failedRoot)
+          : roots.stream()
+              .filter(root -> !root.equals(failedRoot) && isHealthy(root))
+              .filter(root -> !root.distance.isDistant())
+              .min(Comparator.comparingInt(root -> root.callCount.get()))
+              .orElseGet(() -> selectRoot(failedRoot));
+    }
+  }
+
+  /** Updates the distances of the connected roots, if there is a choice. Does not block. */
+  void probeDistances() {
+    List<RootConnection> connectedRoots;
+    synchronized (lock) {
+      connectedRoots = roots.stream().filter(root -> root.report != null).toList();
+    }
+    if (connectedRoots.size() > 1) {
+      connectedRoots.forEach(RootConnection::probeDistance);
+    }
+  }
+
   void rotateRoot() {
     synchronized (lock) {
       selectedIndex = Math.floorMod(++rotationCount, roots.size());

@@ -30,8 +30,16 @@ final class FailoverCall<R> {
   private static final long RETRY_DELAY_MILLIS = 25;
   private static final ScheduledThreadPoolExecutor TIMER = createTimer();
 
+  /** Selects the root and the channel of a call. */
+  enum Kind {
+    SMALL,
+    /** A small read for which a change waits. It prefers a root in this site. */
+    URGENT,
+    BULK
+  }
+
   private final ClusterMonitor monitor;
-  private final boolean isBulk;
+  private final Kind kind;
   private final Deadline deadline;
   private final Function<StoreFutureStub, ListenableFuture<R>> method;
   private final CompletableFuture<R> result = new CompletableFuture<>();
@@ -41,21 +49,21 @@ final class FailoverCall<R> {
 
   private FailoverCall(
       ClusterMonitor monitor,
-      boolean isBulk,
+      Kind kind,
       Duration timeout,
       Function<StoreFutureStub, ListenableFuture<R>> method) {
     this.monitor = monitor;
-    this.isBulk = isBulk;
+    this.kind = kind;
     this.deadline = Deadline.after(timeout.toNanos(), TimeUnit.NANOSECONDS);
     this.method = method;
   }
 
   static <R> CompletableFuture<R> startCall(
       ClusterMonitor monitor,
-      boolean isBulk,
+      Kind kind,
       Duration timeout,
       Function<StoreFutureStub, ListenableFuture<R>> method) {
-    FailoverCall<R> call = new FailoverCall<>(monitor, isBulk, timeout, method);
+    FailoverCall<R> call = new FailoverCall<>(monitor, kind, timeout, method);
     call.startAttempt(null);
     return call.result;
   }
@@ -72,10 +80,16 @@ final class FailoverCall<R> {
     return timer;
   }
 
+  private RootConnection selectRoot(@Nullable RootConnection failedRoot) {
+    return kind == Kind.URGENT
+        ? monitor.selectNearRoot(failedRoot)
+        : monitor.selectRoot(failedRoot);
+  }
+
   private void startAttempt(@Nullable RootConnection failedRoot) {
     RootConnection root =
         rootsWithoutImage.isEmpty()
-            ? monitor.selectRoot(failedRoot)
+            ? selectRoot(failedRoot)
             : monitor.findHealthyRoot(rootsWithoutImage).orElse(null);
     if (root == null) {
       result.completeExceptionally(new MissingImageException(missingImageMessage));
@@ -83,7 +97,7 @@ final class FailoverCall<R> {
     }
     ListenableFuture<R> attempt =
         method.apply(
-            StoreGrpc.newFutureStub(isBulk ? root.bulkChannel : root.channel)
+            StoreGrpc.newFutureStub(kind == Kind.BULK ? root.bulkChannel : root.channel)
                 .withDeadline(deadline));
     root.callCount.incrementAndGet();
     ScheduledFuture<?> healthCheck =

@@ -4,16 +4,21 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Ticker;
 import com.google.common.net.HostAndPort;
+import com.google.common.util.concurrent.ListenableFuture;
+import com.google.common.util.concurrent.MoreExecutors;
 import io.grpc.ManagedChannel;
 import io.grpc.stub.ClientCallStreamObserver;
 import io.grpc.stub.ClientResponseObserver;
+import io.sablewire.runtime.DistanceTracker;
 import io.sablewire.store.proto.StoreGrpc;
 import io.sablewire.store.proto.StoreRpc.AppliedPosition;
+import io.sablewire.store.proto.StoreRpc.ReadRequest;
 import io.sablewire.store.proto.StoreRpc.Report;
 import io.sablewire.store.proto.StoreRpc.Site;
 import io.sablewire.store.proto.StoreRpc.WatchRequest;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -23,6 +28,7 @@ import org.slf4j.LoggerFactory;
 final class RootConnection {
   private static final Logger LOG = LoggerFactory.getLogger(RootConnection.class);
   private static final Duration FIRST_REPORT_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(1);
 
   final HostAndPort address;
   final ManagedChannel channel;
@@ -31,6 +37,9 @@ final class RootConnection {
 
   /** The calls in progress. Needs no lock. */
   final AtomicInteger callCount = new AtomicInteger();
+
+  /** Fed by {@link #probeDistance}. Reading it needs no lock. */
+  final DistanceTracker distance = new DistanceTracker();
 
   /** Null while disconnected. */
   @Nullable Report report;
@@ -99,6 +108,22 @@ final class RootConnection {
       var _ = StoreGrpc.newStub(channel).watch(stream);
       sendHead(head);
     }
+  }
+
+  /** Times an empty read. Does not block. */
+  void probeDistance() {
+    long startNanos = ticker.read();
+    ListenableFuture<?> reply =
+        StoreGrpc.newFutureStub(channel)
+            .withDeadlineAfter(PROBE_TIMEOUT)
+            .read(ReadRequest.getDefaultInstance());
+    reply.addListener(
+        () -> {
+          if (reply.state() == Future.State.SUCCESS) {
+            distance.recordProbe(startNanos, ticker.read());
+          }
+        },
+        MoreExecutors.directExecutor());
   }
 
   /** Lets the root check that its log still has {@code head}. */

@@ -20,6 +20,7 @@ import io.sablewire.core.store.BuildRecord;
 import io.sablewire.core.store.DomainState;
 import io.sablewire.core.store.LogHead;
 import io.sablewire.runtime.Token;
+import io.sablewire.store.FailoverCall.Kind;
 import io.sablewire.store.format.LogIdentity;
 import io.sablewire.store.format.StoreCodec;
 import io.sablewire.store.proto.LogFormat.Build;
@@ -64,6 +65,7 @@ public final class StoreClient implements StoreReader, AutoCloseable {
   /** A read whose keys have more value bytes fails with {@link ReadLimitException}. */
   public static final int MAX_VALUE_BYTES = 32 << 20;
 
+  private static final Duration DISTANCE_PROBE_INTERVAL = Duration.ofMillis(500);
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration APPEND_TIMEOUT = Duration.ofSeconds(20);
 
@@ -98,8 +100,22 @@ public final class StoreClient implements StoreReader, AutoCloseable {
 
   @Override
   public Supplier<Result> startRead(Query query) {
-    CompletableFuture<ReadReply> reply = sendRead(query);
+    CompletableFuture<ReadReply> reply = sendRead(query, Kind.SMALL);
     return () -> decodeResult(getResult(reply));
+  }
+
+  /** Like {@link #startRead}, but prefers a root that {@link #runDistanceProbes} finds near. */
+  public Supplier<Result> startNearRead(Query query) {
+    CompletableFuture<ReadReply> reply = sendRead(query, Kind.URGENT);
+    return () -> decodeResult(getResult(reply));
+  }
+
+  /** Measures the round-trip time to each root until the thread is interrupted. */
+  public void runDistanceProbes() throws InterruptedException {
+    while (true) {
+      Thread.sleep(DISTANCE_PROBE_INTERVAL);
+      monitor.probeDistances();
+    }
   }
 
   /**
@@ -118,7 +134,7 @@ public final class StoreClient implements StoreReader, AutoCloseable {
     ReadReply reply =
         getResult(
             startCall(
-                false,
+                Kind.SMALL,
                 READ_TIMEOUT,
                 stub -> stub.read(request.setMinPosition(getReadPosition()).build())));
     // A root of an earlier release has compared nothing.
@@ -141,7 +157,7 @@ public final class StoreClient implements StoreReader, AutoCloseable {
     if (after != null) {
       request.setAfterDomain(StoreCodec.encodeDomain(after));
     }
-    return startCall(true, READ_TIMEOUT, stub -> stub.listOpenWork(request.build()))
+    return startCall(Kind.BULK, READ_TIMEOUT, stub -> stub.listOpenWork(request.build()))
         .thenApply(StoreClient::decodeResult);
   }
 
@@ -153,7 +169,7 @@ public final class StoreClient implements StoreReader, AutoCloseable {
       request.setAfterDomain(StoreCodec.encodeDomain(after));
     }
     CompletableFuture<ReadReply> reply =
-        startCall(true, READ_TIMEOUT, stub -> stub.listStates(request.build()));
+        startCall(Kind.BULK, READ_TIMEOUT, stub -> stub.listStates(request.build()));
     return decodeResult(getResult(reply)).states();
   }
 
@@ -169,7 +185,8 @@ public final class StoreClient implements StoreReader, AutoCloseable {
             .setZoneId(zoneId)
             .setMaxCount(maxCount)
             .build();
-    return FailoverCall.startCall(monitor, false, READ_TIMEOUT, stub -> stub.listBuilds(request))
+    return FailoverCall.startCall(
+            monitor, Kind.SMALL, READ_TIMEOUT, stub -> stub.listBuilds(request))
         .thenApply(
             reply -> reply.getBuildsList().stream().map(StoreClient::decodeTimedBuild).toList());
   }
@@ -188,7 +205,7 @@ public final class StoreClient implements StoreReader, AutoCloseable {
   public CompletableFuture<Result> awaitVersion(DnsName domain, long version, Duration timeout) {
     Deadline deadline = Deadline.after(timeout.toNanos(), TimeUnit.NANOSECONDS);
     return startCall(
-            false,
+            Kind.SMALL,
             timeout.plus(READ_TIMEOUT),
             stub ->
                 stub.awaitVersion(
@@ -294,7 +311,7 @@ public final class StoreClient implements StoreReader, AutoCloseable {
     return monitor.getLoad();
   }
 
-  private CompletableFuture<ReadReply> sendRead(Query query) {
+  private CompletableFuture<ReadReply> sendRead(Query query, Kind kind) {
     ReadRequest.Builder builder =
         ReadRequest.newBuilder()
             .setMinPosition(query.minPosition())
@@ -310,16 +327,15 @@ public final class StoreClient implements StoreReader, AutoCloseable {
               .setMaxKeys(range.maxKeys()));
     }
     ReadRequest request = builder.build();
-    return startCall(!query.ranges().isEmpty(), READ_TIMEOUT, stub -> stub.read(request));
+    return startCall(
+        query.ranges().isEmpty() ? kind : Kind.BULK, READ_TIMEOUT, stub -> stub.read(request));
   }
 
   private CompletableFuture<ReadReply> startCall(
-      boolean isBulk,
-      Duration timeout,
-      Function<StoreFutureStub, ListenableFuture<ReadReply>> method) {
+      Kind kind, Duration timeout, Function<StoreFutureStub, ListenableFuture<ReadReply>> method) {
     return FailoverCall.startCall(
         monitor,
-        isBulk,
+        kind,
         timeout,
         stub ->
             Futures.transform(
