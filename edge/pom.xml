@@ -24,6 +24,17 @@
       <version>11.8.1</version>
       <classifier>linux64</classifier>
     </dependency>
+    <!-- Signs with AWS-LC (journal/dnssec.md). On another architecture the JDK signs. -->
+    <dependency>
+      <groupId>software.amazon.cryptools</groupId>
+      <artifactId>AmazonCorrettoCryptoProvider</artifactId>
+      <version>2.5.0</version>
+      <classifier>linux-x86_64</classifier>
+    </dependency>
+    <dependency>
+      <groupId>com.github.ben-manes.caffeine</groupId>
+      <artifactId>caffeine</artifactId>
+    </dependency>
     <dependency>
       <groupId>io.sablewire</groupId>
       <artifactId>sablewire-store-client</artifactId>

@@ -329,6 +329,63 @@ paths:
             application/json:
               schema: {$ref: "#/components/schemas/ImportJob"}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/zones/{id}/dnssec:
+    parameters:
+      - $ref: "#/components/parameters/Id"
+    get:
+      operationId: getDnssec
+      summary: Show the DNSSEC state and the public keys
+      responses:
+        "200": {$ref: "#/components/responses/Dnssec"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/zones/{id}/dnssec/rollover:
+    parameters:
+      - $ref: "#/components/parameters/Id"
+    post:
+      operationId: startKeyRollover
+      summary: Start to replace the ZSK or the KSK
+      description: Answers 409 unless the state is `signed`.
+      parameters:
+        - $ref: "#/components/parameters/IfMatch"
+        - $ref: "#/components/parameters/IdempotencyKey"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [key]
+              properties:
+                key: {type: string, enum: [zsk, ksk]}
+      responses:
+        "200": {$ref: "#/components/responses/Dnssec"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/zones/{id}/dnssec/confirm-ds:
+    parameters:
+      - $ref: "#/components/parameters/Id"
+    post:
+      operationId: confirmDs
+      summary: State the parent's DS records, so that a KSK rollover or a switch-off continues
+      description: >-
+        Answers 409 unless the state is `awaiting_ds` and the parent has the new DS, or `awaiting_ds_removal` and it has none.
+        If the deployment can read the parent, its records count instead of the stated ones.
+      parameters:
+        - $ref: "#/components/parameters/IfMatch"
+        - $ref: "#/components/parameters/IdempotencyKey"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [ds]
+              properties:
+                ds: {type: array, maxItems: 64, items: {type: string}, description: RDATA in zone file syntax}
+      responses:
+        "200": {$ref: "#/components/responses/Dnssec"}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/zones/{id}/rollback:
     parameters:
       - $ref: "#/components/parameters/Id"
@@ -771,6 +828,21 @@ components:
       content:
         application/json:
           schema: {$ref: "#/components/schemas/Zone"}
+    Dnssec:
+      description: The zone's DNSSEC state
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [state, ds, dnskeys, version]
+            properties:
+              state:
+                type: string
+                enum: ["off", signed, zsk_publishing, zsk_retiring, ksk_publishing, awaiting_ds, ksk_retiring, awaiting_ds_removal, disabling]
+              ds: {type: array, items: {type: string}, description: The RDATA of the records that the parent should have}
+              dnskeys: {type: array, items: {type: string}, description: The RDATA of the zone's own keys}
+              due_at: {type: [string, "null"], format: date-time, description: "The end of the state's wait, once every edge node serves the state"}
+              version: {$ref: "#/components/schemas/Version"}
     AccountState:
       description: The account's limits and usage
       content:
@@ -858,6 +930,7 @@ components:
       properties:
         min_ttl: {$ref: "#/components/schemas/Seconds"}
         flatten_cnames: {type: [boolean, "null"]}
+        dnssec: {type: [boolean, "null"], description: "After false, the zone stays signed until its DS has left the parent and the caches."}
         nameservers: {type: [array, "null"], minItems: 1, maxItems: 32, items: {type: string}}
         ns_ttl: {$ref: "#/components/schemas/Seconds"}
         soa_mname: {type: [string, "null"]}

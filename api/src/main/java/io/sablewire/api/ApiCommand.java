@@ -8,6 +8,11 @@ import io.sablewire.api.auth.Authenticator;
 import io.sablewire.api.auth.RevocationLog;
 import io.sablewire.api.auth.RevocationReconciler;
 import io.sablewire.api.cloudflare.CloudflareRoutes;
+import io.sablewire.api.dnssec.DnssecOptions;
+import io.sablewire.api.dnssec.DnssecRoutes;
+import io.sablewire.api.dnssec.KeyGenerator;
+import io.sablewire.api.dnssec.KeyScheduler;
+import io.sablewire.api.dnssec.SwitchingWriter;
 import io.sablewire.api.dnsupdate.DatagramShedder;
 import io.sablewire.api.dnsupdate.DnsOperations;
 import io.sablewire.api.dnsupdate.DnsUpdateHandler;
@@ -81,6 +86,7 @@ public final class ApiCommand implements Callable<Integer> {
   @Mixin ForwardOptions forwardOptions;
   @Mixin ImportOptions importOptions;
   @Mixin TransferOptions transferOptions;
+  @Mixin DnssecOptions dnssecOptions;
   @Mixin DefaultSettings defaultSettings;
   @Mixin DefaultLimits defaultLimits;
 
@@ -128,6 +134,7 @@ public final class ApiCommand implements Callable<Integer> {
     UnaryOperator<ZoneWriter> checkAddresses = transferOptions.createAddressCheck();
     TokenHash operatorTokenHash = nodeOptions.getOperatorTokenHash();
     SecretCipher cipher = nodeOptions.readSecretCipher();
+    dnssecOptions.validate();
     StoreClient store = node.closeOnShutdown(storeOptions.createClient(nodeOptions));
     ZoneDatabase database = node.closeOnShutdown(databaseOptions.open("api"));
     database.migrateSchema(new DeploymentHistory(kafkaOptions, store)::hasSavedChanges);
@@ -189,9 +196,15 @@ public final class ApiCommand implements Callable<Integer> {
 
     node.startThread(
         "revocation-reconciler", new RevocationReconciler(revocations, accounts)::runChecks);
-    ZoneWriter settingsWriter = checkAddresses.apply(addDefaults.apply(writer));
+    KeyGenerator keyGenerator = new KeyGenerator(cipher.deriveDnssecCipher());
+    ZoneWriter settingsWriter =
+        checkAddresses.apply(addDefaults.apply(new SwitchingWriter(writer, keyGenerator)));
     ZoneQueries zones = new ZoneQueries(database);
     StatusReader statusReader = new StatusReader(store, zones);
+    KeyScheduler keyScheduler = new KeyScheduler(writer, zones, statusReader, dnssecOptions);
+    database.addShardListener(
+        shard ->
+            node.startThread("dnssec-" + shard.getIndex(), () -> keyScheduler.runChecks(shard)));
     AccountRegistry registry = new AccountRegistry(accounts);
     ZoneFileRoutes zoneFiles =
         ZoneFileRoutes.start(
@@ -208,6 +221,7 @@ public final class ApiCommand implements Callable<Integer> {
             new RollbackRoutes(
                 writer, zoneFiles.getJobs(), database, importOptions.getRollbackRetention()),
             new HistoryRoutes(writer, database),
+            new DnssecRoutes(writer, zones, keyGenerator, dnssecOptions),
             new ExplainRoutes(settingsWriter, zones),
             new AccountRoutes(accounts, authenticator, revocations, zones),
             new AccountLimitRoutes(accounts, authenticator, database),

@@ -12,6 +12,7 @@ import io.sablewire.cli.commands.AcceptHistoryCommand;
 import io.sablewire.cli.commands.AccountsCommand;
 import io.sablewire.cli.commands.CompletionCommand;
 import io.sablewire.cli.commands.CredentialsCommand;
+import io.sablewire.cli.commands.DnssecCommand;
 import io.sablewire.cli.commands.ExplainCommand;
 import io.sablewire.cli.commands.RecordsCommand;
 import io.sablewire.cli.commands.SettingsCommand;
@@ -48,6 +49,7 @@ import picocli.CommandLine.Command;
       ZonesCommand.class,
       RecordsCommand.class,
       SettingsCommand.class,
+      DnssecCommand.class,
       ExplainCommand.class,
       AccountsCommand.class,
       CredentialsCommand.Tokens.class,

@@ -100,7 +100,8 @@ public final class EdgeCommand implements Callable<Integer> {
             store.answersFromPreviousLog()
                 || !store.getImageStatus().incompleteDomains().containsValue(ImageStatus.NO_PIN));
     new DomainRoutes(store).registerRoutes(node);
-    DnsResponder responder = new DnsResponder(store, node.getMetrics());
+    DnsResponder responder =
+        new DnsResponder(store, nodeOptions.readDnssecCipher(), node.getMetrics());
     startDnsServer(node, responder);
 
     EdgeMetrics metrics = new EdgeMetrics(node.getMetrics());

@@ -46,6 +46,12 @@ public final class NodeOptions {
       description = "File of the keys that encrypt stored secrets. Required on API nodes.")
   @Nullable Path encryptionKeyFile;
 
+  @Option(
+      names = SecretCipher.DNSSEC_FLAG,
+      paramLabel = "FILE",
+      description = "File of the keys that decrypt DNSSEC keys. Required on edge nodes.")
+  @Nullable Path dnssecKeyFile;
+
   @Option(names = "--tls-certificate", paramLabel = "FILE", description = "PEM certificate chain.")
   @Nullable Path tlsCertificate;
 
@@ -81,6 +87,10 @@ public final class NodeOptions {
 
   public SecretCipher readSecretCipher() {
     return SecretCipher.readKeyFile(encryptionKeyFile);
+  }
+
+  public SecretCipher readDnssecCipher() {
+    return SecretCipher.readDnssecKeyFile(dnssecKeyFile);
   }
 
   /** Returns the TLS files, if any. With them, all listeners and store connections use TLS. */

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import javax.crypto.Cipher;
 import javax.crypto.SecretKey;
 import javax.crypto.spec.GCMParameterSpec;
@@ -32,8 +33,11 @@ import org.jspecify.annotations.Nullable;
 public final class SecretCipher {
   public static final String FLAG = "--encryption-key-file";
 
+  /** Names the file of {@link #deriveDnssecCipher}, which is all that edge nodes get. */
+  public static final String DNSSEC_FLAG = "--dnssec-key-file";
+
   /** Has no key, so every encryption and decryption fails. */
-  public static final SecretCipher WITHOUT_KEYS = new SecretCipher(ImmutableMap.of());
+  public static final SecretCipher WITHOUT_KEYS = new SecretCipher(FLAG, ImmutableMap.of());
 
   private static final byte FORMAT_VERSION = 1;
   private static final int KEY_BYTES = 32;
@@ -45,9 +49,11 @@ public final class SecretCipher {
   private static final HexFormat HEX = HexFormat.of();
   private static final SecureRandom RANDOM = new SecureRandom();
 
+  private final String flag;
   private final ImmutableMap<String, SecretKey> keysById;
 
-  private SecretCipher(ImmutableMap<String, SecretKey> keysById) {
+  private SecretCipher(String flag, ImmutableMap<String, SecretKey> keysById) {
+    this.flag = flag;
     this.keysById = keysById;
   }
 
@@ -63,17 +69,35 @@ public final class SecretCipher {
           "%s is required: give all nodes the same file. Create the first with 'openssl rand -hex 32'",
           FLAG);
     }
+    return readKeyFile(FLAG, file);
+  }
+
+  /** Like {@link #readKeyFile(Path)}, for the value of {@link #DNSSEC_FLAG}. */
+  public static SecretCipher readDnssecKeyFile(@Nullable Path file) {
+    if (file == null) {
+      throw new UsageException(
+          "%s is required. For each line KEY of the API nodes' %s, it has the output of: printf dnssec:%%s KEY | sha256sum | cut -c-64",
+          DNSSEC_FLAG, FLAG);
+    }
+    return readKeyFile(DNSSEC_FLAG, file);
+  }
+
+  private static SecretCipher readKeyFile(String flag, Path file) {
     try {
-      return parseKeyFile(file.toString(), Files.readString(file));
+      return parseKeyFile(flag, file.toString(), Files.readString(file));
     } catch (IOException e) {
       throw new UsageException(
           "Cannot read %s=%s: %s. Copy the deployment's file there; a new key cannot decrypt the stored secrets",
-          FLAG, file, e);
+          flag, file, e);
     }
   }
 
   /** Parses {@code content}. Error messages name {@code fileName}, and never quote a line. */
   public static SecretCipher parseKeyFile(String fileName, String content) {
+    return parseKeyFile(FLAG, fileName, content);
+  }
+
+  private static SecretCipher parseKeyFile(String flag, String fileName, String content) {
     ImmutableMap.Builder<String, SecretKey> keys = ImmutableMap.builder();
     List<String> lines = content.replace("\uFEFF", "").lines().toList();
     for (int index = 0; index < lines.size(); index++) {
@@ -84,14 +108,27 @@ public final class SecretCipher {
         keys.put(keyId, new SecretKeySpec(HEX.parseHex(line), "AES"));
       } else if (!line.isEmpty()) {
         throw new UsageException(
-            "%s=%s: line=%d must be 64 hexadecimal digits", FLAG, fileName, index + 1);
+            "%s=%s: line=%d must be 64 hexadecimal digits", flag, fileName, index + 1);
       }
     }
-    SecretCipher cipher = new SecretCipher(keys.buildKeepingLast());
+    SecretCipher cipher = new SecretCipher(flag, keys.buildKeepingLast());
     if (cipher.getKeyIds().isEmpty()) {
-      throw new UsageException("%s=%s holds no key", FLAG, fileName);
+      throw new UsageException("%s=%s holds no key", flag, fileName);
     }
     return cipher;
+  }
+
+  /** Returns the cipher of DNSSEC keys, whose holder cannot decrypt what this cipher encrypts. */
+  public SecretCipher deriveDnssecCipher() {
+    return parseKeyFile(DNSSEC_FLAG, "derived", formatDnssecKeyFile());
+  }
+
+  /** Returns the key file of {@link #deriveDnssecCipher}: a hash of each key, in the same order. */
+  public String formatDnssecKeyFile() {
+    return keysById.values().stream()
+        .map(key -> "dnssec:" + HEX.formatHex(key.getEncoded()))
+        .map(input -> Hashing.sha256().hashString(input, UTF_8) + "\n")
+        .collect(Collectors.joining());
   }
 
   /** Returns, for each key, the first 16 digits of the SHA-256 hash of its lower-case line. */
@@ -148,7 +185,7 @@ public final class SecretCipher {
     if (key == null) {
       throw new EncryptionKeyException(
           "Cannot decrypt secret=%s: it needs key_id=%s, but the node's %s has key_ids=%s",
-          context, keyId, FLAG, getKeyIds());
+          context, keyId, flag, getKeyIds());
     }
     Cipher cipher = Cipher.getInstance("AES/GCM/NoPadding");
     cipher.init(

@@ -1,8 +1,12 @@
 package io.sablewire.runtime;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.hash.Hashing;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
@@ -57,5 +61,21 @@ class SecretCipherTest {
         .hasMessageContaining("holds no key");
     assertThatThrownBy(() -> SecretCipher.parseKeyFile("key", keyFile + keyFile.substring(1)))
         .hasMessage("--encryption-key-file=key: line=2 must be 64 hexadecimal digits");
+  }
+
+  @Test
+  void derivesADnssecCipherThatReadsNoOtherSecret(@TempDir Path directory) throws IOException {
+    Path file = Files.writeString(directory.resolve("dnssec-key"), cipher.formatDnssecKeyFile());
+    SecretCipher edgeCipher = SecretCipher.readDnssecKeyFile(file);
+    byte[] secret = {1, 2, 3};
+
+    assertThat(file)
+        .hasContent(Hashing.sha256().hashString("dnssec:" + keyFile.strip(), UTF_8).toString());
+    assertThat(
+            edgeCipher.decryptSecret("c", cipher.deriveDnssecCipher().encryptSecret("c", secret)))
+        .isEqualTo(secret);
+    assertThatThrownBy(() -> edgeCipher.decryptSecret("c", cipher.encryptSecret("c", secret)))
+        .isInstanceOf(EncryptionKeyException.class)
+        .hasMessageContaining("--dnssec-key-file");
   }
 }

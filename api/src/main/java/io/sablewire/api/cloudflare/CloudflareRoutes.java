@@ -28,6 +28,7 @@ public final class CloudflareRoutes implements RouteGroup, Dialect {
   private final CloudflareZones zoneOperations;
   private final CloudflareRecords recordOperations;
   private final CloudflareImport importer;
+  private final CloudflareDnssec dnssec;
 
   public CloudflareRoutes(
       ZoneWriter writer,
@@ -38,6 +39,7 @@ public final class CloudflareRoutes implements RouteGroup, Dialect {
     zones = new ZoneQueries(database);
     zoneOperations = new CloudflareZones(writer, zones, accounts);
     recordOperations = new CloudflareRecords(writer, zones, new RecordIdStore(database));
+    dnssec = new CloudflareDnssec(writer, zones);
     importer = new CloudflareImport(writer, zoneFiles);
   }
 
@@ -58,6 +60,7 @@ public final class CloudflareRoutes implements RouteGroup, Dialect {
         "allow_lossy");
     recordOperations.registerRoutes(routes);
     zoneOperations.registerRoutes(routes);
+    dnssec.registerRoutes(routes);
     routes.addBlocking(
         HttpMethod.GET,
         BASE_PATH + "/user/tokens/verify",
@@ -71,7 +74,7 @@ public final class CloudflareRoutes implements RouteGroup, Dialect {
           request -> {
             throw new ApiException(
                 404,
-                "%s %s is not supported; this service implements zones, DNS records and DNS settings"
+                "%s %s is not supported; this service implements zones, DNS records, DNS settings and DNSSEC"
                     .formatted(method, request.getContext().request().path()));
           });
     }

@@ -8,6 +8,7 @@ import io.sablewire.api.auth.CredentialCheck;
 import io.sablewire.api.http.BlockingExecutor;
 import io.sablewire.api.zonefile.TransferSlots;
 import io.sablewire.core.compile.QuerySettings;
+import io.sablewire.core.dnssec.KeySet;
 import io.sablewire.core.model.DnsName;
 import io.sablewire.core.model.Serials;
 import io.sablewire.core.model.Zone;
@@ -127,11 +128,18 @@ final class TransferResponder {
         .orElseThrow(() -> createNotAuthError(domain));
   }
 
-  /** A flattened name answers with a CNAME or with addresses, by type, which no zone can hold. */
+  /**
+   * A flattened name answers with a CNAME or with addresses, by type, which no zone can hold. A
+   * signed zone has no stored signatures, so a secondary's answers would be bogus.
+   */
   private static void checkSettings(Zone zone) {
     if (QuerySettings.from(zone.settings()).flattenCnames()) {
       throw new RcodeException(
           Rcode.REFUSED, "A zone with flatten_cnames cannot be transferred: " + zone.domain());
+    }
+    if (KeySet.find(zone.settings()) != null) {
+      throw new RcodeException(
+          Rcode.REFUSED, "A zone with DNSSEC cannot be transferred: " + zone.domain());
     }
   }
 

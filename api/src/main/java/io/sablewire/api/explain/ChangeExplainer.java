@@ -6,6 +6,7 @@ import io.sablewire.api.write.WriteRequest;
 import io.sablewire.api.write.WriteResult;
 import io.sablewire.core.build.ZoneSnapshot;
 import io.sablewire.core.compile.Compiler;
+import io.sablewire.core.dnssec.KeySet;
 import io.sablewire.core.keys.EdgeKeys;
 import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.Change;
@@ -175,7 +176,11 @@ public final class ChangeExplainer {
       String kind, DnsName name, Bytes key, @Nullable Bytes oldValue, @Nullable Bytes newValue) {
     boolean isUnchanged = Objects.equals(oldValue, newValue);
     String action = isUnchanged ? UNCHANGED : newValue == null ? "delete" : "put";
-    Bytes value = isUnchanged ? null : newValue;
+    // The apex of a signed zone holds its encrypted keys.
+    boolean hasKeys =
+        key.equals(EdgeKeys.getNameKey(newZone.id(), NameKey.APEX))
+            && KeySet.find(newZone.settings()) != null;
+    Bytes value = isUnchanged || hasKeys ? null : newValue;
     keys.add(new Explanation.Key(kind, name.toString(), action, key.toHex(), value));
   }
 
@@ -197,7 +202,7 @@ public final class ChangeExplainer {
                 .formatted(settings);
       }
       case APEX_AND_METADATA ->
-          "The settings [%s] include one that defines the apex SOA or NS records."
+          "The settings [%s] include one that defines the apex SOA, NS or DNSKEY records."
               .formatted(settings);
       case FULL ->
           "A rebuild compares every name with the edge store and writes only the keys that have drifted. They are not listed here.";

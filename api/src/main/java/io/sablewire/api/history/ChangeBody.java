@@ -4,10 +4,13 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.node.TextNode;
 import com.google.common.net.InetAddresses;
+import io.sablewire.core.dnssec.SigningState;
 import io.sablewire.core.model.DnsName;
 import io.sablewire.core.model.Labels;
 import io.sablewire.core.model.RRset;
+import io.sablewire.core.model.Setting;
 import io.sablewire.core.model.ZoneSettings;
 import io.sablewire.core.rdata.RdataCodec;
 import io.sablewire.core.rdata.RecordTypes;
@@ -86,11 +89,20 @@ record ChangeBody(
 
   private static Map<String, SettingChange> formatSettings(Map<String, SettingChange> stored) {
     Map<String, SettingChange> effective = new TreeMap<>(stored);
+    SettingChange keys = effective.remove(Setting.DNSSEC_KEYS.toString());
+    if (keys != null) {
+      effective.put(
+          "dnssec_state", new SettingChange(readState(keys.before()), readState(keys.after())));
+    }
     effective.replaceAll(
         (name, values) ->
             new SettingChange(
                 resolveDefault(name, values.before()), resolveDefault(name, values.after())));
     return effective;
+  }
+
+  private static JsonNode readState(JsonNode keys) {
+    return TextNode.valueOf(keys.path("state").asText(SigningState.OFF));
   }
 
   private static JsonNode resolveDefault(String name, JsonNode stored) {

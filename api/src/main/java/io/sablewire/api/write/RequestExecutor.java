@@ -24,6 +24,7 @@ import io.sablewire.api.write.WriteRequest.RollBack;
 import io.sablewire.api.write.WriteRequest.SwitchGeneration;
 import io.sablewire.api.write.WriteRequest.UpdateZone;
 import io.sablewire.api.write.WriteRequest.ZoneWrite;
+import io.sablewire.core.dnssec.ForeignKeys;
 import io.sablewire.core.model.Change;
 import io.sablewire.core.model.Change.Kind;
 import io.sablewire.core.model.DnsName;
@@ -425,7 +426,9 @@ final class RequestExecutor {
       }
     }
     long id = rows.allocateZoneId(request.domain());
-    ZoneSettings settings = ZoneSettings.DEFAULTS.applyPatch(request.settings());
+    ZoneSettings settings =
+        ZoneSettings.DEFAULTS.applyPatch(
+            KeyPolicy.resolvePatch(request.domain(), ZoneSettings.DEFAULTS, request.settings()));
     Zone zone = new Zone(id, request.domain(), request.status(), settings, id, 0);
     return createResult(new ZoneRow(zone, request.account(), 0, 0, false), Kind.CREATE_ZONE);
   }
@@ -457,7 +460,8 @@ final class RequestExecutor {
     return new WriteResult(change, row, List.of());
   }
 
-  private WriteResult updateZone(ZoneRow row, Kind kind, ZoneStatus status, ObjectNode patch) {
+  private WriteResult updateZone(ZoneRow row, Kind kind, ZoneStatus status, ObjectNode given) {
+    ObjectNode patch = KeyPolicy.resolvePatch(row.zone().domain(), row.zone().settings(), given);
     return createResult(
         row.withState(status, row.zone().settings().applyPatch(patch)),
         kind,
@@ -560,6 +564,8 @@ final class RequestExecutor {
               .validateEdit(
                   domain,
                   () -> new NameRecords(key, List.copyOf(copyRRsets(row.zone(), name).values())));
+          ForeignKeys.checkEdit(
+              row.zone(), names.getLast(), () -> copyRRsets(row.zone(), name).get(Type.DNSKEY));
         });
     return createResult(row, Kind.EDIT_RECORDS, names, types, List.of());
   }

@@ -170,7 +170,8 @@ class ProductInterfaceTest {
     }
     Zone zone = fixture.createZone("formats.test");
     for (Setting setting :
-        EnumSet.complementOf(EnumSet.of(Setting.SOA_SERIAL, Setting.NOTIFY_TARGETS))) {
+        EnumSet.complementOf(
+            EnumSet.of(Setting.SOA_SERIAL, Setting.NOTIFY_TARGETS, Setting.DNSSEC_KEYS))) {
       List<String> accepted =
           fixture.queryTexts(
               zone,

@@ -7,7 +7,6 @@ import com.google.common.collect.Maps;
 import com.google.common.primitives.Longs;
 import io.sablewire.core.model.Setting;
 import io.sablewire.runtime.UsageException;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import picocli.CommandLine.Parameters;
@@ -37,10 +36,11 @@ final class SettingArguments {
   private static Object parseValue(String name, String text) {
     Setting setting =
         Setting.find(name)
+            .filter(Setting::isPublic)
             .orElseThrow(
                 () ->
                     new UsageException(
-                        "Unknown setting %s: expected one of %s", name, List.of(Setting.values())));
+                        "Unknown setting %s: expected one of %s", name, Setting.listPublic()));
     if (Ascii.equalsIgnoreCase(text, "null")) {
       return NullNode.getInstance();
     }
@@ -51,7 +51,7 @@ final class SettingArguments {
               .getOrDefault(Ascii.toLowerCase(text), text);
       case NAME_LIST -> Splitter.on(',').trimResults().splitToList(text);
       case ADDRESS_LIST -> Splitter.on(',').trimResults().omitEmptyStrings().splitToList(text);
-      case NAME, TEXT -> text;
+      case NAME, TEXT, KEY_SET -> text;
     };
   }
 }

@@ -2,6 +2,8 @@ package io.sablewire.core.compile;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import io.sablewire.core.dnssec.ApexKeys;
+import io.sablewire.core.dnssec.KeySet;
 import io.sablewire.core.keys.DomainValue;
 import io.sablewire.core.keys.NameValue;
 import io.sablewire.core.keys.ZoneMetadata;
@@ -40,24 +42,33 @@ public final class Compiler {
 
   /** Compiles any name of {@code zone}, choosing between the two functions above. */
   public static @Nullable Bytes compileOwner(Zone zone, NameRecords records) {
-    return records.name().isApex()
-        ? compileApex(records, ApexSettings.from(zone.settings()))
-        : compileName(records);
+    if (!records.name().isApex()) {
+      return compileName(records);
+    }
+    KeySet keys = KeySet.find(zone.settings());
+    return compileApex(
+        keys == null ? records : ApexKeys.addKeys(zone.domain(), records, keys),
+        ApexSettings.from(zone.settings()));
   }
 
-  public static Bytes compileMetadata(QuerySettings query, ApexSettings apex, ZoneTraits traits) {
+  public static Bytes compileMetadata(
+      QuerySettings query, ApexSettings apex, @Nullable KeySet keys, ZoneTraits traits) {
     return new ZoneMetadata(
             traits,
             query.flattenCnames(),
             query.minTtl(),
             apex.negativeTtl(),
+            keys == null ? ZoneMetadata.UNSIGNED : ApexKeys.computeFingerprint(keys),
             apex.soa().rdata().getFirst())
         .encode();
   }
 
   public static Bytes compileMetadata(Zone zone, ZoneTraits traits) {
     return compileMetadata(
-        QuerySettings.from(zone.settings()), ApexSettings.from(zone.settings()), traits);
+        QuerySettings.from(zone.settings()),
+        ApexSettings.from(zone.settings()),
+        KeySet.find(zone.settings()),
+        traits);
   }
 
   /** Compiles the domain key from all zones of one domain. */

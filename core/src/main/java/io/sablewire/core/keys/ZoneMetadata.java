@@ -5,33 +5,49 @@ import io.sablewire.core.model.ZoneTraits;
 import java.nio.ByteBuffer;
 
 /**
- * The value of a zone metadata key: a flag byte, {@code minTtl}, {@code negativeTtl}, then {@code
- * soaRdata}.
+ * The value of a zone metadata key: a flag byte, {@code minTtl}, {@code negativeTtl}, {@code
+ * keyFingerprint} if the zone is signed, then {@code soaRdata}.
  *
  * @param negativeTtl the TTL of the SOA in a negative answer (RFC 2308 section 3)
+ * @param keyFingerprint identifies the signing keys in the apex key, or is {@link #UNSIGNED}
  * @param soaRdata the apex SOA with serial 0, so that a negative answer need not read the apex
  */
 public record ZoneMetadata(
-    ZoneTraits traits, boolean flattenCnames, int minTtl, int negativeTtl, Bytes soaRdata) {
+    ZoneTraits traits,
+    boolean flattenCnames,
+    int minTtl,
+    int negativeTtl,
+    long keyFingerprint,
+    Bytes soaRdata) {
+  public static final long UNSIGNED = 0;
+
   private static final int HEADER_BYTES = 9;
   private static final int WILDCARD = 1;
   private static final int DELEGATION = 2;
   private static final int DNAME = 4;
   private static final int FLATTEN = 8;
+  private static final int SIGNED = 16;
+
+  public boolean isSigned() {
+    return keyFingerprint != UNSIGNED;
+  }
 
   public Bytes encode() {
     int flags =
         (traits.hasWildcard() ? WILDCARD : 0)
             | (traits.hasDelegation() ? DELEGATION : 0)
             | (traits.hasDname() ? DNAME : 0)
-            | (flattenCnames ? FLATTEN : 0);
-    return Bytes.wrap(
-        ByteBuffer.allocate(HEADER_BYTES + soaRdata.length())
+            | (flattenCnames ? FLATTEN : 0)
+            | (isSigned() ? SIGNED : 0);
+    ByteBuffer buffer =
+        ByteBuffer.allocate(HEADER_BYTES + (isSigned() ? Long.BYTES : 0) + soaRdata.length())
             .put((byte) flags)
             .putInt(minTtl)
-            .putInt(negativeTtl)
-            .put(soaRdata.array())
-            .array());
+            .putInt(negativeTtl);
+    if (isSigned()) {
+      buffer.putLong(keyFingerprint);
+    }
+    return Bytes.wrap(buffer.put(soaRdata.array()).array());
   }
 
   public static ZoneMetadata decode(Bytes value) {
@@ -44,6 +60,7 @@ public record ZoneMetadata(
         (flags & FLATTEN) != 0,
         buffer.getInt(),
         buffer.getInt(),
-        value.slice(HEADER_BYTES, value.length()));
+        (flags & SIGNED) != 0 ? buffer.getLong() : UNSIGNED,
+        value.slice(buffer.position(), value.length()));
   }
 }

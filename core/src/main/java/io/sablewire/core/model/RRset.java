@@ -18,7 +18,7 @@ public record RRset(int type, int ttl, Bytes encodedRdata) {
   public static final int MAX_WIRE_BYTES = 65_000;
 
   /** Compressed owner, type, class, TTL and RDLENGTH. */
-  private static final int RECORD_HEADER_BYTES = 12;
+  public static final int RECORD_HEADER_BYTES = 12;
 
   public RRset {
     if (type < 1 || type > 0xffff || ttl < 0) {

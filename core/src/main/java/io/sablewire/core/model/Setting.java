@@ -8,7 +8,9 @@ import com.google.common.base.Ascii;
 import com.google.common.net.HostAndPort;
 import com.google.common.net.InetAddresses;
 import com.google.common.net.InternetDomainName;
+import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** Declares each zone setting once, with the compiler input that it belongs to. */
 public enum Setting {
@@ -26,7 +28,11 @@ public enum Setting {
   SOA_MINIMUM(Input.APEX, Format.SECONDS, "300"),
   SOA_SERIAL(Input.NONE, Format.SERIAL, "0"),
   NOTIFY_TARGETS(Input.NONE, Format.ADDRESS_LIST, "[]"),
-  DESCRIPTION(Input.NONE, Format.TEXT, "\"\"");
+  DESCRIPTION(Input.NONE, Format.TEXT, "\"\""),
+  /** The client's intent. A write that changes it also changes {@link #DNSSEC_KEYS}. */
+  DNSSEC(Input.NONE, Format.BOOLEAN, "false"),
+  /** Holds a {@code KeySet}. Clients can neither read nor write it. */
+  DNSSEC_KEYS(Input.APEX, Format.KEY_SET, "null");
 
   public static final int MAX_NAMESERVERS = 32;
   public static final int MAX_ADDRESSES = 16;
@@ -44,6 +50,7 @@ public enum Setting {
     SECONDS("an integer from 0 to 2147483647"),
     SERIAL("an integer from 0 to " + Serials.MAX_SERIAL),
     BOOLEAN("true or false"),
+    KEY_SET("an object"),
     NAME("a DNS name"),
     NAME_LIST("an array of 1 to " + MAX_NAMESERVERS + " DNS names"),
     ADDRESS_LIST("an array of at most " + MAX_ADDRESSES + " strings HOST:PORT"),
@@ -73,6 +80,15 @@ public enum Setting {
     return Labels.findConstant(Setting.class, name);
   }
 
+  /** Returns the settings that clients can read and write. */
+  public static List<Setting> listPublic() {
+    return Stream.of(values()).filter(Setting::isPublic).toList();
+  }
+
+  public boolean isPublic() {
+    return this != DNSSEC_KEYS;
+  }
+
   public Input getInput() {
     return input;
   }
@@ -96,6 +112,7 @@ public enum Setting {
                   && value.canConvertToLong()
                   && value.longValue() == Serials.wrapNumber(value.longValue());
           case BOOLEAN -> value.isBoolean();
+          case KEY_SET -> value.isObject();
           case NAME -> value.isTextual();
           case NAME_LIST ->
               value.isArray()
@@ -118,7 +135,7 @@ public enum Setting {
               .formatted(this, Ascii.truncate(value.toString(), 100, "..."), format.description));
     }
     return switch (format) {
-      case SECONDS, SERIAL, BOOLEAN, ADDRESS_LIST, TEXT -> value;
+      case SECONDS, SERIAL, BOOLEAN, KEY_SET, ADDRESS_LIST, TEXT -> value;
       case NAME -> normalizeName(value);
       case NAME_LIST ->
           JsonNodeFactory.instance

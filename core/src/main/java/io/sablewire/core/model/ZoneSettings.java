@@ -42,11 +42,12 @@ public final class ZoneSettings {
     for (Map.Entry<String, JsonNode> entry : requireObject(patch).properties()) {
       Setting setting =
           Setting.find(entry.getKey())
+              .filter(Setting::isPublic)
               .orElseThrow(
                   () ->
                       new InvalidInputException(
                           "Unknown setting '%s': expected one of %s"
-                              .formatted(entry.getKey(), List.of(Setting.values()))));
+                              .formatted(entry.getKey(), Setting.listPublic())));
       JsonNode value =
           setting == Setting.SOA_RNAME ? convertEmailAddress(entry.getValue()) : entry.getValue();
       normalized.set(entry.getKey(), value.isNull() ? value : setting.normalize(value));
@@ -104,11 +105,12 @@ public final class ZoneSettings {
         : setting.normalize(value);
   }
 
-  /** Returns every known setting, defaults included, and any stored unknown one. */
+  /** Returns every public setting, defaults included, and any stored unknown one. */
   public ObjectNode toEffectiveJson() {
     ObjectNode effective = MAPPER.createObjectNode();
     DEFAULT_VALUES.forEach((setting, value) -> effective.set(setting.toString(), value.deepCopy()));
-    return effective.setAll(stored.deepCopy().removeNulls());
+    effective.setAll(stored.deepCopy().removeNulls());
+    return effective.without(Setting.DNSSEC_KEYS.toString());
   }
 
   @Override

@@ -283,6 +283,7 @@ final class HistoryGenerator {
           case SECONDS, SERIAL -> number * 200;
           case ADDRESS_LIST -> List.of("n" + number + ".example:53");
           case BOOLEAN -> number != 0;
+          case KEY_SET -> KeyOracle.createSetting(number);
           case NAME, TEXT -> "n" + number + ".example.";
           case NAME_LIST -> List.of("n" + number + ".example.", "m.example.");
         });

@@ -35,12 +35,12 @@ final class Oracle {
         value.writeBoolean(zone.status() == ZoneStatus.SUSPENDED);
         keys.put(Bytes.parseHex("01").concat(domain.key().bytes()), toBytes(value));
       }
-      rebuildZone(zone, keys);
+      rebuildZone(domain, zone, keys);
     }
     return keys;
   }
 
-  private static void rebuildZone(ZoneRevision zone, Map<Bytes, Bytes> keys) {
+  private static void rebuildZone(DnsName domain, ZoneRevision zone, Map<Bytes, Bytes> keys) {
     int flags = getSetting(zone, "flatten_cnames", false) ? 8 : 0;
     SortedMap<Integer, RRset> apex = new TreeMap<>();
     for (NameRecords name : zone.names().values()) {
@@ -73,12 +73,15 @@ final class Oracle {
             2,
             getSetting(zone, "ns_ttl", 86_400),
             nameservers.stream().map(Oracle::encodeName).toList()));
+    Object keySet = zone.settings().get("dnssec_keys");
+    byte[] fingerprint = keySet == null ? new byte[0] : KeyOracle.addKeys(domain, keySet, apex);
     keys.put(encodeKey(zone, 1), encodeRRsets(apex.values()));
 
     ByteArrayDataOutput metadata = ByteStreams.newDataOutput();
-    metadata.writeByte(flags);
+    metadata.writeByte(flags | (keySet == null ? 0 : 16));
     metadata.writeInt(getSetting(zone, "min_ttl", 0));
     metadata.writeInt(Math.min(soaTtl, minimum));
+    metadata.write(fingerprint);
     metadata.write(soa.toByteArray());
     keys.put(encodeKey(zone, 0), toBytes(metadata));
   }

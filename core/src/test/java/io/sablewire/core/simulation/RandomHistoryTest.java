@@ -45,7 +45,7 @@ class RandomHistoryTest {
     return ScopeMinimalityTest.listRules().stream()
         .filter(
             rule ->
-                !Set.of("edit_records", "description", "soa_serial", "notify_targets")
+                !Set.of("edit_records", "description", "soa_serial", "notify_targets", "dnssec")
                     .contains(rule));
   }
 

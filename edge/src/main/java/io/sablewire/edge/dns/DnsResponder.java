@@ -6,9 +6,11 @@ import com.google.common.util.concurrent.RateLimiter;
 import io.prometheus.metrics.core.datapoints.CounterDataPoint;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.sablewire.runtime.SecretCipher;
 import io.sablewire.runtime.dns.DnsExchange;
 import io.sablewire.runtime.dns.DnsHandler;
 import io.sablewire.runtime.dns.ReadScheduler;
+import java.time.InstantSource;
 import java.util.Map;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
@@ -16,7 +18,6 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.xbill.DNS.DClass;
@@ -34,6 +35,7 @@ public final class DnsResponder implements DnsHandler {
   private static final int MAX_SLOW_QUERY_COUNT = 16_384;
 
   private final DnsStore store;
+  private final ResponseSigner signer;
   private final ThreadPoolExecutor slowQueries =
       new ThreadPoolExecutor(
           SLOW_QUERY_THREAD_COUNT,
@@ -48,8 +50,15 @@ public final class DnsResponder implements DnsHandler {
   private final RateLimiter logLimiter = RateLimiter.create(1);
   private volatile boolean isPriorityAllowed = true;
 
-  public DnsResponder(DnsStore store, PrometheusRegistry metrics) {
+  /** {@code cipher} decrypts the keys of signed zones. */
+  public DnsResponder(DnsStore store, SecretCipher cipher, PrometheusRegistry metrics) {
+    this(store, cipher, InstantSource.system(), metrics);
+  }
+
+  DnsResponder(
+      DnsStore store, SecretCipher cipher, InstantSource clock, PrometheusRegistry metrics) {
     this.store = store;
+    signer = new ResponseSigner(new RRsetSigner(cipher, clock, metrics));
     // Threads that a UDP thread starts would inherit its priority and affinity.
     slowQueries.prestartAllCoreThreads();
     responses =
@@ -83,7 +92,7 @@ public final class DnsResponder implements DnsHandler {
       return;
     }
     try {
-      sendAnswer(query, exchange, store::openBoundedSnapshot);
+      sendAnswer(query, exchange, /* mayBlock= */ false);
     } catch (SlowReadException e) {
       deferQuery(query, exchange);
     }
@@ -103,15 +112,15 @@ public final class DnsResponder implements DnsHandler {
 
   private void sendDeferredAnswer(Query query, DnsExchange exchange) {
     try {
-      sendAnswer(query, exchange, store::openQuerySnapshot);
+      sendAnswer(query, exchange, /* mayBlock= */ true);
     } catch (RuntimeException e) {
       logFailure("Cannot send a deferred DNS response", e);
     }
   }
 
-  private void sendAnswer(Query query, DnsExchange exchange, Supplier<DnsSnapshot> snapshots) {
+  private void sendAnswer(Query query, DnsExchange exchange, boolean mayBlock) {
     try {
-      sendResponse(query, answerQuery(query, snapshots), exchange);
+      sendResponse(query, answerQuery(query, mayBlock), exchange);
     } catch (SlowReadException e) {
       throw e;
     } catch (RuntimeException e) {
@@ -136,7 +145,7 @@ public final class DnsResponder implements DnsHandler {
     }
   }
 
-  private Response answerQuery(Query query, Supplier<DnsSnapshot> snapshots) {
+  private Response answerQuery(Query query, boolean mayBlock) {
     if (!store.canAnswer()) {
       return Response.createError(Rcode.SERVFAIL);
     }
@@ -160,8 +169,14 @@ public final class DnsResponder implements DnsHandler {
     if (rcode != Rcode.NOERROR) {
       return Response.createError(rcode);
     }
-    try (DnsSnapshot snapshot = snapshots.get()) {
-      return QueryResolver.resolveQuestion(snapshot, question);
+    try (DnsSnapshot snapshot =
+        mayBlock ? store.openQuerySnapshot() : store.openBoundedSnapshot()) {
+      return QueryResolver.resolveQuestion(
+          snapshot,
+          question,
+          query.requestsDnssec()
+              ? (response, zone) -> signer.signResponse(query, response, zone, mayBlock)
+              : null);
     }
   }
 }

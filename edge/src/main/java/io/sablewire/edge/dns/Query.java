@@ -3,6 +3,7 @@ package io.sablewire.edge.dns;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
+import org.xbill.DNS.ExtendedFlags;
 import org.xbill.DNS.Type;
 
 /**
@@ -17,6 +18,10 @@ record Query(int id, int flags, @Nullable Question question, @Nullable Edns edns
   static final int MAX_NAME_BYTES = 255;
   static final int RESPONSE_FLAG = 0x8000;
   static final int POINTER_TAG = 0xc0;
+
+  /** The EDNS flag "Compact Answers OK" (RFC 9824 section 5.1). */
+  static final int COMPACT_ANSWERS_FLAG = 0x4000;
+
   private static final int MAX_LABEL_BYTES = 63;
 
   /** {@code name} is in wire format, in the client's letter case. */
@@ -34,6 +39,14 @@ record Query(int id, int flags, @Nullable Question question, @Nullable Edns edns
     int id = buffer.getChar();
     int flags = buffer.getChar();
     return (flags & RESPONSE_FLAG) != 0 ? null : decodeSections(id, flags, buffer);
+  }
+
+  boolean requestsDnssec() {
+    return edns != null && (edns.flags() & ExtendedFlags.DO) != 0;
+  }
+
+  boolean acceptsCompactNxdomain() {
+    return edns != null && (edns.flags() & COMPACT_ANSWERS_FLAG) != 0;
   }
 
   int getOpcode() {

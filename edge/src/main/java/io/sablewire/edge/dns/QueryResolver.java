@@ -2,15 +2,19 @@ package io.sablewire.edge.dns;
 
 import static io.sablewire.edge.dns.ZoneReader.findRRset;
 
+import com.google.common.collect.Lists;
+import io.sablewire.core.dnssec.ApexKeys;
 import io.sablewire.core.keys.DomainValue;
 import io.sablewire.core.keys.EdgeKeys;
 import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.DnsName;
+import io.sablewire.core.model.NameKey;
 import io.sablewire.core.model.RRset;
 import io.sablewire.edge.dns.Response.Entry;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.xbill.DNS.Rcode;
 import org.xbill.DNS.Section;
@@ -27,19 +31,33 @@ final class QueryResolver {
   private final ZoneReader zone;
   private final WireName queryName;
   private final int queryType;
+
+  /** Whether the response will be signed, so needs DS records and a {@link Response.Denial}. */
+  private final boolean isSigned;
+
   private final Response response = new Response();
 
   /** {@code value} is null if the store lacks the domain's build. */
   private record Owner(DnsName domain, @Nullable DomainValue value) {}
 
-  private QueryResolver(DnsSnapshot snapshot, ZoneReader zone, WireName queryName, int queryType) {
+  private QueryResolver(
+      DnsSnapshot snapshot, ZoneReader zone, WireName queryName, int queryType, boolean isSigned) {
     this.snapshot = snapshot;
     this.zone = zone;
     this.queryName = queryName;
     this.queryType = queryType;
+    this.isSigned = isSigned;
   }
 
   static Response resolveQuestion(DnsSnapshot snapshot, Query.Question question) {
+    return resolveQuestion(snapshot, question, null);
+  }
+
+  /** {@code signer} gets the response if its zone is signed. It is null without the DO bit. */
+  static Response resolveQuestion(
+      DnsSnapshot snapshot,
+      Query.Question question,
+      @Nullable BiConsumer<Response, ZoneReader> signer) {
     WireName name = WireName.fromWire(question.name());
     Owner owner = selectOwner(snapshot, name.name(), question.type());
     if (owner == null || (owner.value() != null && owner.value().isSuspended())) {
@@ -51,9 +69,19 @@ final class QueryResolver {
     long zoneId = owner.value().zoneId();
     try (DnsSnapshot pinned = snapshot.openPinnedView(zoneId)) {
       ZoneReader zone = new ZoneReader(pinned == null ? snapshot : pinned, owner.domain(), zoneId);
-      return zone.isIncomplete()
-          ? Response.createError(Rcode.SERVFAIL)
-          : new QueryResolver(snapshot, zone, name, question.type()).followAliases();
+      if (zone.isIncomplete()) {
+        return Response.createError(Rcode.SERVFAIL);
+      }
+      if (signer == null || !zone.getMetadata().isSigned()) {
+        return new QueryResolver(snapshot, zone, name, question.type(), false).followAliases();
+      }
+      if (question.type() == CompactDenial.NXNAME) {
+        return Response.createError(Rcode.FORMERR);
+      }
+      Response response =
+          new QueryResolver(snapshot, zone, name, question.type(), true).followAliases();
+      signer.accept(response, zone);
+      return response;
     }
   }
 
@@ -107,26 +135,66 @@ final class QueryResolver {
 
   /** Adds the records for {@code name} and returns its target if it is an alias. */
   private byte @Nullable [] answerName(WireName name) {
-    switch (zone.matchName(zone.getDomain().relativize(name.name()), queryType)) {
+    ZoneReader.Match match = zone.matchName(zone.getDomain().relativize(name.name()), queryType);
+    if (isSigned && queryType == Type.DS && isImplicitCut(name.name(), match)) {
+      addNegativeAnswer(name, Rcode.NOERROR, List.of(Type.NS));
+      return null;
+    }
+    switch (match) {
       case ZoneReader.Records records -> {
-        RRset requested = selectRRset(records.rrsets());
-        RRset cname = findRRset(records.rrsets(), Type.CNAME);
+        List<RRset> rrsets =
+            isSigned
+                ? records.rrsets().stream()
+                    .filter(rrset -> !isReplacedBySigner(rrset.type()))
+                    .toList()
+                : records.rrsets();
+        RRset requested = selectRRset(rrsets);
+        RRset cname = findRRset(rrsets, Type.CNAME);
         if (requested != null) {
           addAnswer(name, requested);
-        } else if (cname != null) {
+        } else if (cname != null && !(isSigned && isReplacedBySigner(queryType))) {
           addRRset(Section.ANSWER, name.wire(), cname, true);
           return cname.rdata().getFirst().array();
         } else {
-          addNegativeAnswer(name, Rcode.NOERROR);
+          addNegativeAnswer(name, Rcode.NOERROR, isSigned ? listTypes(rrsets) : List.of());
         }
       }
       case ZoneReader.Redirection redirection -> {
         return addRedirection(name, redirection);
       }
       case ZoneReader.Delegation delegation -> addReferral(name, delegation);
-      case ZoneReader.Absent _ -> addNegativeAnswer(name, Rcode.NXDOMAIN);
+      case ZoneReader.Absent _ ->
+          addNegativeAnswer(name, Rcode.NXDOMAIN, List.of(CompactDenial.NXNAME));
     }
     return null;
+  }
+
+  /**
+   * Returns whether {@code name} is the apex of a hosted child for which the zone has no DS.
+   * Validators accept the child's answers only if the parent proves a cut, even one without NS
+   * rows.
+   */
+  private boolean isImplicitCut(DnsName name, ZoneReader.Match match) {
+    boolean lacksDs =
+        match instanceof ZoneReader.Records records
+            ? findRRset(records.rrsets(), Type.DS) == null
+            : match instanceof ZoneReader.Absent;
+    return lacksDs
+        && !name.equals(zone.getDomain())
+        && snapshot.getValue(EdgeKeys.getDomainKey(name).array()) != null;
+  }
+
+  private static boolean isReplacedBySigner(int type) {
+    return type == Type.RRSIG || type == Type.NSEC || type == ApexKeys.SIGNING_KEYS_TYPE;
+  }
+
+  /** Returns the types that a name with {@code rrsets} may answer for under its own name. */
+  private List<Integer> listTypes(List<RRset> rrsets) {
+    List<Integer> types = new ArrayList<>(Lists.transform(rrsets, RRset::type));
+    if (zone.getMetadata().flattenCnames() && types.contains(Type.CNAME)) {
+      types.addAll(List.of(Type.A, Type.AAAA));
+    }
+    return types;
   }
 
   /** ANY gets one RRset, which limits amplification (RFC 8482 section 4.1). */
@@ -144,6 +212,11 @@ final class QueryResolver {
       // Only the apex answers with NS, and min_ttl does not apply to it.
       entries.add(new Entry(Section.ANSWER, name.wire(), rrset, rrset.ttl(), true));
       addGlue(rrset, null);
+    } else if (ApexKeys.isKeyType(rrset.type())
+        && zone.getMetadata().isSigned()
+        && name.name().equals(zone.getDomain())) {
+      // The waits of a rollover depend on this TTL, so min_ttl does not apply to it.
+      entries.add(new Entry(Section.ANSWER, name.wire(), rrset, rrset.ttl(), true));
     } else if (zone.getMetadata().flattenCnames()
         && (queryType == Type.A || queryType == Type.AAAA)) {
       int lowestTtl = getServedTtl(rrset);
@@ -158,8 +231,9 @@ final class QueryResolver {
   }
 
   /** After an alias, {@code rcode} describes the last name of the chain (RFC 6604). */
-  private void addNegativeAnswer(WireName name, int rcode) {
+  private void addNegativeAnswer(WireName name, int rcode, List<Integer> types) {
     response.rcode = rcode;
+    response.denial = isSigned ? new Response.Denial(name.wire(), types) : null;
     RRset soa = zone.readSoa();
     byte[] apex = name.getSuffix(zone.getDomain());
     response.entries.add(new Entry(Section.AUTHORITY, apex, soa, soa.ttl(), true));
@@ -181,7 +255,7 @@ final class QueryResolver {
       return null;
     }
     RRset cname = new RRset(Type.CNAME, dname.ttl(), List.of(target));
-    addRRset(Section.ANSWER, name.wire(), cname, true);
+    response.entries.add(createEntry(Section.ANSWER, name.wire(), cname, true).withoutAuthority());
     // A DNAME query that is redirected to the DNAME's own owner already has its answer.
     boolean isAnswered =
         queryType == Type.DNAME && WireName.fromWire(target.array()).name().equals(owner);
@@ -196,7 +270,14 @@ final class QueryResolver {
     // AA describes the first name of the answer, so it stays set after an alias.
     response.isAuthoritative = !response.entries.isEmpty();
     DnsName cut = zone.getDomain().resolve(delegation.owner());
-    addRRset(Section.AUTHORITY, name.getSuffix(cut), delegation.nameservers(), true);
+    byte[] owner = name.getSuffix(cut);
+    response.entries.add(
+        createEntry(Section.AUTHORITY, owner, delegation.nameservers(), true).withoutAuthority());
+    if (isSigned && delegation.ds() != null) {
+      addRRset(Section.AUTHORITY, owner, delegation.ds(), true);
+    } else if (isSigned) {
+      response.denial = new Response.Denial(owner, List.of(Type.NS));
+    }
     addGlue(delegation.nameservers(), cut);
   }
 
@@ -216,16 +297,27 @@ final class QueryResolver {
     }
     for (int index = 0; index < Math.min(servers.size(), MAX_GLUE_NAMES); index++) {
       WireName server = servers.get(index);
-      for (RRset rrset : zone.readRRsets(zone.getDomain().relativize(server.name()))) {
+      NameKey relative = zone.getDomain().relativize(server.name());
+      boolean isAuthoritative =
+          isSigned
+              && index >= requiredCount
+              && zone.matchName(relative, Type.A) instanceof ZoneReader.Records;
+      for (RRset rrset : zone.readRRsets(relative)) {
         if (rrset.type() == Type.A || rrset.type() == Type.AAAA) {
-          addRRset(Section.ADDITIONAL, server.wire(), rrset, index < requiredCount);
+          Entry entry =
+              createEntry(Section.ADDITIONAL, server.wire(), rrset, index < requiredCount);
+          response.entries.add(isAuthoritative ? entry : entry.withoutAuthority());
         }
       }
     }
   }
 
   private void addRRset(int section, byte[] owner, RRset rrset, boolean isRequired) {
-    response.entries.add(new Entry(section, owner, rrset, getServedTtl(rrset), isRequired));
+    response.entries.add(createEntry(section, owner, rrset, isRequired));
+  }
+
+  private Entry createEntry(int section, byte[] owner, RRset rrset, boolean isRequired) {
+    return new Entry(section, owner, rrset, getServedTtl(rrset), isRequired);
   }
 
   private int getServedTtl(RRset rrset) {

@@ -1,5 +1,6 @@
 package io.sablewire.edge.dns;
 
+import io.sablewire.core.model.RRset;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.concurrent.ThreadLocalRandom;
@@ -65,8 +66,11 @@ final class ResponseEncoder {
     for (Response.Entry entry : response.entries) {
       if (!writeEntry(entry, maxBytes - (edns == null ? 0 : OPT_BYTES))) {
         // Any one RRset fits over TCP. What follows it is an alias target or glue, which the
-        // client can query separately.
-        if (entry.isRequired() && !isTcp) {
+        // client can query separately. That does not hold for signatures and proofs.
+        boolean lacksProof =
+            response.isSigned
+                && (entry.section() == Section.AUTHORITY || buffer.position() == questionEnd);
+        if (entry.isRequired() && (!isTcp || lacksProof)) {
           flags |= TRUNCATED_FLAG;
           buffer.position(questionEnd);
           Arrays.fill(recordCounts, Section.ANSWER, recordCounts.length, 0);
@@ -76,7 +80,8 @@ final class ResponseEncoder {
     }
     if (edns != null) {
       buffer.put((byte) 0).putChar((char) Type.OPT).putChar((char) MAX_UDP_BYTES);
-      buffer.putInt((response.rcode >> 4) << 24 | (edns.flags() & ExtendedFlags.DO));
+      int echoedFlags = ExtendedFlags.DO | (response.isSigned ? Query.COMPACT_ANSWERS_FLAG : 0);
+      buffer.putInt((response.rcode >> 4) << 24 | (edns.flags() & echoedFlags));
       buffer.putChar((char) 0);
       recordCounts[Section.ADDITIONAL]++;
     }
@@ -88,7 +93,9 @@ final class ResponseEncoder {
     return length;
   }
 
-  /** Writes the whole RRset, or returns false and leaves the message as it was. */
+  /**
+   * Writes the whole RRset and its signatures, or returns false and leaves the message as it was.
+   */
   private boolean writeEntry(Response.Entry entry, int maxBytes) {
     int entryStart = buffer.position();
     int previousCount = recordCounts[entry.section()];
@@ -98,7 +105,10 @@ final class ResponseEncoder {
     int pivot =
         type == Type.A || type == Type.AAAA ? ThreadLocalRandom.current().nextInt(length) : 0;
     boolean fits =
-        writeRecords(entry, pivot, length, maxBytes) && writeRecords(entry, 0, pivot, maxBytes);
+        writeRecords(entry, entry.rrset(), pivot, length, maxBytes)
+            && writeRecords(entry, entry.rrset(), 0, pivot, maxBytes)
+            && (entry.signatures() == null
+                || writeRecords(entry, entry.signatures(), 0, Integer.MAX_VALUE, maxBytes));
     if (!fits) {
       buffer.position(entryStart);
       recordCounts[entry.section()] = previousCount;
@@ -107,21 +117,18 @@ final class ResponseEncoder {
   }
 
   /** Writes the records whose last byte in the encoded RDATA is from {@code from} to {@code to}. */
-  private boolean writeRecords(Response.Entry entry, int from, int to, int maxBytes) {
+  private boolean writeRecords(Response.Entry entry, RRset rrset, int from, int to, int maxBytes) {
     return from == to
-        || entry
-            .rrset()
-            .visitRecords(
-                (records, start, end) -> {
-                  if (end > from && end <= to) {
-                    writeRecord(entry, records, start, end);
-                  }
-                  return buffer.position() <= maxBytes;
-                });
+        || rrset.visitRecords(
+            (records, start, end) -> {
+              if (end > from && end <= to) {
+                writeRecord(entry, rrset.type(), records, start, end);
+              }
+              return buffer.position() <= maxBytes;
+            });
   }
 
-  private void writeRecord(Response.Entry entry, byte[] records, int start, int end) {
-    int type = entry.rrset().type();
+  private void writeRecord(Response.Entry entry, int type, byte[] records, int start, int end) {
     writeName(entry.owner(), 0);
     buffer.putChar((char) type).putChar((char) DClass.IN).putInt(entry.ttl()).putChar((char) 0);
     int rdataStart = buffer.position();

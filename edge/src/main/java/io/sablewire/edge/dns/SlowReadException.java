@@ -1,8 +1,11 @@
 package io.sablewire.edge.dns;
 
-/** A read of {@link DnsStore#openBoundedSnapshot} would delay the other queries of its thread. */
+/**
+ * A read of {@link DnsStore#openBoundedSnapshot}, or the loading of the signature library, would
+ * delay the other queries of its thread.
+ */
 public final class SlowReadException extends RuntimeException {
   public SlowReadException() {
-    super("The key range starts with too many tombstones", null, false, false);
+    super("The query needs a thread that may block", null, false, false);
   }
 }

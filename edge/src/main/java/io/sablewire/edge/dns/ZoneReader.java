@@ -23,7 +23,7 @@ final class ZoneReader {
   record Records(List<RRset> rrsets) implements Match {}
 
   /** The name is at or below the zone cut {@code owner}. */
-  record Delegation(NameKey owner, RRset nameservers) implements Match {}
+  record Delegation(NameKey owner, RRset nameservers, @Nullable RRset ds) implements Match {}
 
   /** The name is below the DNAME at {@code owner}. */
   record Redirection(NameKey owner, RRset dname) implements Match {}
@@ -77,6 +77,10 @@ final class ZoneReader {
     return domain;
   }
 
+  long getZoneId() {
+    return zoneId;
+  }
+
   ZoneMetadata getMetadata() {
     return metadata;
   }
@@ -118,7 +122,7 @@ final class ZoneReader {
       List<RRset> rrsets = readRRsets(ancestor);
       RRset nameservers = findRRset(rrsets, Type.NS);
       if (nameservers != null && !ancestor.isApex()) {
-        return new Delegation(ancestor, nameservers);
+        return new Delegation(ancestor, nameservers, findRRset(rrsets, Type.DS));
       }
       RRset dname = findRRset(rrsets, Type.DNAME);
       if (dname != null) {
@@ -176,7 +180,9 @@ final class ZoneReader {
   private static Match matchRRsets(NameKey name, List<RRset> rrsets, int queryType) {
     // The parent side of a zone cut is authoritative for DS (RFC 4035 section 3.1.4.1).
     RRset nameservers = name.isApex() || queryType == Type.DS ? null : findRRset(rrsets, Type.NS);
-    return nameservers == null ? new Records(rrsets) : new Delegation(name, nameservers);
+    return nameservers == null
+        ? new Records(rrsets)
+        : new Delegation(name, nameservers, findRRset(rrsets, Type.DS));
   }
 
   /** Returns whether {@code name} or any of its descendants has records. */

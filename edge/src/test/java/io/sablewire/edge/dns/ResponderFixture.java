@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.sablewire.core.model.ZoneStatus;
+import io.sablewire.runtime.SecretCipher;
 import io.sablewire.runtime.dns.DnsExchange;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -19,7 +21,13 @@ final class ResponderFixture {
   static final long VERSION = 7;
 
   final MemoryDnsStore store = new MemoryDnsStore();
-  private final DnsResponder responder = new DnsResponder(store, new PrometheusRegistry());
+  final SecretCipher cipher = SecretCipher.parseKeyFile("key", SecretCipher.generateKeyFile());
+  final PrometheusRegistry metrics = new PrometheusRegistry();
+  Instant now = Instant.now();
+  private final DnsResponder responder = new DnsResponder(store, cipher, () -> now, metrics);
+
+  /** The first signed response of a responder is deferred. */
+  boolean allowsDeferral;
 
   void addZone(String origin, String settingsJson, String text) throws IOException {
     store.addZone(origin, ZoneStatus.ACTIVE, VERSION, settingsJson, text);
@@ -33,6 +41,8 @@ final class ResponderFixture {
       assertThat(exchange.completionThread)
           .succeedsWithin(Duration.ofSeconds(60))
           .isNotEqualTo(Thread.currentThread());
+    } else if (allowsDeferral) {
+      assertThat(exchange.completionThread).succeedsWithin(Duration.ofSeconds(60));
     }
     assertThat(exchange.completionCount).isOne();
     assertThat(store.openSnapshotCount).isZero();

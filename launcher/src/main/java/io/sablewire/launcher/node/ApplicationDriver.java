@@ -73,6 +73,7 @@ record ApplicationDriver(NodeContext context) implements RoleDriver {
     }
     if (node.role() == Role.EDGE) {
       flags.put("data-directory", context.getDataDirectory());
+      flags.put("dnssec-key-file", context.resolveFile(EncryptionKeyFile.DNSSEC_FILE_NAME));
       flags.put("dns-listen", node.formatAddress("dns"));
       flags.put("store-listen", node.formatAddress("store"));
       flags.put(node.relay() ? "parents" : "peers", rootAddresses);

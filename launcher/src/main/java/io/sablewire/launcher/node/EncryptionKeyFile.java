@@ -18,6 +18,9 @@ import java.util.function.Function;
 public final class EncryptionKeyFile {
   public static final String FILE_NAME = "encryption-key";
 
+  /** The derived keys that edge nodes get, which decrypt DNSSEC keys and no TSIG secret. */
+  static final String DNSSEC_FILE_NAME = "dnssec-key";
+
   private EncryptionKeyFile() {}
 
   /** Creates the file in {@code secrets} if it is new, and copies it to the nodes that need it. */
@@ -45,6 +48,12 @@ public final class EncryptionKeyFile {
     }
     for (Path copy : copies) {
       PrivateFiles.write(copy, Files.readString(source));
+    }
+    String dnssecKeys = SecretCipher.readKeyFile(source).formatDnssecKeyFile();
+    for (NodeSpec node : nodes) {
+      if (node.role() == Role.EDGE) {
+        PrivateFiles.write(resolveDirectory.apply(node).resolve(DNSSEC_FILE_NAME), dnssecKeys);
+      }
     }
   }
 

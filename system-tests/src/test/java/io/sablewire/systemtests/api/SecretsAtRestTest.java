@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sablewire.cli.client.DnsProbe;
+import io.sablewire.core.dnssec.ZoneKey;
 import io.sablewire.launcher.node.Role;
 import io.sablewire.systemtests.harness.TestCluster;
 import io.sablewire.systemtests.harness.TestDatabases;
@@ -16,11 +17,18 @@ import java.nio.file.StandardOpenOption;
 import java.util.Base64;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.xbill.DNS.DNSKEYRecord;
+import org.xbill.DNS.DNSSEC;
+import org.xbill.DNS.ExtendedFlags;
+import org.xbill.DNS.Message;
 import org.xbill.DNS.Name;
+import org.xbill.DNS.RRset;
 import org.xbill.DNS.Rcode;
+import org.xbill.DNS.Section;
 import org.xbill.DNS.SimpleResolver;
 import org.xbill.DNS.TSIG;
 import org.xbill.DNS.Type;
@@ -30,12 +38,23 @@ class SecretsAtRestTest {
   private static final String TSIG_KEYS = "/v1/accounts/acme/tsig-keys";
   private static final String OLD_SECRET_HEX = "ab".repeat(32);
 
+  /** The start of the PKCS #8 encoding, in hex. */
+  private static final String P256_PRIVATE_KEY_PREFIX = "020100301306072a8648ce3d0201";
+
   @AutoClose private final TestCluster cluster = TestCluster.start("--small");
   @AutoClose private final TestCluster newCluster = TestCluster.create();
 
   @Test
   void restoresKeysFromABackupThatHoldsNoSecret(@TempDir Path backup) throws Exception {
     cluster.createApiClient().createActiveZone("shop.test", "acme").join();
+    cluster.runSablewire("dnssec", "enable", "shop.test", "--wait").requireOutput();
+    DNSKEYRecord zsk =
+        querySigned(cluster, Type.DNSKEY).getSection(Section.ANSWER).stream()
+            .flatMap(
+                record -> record instanceof DNSKEYRecord found ? Stream.of(found) : Stream.empty())
+            .filter(found -> found.getFlags() == ZoneKey.ZSK_FLAGS)
+            .findAny()
+            .orElseThrow();
     JsonNode created =
         RawClient.createOperator(cluster, 0).send("POST", TSIG_KEYS, "").expectStatus(201);
     byte[] secret = Base64.getDecoder().decode(created.get("secret").asText());
@@ -54,7 +73,8 @@ class SecretsAtRestTest {
         .untilAsserted(
             () ->
                 assertThat(TestDatabases.runProgram("pg_dump", url).requireOutput())
-                    .doesNotContain(OLD_SECRET_HEX, HexFormat.of().formatHex(secret)));
+                    .doesNotContain(
+                        OLD_SECRET_HEX, HexFormat.of().formatHex(secret), P256_PRIVATE_KEY_PREFIX));
     assertThat(List.of(sendUpdate(cluster, key), sendUpdate(cluster, oldKey)))
         .containsOnly(Rcode.NOERROR);
     cluster.runSablewire("backup", backup.toString()).requireOutput();
@@ -67,6 +87,7 @@ class SecretsAtRestTest {
                 .requireOutput())
         .contains("encrypted under key_ids=");
     assertThat(sendUpdate(newCluster, key)).isEqualTo(Rcode.SERVFAIL);
+    assertThat(querySigned(newCluster, Type.SOA).getRcode()).isEqualTo(Rcode.SERVFAIL);
     assertThat(
             RawClient.createOperator(newCluster, 0)
                 .send("POST", TSIG_KEYS, "")
@@ -82,6 +103,20 @@ class SecretsAtRestTest {
     newCluster.startNode("api-1");
     assertThat(List.of(sendUpdate(newCluster, key), sendUpdate(newCluster, oldKey)))
         .containsOnly(Rcode.NOERROR);
+    newCluster.stopNode("edge-1");
+    newCluster.startNode("edge-1");
+    RRset soa = querySigned(newCluster, Type.SOA).getSectionRRsets(Section.ANSWER).getFirst();
+    DNSSEC.verify(soa, soa.sigs().getFirst(), zsk);
+  }
+
+  private static Message querySigned(TestCluster target, int type) throws IOException {
+    SimpleResolver resolver =
+        new SimpleResolver(
+            DnsProbe.parseAddress(target.readFile().findNodes(Role.EDGE).getFirst().dnsAddress()));
+    resolver.setEDNS(0, 1232, ExtendedFlags.DO);
+    resolver.setTCP(true);
+    resolver.setTimeout(TestCluster.TIMEOUT);
+    return resolver.send(DnsProbe.createQuery("shop.test.", type));
   }
 
   private static int sendUpdate(TestCluster target, TSIG key) throws IOException {

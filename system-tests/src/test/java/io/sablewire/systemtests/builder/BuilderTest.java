@@ -90,13 +90,13 @@ class BuilderTest {
   void flipsEverySettingOfAnOversizedZoneWithAtMostTwoKeysAndNoRow() throws Exception {
     TestZone zone = fixture.createZone();
     fixture.waitUntilInSync(zone, fixture.importHosts(zone, 500, OLD_ADDRESS));
-    for (Setting setting : Setting.values()) {
+    for (Setting setting : Setting.listPublic()) {
       Object value =
           switch (setting.getFormat()) {
             case SECONDS, SERIAL -> 77;
             case ADDRESS_LIST -> List.of();
             case BOOLEAN -> true;
-            case NAME, TEXT -> "changed.example.";
+            case NAME, TEXT, KEY_SET -> "changed.example.";
             case NAME_LIST -> List.of("changed.example.");
           };
       long version =

@@ -60,6 +60,23 @@ class CloudflareApiTest {
   }
 
   @Test
+  void switchesDnssecAndShowsTheDs() throws Exception {
+    String path = zonePath + "/dnssec";
+    assertThat(call("GET", path, null).get("status").asText()).isEqualTo("disabled");
+    assertError("PATCH", path, "{'dnssec_use_nsec3':true}", 400, 1004, "only false");
+    assertError("PATCH", path, "{'status':'on'}", 400, 1004, "active");
+
+    JsonNode details = call("PATCH", path, "{'status':'active'}");
+    assertThat(details.get("status").asText()).isEqualTo("active");
+    assertThat(details.get("ds").asText())
+        .isEqualTo(
+            "%s. 3600 IN DS %s 13 2 %s",
+            zoneName, details.get("key_tag"), details.get("digest").asText());
+    call("DELETE", path, null);
+    assertThat(call("GET", path, null).get("status").asText()).isEqualTo("pending-disabled");
+  }
+
+  @Test
   void servesPythonLibraryAndCertbotPlugin() throws Exception {
     runClient("/usr/bin/python3", SCRIPTS.resolve("python_clients.py"));
   }

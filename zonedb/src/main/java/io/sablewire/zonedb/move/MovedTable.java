@@ -48,6 +48,7 @@ public record MovedTable(String name, List<String> keyColumns, List<String> colu
           "clock_periods",
           "copied_transactions",
           "credentials",
+          "dnssec_steps",
           "flyway_schema_history",
           "generation_leases",
           "legacy_generations",

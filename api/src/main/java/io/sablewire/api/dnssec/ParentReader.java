@@ -1,0 +1,93 @@
+package io.sablewire.api.dnssec;
+
+import com.google.common.net.HostAndPort;
+import io.sablewire.core.model.Bytes;
+import io.sablewire.core.model.DnsName;
+import io.sablewire.core.model.NameRecords;
+import io.sablewire.core.model.Zone;
+import io.sablewire.zonedb.query.ZoneQueries;
+import io.sablewire.zonedb.query.ZoneRow;
+import io.sablewire.zonedb.query.ZoneView;
+import io.sablewire.zonedb.snapshot.PostgresSnapshot;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.xbill.DNS.DClass;
+import org.xbill.DNS.Message;
+import org.xbill.DNS.Rcode;
+import org.xbill.DNS.Record;
+import org.xbill.DNS.Section;
+import org.xbill.DNS.SimpleResolver;
+import org.xbill.DNS.Type;
+
+/** Reads the DS records of a zone from its hosted parent, or else through a resolver. Blocks. */
+final class ParentReader {
+  private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(5);
+
+  private final ZoneQueries zones;
+  private final @Nullable HostAndPort resolverAddress;
+
+  ParentReader(ZoneQueries zones, @Nullable HostAndPort resolverAddress) {
+    this.zones = zones;
+    this.resolverAddress = resolverAddress;
+  }
+
+  /** Returns the RDATA of the parent's DS records, or empty if this deployment cannot know them. */
+  Optional<List<Bytes>> readDs(DnsName domain) throws SQLException, IOException {
+    Optional<List<Bytes>> hosted = readHostedDs(domain);
+    return hosted.isPresent() || resolverAddress == null
+        ? hosted
+        : Optional.of(queryDs(resolverAddress, domain));
+  }
+
+  private Optional<List<Bytes>> readHostedDs(DnsName domain) throws SQLException {
+    List<DnsName> ancestors = new ArrayList<>();
+    for (DnsName name = domain; !name.isRoot(); ancestors.add(name)) {
+      name = name.getParent();
+    }
+    return zones.listZonesOfDomains(ancestors).stream()
+        .map(ZoneRow::zone)
+        .filter(zone -> zone.status().isOwner())
+        .max(Comparator.comparing(Zone::domain))
+        .flatMap(parent -> readCut(parent, domain))
+        // Without either type, the hosted zone need not be the parent that resolvers see.
+        .filter(cut -> !cut.listRdata(Type.NS).isEmpty() || !cut.listRdata(Type.DS).isEmpty())
+        .map(cut -> cut.listRdata(Type.DS));
+  }
+
+  private Optional<NameRecords> readCut(Zone parent, DnsName domain) {
+    try (PostgresSnapshot snapshot = zones.openSnapshot(parent.domain())) {
+      return ZoneView.findZone(snapshot, parent.domain(), parent.id())
+          .map(view -> view.readName(parent.domain().relativize(domain)));
+    }
+  }
+
+  /** Uses TCP, because a forged denial would end a switch-off early. */
+  private static List<Bytes> queryDs(HostAndPort address, DnsName domain) throws IOException {
+    SimpleResolver resolver =
+        new SimpleResolver(new InetSocketAddress(address.getHost(), address.getPort()));
+    resolver.setTCP(true);
+    resolver.setTimeout(QUERY_TIMEOUT);
+    Message reply =
+        resolver.send(Message.newQuery(Record.newRecord(domain.toName(), Type.DS, DClass.IN)));
+    boolean isReferral =
+        reply.getSection(Section.ANSWER).isEmpty()
+            && reply.getSection(Section.AUTHORITY).stream()
+                .noneMatch(record -> record.getType() == Type.SOA);
+    if (isReferral || (reply.getRcode() != Rcode.NOERROR && reply.getRcode() != Rcode.NXDOMAIN)) {
+      throw new IOException(
+          "resolver=%s has no answer for the DS of domain=%s: rcode=%s"
+              .formatted(address, domain, Rcode.string(reply.getRcode())));
+    }
+    return reply.getSection(Section.ANSWER).stream()
+        .filter(record -> record.getType() == Type.DS && record.getName().equals(domain.toName()))
+        .map(record -> Bytes.wrap(record.rdataToWireCanonical()))
+        .toList();
+  }
+}
