@@ -1,35 +1,30 @@
 package io.sablewire.benchmarks.scenario;
 
+import static io.sablewire.benchmarks.scenario.Dnsperf.LOST_COUNT;
+import static io.sablewire.benchmarks.scenario.Dnsperf.QUERY_RATE;
+import static io.sablewire.benchmarks.scenario.Dnsperf.RESPONSE_CODES;
+import static io.sablewire.benchmarks.scenario.Dnsperf.findValue;
+
 import com.google.common.util.concurrent.Futures;
 import io.sablewire.benchmarks.data.SeededZone;
 import io.sablewire.benchmarks.load.Findings.Kind;
 import io.sablewire.benchmarks.load.LatencySeries;
 import io.sablewire.benchmarks.load.LatencySeries.Window;
-import io.sablewire.benchmarks.system.Programs;
 import io.sablewire.benchmarks.system.SablewireTarget;
 import io.sablewire.cli.client.RRsetEdit;
 import java.io.IOException;
-import java.net.InetSocketAddress;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.FutureTask;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
 
 /** Measures the first replica with dnsperf: idle, during a rewrite, and after heavy deletes. */
 final class DnsScenario {
-  private static final int QUERY_FILE_LINE_COUNT = 1_000_000;
   private static final int DEFAULT_RATE = 100_000;
   private static final int LATENCY_PROBE_RATE = 2000;
-  private static final Pattern QUERY_RATE = Pattern.compile("Queries per second:\\s+([0-9.]+)");
-  private static final Pattern LOST_COUNT = Pattern.compile("Queries lost:\\s+([0-9]+)");
-  private static final Pattern RESPONSE_CODES = Pattern.compile("Response codes:[ \\t]+(.*)");
   private static final Pattern VERBOSE_LATENCY =
       Pattern.compile("(?m)^> (?:T .*|\\S+ \\S+ \\S+ ([0-9.]+))$");
 
@@ -37,20 +32,16 @@ final class DnsScenario {
       String name, String expectedRcode, Function<RandomGenerator, String> names) {}
 
   private final BenchRun run;
-  private final String dnsperf = Programs.findProgram("dnsperf", "dnsperf");
-  private final Path queryFile;
+  private final Dnsperf dnsperf;
 
-  private DnsScenario(BenchRun run, Path queryFile) {
+  private DnsScenario(BenchRun run, Dnsperf dnsperf) {
     this.run = run;
-    this.queryFile = queryFile;
+    this.dnsperf = dnsperf;
   }
 
   static void runDns(BenchRun run) throws IOException, InterruptedException {
-    Path queryFile = Files.createTempFile("sablewire-queries", ".txt");
-    try {
-      new DnsScenario(run, queryFile).measureMixes();
-    } finally {
-      Files.delete(queryFile);
+    try (Dnsperf dnsperf = new Dnsperf()) {
+      new DnsScenario(run, dnsperf).measureMixes();
     }
   }
 
@@ -183,46 +174,13 @@ final class DnsScenario {
     }
   }
 
-  private static String findValue(Pattern pattern, String output) {
-    return pattern
-        .matcher(output)
-        .results()
-        .findFirst()
-        .orElseThrow(
-            () -> new IllegalStateException("dnsperf printed no " + pattern + ": " + output))
-        .group(1);
-  }
-
   private void writeQueries(QueryMix mix) throws IOException {
     SplittableRandom random = new SplittableRandom(run.options.seed);
-    Iterable<String> lines =
-        () ->
-            IntStream.range(0, QUERY_FILE_LINE_COUNT)
-                .mapToObj(_ -> mix.names().apply(random) + " A")
-                .iterator();
-    Files.write(queryFile, lines);
+    dnsperf.writeQueries(() -> mix.names().apply(random));
   }
 
   private String runDnsperf(Duration duration, List<String> arguments)
       throws IOException, InterruptedException {
-    InetSocketAddress node = run.target.getDnsAddresses().getFirst();
-    List<String> command =
-        new ArrayList<>(
-            List.of(
-                dnsperf,
-                "-s",
-                node.getHostString(),
-                "-p",
-                Integer.toString(node.getPort()),
-                "-d",
-                queryFile.toString(),
-                "-l",
-                Long.toString(duration.toSeconds()),
-                "-t",
-                "1",
-                "-b",
-                "2048"));
-    command.addAll(arguments);
-    return Programs.runProgram(command);
+    return dnsperf.sendQueries(run.target.getDnsAddresses().getFirst(), duration, arguments);
   }
 }

@@ -22,6 +22,7 @@ public enum Scenario {
   EDGE_RESTORE,
   RESHARD,
   DNS,
+  DNSSEC,
   WIDTH;
 
   public void runScenario(BenchRun run) throws IOException, InterruptedException {
@@ -49,6 +50,7 @@ public enum Scenario {
       case EDGE_RESTORE -> RecoveryScenarios.runEdgeRestore(run);
       case RESHARD -> ReshardScenario.runReshard(run);
       case DNS -> DnsScenario.runDns(run);
+      case DNSSEC -> DnssecScenario.runDnssec(run);
       case WIDTH -> new WidthScenario(run).runWidth();
     }
   }
