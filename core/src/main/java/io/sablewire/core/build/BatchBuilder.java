@@ -6,8 +6,9 @@ import io.sablewire.core.model.InvalidInputException;
 import io.sablewire.core.plan.BuildPlanner;
 import io.sablewire.core.store.DomainState;
 import io.sablewire.core.store.Failure;
-import java.util.Collections;
-import java.util.Iterator;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -51,22 +52,34 @@ public final class BatchBuilder {
     if (requests.size() == 1 && requests.getFirst().mode() == BuildMode.LARGE) {
       return List.of(buildAlone(requests.getFirst(), minPosition, snapshots));
     }
-    try {
-      return runGroup(createGroup(requests, limits, limits, minPosition), snapshots).stream()
-          .map(outcome -> isOverLimit(outcome) ? new BuildOutcome.NeedsIsolation() : outcome)
-          .toList();
-    } catch (ReadLimitException | BatchLimitException e) {
-      // Small edits get a group of their own, so that they do not follow large ones to the bulk
-      // lane.
-      List<BuildRequest> small = requests.stream().filter(BuildRequest::isSmall).toList();
-      if (small.isEmpty() || small.size() == requests.size()) {
-        return Collections.nCopies(requests.size(), new BuildOutcome.NeedsIsolation());
+    List<BuildOutcome> outcomes = new ArrayList<>(requests.size());
+    long shareBytes = limits.maxReadBytes() / Math.max(1, requests.size());
+    long builtBytes = 0;
+    Deque<List<BuildRequest>> parts = new ArrayDeque<>(List.of(requests));
+    while (!parts.isEmpty()) {
+      List<BuildRequest> part = parts.pop();
+      // Beyond the limit, only a batch that is within its domain's share of the limit is kept.
+      long maxBatchBytes = builtBytes > limits.maxReadBytes() ? shareBytes : Long.MAX_VALUE;
+      try {
+        for (BuildOutcome outcome :
+            runGroup(createGroup(part, limits, limits, minPosition), snapshots)) {
+          long sizeBytes =
+              outcome instanceof BuildOutcome.Built built ? built.batch().estimateSizeBytes() : 0;
+          boolean isKept = !isOverLimit(outcome) && sizeBytes <= maxBatchBytes;
+          outcomes.add(isKept ? outcome : new BuildOutcome.NeedsIsolation());
+          builtBytes += isKept ? sizeBytes : 0;
+        }
+      } catch (ReadLimitException | BatchLimitException e) {
+        // A read does not tell which domains exceeded its limit, so bisection finds them.
+        if (part.size() == 1) {
+          outcomes.add(new BuildOutcome.NeedsIsolation());
+        } else {
+          parts.push(part.subList(part.size() / 2, part.size()));
+          parts.push(part.subList(0, part.size() / 2));
+        }
       }
-      Iterator<BuildOutcome> outcomes = buildDomains(small, minPosition, snapshots).iterator();
-      return requests.stream()
-          .map(request -> request.isSmall() ? outcomes.next() : new BuildOutcome.NeedsIsolation())
-          .toList();
     }
+    return outcomes;
   }
 
   /**

@@ -37,18 +37,6 @@ public record BuildRequest(
     List<EdgeBatch> unconfirmedBatches,
     @Nullable Failure scanFailure,
     BuildMode mode) {
-  private static final int MAX_SMALL_SCOPE_NAMES = 4;
-
-  /** Returns whether the first planning pass expects few names. It lists none of a large edit. */
-  boolean isSmall() {
-    return expectedScopes.values().stream()
-        .allMatch(
-            scope ->
-                scope.names().isEmpty()
-                    ? scope.kind() != ScopeKind.NAMES
-                    : scope.names().size() <= MAX_SMALL_SCOPE_NAMES);
-  }
-
   /** Returns whether this is more than edits of names, as far as the first planning pass knows. */
   boolean mayNeedDomainKey() {
     return expectedVersion.isEmpty()

@@ -61,6 +61,18 @@ class GroupBuildTest {
   }
 
   @Test
+  void isolatesNoSmallNameBesideALargeOne() {
+    createZone(first);
+    createZone(second);
+    queue.addEvent(editNames(first, 1, 9000), 0, 0);
+    queue.addEvent(editNames(second, 1, 4), 0, 1);
+    assertThat(
+            buildDomains(
+                queue.startBuilds(Lane.EDITS).stream().map(BuildTask::getRequest).toList()))
+        .hasExactlyElementsOfTypes(BuildOutcome.NeedsIsolation.class, BuildOutcome.Built.class);
+  }
+
+  @Test
   void restoresANameThatAnUnconfirmedRangeDeleteRemoved() {
     createZone(first);
     editNames(first, 40, 4);
