@@ -1,7 +1,9 @@
 package io.sablewire.builder;
 
+import com.google.common.collect.Maps;
 import io.sablewire.runtime.KafkaTopics;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +28,10 @@ final class BacklogReader implements AutoCloseable {
 
   private static final Logger LOG = LoggerFactory.getLogger(BacklogReader.class);
   private static final Duration OFFSET_TIMEOUT = Duration.ofMillis(500);
+
+  /** Covers the events that were saved during the rebalance that assigned a partition. */
+  private static final Duration RECENT_AGE = Duration.ofSeconds(2);
+
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(2);
 
   /** The unread offsets of one partition, which exclude {@code endOffset}. */
@@ -47,33 +53,49 @@ final class BacklogReader implements AutoCloseable {
   }
 
   /**
-   * Moves {@code live} to the end of each partition in which it lags, unless an earlier range of
-   * that partition is unread. {@code consumedOffsets} follows the new positions.
+   * Moves {@code live} to the recent events of each partition in which it lags, unless an earlier
+   * range of that partition is unread. {@code consumedOffsets} follows the new positions.
    */
-  void skipBacklog(Consumer<byte[], byte[]> live, Map<Integer, Long> consumedOffsets) {
+  void skipBacklog(Consumer<byte[], byte[]> live, Map<Integer, Long> consumedOffsets, Instant now) {
     try {
-      for (var end : live.endOffsets(live.assignment(), OFFSET_TIMEOUT).entrySet()) {
-        TopicPartition partition = end.getKey();
-        long position = live.position(partition, OFFSET_TIMEOUT);
-        if (end.getValue() - position >= MIN_SKIPPED_EVENTS
-            && !ranges.containsKey(partition.partition())) {
+      for (var recent : findRecentOffsets(live, now).entrySet()) {
+        TopicPartition partition = recent.getKey();
+        Range range = new Range(live.position(partition, OFFSET_TIMEOUT), recent.getValue());
+        long eventCount = range.endOffset() - range.nextOffset();
+        if (eventCount >= MIN_SKIPPED_EVENTS && !ranges.containsKey(partition.partition())) {
           if (consumer == null) {
             consumer = consumerFactory.get();
           }
-          ranges.put(partition.partition(), new Range(position, end.getValue()));
+          ranges.put(partition.partition(), range);
           updateAssignment();
-          consumer.seek(partition, position);
-          live.seek(partition, end.getValue());
-          consumedOffsets.put(partition.partition(), end.getValue());
+          consumer.seek(partition, range.nextOffset());
+          live.seek(partition, range.endOffset());
+          consumedOffsets.put(partition.partition(), range.endOffset());
           LOG.info(
               "Reading event_count={} of partition={} as a backlog",
-              end.getValue() - position,
+              eventCount,
               partition.partition());
         }
       }
     } catch (TimeoutException e) {
       LOG.debug("Cannot read the end of the change log", e);
     }
+  }
+
+  /** Returns the first offset after {@code now - RECENT_AGE} of each partition, or its end. */
+  private static Map<TopicPartition, Long> findRecentOffsets(
+      Consumer<byte[], byte[]> live, Instant now) {
+    Map<TopicPartition, Long> offsets =
+        new HashMap<>(live.endOffsets(live.assignment(), OFFSET_TIMEOUT));
+    long startMillis = now.minus(RECENT_AGE).toEpochMilli();
+    live.offsetsForTimes(Maps.toMap(offsets.keySet(), _ -> startMillis), OFFSET_TIMEOUT)
+        .forEach(
+            (partition, first) -> {
+              if (first != null) {
+                offsets.merge(partition, first.offset(), Math::min);
+              }
+            });
+    return offsets;
   }
 
   /** Passes the next skipped records to {@code handler}, and returns how many it read. */

@@ -36,7 +36,15 @@ public final class BuildScheduler {
   private volatile Set<Integer> ownedShardIndexes = Set.of();
 
   /** An event on its own partition of the change log. */
-  record Event(Change change, int partition, long offset) {}
+  record Event(Change change, int partition, long offset, boolean isBacklog) {
+    private void addTo(WorkQueue queue) {
+      if (isBacklog) {
+        queue.addBacklogEvent(change, partition, offset);
+      } else {
+        queue.addEvent(change, partition, offset);
+      }
+    }
+  }
 
   /** {@code ownedPartitions} are partitions of the change log, which has {@code partitionCount}. */
   private record Routes(PartitionMap map, int partitionCount, Set<Integer> ownedPartitions) {
@@ -172,14 +180,7 @@ public final class BuildScheduler {
         .collect(Collectors.groupingBy(event -> routes.getShardIndex(event.change().domain())))
         .forEach(
             (shardIndex, added) ->
-                queues
-                    .get(shardIndex)
-                    .run(
-                        queue ->
-                            added.forEach(
-                                event ->
-                                    queue.addEvent(
-                                        event.change(), event.partition(), event.offset()))));
+                queues.get(shardIndex).run(queue -> added.forEach(event -> event.addTo(queue))));
   }
 
   /** Adds the hints that are for owned domains, under one lock for each shard. */

@@ -11,6 +11,7 @@ import io.sablewire.runtime.KafkaTopics;
 import io.sablewire.runtime.Node;
 import io.sablewire.runtime.Timeouts;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -123,7 +124,7 @@ final class ChangeConsumer implements Node.Task, ConsumerRebalanceListener {
               poller.pollRecords(
                   consumer, readsBacklog ? Duration.ZERO : POLL_TIMEOUT, this::queueLiveRecords);
           if (readsBacklog) {
-            recordCount += backlog.pollRecords(this::queueRecords);
+            recordCount += backlog.pollRecords(records -> queueRecords(records, true));
           }
           skipBacklogIfBehind();
           if (member.recordPoll(recordCount)) {
@@ -171,7 +172,7 @@ final class ChangeConsumer implements Node.Task, ConsumerRebalanceListener {
 
   private void skipBacklogIfBehind() {
     if (hasReadOldEvent && System.nanoTime() - skipAtNanos >= 0) {
-      backlog.skipBacklog(consumer, consumedOffsets);
+      backlog.skipBacklog(consumer, consumedOffsets, Instant.now());
       skipAtNanos = System.nanoTime() + BACKLOG_AGE.toNanos();
     }
   }
@@ -183,12 +184,12 @@ final class ChangeConsumer implements Node.Task, ConsumerRebalanceListener {
       backlog.recordLiveOffset(record.partition(), record.offset());
     }
     hasReadOldEvent =
-        !records.isEmpty()
+        records.size() >= BacklogReader.MIN_SKIPPED_EVENTS
             && System.currentTimeMillis() - records.getLast().timestamp() > BACKLOG_AGE.toMillis();
-    queueRecords(records);
+    queueRecords(records, false);
   }
 
-  private void queueRecords(List<ConsumerRecord<byte[], byte[]>> records) {
+  private void queueRecords(List<ConsumerRecord<byte[], byte[]>> records, boolean isBacklog) {
     List<BuildScheduler.Event> events = new ArrayList<>(records.size());
     for (DecodedRecord decoded :
         (records.size() < MIN_PARALLEL_RECORDS ? records.stream() : records.parallelStream())
@@ -208,7 +209,7 @@ final class ChangeConsumer implements Node.Task, ConsumerRebalanceListener {
       }
       int partition = Partitions.getIndex(change.domain(), scheduler.getPartitionCount());
       if (partition == record.partition()) {
-        events.add(new BuildScheduler.Event(change, partition, record.offset()));
+        events.add(new BuildScheduler.Event(change, partition, record.offset(), isBacklog));
         metrics.changeLogStage.recordSinceEpochMillis(record.timestamp());
       } else {
         metrics.events.labelValues("forwarded").inc();

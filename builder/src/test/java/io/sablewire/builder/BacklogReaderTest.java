@@ -3,6 +3,8 @@ package io.sablewire.builder;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sablewire.runtime.KafkaTopics;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -11,6 +13,7 @@ import java.util.Set;
 import java.util.stream.LongStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.MockConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndTimestamp;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -19,7 +22,15 @@ class BacklogReaderTest {
   private static final TopicPartition LAGGING = new TopicPartition(KafkaTopics.CHANGES, 0);
   private static final TopicPartition CURRENT = new TopicPartition(KafkaTopics.CHANGES, 1);
 
-  private final MockConsumer<byte[], byte[]> live = new MockConsumer<>("earliest");
+  private final Map<TopicPartition, OffsetAndTimestamp> recentOffsets = new HashMap<>();
+  private final MockConsumer<byte[], byte[]> live =
+      new MockConsumer<>("earliest") {
+        @Override
+        public Map<TopicPartition, OffsetAndTimestamp> offsetsForTimes(
+            Map<TopicPartition, Long> times, Duration timeout) {
+          return Map.copyOf(recentOffsets);
+        }
+      };
   private final MockConsumer<byte[], byte[]> second = new MockConsumer<>("earliest");
   private final BacklogReader reader = new BacklogReader(() -> second);
   private final Map<Integer, Long> consumedOffsets = new HashMap<>();
@@ -30,8 +41,9 @@ class BacklogReaderTest {
     live.assign(List.of(LAGGING, CURRENT));
     live.seek(LAGGING, 100);
     live.seek(CURRENT, 990);
-    live.updateEndOffsets(Map.of(LAGGING, 1000L, CURRENT, 1000L));
-    reader.skipBacklog(live, consumedOffsets);
+    live.updateEndOffsets(Map.of(LAGGING, 1200L, CURRENT, 1000L));
+    recentOffsets.put(LAGGING, new OffsetAndTimestamp(1000, 0));
+    reader.skipBacklog(live, consumedOffsets, Instant.now());
   }
 
   @Test
@@ -51,7 +63,8 @@ class BacklogReaderTest {
   @Test
   void skipsNoFurtherUntilTheFirstRangeIsRead() {
     live.updateEndOffsets(Map.of(LAGGING, 9000L));
-    reader.skipBacklog(live, consumedOffsets);
+    recentOffsets.clear();
+    reader.skipBacklog(live, consumedOffsets, Instant.now());
     assertThat(live.position(LAGGING)).isEqualTo(1000);
     assertThat(computeCommittableOffset()).isEqualTo(100);
   }

@@ -32,8 +32,10 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Random;
 import java.util.Set;
+import java.util.TreeSet;
 
 /**
  * Drives the real queue, planner, batch builder and stager as a builder node does. Each point at
@@ -55,6 +57,8 @@ final class SimulatedBuilder {
   private long position;
   private long barrierPosition;
   private int nextOffset;
+  // Events that the consumer has skipped, and reads after newer ones.
+  private final NavigableSet<Integer> backlogOffsets = new TreeSet<>();
 
   SimulatedBuilder(Simulation simulation) {
     this.simulation = simulation;
@@ -77,6 +81,7 @@ final class SimulatedBuilder {
   void takePartition() {
     queue.retainPartitions(Set.of());
     nextOffset = simulation.committedOffset;
+    backlogOffsets.clear();
     barrierPosition = simulation.store.getPosition();
   }
 
@@ -89,6 +94,7 @@ final class SimulatedBuilder {
   boolean isIdle() {
     return continuations.isEmpty()
         && queue.getDomainCount() == 0
+        && backlogOffsets.isEmpty()
         && nextOffset == simulation.events.size();
   }
 
@@ -108,8 +114,11 @@ final class SimulatedBuilder {
       } else if (choice < 90) {
         pollOpenWork();
       } else if (choice < 95) {
+        long unreadOffset = backlogOffsets.isEmpty() ? nextOffset : backlogOffsets.first();
         simulation.commitOffset(
-            this, queue.findOldestOffsets().getOrDefault(PARTITION, (long) nextOffset));
+            this,
+            Math.min(
+                unreadOffset, queue.findOldestOffsets().getOrDefault(PARTITION, unreadOffset)));
       } else if (simulation.isInjecting && simulation.options.isAuditing()) {
         auditDomain(simulation.chooseDomain());
       }
@@ -118,7 +127,22 @@ final class SimulatedBuilder {
     }
   }
 
+  private void consumeBacklog() {
+    if (backlogOffsets.isEmpty() && simulation.isInjected(Fault.FAILOVERS, 10)) {
+      while (nextOffset < simulation.events.size() - 1) {
+        backlogOffsets.add(nextOffset++);
+      }
+    } else if (!backlogOffsets.isEmpty()) {
+      for (int count = random.nextInt(3); count > 0 && !backlogOffsets.isEmpty(); count--) {
+        int offset = backlogOffsets.removeFirst();
+        queue.addBacklogEvent(simulation.events.get(offset), PARTITION, offset);
+        simulation.countSituation("backlog event");
+      }
+    }
+  }
+
   private void consumeEvents() {
+    consumeBacklog();
     int hintedOffset = nextOffset + random.nextInt(8);
     if (hintedOffset < simulation.events.size()) {
       Change change = simulation.events.get(hintedOffset);
