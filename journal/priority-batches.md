@@ -58,3 +58,16 @@ hold the 720 MB of a 60M-record rewrite.
   relays fell 50 s behind, also because the pacer ignored every relay beyond 2 s. The lane now omits new
   domains when a position has more than eight, and the pacer pauses when a tenth of the replicas lag.
   Neither fix was measured with a backfill.
+
+## Removed
+
+Images ended the sweeps, and the lane doubled the work of a node that was short of CPU time ([relay-verdicts.md](relay-verdicts.md)). Before its removal it was compared on one busy machine, with a root, and
+a relay behind `tc ... tbf rate 10mbit latency 100ms` in `scripts/test-network.sh`. The load was `bench mixed --rate 300 --import-records 15000 --giants 1 --records 500k`, so imports
+and image downloads never stopped. One run each; visibility on the slowest node.
+
+| Importers | With the lane, p50 / p99 | Its link | Without, p50 / p99 | Its link |
+| --- | --- | --- | --- | --- |
+| 1 | 83 / 330 ms | 7.2 Mbit/s | 79 / 314 ms | 6.1 Mbit/s |
+| 4 | 178 / 649 ms | 7.5 Mbit/s | 254 / 742 ms | 7.9 Mbit/s |
+
+The lane gained about 90 ms, and only on a link that imports saturate. The machine's load average was 53 with the lane and about 100 without it. `00a62f17` has the lane.

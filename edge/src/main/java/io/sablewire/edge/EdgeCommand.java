@@ -1,6 +1,5 @@
 package io.sablewire.edge;
 
-import com.google.common.base.Ticker;
 import com.google.common.net.HostAndPort;
 import io.grpc.BindableService;
 import io.grpc.Server;
@@ -20,7 +19,7 @@ import io.sablewire.edge.replication.LogEndProber;
 import io.sablewire.edge.replication.LossDetector;
 import io.sablewire.edge.replication.NodeStatus;
 import io.sablewire.edge.replication.ParentUpstream;
-import io.sablewire.edge.replication.PriorityLog;
+import io.sablewire.edge.replication.PeerWatcher;
 import io.sablewire.edge.replication.ReplicationService;
 import io.sablewire.edge.replication.Replicator;
 import io.sablewire.edge.replication.ReportedHeads;
@@ -113,12 +112,12 @@ public final class EdgeCommand implements Callable<Integer> {
             store,
             new CpuMeter(responder::getUdpCpuNanos),
             metrics);
+    node.addReadinessCheck("current", () -> !status.isStale());
     Path ageFile = directory.resolve("last-current");
     status.getDataAge().loadAge(ageFile);
     node.startThread("data-age", () -> status.getDataAge().runSaves(ageFile));
     Subtree subtree = new Subtree(status, options.maxChildCount, metrics);
     ReportedHeads reportedHeads = new ReportedHeads(status, frames);
-    PriorityLog priorityLog = new PriorityLog(Ticker.systemTicker());
     List<BindableService> services = new ArrayList<>();
     Upstream upstream =
         node.closeOnShutdown(
@@ -127,8 +126,7 @@ public final class EdgeCommand implements Callable<Integer> {
                     node, transport, store, status, subtree, reportedHeads, metrics, services)
                 : new ParentUpstream(options.parents, transport, frames, status, subtree, metrics));
     services.add(new StoreService(store, subtree, reportedHeads, tieBreaker));
-    services.add(
-        new ReplicationService(status, subtree, reportedHeads, frames, priorityLog, upstream));
+    services.add(new ReplicationService(status, subtree, reportedHeads, frames, upstream));
     FileTransfers transfers =
         new FileTransfers(
             store,
@@ -153,7 +151,7 @@ public final class EdgeCommand implements Callable<Integer> {
     node.startThread("heartbeat", subtree::runHeartbeats);
     node.startThread(
         "starvation-monitor",
-        new StarvationMonitor(store, status::isFarBehind, responder::allowPriority)::runChecks);
+        new StarvationMonitor(store, status::getLag, responder::allowPriority)::runChecks);
     node.startThread("checkpoint-expiry", transfers::runCheckpointExpiry);
     ImageMaintenance imageMaintenance = new ImageMaintenance(store, status::isLagging);
     node.startThread("image-cleanup", imageMaintenance::runCleanup);
@@ -165,7 +163,6 @@ public final class EdgeCommand implements Callable<Integer> {
             upstream,
             status,
             frames,
-            priorityLog,
             subtree,
             reportedHeads,
             transfers.getCheckpointInstaller(),
@@ -253,6 +250,7 @@ public final class EdgeCommand implements Callable<Integer> {
         new LossDetector(status, subtree, peers, reportedHeads, writer)::runChecks);
     node.startThread(
         "root-announcer", () -> new RootAnnouncer(status, writer).runAnnouncements(peers));
+    node.startThread("peer-watcher", new PeerWatcher(status, subtree, peers)::runUpdates);
     node.startThread("log-end", new LogEndProber(kafka, peers, status)::runProbes);
     return new KafkaUpstream(kafka, writer, peers, options.peers, status, metrics);
   }

@@ -151,9 +151,16 @@ final class EdgeTreeTest {
           .during(Duration.ofSeconds(5))
           .atMost(Duration.ofMinutes(1))
           .until(() -> cluster.isNodeReady(RELAY));
+      // It stays behind the other nodes, and so leaves the load balancer. It still answers.
+      awaitCondition().until(() -> !cluster.isNodeReady(RELAY));
+      assertThat(readMetric(RELAY, "stale")).isOne();
+      assertThat(
+              cluster.sendAdminRequest(RELAY, ApiRequest.get("/v1/domains/zone-1.test")).status())
+          .isEqualTo(200);
     } finally {
       setFileSizeLimit(RELAY, "unlimited");
     }
+    awaitCondition().until(() -> cluster.isNodeReady(RELAY));
   }
 
   private static void setFileSizeLimit(String node, String limit) throws Exception {

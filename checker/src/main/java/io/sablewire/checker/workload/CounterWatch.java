@@ -33,7 +33,7 @@ record CounterWatch(Clients clients) {
           "edge",
           Splitter.on(' ')
               .splitToStream(
-                  "digests digest_mismatches quarantines priority_batches parent_connections"
+                  "digests digest_mismatches quarantines parent_connections"
                       + " checkpoints_installed image_bytes_received")
               .map(name -> "sablewire_edge_" + name + "_total")
               .toList());

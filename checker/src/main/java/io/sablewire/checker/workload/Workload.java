@@ -49,7 +49,7 @@ public final class Workload {
   private static final int EXPIRED_WRITE_RATE = 2;
   private static final int BURST_EDITS_PER_COPY = 10;
 
-  /** An import is too large for a priority batch, and its purge is a range delete. */
+  /** An import writes many keys in one batch, and its purge is a range delete. */
   private static final int MEDIUM_NAME_COUNT = 150;
 
   private static final double BURST_RATE = 0.1;

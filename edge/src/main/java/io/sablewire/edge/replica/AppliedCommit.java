@@ -1,10 +1,8 @@
 package io.sablewire.edge.replica;
 
-import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multiset;
 import io.sablewire.core.plan.ScopeKind;
 import io.sablewire.core.store.DomainState;
-import io.sablewire.store.proto.LogFormat.Batch;
 import io.sablewire.store.proto.LogFormat.LogRecord;
 import java.util.Collection;
 
@@ -14,7 +12,6 @@ import java.util.Collection;
  * @param record the last frame's record. The others hold nothing but batches.
  * @param states the new state of each domain with an accepted batch
  * @param newBuilds the scopes of the builds that the accepted batches began
- * @param acceptedBatches by position, in log order for each domain
  * @param keyCount the puts, deletes and range deletes of the accepted batches
  * @param stateReadCount how many states the guard read from RocksDB
  */
@@ -22,12 +19,8 @@ public record AppliedCommit(
     LogRecord record,
     Collection<DomainState> states,
     Multiset<ScopeKind> newBuilds,
-    ListMultimap<Long, Batch> acceptedBatches,
     long keyCount,
+    int acceptedCount,
     int rejectedCount,
     int malformedCount,
-    int stateReadCount) {
-  public int acceptedCount() {
-    return acceptedBatches.size();
-  }
-}
+    int stateReadCount) {}

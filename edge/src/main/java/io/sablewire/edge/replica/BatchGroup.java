@@ -11,6 +11,7 @@ import io.sablewire.core.store.BuildRecord;
 import io.sablewire.core.store.DomainState;
 import io.sablewire.core.store.EdgeBatch;
 import io.sablewire.core.store.Mutation;
+import io.sablewire.edge.replica.Verdict.Outcome;
 import io.sablewire.store.format.FormatException;
 import io.sablewire.store.format.StoreCodec;
 import io.sablewire.store.proto.LogFormat.Batch;
@@ -24,16 +25,26 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Guards batches in log order, and adds the accepted ones to a write batch. It must get all of a
- * domain's batches at each of its positions, or none.
+ * Guards the batches that have no outcome, in log order, and adds the accepted ones to a write
+ * batch. It must get all of a domain's batches at each of its positions, or none.
  */
 final class BatchGroup {
   private static final Logger LOG = LoggerFactory.getLogger(BatchGroup.class);
 
   /** A batch in the frame that ends at {@code position}. */
-  record Entry(Batch message, long position, long domainHash) {
-    Entry(Batch message, long position) {
-      this(message, position, RecentBatches.hashDomain(message.getState().getDomain()));
+  static final class Entry {
+    final Batch message;
+    final long position;
+    final long domainHash;
+
+    /** From the frame's verdict, or else null until the group has guarded the batch. */
+    @Nullable Outcome outcome;
+
+    Entry(Batch message, long position, @Nullable Outcome outcome) {
+      this.message = message;
+      this.position = position;
+      this.outcome = outcome;
+      domainHash = RecentBatches.hashDomain(message.getState().getDomain());
     }
   }
 
@@ -42,9 +53,9 @@ final class BatchGroup {
 
   final List<Entry> entries = new ArrayList<>();
   final ReplicaWrites writes;
-  final List<Entry> acceptedEntries = new ArrayList<>();
   final Multiset<ScopeKind> newBuilds = EnumMultiset.create(ScopeKind.class);
   long keyCount;
+  int acceptedCount;
   int rejectedCount;
   int malformedCount;
   int stateReadCount;
@@ -58,22 +69,16 @@ final class BatchGroup {
   private final Replica replica;
   private final ReplicaSnapshot snapshot;
   private final Map<DnsName, DomainState> uncommittedStates;
-  private final boolean isPriority;
 
-  /**
-   * @param uncommittedStates the states between {@code snapshot} and the first entry
-   * @param isPriority whether earlier frames are missing, so that every state must be read
-   */
+  /** {@code uncommittedStates} are those between {@code snapshot} and the first entry. */
   BatchGroup(
       Replica replica,
       ReplicaSnapshot snapshot,
       Map<DnsName, DomainState> uncommittedStates,
-      boolean isPriority,
       ReplicaWrites writes) {
     this.replica = replica;
     this.snapshot = snapshot;
     this.uncommittedStates = uncommittedStates;
-    this.isPriority = isPriority;
     this.writes = writes;
   }
 
@@ -81,15 +86,16 @@ final class BatchGroup {
     for (Entry entry : entries) {
       try {
         if (tryAccept(entry)) {
-          acceptedEntries.add(entry);
+          acceptedCount++;
           continue;
         }
       } catch (FormatException e) {
+        entry.outcome = Outcome.REJECTED;
         if (malformedCount++ == 0) {
-          LOG.warn("Skipping a batch at position={}: {}", entry.position(), e.getMessage());
+          LOG.warn("Skipping a batch at position={}: {}", entry.position, e.getMessage());
         }
       }
-      lastRejectionPosition = entry.position();
+      lastRejectionPosition = entry.position;
     }
     acceptedStates.forEach(
         (domain, last) ->
@@ -114,32 +120,40 @@ final class BatchGroup {
   }
 
   private boolean tryAccept(Entry entry) {
-    EdgeBatch batch = StoreCodec.decodeBatch(entry.message());
+    EdgeBatch batch = StoreCodec.decodeBatch(entry.message);
+    Outcome outcome = entry.outcome != null ? entry.outcome : guardBatch(batch, entry);
+    entry.outcome = outcome;
+    if (outcome == Outcome.REJECTED || outcome == Outcome.UNKNOWN) {
+      rejectedCount += outcome == Outcome.REJECTED ? 1 : 0;
+      return false;
+    }
+    acceptedStates.put(
+        batch.domain(),
+        new PositionedState(batch.state(), entry.message.getState(), entry.position));
+    addWrites(batch, outcome == Outcome.ACCEPTED_AFTER_OPEN_WORK, entry.message.getBuiltAtMillis());
+    return true;
+  }
+
+  private Outcome guardBatch(EdgeBatch batch, Entry entry) {
     long initialSequence = snapshot.header.log().initialSequence();
     if (initialSequence > 0 && batch.state().sequence() <= initialSequence) {
       // It was built on a previous log. Without a parent, the guard would accept it.
-      rejectedCount++;
-      return false;
+      return Outcome.REJECTED;
     }
     RecentBatches recent = replica.recentBatches;
     boolean hadOpenWork = false;
-    if (isPriority || !recent.provesAcceptance(entry.domainHash(), batch, entry.position())) {
+    if (!recent.provesAcceptance(entry.domainHash, batch, entry.position)) {
       DomainState current = findCurrentState(batch.domain(), entry);
       if (current == null) {
-        return false;
+        return Outcome.UNKNOWN;
       }
       if (!BatchGuard.accepts(current, batch)) {
-        rejectedCount++;
-        return false;
+        return Outcome.REJECTED;
       }
       hadOpenWork = current.hasOpenWork();
     }
-    recent.recordState(entry.domainHash(), batch.state(), entry.position());
-    acceptedStates.put(
-        batch.domain(),
-        new PositionedState(batch.state(), entry.message().getState(), entry.position()));
-    addWrites(batch, hadOpenWork, entry.message().getBuiltAtMillis());
-    return true;
+    recent.recordState(entry.domainHash, batch.state(), entry.position);
+    return hadOpenWork ? Outcome.ACCEPTED_AFTER_OPEN_WORK : Outcome.ACCEPTED;
   }
 
   /** Returns null if the domain is ahead of the entry: its state could accept a rejected batch. */
@@ -152,10 +166,10 @@ final class BatchGroup {
     stateReadCount++;
     State stored = snapshot.readState(domain);
     DomainState state = StoreCodec.decodeState(stored);
-    if (stored.getPosition() < entry.position()) {
+    if (stored.getPosition() < entry.position) {
       return state;
     }
-    replica.recentBatches.recordState(entry.domainHash(), state, stored.getPosition());
+    replica.recentBatches.recordState(entry.domainHash, state, stored.getPosition());
     return null;
   }
 

@@ -37,9 +37,9 @@ public final class CachedFrameReplay {
           lastApplied != null && Frames.getChecksum(lastApplied) == start.frameChecksum();
       // A replica that was never flushed has served these frames too.
       if (hasSameFrame || start.position() == 0) {
-        List<byte[]> page = readNextPage();
+        List<GuardedFrame> page = readNextPage();
         while (!Thread.currentThread().isInterrupted() && !page.isEmpty()) {
-          store.applyFrames(page, _ -> {});
+          store.applyFrames(page, FrameSink.DISCARD, _ -> {});
           page = readNextPage();
         }
       }
@@ -69,11 +69,12 @@ public final class CachedFrameReplay {
     completion.await();
   }
 
-  private List<byte[]> readNextPage() {
-    List<byte[]> page = new ArrayList<>();
-    for (long byteCount = 0; byteCount < PAGE_BYTES; byteCount += page.getLast().length) {
-      byte[] frame = frameCache.findFrame(store.getCursor().position() + page.size() + 1);
-      if (frame == null || !Frames.isIntact(frame)) {
+  private List<GuardedFrame> readNextPage() {
+    List<GuardedFrame> page = new ArrayList<>();
+    for (long byteCount = 0; byteCount < PAGE_BYTES; byteCount += page.getLast().bytes().length) {
+      GuardedFrame frame =
+          frameCache.findGuardedFrame(store.getCursor().position() + page.size() + 1);
+      if (frame == null) {
         break;
       }
       page.add(frame);

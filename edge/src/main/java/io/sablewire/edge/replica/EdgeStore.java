@@ -19,7 +19,6 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,8 +43,6 @@ public final class EdgeStore implements DnsStore, AutoCloseable {
   private volatile @Nullable Replica replica;
   // Either null or replica. It is set once that replica has applied a fresh barrier.
   private volatile @Nullable Replica servingReplica;
-  // Not stored: a reopened replica serves only after a barrier, which follows this position.
-  private volatile long priorityPosition;
 
   public EdgeStore(Path directory, RocksSettings settings) {
     this.directory = directory;
@@ -74,30 +71,29 @@ public final class EdgeStore implements DnsStore, AutoCloseable {
     }
   }
 
-  /** Applies intact frames, and calls {@code listener} as soon as each commit is visible. */
+  /** Like the other overload, for intact frames without verdicts. */
   public void applyFrames(List<byte[]> frames, Consumer<AppliedCommit> listener) {
-    runWrite(
-        getCursor().position() + frames.size(),
-        open -> {
-          FrameApplier.applyFrames(
-              open,
-              frames,
-              applied -> {
-                releaseWaiters(applied);
-                listener.accept(applied);
-              });
-          return true;
-        });
+    applyFrames(GuardedFrame.listWithoutVerdicts(frames), FrameSink.DISCARD, listener);
   }
 
-  /** After a failure, any batch up to {@code endPosition} may be written or only prepared. */
-  private <T> T runWrite(long endPosition, Function<Replica, T> write) {
-    Replica open = requireNonNull(replica);
+  /** Applies {@code frames}, and calls {@code listener} as soon as each commit is visible. */
+  public void applyFrames(
+      List<GuardedFrame> frames, FrameSink sink, Consumer<AppliedCommit> listener) {
+    Replica open = getOpenReplica();
+    long endPosition = open.getCursor().position() + frames.size();
     try {
-      return write.apply(open);
+      FrameApplier.applyFrames(
+          open,
+          frames,
+          sink,
+          applied -> {
+            releaseWaiters(applied);
+            listener.accept(applied);
+          });
     } catch (RuntimeException e) {
-      priorityPosition = Math.max(priorityPosition, endPosition);
-      open.recentBatches.clear(endPosition);
+      // Any batch up to endPosition may be written or only prepared.
+      open.failedPosition = Math.max(open.failedPosition, endPosition);
+      open.recentBatches.forgetBatches(endPosition);
       // The guard must see the domains that were written, or it would write their earlier batches
       // again.
       open.refreshSnapshot();
@@ -105,28 +101,14 @@ public final class EdgeStore implements DnsStore, AutoCloseable {
     }
   }
 
-  /**
-   * Applies {@code batches} ahead of the cursor, to each domain that has all its earlier batches.
-   * Those domains then hold what they will hold when the cursor reaches that position.
-   */
-  public AppliedCommit applyPriorityBatches(PriorityBatches batches) {
-    priorityPosition = Math.max(priorityPosition, batches.position());
-    AppliedCommit applied =
-        runWrite(
-            batches.position(),
-            open -> {
-              try (PreparedCommit commit = new PreparedCommit(open, open.getCursor())) {
-                commit.preparePriorityBatches(batches);
-                return commit.commit();
-              }
-            });
-    releaseWaiters(applied);
-    return applied;
+  Replica getOpenReplica() {
+    return requireNonNull(replica);
   }
 
   /** Returns whether a serving replica may hold batches of positions after its cursor. */
   public boolean isAheadOfCursor() {
-    return priorityPosition > getCursor().position();
+    Replica current = replica;
+    return current != null && current.failedPosition > current.getCursor().position();
   }
 
   private void releaseWaiters(AppliedCommit applied) {
@@ -182,7 +164,7 @@ public final class EdgeStore implements DnsStore, AutoCloseable {
   }
 
   public void startServing() {
-    requireNonNull(replica).imageTracker.allowPins();
+    getOpenReplica().imageTracker.allowPins();
     servingReplica = replica;
   }
 
@@ -192,19 +174,18 @@ public final class EdgeStore implements DnsStore, AutoCloseable {
   public void restartLog(long logId, LogCursor cursor) {
     retireReplica();
     ensureOpen();
-    requireNonNull(replica).beginLog(logId, cursor);
+    getOpenReplica().beginLog(logId, cursor);
   }
 
   /** Removes the replica of a previous log. If it answers queries, it continues to. */
   private void retireReplica() {
     logChangeListener.run();
     if (isReady() && isFilled()) {
-      long sequenceNumber = requireNonNull(replica).getWriterSnapshot().getSequenceNumber();
+      long sequenceNumber = getOpenReplica().getWriterSnapshot().getSequenceNumber();
       closeReplica();
       previous.adoptReplica(directory, sequenceNumber);
     }
     discardReplica();
-    priorityPosition = 0;
   }
 
   /**

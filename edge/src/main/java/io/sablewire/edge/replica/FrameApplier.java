@@ -22,9 +22,13 @@ final class FrameApplier {
 
   private FrameApplier() {}
 
-  /** Calls {@code listener} after each commit, before the next one is written. */
-  static void applyFrames(Replica replica, List<byte[]> frames, Consumer<AppliedCommit> listener) {
-    List<byte[]> remaining = frames;
+  /** Calls {@code sink} before each commit is written, and {@code listener} after it. */
+  static void applyFrames(
+      Replica replica,
+      List<GuardedFrame> frames,
+      FrameSink sink,
+      Consumer<AppliedCommit> listener) {
+    List<GuardedFrame> remaining = frames;
     PreparedCommit next = new PreparedCommit(replica, replica.getCursor());
     CompletableFuture<?> lookahead = null;
     try {
@@ -35,9 +39,10 @@ final class FrameApplier {
           getResult(lookahead);
         }
         try (PreparedCommit current = next) {
-          remaining = remaining.subList(current.getFrameCount(), remaining.size());
+          remaining = remaining.subList(current.getFrames().size(), remaining.size());
           next = new PreparedCommit(replica, current.getCursor());
           lookahead = startLookahead(replica, current, next, remaining);
+          sink.appendFrames(replica.getCursor().position(), current.getFrames());
           listener.accept(current.commit());
         }
       }
@@ -51,9 +56,10 @@ final class FrameApplier {
 
   /** Returns null if {@code next} cannot be prepared yet, or is too small to repay the handoff. */
   private static @Nullable CompletableFuture<?> startLookahead(
-      Replica replica, PreparedCommit current, PreparedCommit next, List<byte[]> frames) {
-    if (!current.allowsLookahead()
-        || frames.stream().limit(16).mapToInt(frame -> frame.length).sum()
+      Replica replica, PreparedCommit current, PreparedCommit next, List<GuardedFrame> frames) {
+    if (frames.isEmpty()
+        || !current.allowsLookahead()
+        || frames.stream().limit(16).mapToInt(frame -> frame.bytes().length).sum()
             < MIN_LOOKAHEAD_FRAME_BYTES) {
       return null;
     }

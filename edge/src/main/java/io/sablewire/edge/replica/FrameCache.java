@@ -3,9 +3,12 @@ package io.sablewire.edge.replica;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.primitives.Longs;
+import io.sablewire.store.format.FormatException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -22,11 +25,11 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The newest frames, by position, from which children stream. Frames are immutable, so the cache
- * may have gaps and may be lost. Frames are in memory from their arrival until shortly after they
- * are stored. One thread stores; any thread publishes and reads.
+ * The newest frames and their verdicts, by position, from which children stream. Frames are
+ * immutable, so the cache may have gaps and may be lost. Frames are in memory from their arrival
+ * until shortly after they are stored. One thread stores; any thread publishes and reads.
  */
-public final class FrameCache implements AutoCloseable {
+public final class FrameCache implements FrameSink, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(FrameCache.class);
   private static final long MAX_RECENT_BYTES = 4 << 20;
 
@@ -38,7 +41,7 @@ public final class FrameCache implements AutoCloseable {
   private @Nullable RocksDB database;
   private boolean isDiskFull;
   // The fields below are guarded by this.
-  private final NavigableMap<Long, byte[]> recentFrames = new TreeMap<>();
+  private final NavigableMap<Long, GuardedFrame> recentFrames = new TreeMap<>();
   private long recentBytes;
   private long endPosition;
 
@@ -67,12 +70,12 @@ public final class FrameCache implements AutoCloseable {
   }
 
   /** Offers the frames that follow {@code position} to readers, before they are stored. */
-  public synchronized void publishFrames(long position, List<byte[]> frames) {
+  public synchronized void publishFrames(long position, List<GuardedFrame> frames) {
     long knownCount = Math.clamp(endPosition - position, 0, frames.size());
     for (int i = (int) knownCount; i < frames.size(); i++) {
       endPosition = position + i + 1;
       recentFrames.put(endPosition, frames.get(i));
-      recentBytes += frames.get(i).length;
+      recentBytes += frames.get(i).bytes().length;
     }
     if (knownCount < frames.size()) {
       notifyAll();
@@ -80,11 +83,12 @@ public final class FrameCache implements AutoCloseable {
   }
 
   /** Publishes and stores the frames that follow {@code position}. A full disk leaves a gap. */
-  public void appendFrames(long position, List<byte[]> frames) {
+  @Override
+  public void appendFrames(long position, List<GuardedFrame> frames) {
     publishFrames(position, frames);
     try (WriteBatch writes = new WriteBatch()) {
       for (int i = 0; i < frames.size(); i++) {
-        writes.put(Longs.toByteArray(position + i + 1), frames.get(i));
+        writes.put(encodeKey(position + i + 1), encodeValue(frames.get(i)));
       }
       requireNonNull(database).write(settings.frameWrite, writes);
       isDiskFull = false;
@@ -103,7 +107,7 @@ public final class FrameCache implements AutoCloseable {
 
   private synchronized void evictFrames(long storedPosition) {
     while (recentBytes > MAX_RECENT_BYTES && recentFrames.firstKey() <= storedPosition) {
-      recentBytes -= recentFrames.pollFirstEntry().getValue().length;
+      recentBytes -= recentFrames.pollFirstEntry().getValue().bytes().length;
     }
   }
 
@@ -139,21 +143,52 @@ public final class FrameCache implements AutoCloseable {
 
   /** Returns the frame that advances the log to {@code position}, or null if it is not retained. */
   public byte @Nullable [] findFrame(long position) {
+    GuardedFrame frame = findGuardedFrame(position);
+    return frame == null ? null : frame.bytes();
+  }
+
+  /** Like {@link #findFrame}, with the verdict. */
+  public @Nullable GuardedFrame findGuardedFrame(long position) {
     synchronized (this) {
-      byte[] frame = recentFrames.get(position);
+      GuardedFrame frame = recentFrames.get(position);
       if (frame != null) {
         return frame;
       }
     }
     databaseLock.readLock().lock();
     try {
-      return database == null ? null : database.get(readOptions, Longs.toByteArray(position));
-    } catch (RocksDBException e) {
+      return database == null ? null : readFrame(database, position);
+    } catch (RocksDBException | FormatException e) {
       LOG.warn("Cannot read the cached frame at position={}: {}", position, e.getMessage());
       return null;
     } finally {
       databaseLock.readLock().unlock();
     }
+  }
+
+  private @Nullable GuardedFrame readFrame(RocksDB open, long position) throws RocksDBException {
+    byte[] value = open.get(readOptions, encodeKey(position));
+    if (value == null) {
+      // Releases without verdicts stored the frame alone, under a shorter key.
+      byte[] frame = open.get(readOptions, Longs.toByteArray(position));
+      return frame == null ? null : GuardedFrame.decode(position, frame, new byte[0]);
+    }
+    int frameEnd =
+        Math.clamp(Integer.BYTES + ByteBuffer.wrap(value).getInt(), Integer.BYTES, value.length);
+    return GuardedFrame.decode(
+        position,
+        Arrays.copyOfRange(value, Integer.BYTES, frameEnd),
+        Arrays.copyOfRange(value, frameEnd, value.length));
+  }
+
+  private static byte[] encodeKey(long position) {
+    return ByteBuffer.allocate(Long.BYTES + 1).putLong(position).array();
+  }
+
+  private static byte[] encodeValue(GuardedFrame frame) {
+    byte[] verdict = frame.encodeVerdict();
+    ByteBuffer value = ByteBuffer.allocate(Integer.BYTES + frame.bytes().length + verdict.length);
+    return value.putInt(frame.bytes().length).put(frame.bytes()).put(verdict).array();
   }
 
   /** Returns whether a frame after {@code position} is stored. Only the storing thread calls it. */

@@ -1,14 +1,15 @@
 package io.sablewire.edge.replica;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.EnumMultiset;
-import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
-import com.google.common.collect.MultimapBuilder;
 import com.google.common.collect.Multiset;
 import com.google.protobuf.ByteString;
 import io.sablewire.core.model.DnsName;
 import io.sablewire.core.plan.ScopeKind;
 import io.sablewire.core.store.DomainState;
+import io.sablewire.edge.replica.Verdict.Outcome;
 import io.sablewire.store.format.FormatException;
 import io.sablewire.store.format.Frames;
 import io.sablewire.store.format.LogIdentity;
@@ -59,11 +60,11 @@ final class PreparedCommit implements AutoCloseable {
 
   private final Replica replica;
   private final ReplicaWrites cursorWrites = new ReplicaWrites();
+  private final List<GuardedFrame> guardedFrames = new ArrayList<>();
   private final List<BatchGroup> groups = new ArrayList<>();
   private final Map<DnsName, DomainState> acceptedStates = new HashMap<>();
   private LogCursor cursor;
   private LogRecord record = LogRecord.getDefaultInstance();
-  private int frameCount;
   private int malformedCount;
   private long lastRejectionPosition;
 
@@ -80,40 +81,71 @@ final class PreparedCommit implements AutoCloseable {
    *     #allowsLookahead}
    */
   void prepareFrames(
-      ReplicaSnapshot snapshot, @Nullable PreparedCommit previous, List<byte[]> frames) {
-    checkFormatVersion(frames.getFirst());
-    List<BatchGroup.Entry> entries = new ArrayList<>();
-    long queuedBytes = frames.stream().mapToLong(frame -> frame.length).sum();
-    int byteLimit = Math.clamp(queuedBytes / COMMITS_PER_QUEUE, MIN_BYTE_LIMIT, MAX_BYTE_LIMIT);
+      ReplicaSnapshot snapshot, @Nullable PreparedCommit previous, List<GuardedFrame> frames) {
+    checkFormatVersion(frames.getFirst().bytes());
+    long firstPosition = cursor.position() + 1;
+    boolean usesVerdicts = findVerdict(frames.getFirst()) != null;
+    List<List<BatchGroup.Entry>> entriesByFrame = new ArrayList<>();
+    int byteLimit = computeByteLimit(frames);
     long byteCount = 0;
     long decodedBytes = 0;
-    for (byte[] frame : frames) {
-      byteCount += frame.length;
-      decodedBytes += Frames.getPayloadBytes(frame);
-      if (frameCount > 0
+    for (GuardedFrame frame : frames) {
+      byteCount += frame.bytes().length;
+      decodedBytes += Frames.getPayloadBytes(frame.bytes());
+      Verdict verdict = findVerdict(frame);
+      if (!entriesByFrame.isEmpty()
           && (byteCount > byteLimit
               || decodedBytes > MAX_DECODED_BYTES
+              || usesVerdicts != (verdict != null)
               || !holdsOnlyBatches(record)
-              || !Frames.hasSupportedVersion(frame))) {
+              || !Frames.hasSupportedVersion(frame.bytes()))) {
         break;
       }
-      frameCount++;
-      cursor = cursor.advance(frame);
-      for (Batch batch : decodeBatches(frame, snapshot)) {
-        entries.add(new BatchGroup.Entry(batch, cursor.position()));
+      cursor = cursor.advance(frame.bytes());
+      List<BatchGroup.Entry> entries = new ArrayList<>();
+      for (Batch batch : decodeBatches(frame.bytes(), snapshot)) {
+        Outcome outcome = verdict == null ? null : verdict.getOutcome(entries.size());
+        entries.add(new BatchGroup.Entry(batch, cursor.position(), outcome));
       }
+      entriesByFrame.add(entries);
     }
-    guardEntries(entries, snapshot, previous == null ? Map.of() : previous.acceptedStates, false);
+    if (usesVerdicts) {
+      replica.recentBatches.forgetBatches(cursor.position());
+    } else {
+      replica.recentBatches.ensureCurrent();
+    }
+    guardEntries(entriesByFrame, snapshot, previous == null ? Map.of() : previous.acceptedStates);
+    for (int index = 0; index < entriesByFrame.size(); index++) {
+      guardedFrames.add(
+          addVerdict(frames.get(index), firstPosition + index, entriesByFrame.get(index)));
+    }
   }
 
-  /** Prepares batches of a later position. Committing them leaves the cursor unchanged. */
-  void preparePriorityBatches(PriorityBatches batches) {
-    guardEntries(
-        Lists.transform(
-            batches.batches(), batch -> new BatchGroup.Entry(batch, batches.position())),
-        replica.getWriterSnapshot(),
-        Map.of(),
-        true);
+  private static int computeByteLimit(List<GuardedFrame> frames) {
+    long queuedBytes = 0;
+    for (GuardedFrame frame : frames) {
+      queuedBytes += frame.bytes().length;
+    }
+    return Math.clamp(queuedBytes / COMMITS_PER_QUEUE, MIN_BYTE_LIMIT, MAX_BYTE_LIMIT);
+  }
+
+  /**
+   * Returns the verdict of the frame after the cursor, if it may be used. After a failed commit,
+   * readers have seen later batches of some domains, and only the guard skips those domains.
+   */
+  private @Nullable Verdict findVerdict(GuardedFrame frame) {
+    return cursor.position() < replica.failedPosition ? null : frame.verdict();
+  }
+
+  private static GuardedFrame addVerdict(
+      GuardedFrame frame, long position, List<BatchGroup.Entry> entries) {
+    if (frame.verdict() != null) {
+      return frame;
+    }
+    List<Outcome> outcomes = Lists.transform(entries, entry -> requireNonNull(entry.outcome));
+    return outcomes.contains(Outcome.UNKNOWN)
+        ? frame
+        : new GuardedFrame(frame.bytes(), Verdict.create(position, frame.bytes(), outcomes));
   }
 
   /** Any other content acts on the replica as of its own position. */
@@ -126,8 +158,9 @@ final class PreparedCommit implements AutoCloseable {
         && record.getFilledPartitionsCount() == 0;
   }
 
-  int getFrameCount() {
-    return frameCount;
+  /** Returns the prepared frames, with the verdicts that they had or that the guard has found. */
+  List<GuardedFrame> getFrames() {
+    return guardedFrames;
   }
 
   LogCursor getCursor() {
@@ -150,15 +183,13 @@ final class PreparedCommit implements AutoCloseable {
       groups.getFirst().invalidateQueryCache();
     }
     ReplicaSnapshot.Header previous = replica.getWriterSnapshot().header;
-    ListMultimap<Long, Batch> acceptedBatches =
-        MultimapBuilder.treeKeys().arrayListValues().build();
     Multiset<ScopeKind> newBuilds = EnumMultiset.create(ScopeKind.class);
     long keyCount = 0;
+    int acceptedCount = 0;
     int rejectedCount = 0;
     int stateReadCount = 0;
     for (BatchGroup group : groups) {
-      group.acceptedEntries.forEach(
-          entry -> acceptedBatches.put(entry.position(), entry.message()));
+      acceptedCount += group.acceptedCount;
       newBuilds.addAll(group.newBuilds);
       keyCount += group.keyCount;
       rejectedCount += group.rejectedCount;
@@ -182,8 +213,8 @@ final class PreparedCommit implements AutoCloseable {
         record,
         acceptedStates.values(),
         newBuilds,
-        acceptedBatches,
         keyCount,
+        acceptedCount,
         rejectedCount,
         malformedCount,
         stateReadCount);
@@ -221,18 +252,23 @@ final class PreparedCommit implements AutoCloseable {
   }
 
   private void guardEntries(
-      List<BatchGroup.Entry> entries,
+      List<List<BatchGroup.Entry>> entriesByFrame,
       ReplicaSnapshot snapshot,
-      Map<DnsName, DomainState> uncommittedStates,
-      boolean isPriority) {
-    int groupCount = Math.clamp(entries.size() / MIN_BATCHES_PER_GROUP, 1, MAX_GROUP_COUNT);
+      Map<DnsName, DomainState> uncommittedStates) {
+    int entryCount = 0;
+    for (List<BatchGroup.Entry> entries : entriesByFrame) {
+      entryCount += entries.size();
+    }
+    int groupCount = Math.clamp(entryCount / MIN_BATCHES_PER_GROUP, 1, MAX_GROUP_COUNT);
     for (int index = 0; index < groupCount; index++) {
       ReplicaWrites writes = groupCount == 1 ? cursorWrites : new ReplicaWrites();
-      groups.add(new BatchGroup(replica, snapshot, uncommittedStates, isPriority, writes));
+      groups.add(new BatchGroup(replica, snapshot, uncommittedStates, writes));
     }
-    for (BatchGroup.Entry entry : entries) {
-      // The domains of one slot must be guarded by one thread.
-      groups.get(replica.recentBatches.getSlot(entry.domainHash()) % groupCount).entries.add(entry);
+    for (List<BatchGroup.Entry> entries : entriesByFrame) {
+      for (BatchGroup.Entry entry : entries) {
+        // The domains of one slot must be guarded by one thread.
+        groups.get(replica.recentBatches.getSlot(entry.domainHash) % groupCount).entries.add(entry);
+      }
     }
     runInParallel(BatchGroup::guardEntries);
     groups.forEach(group -> group.copyAcceptedStates(acceptedStates));
@@ -240,6 +276,10 @@ final class PreparedCommit implements AutoCloseable {
 
   /** Runs {@code task} for each group, and returns or throws once all have ended. */
   private void runInParallel(Consumer<BatchGroup> task) {
+    if (groups.size() == 1) {
+      task.accept(groups.getFirst());
+      return;
+    }
     Queue<Runnable> steps = new ConcurrentLinkedQueue<>();
     CompletableFuture<?>[] results =
         groups.stream()

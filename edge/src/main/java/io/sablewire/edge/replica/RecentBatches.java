@@ -21,15 +21,18 @@ final class RecentBatches {
   private static final int BATCH_ID = 2;
   private static final int VERSION = 3;
   private static final int SLOT_WORDS = 4;
+  private static final long NONE = -1;
   private static final int MAX_SLOT_COUNT = 1 << 20;
 
-  private final long[] words;
   private final int slotCount;
+  // Allocated at the first use, which a relay may never have.
+  private long[] words = new long[0];
+  // The argument of forgetBatches, until ensureCurrent has applied it.
+  private long forgottenPosition = NONE;
 
   RecentBatches(long maxBytes, long position) {
     slotCount = Math.clamp(maxBytes / (SLOT_WORDS * Long.BYTES), 1, MAX_SLOT_COUNT);
-    words = new long[slotCount * SLOT_WORDS];
-    clear(position);
+    forgetBatches(position);
   }
 
   static long hashDomain(ByteString domain) {
@@ -40,12 +43,26 @@ final class RecentBatches {
     return (int) (((domainHash >>> 32) * slotCount) >>> 32);
   }
 
-  /** Forgets all batches. No domain may have been written after {@code position}. */
-  void clear(long position) {
+  /**
+   * Forgets all batches, in constant time. Domains may have been written up to {@code position}.
+   */
+  void forgetBatches(long position) {
+    forgottenPosition = Math.max(forgottenPosition, position);
+  }
+
+  /** Must be called between {@link #forgetBatches} and the next proof or record. */
+  void ensureCurrent() {
+    if (forgottenPosition == NONE) {
+      return;
+    }
+    if (words.length == 0) {
+      words = new long[slotCount * SLOT_WORDS];
+    }
     for (int start = 0; start < words.length; start += SLOT_WORDS) {
-      words[start + POSITION] = Math.max(words[start + POSITION], position);
+      words[start + POSITION] = Math.max(words[start + POSITION], forgottenPosition);
       words[start + BATCH_ID] = 0;
     }
+    forgottenPosition = NONE;
   }
 
   /**

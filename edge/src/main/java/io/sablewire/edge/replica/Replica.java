@@ -58,6 +58,12 @@ public final class Replica implements AutoCloseable {
   final PointerLoader pointerLoader;
   final ImageTracker imageTracker;
 
+  /**
+   * A failed commit may have written batches up to this position. It is not stored: a reopened
+   * replica serves only after a barrier, which follows it.
+   */
+  volatile long failedPosition;
+
   private final Path directory;
   private final List<ColumnFamilyHandle> handles = new ArrayList<>();
   // One party for each snapshot that is not released, and one for close().

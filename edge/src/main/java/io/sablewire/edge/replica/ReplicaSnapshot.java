@@ -116,7 +116,10 @@ public final class ReplicaSnapshot implements DnsSnapshot {
     return header.lastRejectionPosition();
   }
 
-  /** Returns RocksDB's sequence number, which unlike the cursor also counts priority batches. */
+  /**
+   * Returns RocksDB's sequence number, which unlike the cursor also counts a failed commit's
+   * writes.
+   */
   long getSequenceNumber() {
     return sequenceNumber;
   }

@@ -1,17 +1,19 @@
 package io.sablewire.edge.replication;
 
+import com.google.common.collect.Comparators;
 import com.google.protobuf.UnsafeByteOperations;
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
 import io.sablewire.edge.replica.FrameCache;
+import io.sablewire.edge.replica.GuardedFrame;
 import io.sablewire.edge.rpc.ServerStream;
+import io.sablewire.runtime.Timeouts;
 import io.sablewire.store.format.Frames;
 import io.sablewire.store.proto.ReplicationRpc.ChildMessage;
 import io.sablewire.store.proto.ReplicationRpc.ParentMessage;
 import io.sablewire.store.proto.ReplicationRpc.Subscription;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,27 +27,33 @@ final class ChildStream implements StreamObserver<ChildMessage> {
   private static final Duration INTERVAL_PER_CHILD =
       Duration.ofMillis(1).dividedBy(Runtime.getRuntime().availableProcessors());
 
-  private static final Duration LAGGING_POLL_INTERVAL = Duration.ofMillis(10);
+  /**
+   * A message costs a child more than the edits in it. Beyond {@link #FAR_ROUND_TRIP}, the link's
+   * delay hides most of this interval between messages (journal/relay-verdicts.md).
+   */
+  private static final Duration FAR_INTERVAL = Duration.ofMillis(5);
+
+  private static final Duration FAR_ROUND_TRIP = Duration.ofMillis(15);
+
+  /** A child that lags gets fewer and larger messages, which cost it less. */
+  private static final Duration LAGGING_INTERVAL = Duration.ofMillis(10);
+
+  /** A message follows frames within this time, so that the child soon notices a stall. */
+  static final Duration FOLLOW_UP_DELAY = Timeouts.scaleMillis(25);
 
   private final ServerStream<ParentMessage> stream;
   private final NodeStatus status;
   private final Subtree subtree;
   private final FrameCache frames;
-  private final PriorityLog priorityLog;
   private volatile ChildMessage lastMessage = ChildMessage.getDefaultInstance();
   private @Nullable Sender sender;
 
   ChildStream(
-      ServerStream<ParentMessage> stream,
-      NodeStatus status,
-      Subtree subtree,
-      FrameCache frames,
-      PriorityLog priorityLog) {
+      ServerStream<ParentMessage> stream, NodeStatus status, Subtree subtree, FrameCache frames) {
     this.stream = stream;
     this.status = status;
     this.subtree = subtree;
     this.frames = frames;
-    this.priorityLog = priorityLog;
   }
 
   @Override
@@ -83,9 +91,9 @@ final class ChildStream implements StreamObserver<ChildMessage> {
 
     private final Subscription subscription;
     private final long logId;
-    // The last positions whose frame, and whose priority batches, were sent.
+    private final Duration minInterval;
+    // The position of the last frame that was sent.
     private long position;
-    private long priorityPosition;
 
     Sender(Subtree.Child child, Subscription subscription, long logId) {
       this.logId = logId;
@@ -93,8 +101,9 @@ final class ChildStream implements StreamObserver<ChildMessage> {
       this.subscription = subscription;
       position = subscription.getPosition();
       child.isUnverified = position > status.getPosition() || hasDifferentFrame();
-      window =
-          new SendWindow(Duration.of(2L * subscription.getLinkDelayMicros(), ChronoUnit.MICROS));
+      Duration roundTrip = Duration.of(2L * subscription.getLinkDelayMicros(), ChronoUnit.MICROS);
+      window = new SendWindow(roundTrip);
+      minInterval = roundTrip.compareTo(FAR_ROUND_TRIP) > 0 ? FAR_INTERVAL : Duration.ZERO;
     }
 
     @Override
@@ -115,12 +124,10 @@ final class ChildStream implements StreamObserver<ChildMessage> {
 
     /** Streams until that is impossible, and returns the reason. */
     private String sendMessages() throws InterruptedException {
-
       long heartbeatDueNanos = System.nanoTime();
       while (status.store.isReady()) {
         boolean isLagging = lastMessage.getIsLagging();
-        Duration timeout =
-            isLagging ? Duration.ZERO : Duration.ofNanos(heartbeatDueNanos - System.nanoTime());
+        Duration timeout = Duration.ofNanos(heartbeatDueNanos - System.nanoTime());
         long endPosition = Math.max(frames.awaitFrames(position, timeout), status.getPosition());
         if (child.isUnverified && endPosition >= position) {
           if (hasDifferentFrame()) {
@@ -135,53 +142,40 @@ final class ChildStream implements StreamObserver<ChildMessage> {
         while (position < endPosition
             && byteCount < MAX_MESSAGE_BYTES
             && window.hasRoom(isLagging)) {
-          byte[] frame = frames.findFrame(position + 1);
+          GuardedFrame frame = frames.findGuardedFrame(position + 1);
           if (frame == null) {
             return "the parent does not retain the frame after position=" + position;
           }
-          message.addFrames(UnsafeByteOperations.unsafeWrap(frame));
-          window.recordFrame(++position, frame.length);
-          byteCount += frame.length;
-        }
-        if (isLagging && !child.isUnverified) {
-          byteCount += addPriorityFrames(message);
+          message.addFrames(UnsafeByteOperations.unsafeWrap(frame.bytes()));
+          message.addVerdicts(UnsafeByteOperations.unsafeWrap(frame.encodeVerdict()));
+          window.recordFrame(++position, frame.bytes().length);
+          byteCount += frame.bytes().length;
         }
         if (status.store.getLogId() != logId) {
           return "the parent has left logId=" + logId;
         }
         if (byteCount > 0 || System.nanoTime() - heartbeatDueNanos >= 0) {
           message.setHeartbeat(status.createHeartbeat()).setIsDisplaced(child.isDisplaced);
+          message.setIsStalled(
+              byteCount == 0
+                  && position >= endPosition
+                  && status.lagTracker.getLag(position).compareTo(FOLLOW_UP_DELAY) > 0);
           if (!stream.sendMessage(message.build())) {
             return "the stream is closed";
           }
-          heartbeatDueNanos = System.nanoTime() + Subtree.HEARTBEAT_PERIOD.toNanos();
+          heartbeatDueNanos =
+              System.nanoTime()
+                  + (byteCount > 0 ? FOLLOW_UP_DELAY : Subtree.HEARTBEAT_PERIOD).toNanos();
         }
         if (byteCount < MAX_MESSAGE_BYTES) {
           Thread.sleep(
               isLagging || position < endPosition
-                  ? LAGGING_POLL_INTERVAL
-                  : INTERVAL_PER_CHILD.multipliedBy(subtree.getChildCount() - 1L));
+                  ? LAGGING_INTERVAL
+                  : Comparators.max(
+                      minInterval, INTERVAL_PER_CHILD.multipliedBy(subtree.getChildCount() - 1L)));
         }
       }
       return "the parent stopped serving";
-    }
-
-    /** Returns the number of bytes that it added. */
-    private int addPriorityFrames(ParentMessage.Builder message) {
-      priorityPosition = Math.max(priorityPosition, lastMessage.getReport().getPosition());
-      int byteCount = 0;
-      Map.Entry<Long, byte[]> record;
-      while (byteCount < MAX_MESSAGE_BYTES
-          && (record = priorityLog.findNextRecord(priorityPosition)) != null) {
-        priorityPosition = record.getKey();
-        byte[] frame = Frames.encodeFrame(record.getValue());
-        message
-            .addPriorityFramesBuilder()
-            .setPosition(priorityPosition)
-            .setFrame(UnsafeByteOperations.unsafeWrap(frame));
-        byteCount += frame.length;
-      }
-      return byteCount;
     }
   }
 

@@ -12,6 +12,7 @@ import java.util.function.DoubleSupplier;
 /** The metrics of replication and apply. */
 public final class EdgeMetrics {
   final Counter parentConnections;
+  final Counter backupFrames;
   final Counter installedCheckpoints;
   final Counter quarantines;
   final Counter digests;
@@ -21,7 +22,6 @@ public final class EdgeMetrics {
 
   private final PrometheusRegistry registry;
   private final Counter keysWritten;
-  private final Counter priorityBatches;
   private final Counter stateReads;
   private final LatencyHistogram.Stage applyTime;
 
@@ -30,9 +30,9 @@ public final class EdgeMetrics {
     keysWritten = addCounter("keys_written", "Puts, deletes and range deletes of edge keys.");
     batches =
         addCounter("batches", "Batches by outcome: accepted, rejected, malformed.", "outcome");
-    priorityBatches = addCounter("priority_batches", "Batches applied ahead of their frames.");
     stateReads = addCounter("state_reads", "States that the guard had to read from RocksDB.");
     parentConnections = addCounter("parent_connections", "Subscriptions to a parent.");
+    backupFrames = addCounter("backup_frames", "Frames read from others while the parent stalled.");
     installedCheckpoints = addCounter("checkpoints_installed", "Checkpoints installed from peers.");
     quarantines = addCounter("quarantines", "Replicas discarded as corrupt or divergent.");
     digests = addCounter("digests", "Key ranges hashed for comparison with other nodes.");
@@ -55,20 +55,11 @@ public final class EdgeMetrics {
         .register(registry);
   }
 
-  void recordPriorityBatches(AppliedCommit applied) {
-    priorityBatches.inc(applied.acceptedCount());
-    recordAcceptedBatches(applied);
-  }
-
-  private void recordAcceptedBatches(AppliedCommit applied) {
+  void recordCommit(AppliedCommit applied, long startNanos) {
+    applyTime.recordSince(startNanos);
     stateReads.inc(applied.stateReadCount());
     keysWritten.inc(applied.keyCount());
     batches.labelValues("accepted").inc(applied.acceptedCount());
-  }
-
-  void recordCommit(AppliedCommit applied, long startNanos) {
-    applyTime.recordSince(startNanos);
-    recordAcceptedBatches(applied);
     batches.labelValues("rejected").inc(applied.rejectedCount());
     batches.labelValues("malformed").inc(applied.malformedCount());
   }

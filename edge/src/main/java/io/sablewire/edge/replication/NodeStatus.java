@@ -22,16 +22,15 @@ public final class NodeStatus {
   /** Children look for another parent when theirs receives frames this late, or has no upstream. */
   private static final Duration DEGRADED_TIMEOUT = Timeouts.scaleMillis(500);
 
-  /** A node asks for priority batches at this lag. */
+  /** At this lag a node slows its uploads, and asks its parent for fewer messages. */
   private static final Duration LAGGING_THRESHOLD = Duration.ofMillis(100);
-
-  private static final Duration FAR_BEHIND_THRESHOLD = Duration.ofSeconds(2);
 
   private record Loss(long logId, long position) {}
 
   final String name;
   final EdgeStore store;
   final LagTracker lagTracker = new LagTracker(Ticker.systemTicker());
+  final MajorityProgress majority = new MajorityProgress(Ticker.systemTicker());
 
   /** The latest digest that this node computed. */
   volatile Digest digest = Digest.getDefaultInstance();
@@ -78,6 +77,8 @@ public final class NodeStatus {
         "path_delay_seconds",
         "Link and forwarding delays from the root.",
         () -> pathDelayMicros / 1e6);
+    metrics.addGauge(
+        "stale", "1 while the node is far behind most sites.", () -> isStale() ? 1 : 0);
     metrics.addGauge("tree_depth", "Number of ancestors.", () -> getAncestors().size());
     metrics.addGauge(
         "compaction_debt_bytes", "Pending compaction.", store::estimateCompactionDebtBytes);
@@ -142,6 +143,7 @@ public final class NodeStatus {
     lagTracker.clear();
     receiptTracker.clear();
     dataAge.forgetPositions();
+    majority.forgetPositions();
     digest = Digest.getDefaultInstance();
   }
 
@@ -152,6 +154,7 @@ public final class NodeStatus {
     heartbeatNanos = System.nanoTime();
     parentHeartbeat = heartbeat;
     lagTracker.recordHead(heartbeat.getHeadPosition());
+    majority.recordPosition(heartbeat.getMajorityPosition());
     if (heartbeat.hasLogEndPosition()) {
       dataAge.recordLogEnd(
           heartbeat.getLogEndPosition(),
@@ -209,9 +212,14 @@ public final class NodeStatus {
     return getLag(getPosition()).compareTo(LAGGING_THRESHOLD) > 0;
   }
 
-  /** Returns whether the replica is so far behind that queries must not go before replication. */
-  public boolean isFarBehind() {
-    return getLag(getPosition()).compareTo(FAR_BEHIND_THRESHOLD) > 0;
+  /** Returns the age of the oldest known record that is not applied, or how late the parent is. */
+  public Duration getLag() {
+    return getLag(getPosition());
+  }
+
+  /** Returns whether the node should get no queries, because most sites are far ahead of it. */
+  public boolean isStale() {
+    return store.isReady() && majority.checkStale(getPosition());
   }
 
   /** Returns whether the node {@code childName} may stream from this one without a cycle. */
@@ -239,6 +247,7 @@ public final class NodeStatus {
     return dataAge
         .addLogEnd(Heartbeat.newBuilder())
         .setHeadPosition(Math.max(lagTracker.getHeadPosition(), getPosition()))
+        .setMajorityPosition(majority.getRecentPosition())
         .addAllPath(getAncestors())
         .addPath(name)
         .setSendNanos(System.nanoTime())

@@ -2,22 +2,19 @@ package io.sablewire.edge.replication;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.protobuf.ByteString;
 import io.grpc.ManagedChannel;
 import io.grpc.Status;
 import io.grpc.stub.ClientCallStreamObserver;
 import io.grpc.stub.ClientResponseObserver;
+import io.sablewire.edge.replica.GuardedFrame;
 import io.sablewire.edge.replica.LogCursor;
-import io.sablewire.edge.replica.PriorityBatches;
 import io.sablewire.edge.rpc.ReceiveProgress;
 import io.sablewire.runtime.Timeouts;
 import io.sablewire.store.format.FormatException;
-import io.sablewire.store.format.Frames;
 import io.sablewire.store.proto.ReplicationGrpc;
 import io.sablewire.store.proto.ReplicationRpc.ChildMessage;
 import io.sablewire.store.proto.ReplicationRpc.Heartbeat;
 import io.sablewire.store.proto.ReplicationRpc.ParentMessage;
-import io.sablewire.store.proto.ReplicationRpc.PriorityFrame;
 import io.sablewire.store.proto.ReplicationRpc.Subscription;
 import io.sablewire.store.proto.StoreRpc.Report;
 import java.io.IOException;
@@ -36,11 +33,14 @@ final class ParentLink implements ClientResponseObserver<ChildMessage, ParentMes
   private static final Duration SILENCE_TIMEOUT = Timeouts.scaleMillis(1200);
   private static final Duration FIRST_MESSAGE_TIMEOUT = Duration.ofSeconds(3);
 
-  /** Heartbeats and priority batches can hide a stream whose frames have stopped. */
+  /** Heartbeats can hide a stream whose frames have stopped. */
   private static final Duration FRAME_TIMEOUT = Duration.ofSeconds(10);
 
   /** A report costs the parent as much as a message of frames, and only status waits for it. */
   private static final Duration MIN_REPORT_INTERVAL = Duration.ofMillis(20);
+
+  /** The parent is stalled if its next message is this late. */
+  static final Duration STALL_MARGIN = Timeouts.scaleMillis(25);
 
   final Candidate parent;
   final ManagedChannel channel;
@@ -62,6 +62,7 @@ final class ParentLink implements ClientResponseObserver<ChildMessage, ParentMes
   private long firstMessageNanos;
   private long lastProgressNanos;
   private long lastFrameNanos = System.nanoTime();
+  private long lastDataNanos = System.nanoTime();
   private long deadlineNanos = System.nanoTime() + FIRST_MESSAGE_TIMEOUT.toNanos();
   private @Nullable String failure;
   private boolean isRefused;
@@ -131,7 +132,17 @@ final class ParentLink implements ClientResponseObserver<ChildMessage, ParentMes
 
   /** On a slow link one message can take longer than the timeout, so its parts count too. */
   private synchronized void extendDeadline() {
-    deadlineNanos = System.nanoTime() + SILENCE_TIMEOUT.toNanos();
+    lastDataNanos = System.nanoTime();
+    deadlineNanos = lastDataNanos + SILENCE_TIMEOUT.toNanos();
+  }
+
+  /** Returns how long the parent may stay silent before it is stalled; not positive if it is. */
+  synchronized long getNanosUntilStall() {
+    Duration period =
+        lastMessage.getFramesCount() > 0 ? ChildStream.FOLLOW_UP_DELAY : Subtree.HEARTBEAT_PERIOD;
+    return lastMessage.getIsStalled()
+        ? 0
+        : lastDataNanos + period.toNanos() + STALL_MARGIN.toNanos() - System.nanoTime();
   }
 
   /** Returns why the link must be closed, or null while it works. */
@@ -223,25 +234,12 @@ final class ParentLink implements ClientResponseObserver<ChildMessage, ParentMes
     if (message.getFirstPosition() != cursor.position() + 1) {
       throw new IOException("unexpected firstPosition=" + message.getFirstPosition());
     }
-    for (PriorityFrame frame : message.getPriorityFramesList()) {
-      inbox.offerPriorityBatches(
-          new PriorityBatches(
-              frame.getPosition(),
-              Frames.decodeFrame(frame.getFrame().toByteArray()).getBatchesList()));
-    }
-    LogCursor next = cursor;
-    for (ByteString bytes : message.getFramesList()) {
-      byte[] frame = bytes.toByteArray();
-      if (!Frames.isIntact(frame)) {
-        throw new IOException("wrong checksum after position=" + next.position());
-      }
-      if (!inbox.offerFrame(next, frame)) {
-        throw new IOException("the inbox is full at position=" + next.position());
-      }
-      next = next.advance(frame);
-    }
-    cursor = next;
-    status.recordReceivedPosition(next.position());
+    cursor =
+        inbox.offerFrames(
+            cursor,
+            GuardedFrame.decodeAll(
+                cursor.position(), message.getFramesList(), message.getVerdictsList()));
+    status.recordReceivedPosition(cursor.position());
   }
 
   @Override

@@ -6,6 +6,8 @@ import io.grpc.ManagedChannel;
 import io.sablewire.edge.rpc.Calls;
 import io.sablewire.store.StoreTransport;
 import io.sablewire.store.proto.ReplicationGrpc;
+import io.sablewire.store.proto.ReplicationRpc.FramesReply;
+import io.sablewire.store.proto.ReplicationRpc.FramesRequest;
 import io.sablewire.store.proto.ReplicationRpc.ProbeReply;
 import io.sablewire.store.proto.ReplicationRpc.ProbeRequest;
 import java.time.Duration;
@@ -60,12 +62,34 @@ final class ParentProber implements ParentSelector.Prober {
         .thenApply(delayMicros -> new Candidate(address, reply.join(), delayMicros))
         .whenComplete(
             (_, error) -> {
-              // A failed channel would refuse calls during its reconnection backoff.
-              if (error != null && channels.remove(address, channel)) {
-                channel.shutdownNow();
+              if (error != null && dropChannel(address, channel)) {
                 LOG.info("Cannot probe address={}: {}", address, error.getMessage());
               }
             });
+  }
+
+  /** Reads frames from a node that is not the parent, on its probe's connection. */
+  CompletableFuture<FramesReply> readFrames(HostAndPort address, FramesRequest request) {
+    ManagedChannel channel = channels.computeIfAbsent(address, transport::openChannel);
+    return Calls.toCompletableFuture(
+            ReplicationGrpc.newFutureStub(channel)
+                .withDeadlineAfter(PeerFrames.CALL_TIMEOUT)
+                .readFrames(request))
+        .whenComplete(
+            (_, error) -> {
+              if (error != null) {
+                dropChannel(address, channel);
+              }
+            });
+  }
+
+  /** A failed channel would refuse calls during its reconnection backoff. */
+  private boolean dropChannel(HostAndPort address, ManagedChannel channel) {
+    boolean isRemoved = channels.remove(address, channel);
+    if (isRemoved) {
+      channel.shutdownNow();
+    }
+    return isRemoved;
   }
 
   /** Returns a channel to {@code address}, which the caller must shut down. */

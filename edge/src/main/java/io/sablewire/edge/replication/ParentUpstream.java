@@ -22,6 +22,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -51,6 +52,7 @@ public final class ParentUpstream implements Upstream {
   private final ParentProber prober;
   private final ParentSelector selector;
   private final FrameInbox inbox;
+  private final BackupFeed backupFeed;
   private final NodeStatus status;
   private final Subtree subtree;
   private final EdgeMetrics metrics;
@@ -79,6 +81,7 @@ public final class ParentUpstream implements Upstream {
     prober = new ParentProber(transport);
     selector = new ParentSelector(seeds, prober);
     inbox = new FrameInbox(frameCache);
+    backupFeed = new BackupFeed(inbox, status, metrics, prober::readFrames, System::nanoTime);
     this.status = status;
     this.subtree = subtree;
     this.metrics = metrics;
@@ -98,7 +101,25 @@ public final class ParentUpstream implements Upstream {
       }
     }
     startSearchIfDue();
-    return inbox.poll(POLL_TIMEOUT);
+    return inbox.poll(maintainBackupFeed());
+  }
+
+  /** Returns the time until it must be called again. */
+  private Duration maintainBackupFeed() {
+    ParentLink current = link;
+    long remainingNanos = current == null ? 0 : current.getNanosUntilStall();
+    if (remainingNanos > 0) {
+      backupFeed.resetSource();
+      return Duration.ofNanos(Math.min(remainingNanos, POLL_TIMEOUT.toNanos()));
+    }
+    if (status.store.isReady()) {
+      backupFeed.ensureReading(
+          Stream.concat(selector.listFallbackAddresses().stream(), listRootAddresses().stream())
+              .filter(address -> current == null || !address.equals(current.parent.address()))
+              .distinct()
+              .toList());
+    }
+    return ParentLink.STALL_MARGIN;
   }
 
   private void maintainLinks() {
@@ -249,7 +270,9 @@ public final class ParentUpstream implements Upstream {
     ParentLink current = link;
     if (best == null) {
       return null;
-    } else if (!best.reply().getHasFrames()) {
+    }
+    status.majority.recordPosition(best.reply().getMajorityPosition());
+    if (!best.reply().getHasFrames()) {
       if (finished.position() == cursor.position() && (current == null || current.isIdle())) {
         closeLinks("the node needs a checkpoint");
         return new CheckpointPeer(best.address(), best.linkDelayMicros());

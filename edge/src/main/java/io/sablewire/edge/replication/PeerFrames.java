@@ -5,6 +5,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import io.grpc.Channel;
 import io.grpc.StatusRuntimeException;
 import io.sablewire.edge.replica.FrameCache;
+import io.sablewire.edge.replica.GuardedFrame;
 import io.sablewire.edge.replica.LogCursor;
 import io.sablewire.runtime.Timeouts;
 import io.sablewire.store.format.Frames;
@@ -16,10 +17,10 @@ import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Both ends of the call by which a root reads the edge log from another root. */
+/** Both ends of the call by which a root reads another root. {@link BackupFeed} calls it too. */
 final class PeerFrames {
   private static final Logger LOG = LoggerFactory.getLogger(PeerFrames.class);
-  private static final Duration CALL_TIMEOUT = Timeouts.scaleMillis(1000);
+  static final Duration CALL_TIMEOUT = Timeouts.scaleMillis(1000);
   private static final int MAX_REPLY_BYTES = 1 << 20;
 
   private PeerFrames() {}
@@ -56,9 +57,11 @@ final class PeerFrames {
     byte[] frame = cache.findFrame(position);
     if (frame != null && Frames.getChecksum(frame) == request.getFrameChecksum()) {
       int byteCount = 0;
-      while (byteCount < MAX_REPLY_BYTES && (frame = cache.findFrame(++position)) != null) {
-        reply.addFrames(UnsafeByteOperations.unsafeWrap(frame));
-        byteCount += frame.length;
+      GuardedFrame next;
+      while (byteCount < MAX_REPLY_BYTES && (next = cache.findGuardedFrame(++position)) != null) {
+        reply.addFrames(UnsafeByteOperations.unsafeWrap(next.bytes()));
+        reply.addVerdicts(UnsafeByteOperations.unsafeWrap(next.encodeVerdict()));
+        byteCount += next.bytes().length;
       }
     }
     return reply.build();

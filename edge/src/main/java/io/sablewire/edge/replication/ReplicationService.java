@@ -34,7 +34,6 @@ public final class ReplicationService extends ReplicationImplBase {
   private final Subtree subtree;
   private final ReportedHeads reportedHeads;
   private final FrameCache frames;
-  private final PriorityLog priorityLog;
   private final Upstream upstream;
 
   public ReplicationService(
@@ -42,13 +41,11 @@ public final class ReplicationService extends ReplicationImplBase {
       Subtree subtree,
       ReportedHeads reportedHeads,
       FrameCache frames,
-      PriorityLog priorityLog,
       Upstream upstream) {
     this.status = status;
     this.subtree = subtree;
     this.reportedHeads = reportedHeads;
     this.frames = frames;
-    this.priorityLog = priorityLog;
     this.upstream = upstream;
   }
 
@@ -90,6 +87,8 @@ public final class ReplicationService extends ReplicationImplBase {
                 && (request.getPosition() >= position
                     || frames.findFrame(request.getPosition() + 1) != null))
         .setHasNoLaterFrame(!prefersCheckpoint && request.getPosition() >= position)
+        .setMajorityPosition(
+            request.getLogId() == status.store.getLogId() ? heartbeat.getMajorityPosition() : 0)
         .setChildCount(subtree.getChildCount())
         .addAllRootAddresses(Lists.transform(upstream.listRootAddresses(), HostAndPort::toString))
         .addAllVacancies(request.getListsVacancies() ? listVacancies() : List.of())
@@ -123,7 +122,7 @@ public final class ReplicationService extends ReplicationImplBase {
 
   @Override
   public StreamObserver<ChildMessage> replicate(StreamObserver<ParentMessage> responses) {
-    return new ChildStream(new ServerStream<>(responses), status, subtree, frames, priorityLog);
+    return new ChildStream(new ServerStream<>(responses), status, subtree, frames);
   }
 
   @Override
@@ -132,7 +131,16 @@ public final class ReplicationService extends ReplicationImplBase {
         responses,
         () ->
             CompletableFuture.supplyAsync(
-                () -> PeerFrames.createReply(frames, request), Thread::startVirtualThread));
+                () -> createFramesReply(request), Thread::startVirtualThread));
+  }
+
+  private FramesReply createFramesReply(FramesRequest request) {
+    FramesReply reply = PeerFrames.createReply(frames, request);
+    // A node that does not serve may hold frames that the log has replaced.
+    return !request.hasLogId()
+            || (status.store.isReady() && request.getLogId() == status.store.getLogId())
+        ? reply
+        : FramesReply.getDefaultInstance();
   }
 
   @Override

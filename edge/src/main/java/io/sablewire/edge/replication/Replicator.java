@@ -1,12 +1,10 @@
 package io.sablewire.edge.replication;
 
 import com.google.common.base.Stopwatch;
-import com.google.common.collect.Multimaps;
 import io.sablewire.edge.replica.AppliedCommit;
 import io.sablewire.edge.replica.EdgeStore;
 import io.sablewire.edge.replica.FrameCache;
 import io.sablewire.edge.replica.LogCursor;
-import io.sablewire.edge.replica.PriorityBatches;
 import io.sablewire.edge.replica.ReplicaException;
 import io.sablewire.edge.transfer.CheckpointInstaller;
 import io.sablewire.edge.transfer.CheckpointPeer;
@@ -32,7 +30,6 @@ public final class Replicator {
   private final NodeStatus status;
   private final EdgeStore store;
   private final FrameCache frameCache;
-  private final PriorityLog priorityLog;
   private final Subtree subtree;
   private final ReportedHeads reportedHeads;
   private final CheckpointInstaller installer;
@@ -48,7 +45,6 @@ public final class Replicator {
       Upstream upstream,
       NodeStatus status,
       FrameCache frameCache,
-      PriorityLog priorityLog,
       Subtree subtree,
       ReportedHeads reportedHeads,
       CheckpointInstaller installer,
@@ -57,7 +53,6 @@ public final class Replicator {
     this.status = status;
     this.store = status.store;
     this.frameCache = frameCache;
-    this.priorityLog = priorityLog;
     this.subtree = subtree;
     this.reportedHeads = reportedHeads;
     this.installer = installer;
@@ -101,17 +96,10 @@ public final class Replicator {
       subtree.publishChange();
       return;
     }
-    for (PriorityBatches batches : poll.priorityBatches()) {
-      priorityLog.recordBatches(batches.position(), batches.batches());
-      if (batches.position() > cursor.position()) {
-        metrics.recordPriorityBatches(store.applyPriorityBatches(batches));
-      }
-    }
     if (!poll.frames().isEmpty()) {
-      // Frames are committed, so children get them before this node has applied them.
-      frameCache.appendFrames(cursor.position(), poll.frames());
       applyStartNanos = System.nanoTime();
-      store.applyFrames(poll.frames(), this::handleAppliedCommit);
+      // Children get the frames once they have verdicts, before this node has written them.
+      store.applyFrames(poll.frames(), frameCache, this::handleAppliedCommit);
       backoff.reset();
     }
     if (barrier != null
@@ -138,7 +126,6 @@ public final class Replicator {
   /** Drops everything that refers to positions of the replica's log. */
   private void forgetLog() {
     frameCache.deleteFrames();
-    priorityLog.clear();
     status.forgetPositions();
   }
 
@@ -149,7 +136,6 @@ public final class Replicator {
   private void handleAppliedCommit(AppliedCommit applied) {
     subtree.publishChange();
     metrics.recordCommit(applied, applyStartNanos);
-    Multimaps.asMap(applied.acceptedBatches()).forEach(priorityLog::recordBatches);
     applyStartNanos = System.nanoTime();
     status.recordBuilds(applied.newBuilds());
     digestChecker.handleRecord(applied.record());

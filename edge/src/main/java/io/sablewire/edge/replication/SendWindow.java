@@ -8,7 +8,7 @@ import java.util.TreeMap;
 /**
  * Limits the frames in flight to one child to what it receives in a round trip and {@link
  * #MAX_QUEUE_DELAY}. The unsent frames of a slow link then stay in the frame cache and not in
- * socket buffers, where heartbeats and priority batches would wait behind it. Thread-safe.
+ * socket buffers, where heartbeats would wait behind it. Thread-safe.
  */
 final class SendWindow {
   static final long MAX_UNAPPLIED_BYTES = 16 << 20;

@@ -1,8 +1,8 @@
 package io.sablewire.edge.replication;
 
 import com.google.common.net.HostAndPort;
+import io.sablewire.edge.replica.GuardedFrame;
 import io.sablewire.edge.replica.LogCursor;
-import io.sablewire.edge.replica.PriorityBatches;
 import io.sablewire.edge.transfer.CheckpointPeer;
 import io.sablewire.runtime.Timeouts;
 import io.sablewire.store.format.Frames;
@@ -21,26 +21,25 @@ public interface Upstream extends AutoCloseable {
    * The outcome of a poll.
    *
    * @param frames the intact frames that follow the cursor; possibly none
-   * @param priorityBatches batches to apply before {@code frames}, in the order of their positions
    * @param checkpointSource a node to bootstrap from, because the next frame is not retained
    * @param restart the beginning of a new log, which replaces the replica
    */
   record Poll(
-      List<byte[]> frames,
-      List<PriorityBatches> priorityBatches,
+      List<GuardedFrame> frames,
       @Nullable CheckpointPeer checkpointSource,
       @Nullable Restart restart) {
     static final Poll EMPTY = new Poll(List.of(), null);
 
-    Poll(List<byte[]> frames, @Nullable CheckpointPeer checkpointSource) {
-      this(frames, List.of(), checkpointSource, null);
+    /** Creates the outcome for frames from the log itself, which have no verdicts. */
+    public Poll(List<byte[]> frames, @Nullable CheckpointPeer checkpointSource) {
+      this(GuardedFrame.listWithoutVerdicts(frames), checkpointSource, null);
     }
 
     /** Returns the outcome for a restart frame of {@code logId} that ends at {@code position}. */
     static Poll createRestart(long logId, long position) {
       LogCursor cursor =
           new LogCursor(position, Frames.getChecksum(Frames.encodePaddingFrame(logId)));
-      return new Poll(List.of(), List.of(), null, new Restart(logId, cursor));
+      return new Poll(List.of(), null, new Restart(logId, cursor));
     }
   }
 

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Iterables;
 import com.google.common.io.MoreFiles;
+import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import io.sablewire.core.KnownBug;
 import io.sablewire.core.keys.EdgeKeys;
@@ -25,7 +26,6 @@ import io.sablewire.core.store.Mutation;
 import io.sablewire.runtime.UsageException;
 import io.sablewire.store.format.Frames;
 import io.sablewire.store.format.StoreCodec;
-import io.sablewire.store.proto.LogFormat.Batch;
 import io.sablewire.store.proto.LogFormat.Build;
 import io.sablewire.store.proto.LogFormat.LogRecord;
 import java.io.ByteArrayOutputStream;
@@ -47,6 +47,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 
 @Timeout(120)
@@ -92,12 +93,14 @@ final class EdgeStoreTest {
     store.applyFrames(frames.subList(0, 1), _ -> {});
     try (FrameCache cache = new FrameCache(directory.resolve("frames"), SETTINGS)) {
       cache.ensureOpen();
-      cache.appendFrames(0, List.of(frames.get(4), frames.get(1), frames.get(2)));
-      cache.appendFrames(4, frames.subList(4, 5));
+      cache.appendFrames(
+          0,
+          GuardedFrame.listWithoutVerdicts(List.of(frames.get(4), frames.get(1), frames.get(2))));
+      cache.appendFrames(4, GuardedFrame.listWithoutVerdicts(frames.subList(4, 5)));
       new CachedFrameReplay(store, cache).runReplay();
       assertThat(store.getCursor().position()).isEqualTo(1);
-      cache.appendFrames(0, frames.subList(0, 3));
-      cache.appendFrames(4, frames.subList(4, 5));
+      cache.appendFrames(0, GuardedFrame.listWithoutVerdicts(frames.subList(0, 3)));
+      cache.appendFrames(4, GuardedFrame.listWithoutVerdicts(frames.subList(4, 5)));
     }
     store.close();
     try (FrameCache cache = new FrameCache(directory.resolve("frames"), SETTINGS)) {
@@ -114,8 +117,8 @@ final class EdgeStoreTest {
     byte[] frame = Frames.encodePaddingFrame(1);
     try (FrameCache cache = new FrameCache(directory.resolve("frames"), SETTINGS)) {
       cache.ensureOpen();
-      cache.appendFrames(0, List.of(frame, frame));
-      cache.appendFrames(3, List.of(frame));
+      cache.appendFrames(0, GuardedFrame.listWithoutVerdicts(List.of(frame, frame)));
+      cache.appendFrames(3, GuardedFrame.listWithoutVerdicts(List.of(frame)));
 
       new CachedFrameReplay(store, cache).runReplay();
 
@@ -247,38 +250,31 @@ final class EdgeStoreTest {
   }
 
   @Test
-  void appliesPriorityBatchesOnlyToDomainsThatLackNoEarlierBatch() {
-    EdgeBatch small = createBatch("a.test", 1, createPuts(1, 1, 8));
-    EdgeBatch afterBulk =
-        createBatch("giant.test", 2, List.of(new Mutation.Delete(createKey(2, 0))));
-    applyPriorityBatches(2, small, afterBulk);
-    assertThat(listKeys()).containsExactly(createKey(1, 0));
-    assertThat(store.getCursor().position()).isZero();
-
-    applyBatches(createBatch("giant.test", 1, createPuts(2, 2, 8)));
-    assertThat(store.isAheadOfCursor()).isTrue();
-    assertThat(applyBatches(small, afterBulk).acceptedCount()).isEqualTo(1);
-    assertThat(store.isAheadOfCursor()).isFalse();
-    assertThat(listKeys()).containsExactly(createKey(1, 0), createKey(2, 1));
-  }
-
-  @Test
-  void skipsABatchThatPrecedesItsParentEvenIfTheParentWasAppliedWithPriority() {
+  void skipsABatchThatPrecedesItsParentEvenIfAFailedCommitHasWrittenTheParent() {
     EdgeBatch parent = createBatch("a.test", 1, createPuts(1, 1, 8));
-    applyPriorityBatches(2, parent);
+    EdgeBatch child = createBatch("a.test", 2, createPuts(1, 5, 8));
+    FailedCommits.applyAheadOfCursor(
+        store,
+        Stream.of(child, parent).map(StoreCodec::encodeRecord).map(Frames::encodeFrame).toList());
+    assertThat(store.isAheadOfCursor()).isTrue();
     reopenStore();
-    applyBatches(createBatch("a.test", 2, createPuts(1, 5, 8)));
+    applyBatches(child);
     applyBatches(parent);
     assertThat(listKeys()).containsExactly(createKey(1, 0));
   }
 
-  private void applyPriorityBatches(long position, EdgeBatch... batches) {
-    List<Batch> messages =
-        Arrays.stream(batches)
-            .map(batch -> Frames.parseRecord(ByteString.copyFrom(StoreCodec.encodeRecord(batch))))
-            .map(record -> record.getBatches(0))
-            .toList();
-    store.applyPriorityBatches(new PriorityBatches(position, messages));
+  @Test
+  void readsTheCachedFramesOfAReleaseWithoutVerdicts() throws RocksDBException {
+    byte[] frame = Frames.encodePaddingFrame(1);
+    try (RocksDB database = RocksDB.open(SETTINGS.frames, directory.resolve("frames").toString())) {
+      database.put(Longs.toByteArray(1), frame);
+    }
+    try (FrameCache cache = new FrameCache(directory.resolve("frames"), SETTINGS)) {
+      new CachedFrameReplay(store, cache).runReplay();
+
+      assertThat(cache.findFrame(1)).isEqualTo(frame);
+      assertThat(store.getCursor().position()).isOne();
+    }
   }
 
   @Test

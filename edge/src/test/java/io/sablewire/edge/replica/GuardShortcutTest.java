@@ -1,6 +1,7 @@
 package io.sablewire.edge.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
@@ -14,6 +15,7 @@ import io.sablewire.core.store.DomainState;
 import io.sablewire.core.store.EdgeBatch;
 import io.sablewire.core.store.Failure;
 import io.sablewire.core.store.Mutation;
+import io.sablewire.store.format.FormatException;
 import io.sablewire.store.format.Frames;
 import io.sablewire.store.format.StoreCodec;
 import io.sablewire.store.proto.LogFormat.Batch;
@@ -34,11 +36,12 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
- * A replica that skips state reads, combines frames, runs ahead and restarts must equal a model
- * that guards each batch against the exact state.
+ * A seeded simulation of a chain of replicas. They skip state reads, use and lose verdicts, combine
+ * frames, fail in commits and restart, and must equal a model that guards each batch against the
+ * exact state.
  */
 final class GuardShortcutTest {
   private static final int FRAME_COUNT = 600;
@@ -48,47 +51,97 @@ final class GuardShortcutTest {
   // The model's states after each position.
   private final List<Map<DnsName, DomainState>> history = new ArrayList<>(List.of(Map.of()));
   private final List<byte[]> frames = new ArrayList<>();
-  private final List<List<Batch>> acceptedBatches = new ArrayList<>();
   private final NavigableSet<Long> rejectionPositions = new TreeSet<>(List.of(0L));
   private long lastBatchId;
 
+  private final class SimulatedNode implements AutoCloseable {
+    final EdgeStore store;
+    // What the node sends to its child.
+    final List<GuardedFrame> sentFrames = new ArrayList<>();
+    final List<AppliedCommit> commits = new ArrayList<>();
+    final long[] servedPositions = new long[DOMAIN_COUNT];
+    int aheadPosition;
+    int barrierPosition;
+
+    SimulatedNode(String name, long memoryBytes) {
+      store =
+          new EdgeStore(directory.resolve(name), new RocksSettings(memoryBytes, 1 << 20, false));
+      store.ensureOpen();
+    }
+
+    /** Applies some of the parent's frames, possibly after a fault. */
+    void runStep(List<GuardedFrame> parentFrames, Random random, boolean hasFaults) {
+      int position = sentFrames.size();
+      if (position >= parentFrames.size()) {
+        return;
+      }
+      if (hasFaults && random.nextInt(10) == 0) {
+        int end = Math.min(parentFrames.size(), position + random.nextInt(1, 12));
+        FailedCommits.applyAheadOfCursor(store, frames.subList(position, end));
+        aheadPosition = Math.max(aheadPosition, end);
+        if (random.nextBoolean()) {
+          store.close();
+          store.ensureOpen();
+          barrierPosition = aheadPosition;
+        }
+      }
+      List<GuardedFrame> received = new ArrayList<>();
+      int end = Math.min(parentFrames.size(), position + random.nextInt(1, 8));
+      for (GuardedFrame frame : parentFrames.subList(position, end)) {
+        byte[] verdict = hasFaults && random.nextInt(8) == 0 ? new byte[0] : frame.encodeVerdict();
+        received.add(GuardedFrame.decode(position + received.size() + 1, frame.bytes(), verdict));
+      }
+      store.applyFrames(received, (_, guarded) -> sentFrames.addAll(guarded), commits::add);
+      if (end >= barrierPosition) {
+        store.startServing();
+        checkReplica(store, end, Math.max(end, aheadPosition), servedPositions);
+      }
+    }
+
+    @Override
+    public void close() {
+      store.close();
+    }
+  }
+
   @ParameterizedTest
-  @ValueSource(longs = {32 << 10, 64 << 20})
-  void acceptsExactlyWhatTheGuardAccepts(long memoryBytes) {
-    Random random = new Random(memoryBytes);
+  @CsvSource({"32768, 1, true", "32768, 2, true", "67108864, 3, true", "67108864, 4, false"})
+  void acceptsExactlyWhatTheGuardAccepts(long memoryBytes, long seed, boolean hasFaults) {
+    Random random = new Random(seed);
     for (int i = 0; i < FRAME_COUNT; i++) {
       appendFrame(random);
     }
-    List<AppliedCommit> commits = new ArrayList<>();
-    try (EdgeStore store =
-        new EdgeStore(directory, new RocksSettings(memoryBytes, 1 << 20, false))) {
-      store.ensureOpen();
-      int aheadPosition = 0;
-      int servingPosition = 0;
-      for (int position = 0; position < FRAME_COUNT; ) {
-        if (random.nextInt(10) == 0) {
-          int end = Math.min(FRAME_COUNT, position + random.nextInt(1, 12));
-          for (int index = position; index < end; index++) {
-            store.applyPriorityBatches(new PriorityBatches(index + 1, acceptedBatches.get(index)));
-          }
-          aheadPosition = Math.max(aheadPosition, end);
-          if (random.nextBoolean()) {
-            store.close();
-            store.ensureOpen();
-            servingPosition = aheadPosition;
-          }
-        }
-        int end = Math.min(FRAME_COUNT, position + random.nextInt(1, 8));
-        store.applyFrames(frames.subList(position, end), commits::add);
-        position = end;
-        if (position >= servingPosition) {
-          store.startServing();
-          checkReplica(store, position, Math.max(position, aheadPosition));
-        }
+    List<GuardedFrame> log = GuardedFrame.listWithoutVerdicts(frames);
+    try (SimulatedNode root = new SimulatedNode("root", memoryBytes);
+        SimulatedNode relay = new SimulatedNode("relay", memoryBytes);
+        SimulatedNode leaf = new SimulatedNode("leaf", memoryBytes)) {
+      while (leaf.sentFrames.size() < FRAME_COUNT) {
+        root.runStep(log, random, hasFaults);
+        relay.runStep(root.sentFrames, random, hasFaults);
+        leaf.runStep((random.nextBoolean() ? root : relay).sentFrames, random, hasFaults);
+      }
+      assertThat(root.commits).hasSizeLessThan(FRAME_COUNT / 2);
+      assertThat(root.commits.stream().mapToInt(AppliedCommit::rejectedCount).sum()).isPositive();
+      if (!hasFaults) {
+        assertThat(relay.commits).allMatch(commit -> commit.stateReadCount() == 0);
+        assertThat(leaf.commits).allMatch(commit -> commit.stateReadCount() == 0);
       }
     }
-    assertThat(commits).hasSizeLessThan(FRAME_COUNT / 2);
-    assertThat(commits.stream().mapToInt(AppliedCommit::rejectedCount).sum()).isPositive();
+  }
+
+  @Test
+  void refusesTheVerdictOfAnotherFrameOrPosition() {
+    byte[] frame = Frames.encodePaddingFrame(1);
+    byte[] verdict = Verdict.create(7, frame, List.of(Verdict.Outcome.REJECTED)).encode();
+    assertThat(GuardedFrame.decode(7, frame, verdict).encodeVerdict()).isEqualTo(verdict);
+
+    assertThatThrownBy(() -> GuardedFrame.decode(8, frame, verdict))
+        .isInstanceOf(FormatException.class);
+    assertThatThrownBy(() -> GuardedFrame.decode(7, Frames.encodePaddingFrame(2), verdict))
+        .isInstanceOf(FormatException.class);
+    verdict[verdict.length - 1] ^= 1;
+    assertThatThrownBy(() -> GuardedFrame.decode(7, frame, verdict))
+        .isInstanceOf(FormatException.class);
   }
 
   @Test
@@ -127,14 +180,19 @@ final class GuardShortcutTest {
     }
   }
 
-  /** Each domain has a state of a position from {@code position} to {@code maxPosition}. */
-  private void checkReplica(EdgeStore store, int position, int maxPosition) {
+  /**
+   * Each domain has a state of a position from {@code position} to {@code maxPosition}, and none
+   * moves back.
+   */
+  private void checkReplica(
+      EdgeStore store, int position, int maxPosition, long[] servedPositions) {
     try (ReplicaSnapshot snapshot = store.openSnapshot()) {
       Set<DnsName> openDomains = new HashSet<>();
       for (int index = 0; index < DOMAIN_COUNT; index++) {
         DnsName domain = getDomain(index);
         State stored = snapshot.readState(domain);
-        assertThat(stored.getPosition()).isLessThanOrEqualTo(maxPosition);
+        assertThat(stored.getPosition()).isBetween(servedPositions[index], (long) maxPosition);
+        servedPositions[index] = stored.getPosition();
         DomainState expected = getState(domain, Math.max(position, (int) stored.getPosition()));
         assertThat(StoreCodec.decodeState(stored)).isEqualTo(expected);
         byte[] value = snapshot.getValue(EdgeKeys.getDomainKey(domain).array());
@@ -169,7 +227,6 @@ final class GuardShortcutTest {
     }
     Map<DnsName, DomainState> states = new HashMap<>(history.getLast());
     LogRecord.Builder record = LogRecord.newBuilder();
-    List<Batch> accepted = new ArrayList<>();
     for (EdgeBatch batch : batches) {
       Batch message =
           Frames.parseRecord(ByteString.copyFrom(StoreCodec.encodeRecord(batch))).getBatches(0);
@@ -177,13 +234,11 @@ final class GuardShortcutTest {
       if (BatchGuard.accepts(
           states.getOrDefault(batch.domain(), DomainState.createEmpty(batch.domain())), batch)) {
         states.put(batch.domain(), batch.state());
-        accepted.add(message);
       } else {
         rejectionPositions.add(frames.size() + 1L);
       }
     }
     history.add(states);
-    acceptedBatches.add(accepted);
     frames.add(Frames.encodeFrame(record.build().toByteArray()));
   }
 

@@ -23,7 +23,6 @@ import io.sablewire.store.TestBatches;
 import io.sablewire.store.format.Frames;
 import io.sablewire.store.format.StoreCodec;
 import io.sablewire.store.image.ImageWriter;
-import io.sablewire.store.proto.LogFormat.LogRecord;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -227,12 +226,12 @@ final class ImageFixture implements AutoCloseable {
         commit -> assertThat(commit.rejectedCount() + commit.malformedCount()).isZero());
   }
 
-  /** Applies the frames that follow the cursor as priority batches. */
+  /**
+   * Applies the frames that follow the cursor, as a commit that fails before it moves the cursor.
+   */
   void applyAheadOfCursor() {
-    for (int index = (int) store.getCursor().position(); index < frames.size(); index++) {
-      LogRecord record = Frames.decodeFrame(frames.get(index));
-      store.applyPriorityBatches(new PriorityBatches(index + 1, record.getBatchesList()));
-    }
+    FailedCommits.applyAheadOfCursor(
+        store, frames.subList((int) store.getCursor().position(), frames.size()));
   }
 
   Path writeDownload(ImageFile file) throws IOException {

@@ -153,14 +153,14 @@ final class QueryCacheTest {
     }
   }
 
-  /** Applies priority batches, or several frames, some of which are written by several threads. */
+  /**
+   * Repeats a failed commit, or applies several frames, some of which are written by several
+   * threads.
+   */
   private void applyRandomWrites(EdgeStore store, Random random) {
     if (random.nextInt(4) == 0) {
       List<EdgeBatch> batches = createRandomBatches(random, 1);
-      store.applyPriorityBatches(
-          new PriorityBatches(
-              store.getCursor().position() + 1,
-              Frames.decodeFrame(encodeFrame(batches)).getBatchesList()));
+      FailedCommits.applyAheadOfCursor(store, List.of(encodeFrame(batches)));
       EdgeStoreTest.applyFrame(store, encodeFrame(batches));
       return;
     }

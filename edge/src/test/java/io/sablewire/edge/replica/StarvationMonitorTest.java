@@ -1,10 +1,12 @@
 package io.sablewire.edge.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -28,7 +30,10 @@ final class StarvationMonitorTest {
     store.ensureOpen();
     store.startServing();
     StarvationMonitor monitor =
-        new StarvationMonitor(store, isReplicationBehind::get, haveQueriesPriority::set);
+        new StarvationMonitor(
+            store,
+            () -> Duration.ofSeconds(isReplicationBehind.get() ? 3 : 0),
+            haveQueriesPriority::set);
     var _ =
         executor.submit(
             () -> {
@@ -53,7 +58,7 @@ final class StarvationMonitorTest {
 
     isReplicationBehind.set(false);
     waitForIdleCompaction(true);
-    assertThat(haveQueriesPriority).isTrue();
+    await().atMost(Duration.ofMinutes(1)).untilTrue(haveQueriesPriority);
   }
 
   private static void waitForIdleCompaction(boolean isIdle)

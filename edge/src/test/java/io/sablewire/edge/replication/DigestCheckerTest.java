@@ -6,7 +6,7 @@ import static org.awaitility.Awaitility.await;
 import com.google.common.net.HostAndPort;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.sablewire.edge.replica.EdgeStore;
-import io.sablewire.edge.replica.PriorityBatches;
+import io.sablewire.edge.replica.FailedCommits;
 import io.sablewire.edge.replica.RocksSettings;
 import io.sablewire.store.TestBatches;
 import io.sablewire.store.format.Frames;
@@ -22,7 +22,7 @@ import org.junit.jupiter.api.io.TempDir;
 final class DigestCheckerTest {
   /** Its hash would differ from the majority's, and the intact replica would be deleted. */
   @Test
-  void abstainsWhileAPriorityBatchIsAheadOfTheLog(@TempDir Path directory) throws Exception {
+  void abstainsWhileAFailedCommitIsAheadOfTheCursor(@TempDir Path directory) throws Exception {
     LogRecord edit =
         LogRecord.parseFrom(
             StoreCodec.encodeRecord(TestBatches.createBatch("a.test", 1, List.of())));
@@ -44,7 +44,10 @@ final class DigestCheckerTest {
       DigestChecker checker = new DigestChecker(status, metrics);
       store.ensureOpen();
       store.startServing();
-      store.applyPriorityBatches(new PriorityBatches(2, edit.getBatchesList()));
+      FailedCommits.applyAheadOfCursor(
+          store,
+          List.of(
+              Frames.encodeFrame(request.toByteArray()), Frames.encodeFrame(edit.toByteArray())));
 
       for (LogRecord record : List.of(request, edit, request)) {
         store.applyFrames(List.of(Frames.encodeFrame(record.toByteArray())), _ -> {});

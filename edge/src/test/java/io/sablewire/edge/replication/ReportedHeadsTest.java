@@ -2,13 +2,13 @@ package io.sablewire.edge.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.base.Ticker;
 import com.google.common.net.HostAndPort;
 import io.grpc.ManagedChannel;
 import io.grpc.Server;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.sablewire.edge.replica.EdgeStore;
 import io.sablewire.edge.replica.FrameCache;
+import io.sablewire.edge.replica.GuardedFrame;
 import io.sablewire.edge.replica.RocksSettings;
 import io.sablewire.runtime.Token;
 import io.sablewire.store.StoreTransport;
@@ -44,7 +44,6 @@ final class ReportedHeadsTest {
               subtree,
               heads,
               frames,
-              new PriorityLog(Ticker.systemTicker()),
               new ParentUpstream(List.of(), transport, frames, status, subtree, metrics));
       Server server = transport.startServer(address, Optional.empty(), List.of(service));
       ManagedChannel channel =
@@ -66,8 +65,7 @@ final class ReportedHeadsTest {
       assertThat(heads.compareHeads()).isNotNull();
 
       List<byte[]> otherFrames = List.of(Frames.encodePaddingFrame(2));
-      frames.appendFrames(0, otherFrames);
-      store.applyFrames(otherFrames, _ -> {});
+      store.applyFrames(GuardedFrame.listWithoutVerdicts(otherFrames), frames, _ -> {});
 
       assertThat(heads.compareHeads()).isNull();
       assertThat(status.getLostPosition(0)).isOne();
