@@ -2,6 +2,8 @@ package io.sablewire.benchmarks;
 
 import com.google.common.collect.ImmutableMap;
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.sablewire.benchmarks.edge.ApplyCommand;
+import io.sablewire.benchmarks.edge.RelayCommand;
 import io.sablewire.benchmarks.load.Findings;
 import io.sablewire.benchmarks.report.Report;
 import io.sablewire.benchmarks.scenario.BenchRun;
@@ -36,7 +38,8 @@ import picocli.CommandLine.Spec;
       ProbeCommand.class,
       WritePathCommand.class,
       PrimitivesCommand.class,
-      ApplyCommand.class
+      ApplyCommand.class,
+      RelayCommand.class
     },
     mixinStandardHelpOptions = true,
     sortOptions = false)
