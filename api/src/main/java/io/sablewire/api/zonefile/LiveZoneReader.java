@@ -1,5 +1,8 @@
 package io.sablewire.api.zonefile;
 
+import java.util.stream.IntStream;
+import com.google.common.collect.Iterators;
+import io.sablewire.core.keys.NameList;
 import com.google.common.base.Throwables;
 import com.google.common.collect.AbstractIterator;
 import io.sablewire.core.build.ZoneSnapshot;
@@ -39,11 +42,13 @@ record LiveZoneReader(
     long zoneId,
     long minVersion,
     @Nullable Long generation) {
-  private static final int PAGE_RRSET_COUNT = 8_192;
-  private static final int PAGE_RDATA_BYTES = 1 << 20;
+  /** A page takes about seven round trips, on two servers. */
+  private static final int PAGE_RRSET_COUNT = 49_152;
+
+  private static final int PAGE_BYTES = 2 << 20;
   private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(30);
   private static final SnapshotSource SNAPSHOTS =
-      new SnapshotSource("compare", 4, Duration.ofSeconds(30));
+      new SnapshotSource("compare", 8, Duration.ofSeconds(30));
 
   static LiveZoneReader open(ZoneDatabase database, DnsName domain, long zoneId) {
     return database.runWithRerouting(
@@ -55,38 +60,39 @@ record LiveZoneReader(
         });
   }
 
-  private record VersionedPage(Page page, long version) {}
+  private record VersionedPage(NameList names, Bytes next, long version) {}
 
   /** Returns the names of {@code range} in key order. */
   Iterator<NameRecords> scanRange(KeyRange range) {
-    return scanRange(range, _ -> {});
+    return Iterators.concat(
+        Iterators.transform(
+            scanPages(range, _ -> {}),
+            page -> page.asRecords().iterator()));
   }
 
-  /**
-   * {@code versionListener} gets the domain's version in each page's snapshot, before its names.
-   */
-  Iterator<NameRecords> scanRange(KeyRange range, LongConsumer versionListener) {
+  /** {@code versionListener} gets the domain's version in each page's snapshot, before the page. */
+  Iterator<NameList> scanPages(KeyRange range, LongConsumer versionListener) {
     return new AbstractIterator<>() {
-      private Iterator<NameRecords> names = Collections.emptyIterator();
       private Bytes cursor = range.from();
       private @Nullable CompletableFuture<VersionedPage> nextPage;
 
       @Override
-      protected @Nullable NameRecords computeNext() {
-        while (!names.hasNext() && !cursor.equals(range.to())) {
-          VersionedPage result =
-              nextPage == null ? readPageWithRetries(range) : awaitPage(nextPage);
-          cursor = result.page().next();
-          if (!cursor.equals(range.to())) {
-            KeyRange rest = new KeyRange(cursor, range.to());
-            nextPage =
-                CompletableFuture.supplyAsync(
-                    () -> readPageWithRetries(rest), Thread::startVirtualThread);
-          }
-          versionListener.accept(result.version());
-          names = result.page().names().iterator();
+      protected @Nullable NameList computeNext() {
+        if (cursor.equals(range.to())) {
+          return endOfData();
         }
-        return names.hasNext() ? names.next() : endOfData();
+        VersionedPage result = nextPage == null ? readPageWithRetries(range) : awaitPage(nextPage);
+        cursor = result.next();
+        if (!cursor.equals(range.to())) {
+          KeyRange rest = new KeyRange(cursor, range.to());
+          // A platform thread inherits this thread's priority.
+          nextPage =
+              CompletableFuture.supplyAsync(
+                  () -> readPageWithRetries(rest),
+                  task -> Thread.ofPlatform().daemon().name("import-reader").start(task));
+        }
+        versionListener.accept(result.version());
+        return result.names();
       }
     };
   }
@@ -124,8 +130,8 @@ record LiveZoneReader(
     Page page = new Page(List.of(), range.to());
     if (scanned != null) {
       RangeQuery query = new RangeQuery(scanned, range, PAGE_RRSET_COUNT);
-      page = snapshot.readRanges(List.of(query), PAGE_RDATA_BYTES).getFirst();
+      page = snapshot.readRanges(List.of(query), PAGE_BYTES).getFirst();
     }
-    return new VersionedPage(page, row.version().number());
+    return new VersionedPage(NameList.from(page.names()), page.next(), row.version().number());
   }
 }

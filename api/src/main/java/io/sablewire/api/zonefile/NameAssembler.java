@@ -1,5 +1,6 @@
 package io.sablewire.api.zonefile;
 
+import io.sablewire.core.keys.NameList;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.AbstractIterator;
@@ -22,10 +23,17 @@ import org.xbill.DNS.Type;
 
 /** Groups sorted records into validated names. An error names the last line that contributes. */
 final class NameAssembler extends AbstractIterator<NameRecords> {
+  private static final int LIST_BYTES = 32 << 10;
+  private static final int MAX_UNCHECKED_RECORD_BYTES = 4 << 10;
+
   private final DnsName domain;
   private final RunMerger records;
   private final ImportReport report;
   private final Table<Integer, Bytes, Long> apexLinesByTypeAndRdata = HashBasedTable.create();
+
+  /** The next record. It is taken from {@code records}, which thus shows the one after it. */
+  private @Nullable ParsedRecord head;
+
   private long lastLine;
   private long recordCount;
 
@@ -33,6 +41,7 @@ final class NameAssembler extends AbstractIterator<NameRecords> {
     this.domain = domain;
     this.records = records;
     this.report = report;
+    advanceHead();
   }
 
   /** Returns the number of distinct records so far, the apex SOA and NS included. */
@@ -40,19 +49,52 @@ final class NameAssembler extends AbstractIterator<NameRecords> {
     return recordCount;
   }
 
+  /**
+   * Replaces the content of {@code names} with the next names, and returns whether there are any.
+   * Do not also use this object as an iterator.
+   */
+  boolean readNames(NameList names) {
+    names.clearNames();
+    while (names.getByteCount() < LIST_BYTES && head != null) {
+      if (isValidAlone(head, records.peekRecord())) {
+        readRecord().addAsName(names);
+        recordCount++;
+      } else {
+        names.addName(readValidName());
+      }
+    }
+    return !names.isEmpty();
+  }
+
+  /** Returns whether {@code record} is the only one of its name, and needs no validation. */
+  private static boolean isValidAlone(ParsedRecord record, @Nullable ParsedRecord next) {
+    return (next == null || !record.hasSameName(next))
+        && !record.isAtApex()
+        && record.getLength() < MAX_UNCHECKED_RECORD_BYTES
+        && switch (record.getType()) {
+          case Type.A, Type.AAAA, Type.NS, Type.CNAME, Type.PTR, Type.MX, Type.SRV, Type.TXT ->
+              true;
+          default -> false;
+        };
+  }
+
   @Override
   protected @Nullable NameRecords computeNext() {
-    while (records.peekRecord() != null) {
-      try {
-        NameRecords name = readName(peekRecord().getName());
-        if (!name.rrsets().isEmpty()) {
-          return name;
-        }
-      } catch (InvalidInputException e) {
-        throw ZoneFileException.addLine(lastLine, e);
+    while (head != null) {
+      NameRecords name = readValidName();
+      if (!name.rrsets().isEmpty()) {
+        return name;
       }
     }
     return endOfData();
+  }
+
+  private NameRecords readValidName() {
+    try {
+      return readName(peekRecord().getName());
+    } catch (InvalidInputException e) {
+      throw ZoneFileException.addLine(lastLine, e);
+    }
   }
 
   private NameRecords readName(NameKey name) {
@@ -147,17 +189,24 @@ final class NameAssembler extends AbstractIterator<NameRecords> {
   }
 
   private ParsedRecord peekRecord() {
-    return requireNonNull(records.peekRecord());
+    return requireNonNull(head);
   }
 
   private ParsedRecord readRecord() {
     ParsedRecord record = peekRecord();
-    records.skipRecord();
+    advanceHead();
     return record;
   }
 
+  private void advanceHead() {
+    head = records.peekRecord();
+    if (head != null) {
+      records.skipRecord();
+    }
+  }
+
   private boolean hasNextAt(NameKey name) {
-    return records.peekRecord() != null && peekRecord().hasName(name);
+    return head != null && head.hasName(name);
   }
 
   private boolean hasNextAt(NameKey name, int type) {

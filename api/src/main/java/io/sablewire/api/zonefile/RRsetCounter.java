@@ -1,26 +1,26 @@
 package io.sablewire.api.zonefile;
 
-import static java.util.Objects.requireNonNull;
-
-import com.google.common.collect.Iterators;
-import com.google.common.collect.PeekingIterator;
 import io.sablewire.core.keys.KeyRange;
+import io.sablewire.core.keys.NameList;
 import io.sablewire.core.model.NameKey;
-import io.sablewire.core.model.NameRecords;
-import io.sablewire.core.model.RRset;
 import io.sablewire.zonedb.history.RRsetChange;
 import java.sql.SQLException;
-import java.util.List;
+import java.util.Iterator;
 
 /**
  * Compares imported names with the live names of the same key range, both in key order. A kept edit
  * does not count as removed.
  */
 final class RRsetCounter {
-  private final PeekingIterator<NameRecords> liveNames;
-  private final ZoneDifferences differences;
+  /** In place of the index of a name, or the offset of an RRset, that one side lacks. */
+  private static final int ABSENT = -1;
 
-  /** The highest version of the snapshots that {@code liveNames} has read. */
+  private final Iterator<NameList> livePages;
+  private final ZoneDifferences differences;
+  private NameList live = new NameList(0, 0);
+  private int liveIndex;
+
+  /** The highest version of the snapshots that {@code livePages} has read. */
   private long liveVersion;
 
   private long addedCount;
@@ -32,69 +32,77 @@ final class RRsetCounter {
   RRsetCounter(
       LiveZoneReader liveZone, KeyRange range, ZoneDifferences differences, Runnable checkpoint) {
     this.differences = differences;
-    liveNames =
-        Iterators.peekingIterator(
-            liveZone.scanRange(
-                range,
-                version -> {
-                  liveVersion = Math.max(liveVersion, version);
-                  checkpoint.run();
-                }));
+    livePages =
+        liveZone.scanPages(
+            range,
+            version -> {
+              liveVersion = Math.max(liveVersion, version);
+              checkpoint.run();
+            });
   }
 
-  void countName(NameRecords imported) throws SQLException {
-    while (liveNames.hasNext()) {
-      int order = requireNonNull(liveNames.peek()).name().compareTo(imported.name());
-      if (order > 0) {
-        break;
-      }
-      NameRecords live = requireNonNull(liveNames.next());
-      countRRsets(live.name(), live.rrsets(), order == 0 ? imported.rrsets() : List.of());
-      if (order == 0) {
-        return;
-      }
+  void countNames(NameList imported) throws SQLException {
+    for (int index = 0; index < imported.getNameCount(); ) {
+      int order = hasLiveName() ? live.compareKeys(liveIndex, imported, index) : 1;
+      countRRsets(order <= 0 ? liveIndex++ : ABSENT, imported, order >= 0 ? index++ : ABSENT);
     }
-    countRRsets(imported.name(), List.of(), imported.rrsets());
-  }
-
-  /** Both lists are in type order. */
-  private void countRRsets(NameKey name, List<RRset> live, List<RRset> imported)
-      throws SQLException {
-    int liveIndex = 0;
-    int importedIndex = 0;
-    while (liveIndex < live.size() || importedIndex < imported.size()) {
-      int type = Math.min(getType(live, liveIndex), getType(imported, importedIndex));
-      RRset before = getType(live, liveIndex) == type ? live.get(liveIndex++) : null;
-      RRset after = getType(imported, importedIndex) == type ? imported.get(importedIndex++) : null;
-      if (after == null) {
-        if (differences.isEdited(name, type, liveVersion)) {
-          continue;
-        }
-        removedCount++;
-      } else if (after.equals(before)) {
-        unchangedCount++;
-        continue;
-      } else if (before == null) {
-        addedCount++;
-      } else {
-        changedCount++;
-      }
-      if (!differences.isOverflowed() && !differences.isEdited(name, type, liveVersion)) {
-        differences.addChange(new RRsetChange(name, type, before, after));
-      }
-    }
-  }
-
-  private static int getType(List<RRset> rrsets, int index) {
-    return index < rrsets.size() ? rrsets.get(index).type() : Integer.MAX_VALUE;
   }
 
   /** Reads the remaining live names, and returns the counts. */
   RRsetCounts finishCounts() throws SQLException {
-    while (liveNames.hasNext()) {
-      NameRecords live = requireNonNull(liveNames.next());
-      countRRsets(live.name(), live.rrsets(), List.of());
+    NameList none = new NameList(0, 0);
+    while (hasLiveName()) {
+      countRRsets(liveIndex++, none, ABSENT);
     }
     return new RRsetCounts(addedCount, changedCount, removedCount, unchangedCount);
+  }
+
+  private boolean hasLiveName() {
+    while (liveIndex == live.getNameCount() && livePages.hasNext()) {
+      live = livePages.next();
+      liveIndex = 0;
+    }
+    return liveIndex < live.getNameCount();
+  }
+
+  /** Compares the RRsets of one name, which has an index in at least one of the two lists. */
+  private void countRRsets(int oldIndex, NameList imported, int newIndex) throws SQLException {
+    int oldOffset = oldIndex == ABSENT ? 0 : live.getValueStart(oldIndex);
+    int oldEnd = oldIndex == ABSENT ? 0 : live.getValueEnd(oldIndex);
+    int newOffset = newIndex == ABSENT ? 0 : imported.getValueStart(newIndex);
+    int newEnd = newIndex == ABSENT ? 0 : imported.getValueEnd(newIndex);
+    while (oldOffset < oldEnd || newOffset < newEnd) {
+      int oldType = oldOffset < oldEnd ? live.getType(oldOffset) : Integer.MAX_VALUE;
+      int newType = newOffset < newEnd ? imported.getType(newOffset) : Integer.MAX_VALUE;
+      int type = Math.min(oldType, newType);
+      int before = oldType == type ? oldOffset : ABSENT;
+      int after = newType == type ? newOffset : ABSENT;
+      oldOffset = before == ABSENT ? oldOffset : live.getRRsetEnd(before);
+      newOffset = after == ABSENT ? newOffset : imported.getRRsetEnd(after);
+      if (after == ABSENT) {
+        if (differences.isEdited(live.getName(oldIndex), type, liveVersion)) {
+          continue;
+        }
+        removedCount++;
+      } else if (before == ABSENT) {
+        addedCount++;
+      } else if (live.hasEqualRRset(before, imported, after)) {
+        unchangedCount++;
+        continue;
+      } else {
+        changedCount++;
+      }
+      if (!differences.isOverflowed()) {
+        NameKey name = oldIndex == ABSENT ? imported.getName(newIndex) : live.getName(oldIndex);
+        if (!differences.isEdited(name, type, liveVersion)) {
+          differences.addChange(
+              new RRsetChange(
+                  name,
+                  type,
+                  before == ABSENT ? null : live.getRRset(before),
+                  after == ABSENT ? null : imported.getRRset(after)));
+        }
+      }
+    }
   }
 }

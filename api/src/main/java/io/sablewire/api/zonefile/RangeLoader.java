@@ -1,25 +1,20 @@
 package io.sablewire.api.zonefile;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.base.Throwables;
-import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.sablewire.core.keys.KeyRange;
+import io.sablewire.core.keys.NameList;
 import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.DnsName;
-import io.sablewire.core.model.NameRecords;
-import io.sablewire.core.model.RRset;
 import io.sablewire.zonedb.bulk.GenerationLoader;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CancellationException;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.ThreadFactory;
 import java.util.function.IntConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,23 +22,22 @@ import org.jspecify.annotations.Nullable;
  * at the first difference, so a file that changes nothing is not stored. Thread-safe.
  */
 final class RangeLoader {
-  private static final int MIN_RECORDS_PER_RANGE = 10_000;
+  private static final int MIN_RECORDS_PER_THREAD = 10_000;
+  private static final int RECORDS_PER_RANGE = 250_000;
 
-  /** Each range has one batch of WAL in flight, which other zones' commits may wait for. */
-  private static final int MAX_RANGE_COUNT = 4;
+  /** The merge of a range skips half a slice of each run, and a run has up to 64 slices. */
+  private static final int MAX_RANGE_COUNT = 64;
 
-  private static final int NAMES_PER_CHECKPOINT = 1024;
+  /** {@code recordCount} includes the apex SOA, NS and DS records. */
+  record Counts(long recordCount, RRsetCounts rrsets) {}
 
-  /**
-   * @param recordCount includes the apex SOA, NS and DS records
-   * @param unloadedRanges the names that were compared before loading started
-   */
-  record Counts(long recordCount, RRsetCounts rrsets, List<KeyRange> unloadedRanges) {}
-
-  /** Creates loaders of one generation, and that generation at the first call. Thread-safe. */
-  @FunctionalInterface
-  interface LoaderFactory {
+  /** The generation that an import loads. Thread-safe. */
+  interface Target {
+    /** Creates the generation at the first call. */
     GenerationLoader createLoader() throws SQLException;
+
+    /** Learns that all names below {@code key} are stored. Calls may overtake each other. */
+    void sealNames(Bytes key) throws SQLException;
   }
 
   /**
@@ -53,161 +47,195 @@ final class RangeLoader {
    */
   record Source(DnsName domain, SpillFile spillFile, Runnable checkpoint) {}
 
-  @FunctionalInterface
-  private interface RangeTask<T> {
-    T processRange(KeyRange range, Runnable checkpoint) throws SQLException, InterruptedException;
-  }
+  private final int threadCount;
 
   /** Every import has one thread. All imports of a node share these further ones. */
   private final Semaphore spareThreads;
 
   RangeLoader(int threadCount) {
+    this.threadCount = threadCount;
     spareThreads = new Semaphore(threadCount - 1);
   }
 
-  /**
-   * Compares all names, and loads those that each range reaches after {@code differences} has one.
-   * Throws the error of the lowest failed range. Without {@code loaders} it loads nothing. {@code
-   * quota} gets the record count of each name.
-   */
-  Counts compareRecords(
+  /** Without a {@code target} it loads nothing. {@code quota} gets the counts of the records. */
+  Load createLoad(
       Source source,
       ImportReport report,
       LiveZoneReader liveZone,
       ZoneDifferences differences,
       IntConsumer quota,
-      @Nullable LoaderFactory loaders)
-      throws SQLException, InterruptedException {
-    RangeTask<Counts> task =
-        (range, checkpoint) -> {
-          RRsetCounter counter = new RRsetCounter(liveZone, range, differences, checkpoint);
-          NameAssembler names = assembleNames(source, range, report);
-          GenerationLoader loader = null;
-          Bytes loadStart = range.to();
-          for (long index = 0; names.hasNext(); index++) {
-            NameRecords name = requireNonNull(names.next());
-            quota.accept(RRset.countRecords(name.rrsets()));
-            counter.countName(name);
-            if (loader == null && loaders != null && differences.hasDifference()) {
-              loader = loaders.createLoader();
-              loadStart = index == 0 ? range.from() : name.name().bytes();
-            }
-            if (loader != null) {
-              loader.addName(name);
-            }
-            if (index % NAMES_PER_CHECKPOINT == 0) {
-              checkpoint.run();
-            }
-          }
-          if (loader != null) {
-            loader.finishLoad();
-          }
-          return new Counts(
-              names.getRecordCount(),
-              counter.finishCounts(),
-              loadStart.equals(range.from())
-                  ? List.of()
-                  : List.of(new KeyRange(range.from(), loadStart)));
-        };
-    int spareCount = acquireThreads(source.spillFile().getRecordCount() / MIN_RECORDS_PER_RANGE);
-    try {
-      long recordCount = 0;
-      RRsetCounts rrsets = RRsetCounts.ZERO;
-      List<KeyRange> unloadedRanges = new ArrayList<>();
-      for (Counts counts : runTasks(source, source.spillFile().splitKeys(spareCount + 1), task)) {
-        recordCount += counts.recordCount();
-        rrsets = rrsets.addCounts(counts.rrsets());
-        unloadedRanges.addAll(counts.unloadedRanges());
+      @Nullable Target target) {
+    return new Load(source, report, liveZone, differences, quota, target);
+  }
+
+  /** The work on one file. Its methods throw the error of the lowest failed range. */
+  final class Load {
+    private final Source source;
+    private final ImportReport report;
+    private final LiveZoneReader liveZone;
+    private final ZoneDifferences differences;
+    private final IntConsumer quota;
+    private final @Nullable Target target;
+    private final long fileRecordCount;
+    private final int maxThreadCount;
+    private final RangeQueue queue;
+
+    // Guarded by this.
+    private Counts counts = new Counts(0, RRsetCounts.ZERO);
+
+    private Load(
+        Source source,
+        ImportReport report,
+        LiveZoneReader liveZone,
+        ZoneDifferences differences,
+        IntConsumer quota,
+        @Nullable Target target) {
+      this.source = source;
+      this.report = report;
+      this.liveZone = liveZone;
+      this.differences = differences;
+      this.quota = quota;
+      this.target = target;
+      SpillFile file = source.spillFile();
+      fileRecordCount = file.getRecordCount();
+      maxThreadCount =
+          Math.clamp(
+              Math.min(fileRecordCount / MIN_RECORDS_PER_THREAD, file.getMaxMergeCount()),
+              1,
+              Math.min(threadCount, MAX_RANGE_COUNT));
+      queue =
+          new RangeQueue(
+              file.splitKeys(
+                  Math.clamp(fileRecordCount / RECORDS_PER_RANGE, maxThreadCount, MAX_RANGE_COUNT)));
+    }
+
+    /** Compares all names. From the first difference on, it also loads them. */
+    Counts compareNames() throws SQLException, InterruptedException {
+      runTasks(() -> queue.takeComparison(isLoading()));
+      synchronized (this) {
+        return counts;
       }
-      return new Counts(recordCount, rrsets, unloadedRanges);
-    } finally {
-      spareThreads.release(spareCount);
     }
-  }
 
-  /** Loads the ranges that {@link #compareRecords} has validated but left out. */
-  void loadRanges(Source source, List<KeyRange> ranges, LoaderFactory loaders)
-      throws SQLException, InterruptedException {
-    // The import's own report already has the warnings.
-    ImportReport report = new ImportReport(source.domain(), false, /* allowsLossy= */ true);
-    RangeTask<Boolean> task =
-        (range, checkpoint) -> {
-          GenerationLoader loader = loaders.createLoader();
-          NameAssembler names = assembleNames(source, range, report);
-          for (long index = 0; names.hasNext(); index++) {
-            loader.addName(requireNonNull(names.next()));
-            if (index % NAMES_PER_CHECKPOINT == 0) {
-              checkpoint.run();
-            }
-          }
-          loader.finishLoad();
-          return true;
-        };
-    int spareCount = acquireThreads(ranges.size());
-    try {
-      for (List<KeyRange> group : Lists.partition(ranges, spareCount + 1)) {
-        runTasks(source, group, task);
+    /** Loads the names that {@link #compareNames} has validated but left out. */
+    void loadRemainingNames() throws SQLException, InterruptedException {
+      runTasks(queue::takeLoad);
+    }
+
+    private boolean isLoading() {
+      return target != null && differences.hasDifference();
+    }
+
+    private void processRange(RangeQueue.Task task) throws SQLException, InterruptedException {
+      KeyRange range = task.range();
+      Runnable checkpoint = () -> checkNotCancelled(range);
+      RRsetCounter counter =
+          task.needsComparison() ? new RRsetCounter(liveZone, range, differences, checkpoint) : null;
+      // After the comparison, the import's own report already has the warnings.
+      NameAssembler assembler =
+          new NameAssembler(
+              source.domain(),
+              source.spillFile().mergeRuns(range),
+              counter != null
+                  ? report
+                  : new ImportReport(source.domain(), false, /* allowsLossy= */ true));
+      GenerationLoader loader = null;
+      Bytes loadStart = range.from();
+      for (NameList names = new NameList(64, 4096); assembler.readNames(names); ) {
+        checkpoint.run();
+        if (counter != null) {
+          quota.accept(names.countRecords());
+          counter.countNames(names);
+        }
+        if (loader == null && target != null && (counter == null || isLoading())) {
+          loader = target.createLoader();
+        }
+        if (loader == null) {
+          loadStart = names.getName(names.getNameCount() - 1).bytes().getSuccessor();
+        } else {
+          loader.addNames(names);
+        }
       }
-    } finally {
-      spareThreads.release(spareCount);
+      if (loader != null) {
+        loader.finishLoad();
+      }
+      if (counter != null) {
+        addCounts(assembler.getRecordCount(), counter.finishCounts());
+      }
+      Bytes sealedKey = queue.finishRange(range, loadStart);
+      if (sealedKey != null && target != null && loader != null) {
+        target.sealNames(sealedKey);
+      }
     }
-  }
 
-  private static NameAssembler assembleNames(Source source, KeyRange range, ImportReport report) {
-    return new NameAssembler(source.domain(), source.spillFile().mergeRuns(range), report);
-  }
-
-  /** Returns how many spare threads it got for {@code rangeCount} ranges. */
-  private int acquireThreads(long rangeCount) {
-    int spareCount = 0;
-    while (spareCount + 1 < Math.min(MAX_RANGE_COUNT, rangeCount) && spareThreads.tryAcquire()) {
-      spareCount++;
+    private void checkNotCancelled(KeyRange range) {
+      source.checkpoint().run();
+      if (queue.isCancelled(range.from())) {
+        throw new CancellationException("A lower range has failed");
+      }
     }
-    return spareCount;
-  }
 
-  private static <T> List<T> runTasks(Source source, List<KeyRange> ranges, RangeTask<T> task)
-      throws SQLException, InterruptedException {
-    // The ranges from this index on stop early. An interrupt would close the spill file for all.
-    AtomicInteger cancelledIndex = new AtomicInteger(Integer.MAX_VALUE);
-    List<FutureTask<T>> futures = new ArrayList<>();
-    List<Thread> threads = new ArrayList<>();
-    try {
-      for (KeyRange range : ranges) {
-        int index = futures.size();
-        Runnable checkpoint =
-            () -> {
-              source.checkpoint().run();
-              if (index >= cancelledIndex.get()) {
-                throw new CancellationException("A lower range has failed");
-              }
-            };
-        futures.add(
-            new FutureTask<>(
+    private synchronized void addCounts(long recordCount, RRsetCounts rrsets) {
+      counts = new Counts(counts.recordCount() + recordCount, counts.rrsets().addCounts(rrsets));
+    }
+
+    private void runTasks(Supplier<RangeQueue.@Nullable Task> tasks)
+        throws SQLException, InterruptedException {
+      int spareCount = 0;
+      while (spareCount + 1 < maxThreadCount && spareThreads.tryAcquire()) {
+        spareCount++;
+      }
+      int workerCount = spareCount + 1;
+      try {
+        var _ =
+            BulkThreads.callSupervisor(
+                SQLException.class,
                 () -> {
-                  try {
-                    return task.processRange(range, checkpoint);
-                  } catch (SQLException | RuntimeException e) {
-                    cancelledIndex.accumulateAndGet(index, Math::min);
-                    throw e;
-                  }
-                }));
-        threads.add(
-            Thread.ofPlatform().daemon().name("import-merger-" + index).start(futures.getLast()));
+                  runWorkers(workerCount, tasks);
+                  return true;
+                });
+      } finally {
+        spareThreads.release(spareCount);
       }
-      List<T> results = new ArrayList<>();
-      for (FutureTask<T> future : futures) {
-        results.add(future.get());
+      Throwable error = queue.getError();
+      if (error != null) {
+        Throwables.throwIfInstanceOf(error, SQLException.class);
+        Throwables.throwIfUnchecked(error);
+        throw new IllegalStateException("Cannot load a key range", error);
       }
-      return results;
-    } catch (ExecutionException e) {
-      Throwable cause = requireNonNull(e.getCause());
-      Throwables.throwIfInstanceOf(cause, SQLException.class);
-      Throwables.throwIfUnchecked(cause);
-      throw new IllegalStateException("Cannot load a key range", cause);
-    } finally {
-      cancelledIndex.set(0);
-      threads.forEach(Uninterruptibles::joinUninterruptibly);
+    }
+
+    /** Interrupts no worker, because that would close the spill file for all. */
+    private void runWorkers(int workerCount, Supplier<RangeQueue.@Nullable Task> tasks)
+        throws InterruptedException {
+      ThreadFactory factory =
+          fileRecordCount < BulkThreads.MIN_RECORD_COUNT
+              ? Thread.ofPlatform().daemon().name("import-merger-", 1).factory()
+              : BulkThreads.createFactory("import-merger-");
+      List<Thread> workers = new ArrayList<>();
+      try {
+        for (int i = 0; i < workerCount; i++) {
+          workers.add(factory.newThread(() -> runWorker(tasks)));
+          workers.getLast().start();
+        }
+        for (Thread worker : workers) {
+          worker.join();
+        }
+      } catch (InterruptedException | RuntimeException | Error e) {
+        queue.failRanges(Bytes.EMPTY, e);
+        workers.forEach(Uninterruptibles::joinUninterruptibly);
+        throw e;
+      }
+    }
+
+    private void runWorker(Supplier<RangeQueue.@Nullable Task> tasks) {
+      for (RangeQueue.Task task = tasks.get(); task != null; task = tasks.get()) {
+        try {
+          processRange(task);
+        } catch (SQLException | InterruptedException | RuntimeException | Error e) {
+          queue.failRanges(task.range().from(), e);
+        }
+      }
     }
   }
 }

@@ -11,6 +11,9 @@ final class RunMerger {
 
   private final @Nullable ParsedRecord[] heads;
 
+  /** 63 bits of the {@link ParsedRecord#getPrefix} of each head, which decide most comparisons. */
+  private final long[] prefixes;
+
   /** The run that lost at each inner node. Node n has the children 2n and 2n + 1. */
   private final int[] losers;
 
@@ -20,8 +23,9 @@ final class RunMerger {
     this.runs = runs;
     heads = new ParsedRecord[Math.max(1, runs.size())];
     losers = new int[heads.length];
+    prefixes = new long[heads.length];
     for (int i = 0; i < runs.size(); i++) {
-      heads[i] = runs.get(i).get();
+      readHead(i);
     }
     winner = buildSubtree(1);
   }
@@ -33,14 +37,23 @@ final class RunMerger {
 
   /** Removes the record that {@link #peekRecord} returns. */
   void skipRecord() {
-    heads[winner] = runs.get(winner).get();
-    for (int node = (winner + heads.length) / 2; node > 0; node /= 2) {
+    int lowest = winner;
+    readHead(lowest);
+    for (int node = (lowest + heads.length) >> 1; node > 0; node >>= 1) {
       int challenger = losers[node];
-      if (isLower(challenger, winner)) {
-        losers[node] = winner;
-        winner = challenger;
-      }
+      // All ones if the challenger wins. A branch would be mispredicted half of the time.
+      int mask = compareRuns(challenger, lowest) >> 31;
+      int difference = (challenger ^ lowest) & mask;
+      losers[node] = challenger ^ difference;
+      lowest ^= difference;
     }
+    winner = lowest;
+  }
+
+  private void readHead(int run) {
+    ParsedRecord head = runs.get(run).get();
+    heads[run] = head;
+    prefixes[run] = head == null ? Long.MAX_VALUE : head.getPrefix() >>> 1;
   }
 
   /** Returns the winner below {@code node}. The leaves follow the inner nodes. */
@@ -50,14 +63,19 @@ final class RunMerger {
     }
     int left = buildSubtree(2 * node);
     int right = buildSubtree(2 * node + 1);
-    boolean isLeftLower = isLower(left, right);
+    boolean isLeftLower = compareRuns(left, right) < 0;
     losers[node] = isLeftLower ? right : left;
     return isLeftLower ? left : right;
   }
 
-  private boolean isLower(int firstRun, int secondRun) {
+  /** An exhausted run is the highest. */
+  private int compareRuns(int firstRun, int secondRun) {
+    long difference = prefixes[firstRun] - prefixes[secondRun];
+    if (difference != 0) {
+      return (int) (difference >> 63) | 1;
+    }
     ParsedRecord first = heads[firstRun];
     ParsedRecord second = heads[secondRun];
-    return first != null && (second == null || first.compareTo(second) < 0);
+    return first == null ? 1 : second == null ? -1 : first.compareTo(second);
   }
 }

@@ -31,14 +31,16 @@ final class SpillFile implements AutoCloseable {
   private static final long MAX_MERGE_BYTES = 192 << 20;
 
   private static final int MIN_SLICE_LENGTH = 256;
-  private static final int MAX_SLICES_PER_RUN = 32;
+  private static final int MAX_SLICES_PER_RUN = 64;
 
   /** An index entry of a run. {@code blocks} extend to the end of the run. */
   private record RunSlice(Bytes firstKey, int recordCount, BlockRange blocks) {}
 
+  private record Run(List<RunSlice> slices, Bytes lastKey) {}
+
   private final BlockFile file;
   // Guarded by this.
-  private final List<List<RunSlice>> runs = new ArrayList<>();
+  private final List<Run> runs = new ArrayList<>();
   private long recordCount;
   // What one merge holds at most: the largest block and the largest record of each run.
   private long mergeBytes;
@@ -84,14 +86,14 @@ final class SpillFile implements AutoCloseable {
                 Math.min(sliceLength, runLength - start),
                 range.skipBytes(offsets[i])));
       }
-      registerRun(slices, runLength, maxBlockBytes + maxRecordBytes);
+      registerRun(new Run(slices, records.getRecord(runLength - 1).getName().bytes()), runLength, maxBlockBytes + maxRecordBytes);
       records.clearRecords();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
 
-  private synchronized void registerRun(List<RunSlice> run, int runRecordCount, int runMergeBytes) {
+  private synchronized void registerRun(Run run, int runRecordCount, int runMergeBytes) {
     if (runs.size() == MAX_RUN_COUNT) {
       throw new ApiException(
           413,
@@ -116,22 +118,18 @@ final class SpillFile implements AutoCloseable {
     return file.getByteCount();
   }
 
-  /**
-   * Divides all name keys into at most {@code maxCount} ranges of similar record counts, and into
-   * fewer if their merges would together hold more than {@link #MAX_RUN_COUNT} blocks or {@link
-   * #MAX_MERGE_BYTES}.
-   */
-  synchronized List<KeyRange> splitKeys(int maxCount) {
-    long rangeCount =
-        Longs.min(
-            maxCount,
-            MAX_RUN_COUNT / Math.max(1, runs.size()),
-            MAX_MERGE_BYTES / Math.max(1, mergeBytes));
+  /** Returns how many merges may run at once within {@link #MAX_MERGE_BYTES}. */
+  synchronized long getMaxMergeCount() {
+    return MAX_MERGE_BYTES / Math.max(1, mergeBytes);
+  }
+
+  /** Divides all name keys into at most {@code rangeCount} ranges of similar record counts. */
+  synchronized List<KeyRange> splitKeys(int rangeCount) {
     List<KeyRange> ranges = new ArrayList<>();
     Bytes from = Bytes.EMPTY;
     long precedingCount = 0;
     for (RunSlice slice :
-        runs.stream().flatMap(List::stream).sorted(comparing(RunSlice::firstKey)).toList()) {
+        runs.stream().flatMap(run -> run.slices().stream()).sorted(comparing(RunSlice::firstKey)).toList()) {
       if (precedingCount * rangeCount >= (ranges.size() + 1) * recordCount
           && !slice.firstKey().equals(from)) {
         ranges.add(new KeyRange(from, slice.firstKey()));
@@ -150,9 +148,14 @@ final class SpillFile implements AutoCloseable {
 
   /** Returns the records whose names are in {@code range}, in order. */
   RunMerger mergeRuns(KeyRange range) {
-    List<RunReader> readers;
+    List<RunReader> readers = new ArrayList<>();
     synchronized (this) {
-      readers = runs.stream().map(run -> new RunReader(run, range)).toList();
+      for (Run run : runs) {
+        if (run.lastKey().compareTo(range.from()) >= 0
+            && run.slices().getFirst().firstKey().compareTo(range.to()) < 0) {
+          readers.add(new RunReader(run.slices(), range));
+        }
+      }
     }
     return new RunMerger(readers);
   }

@@ -180,13 +180,13 @@ final class ZoneImporter implements AutoCloseable {
         RangeLoader.Source source = sortFile(spillFile);
         LiveZoneReader liveZone = LiveZoneReader.open(database, domain, target.zoneId());
         RangeLoader.Counts counts =
-            rangeLoader.compareRecords(
+            rangeLoader.createLoad(
                 source,
                 report,
                 liveZone,
                 new ZoneDifferences(store, null),
                 request.mode().isDryRun() ? createQuota(source) : _ -> {},
-                null);
+                null).compareNames();
         return ImportResult.create(request.mode().isDryRun(), liveZone.minVersion(), counts, report)
             .withVersion(liveZone.minVersion());
       }
@@ -312,8 +312,6 @@ final class ZoneImporter implements AutoCloseable {
       long startNanos = System.nanoTime();
       ImportJob job = lease.getJob();
       boolean isPacked = source.spillFile().getRecordCount() >= packedRecordCount;
-      RangeLoader.LoaderFactory loaders =
-          () -> GenerationLoader.openGeneration(database, job.zoneId(), getGeneration(isPacked));
       LiveZoneReader liveZone =
           new LiveZoneReader(database, domain, job.zoneId(), job.startVersion().number(), null);
       ZoneDifferences differences = new ZoneDifferences(store, job);
@@ -321,20 +319,21 @@ final class ZoneImporter implements AutoCloseable {
       long fileRecordCount = Math.max(1, source.spillFile().getRecordCount());
       lease.setLoadProgress(() -> (double) comparedCount.sum() / fileRecordCount);
       ImportReport loadReport = report.copy();
-      RangeLoader.Counts counts =
-          rangeLoader.compareRecords(
+      RangeLoader.Load load =
+          rangeLoader.createLoad(
               source,
               loadReport,
               liveZone,
               differences,
               createQuota(source).andThen(comparedCount::add),
-              loaders);
+              createTarget(job, isPacked));
+      RangeLoader.Counts counts = load.compareNames();
       if (counts.rrsets().needsConfirmation() && !request.mode().allowsMassDeletion()) {
         throw createMassDeletionError(domain, counts.rrsets());
       }
       if (differences.hasDifference() || changesSettings(settings, loadReport.getSettings())) {
         var _ = getGeneration(isPacked);
-        rangeLoader.loadRanges(source, counts.unloadedRanges(), loaders);
+        load.loadRemainingNames();
       }
       long rrsetCount = counts.rrsets().countImported();
       List<NameKey> names =
@@ -358,6 +357,18 @@ final class ZoneImporter implements AutoCloseable {
               ImportPlan.LoadedFile.encodeRRsets(differences.listRRsets()),
               ImportResult.create(false, job.startVersion().number(), counts, loadReport)),
           null);
+    }
+
+    private RangeLoader.Target createTarget(ImportJob job, boolean isPacked) {
+      return new RangeLoader.Target() {
+        @Override
+        public GenerationLoader createLoader() throws SQLException {
+          return GenerationLoader.openGeneration(database, job.zoneId(), getGeneration(isPacked));
+        }
+
+        @Override
+        public void sealNames(Bytes key) {}
+      };
     }
 
     /** Creates the job's generation at the first call. */

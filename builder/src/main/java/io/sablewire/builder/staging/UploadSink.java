@@ -1,5 +1,6 @@
 package io.sablewire.builder.staging;
 
+import io.sablewire.core.keys.NameList;
 import io.sablewire.core.build.ImageSink;
 import io.sablewire.core.keys.ImageFile;
 import io.sablewire.core.model.Bytes;
@@ -30,9 +31,9 @@ final class UploadSink implements ImageSink {
   }
 
   @Override
-  public void addName(Bytes nameKey, Bytes value) {
+  public void addNames(NameList names) {
     try {
-      writer.addName(nameKey, value);
+      writer.addNames(names);
     } catch (StoreUnavailableException e) {
       throw new UploadException(e);
     }

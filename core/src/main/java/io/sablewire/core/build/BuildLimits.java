@@ -27,7 +27,7 @@ public record BuildLimits(
     long maxBatchBytes,
     int maxPointDeletes) {
   public static final BuildLimits DEFAULT =
-      new BuildLimits(20_000, 50_000, 16_384, 4L << 20, EdgeBatch.MAX_BYTES, 128);
+      new BuildLimits(20_000, 50_000, 32_768, 4L << 20, EdgeBatch.MAX_BYTES, 128);
 
   public BuildLimits {
     checkArgument(

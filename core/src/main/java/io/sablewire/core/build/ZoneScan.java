@@ -1,5 +1,6 @@
 package io.sablewire.core.build;
 
+import io.sablewire.core.keys.NameList;
 import com.google.common.base.Throwables;
 import io.sablewire.core.keys.ImageKeys;
 import io.sablewire.core.keys.KeyRange;
@@ -31,7 +32,7 @@ import java.util.function.Supplier;
  * parallel, each from a short snapshot of its own, because an old snapshot slows every write.
  */
 public final class ZoneScan {
-  private static final long MAX_PAGE_BYTES = 1 << 20;
+  private static final long MAX_PAGE_BYTES = 2 << 20;
 
   /**
    * Where and how a scan reads.
@@ -84,7 +85,7 @@ public final class ZoneScan {
    * it returns false. Returns whether it took all of them.
    */
   <T> boolean scanNames(
-      BiFunction<KeyRange, List<NameRecords>, T> converter, Predicate<T> consumer) {
+      BiFunction<KeyRange, NameList, T> converter, Predicate<T> consumer) {
     Deque<CompletableFuture<Page<T>>> pending = new ArrayDeque<>();
     Iterator<KeyRange> ranges = Collections.emptyIterator();
     CompletableFuture<List<KeyRange>> nextRanges = startSplit(ImageKeys.NAMES.from());
@@ -158,13 +159,13 @@ public final class ZoneScan {
   }
 
   private <T> CompletableFuture<Page<T>> startRead(
-      KeyRange range, BiFunction<KeyRange, List<NameRecords>, T> converter) {
+      KeyRange range, BiFunction<KeyRange, NameList, T> converter) {
     return CompletableFuture.supplyAsync(() -> readPage(range, converter), context.executor());
   }
 
   private <T> Page<T> readPage(
-      KeyRange range, BiFunction<KeyRange, List<NameRecords>, T> converter) {
-    Page<List<NameRecords>> page =
+      KeyRange range, BiFunction<KeyRange, NameList, T> converter) {
+    Page<NameList> page =
         readRows(range, getPreferredSnapshots())
             .or(() -> readRows(range, context.primary()))
             .orElseThrow();
@@ -173,7 +174,7 @@ public final class ZoneScan {
   }
 
   /** Returns nothing if the snapshot is that of a standby that lags. */
-  private Optional<Page<List<NameRecords>>> readRows(
+  private Optional<Page<NameList>> readRows(
       KeyRange range, Supplier<? extends ZoneSnapshot> snapshots) {
     try (ZoneSnapshot snapshot = snapshots.get()) {
       ZoneSnapshot.DomainRow row = snapshot.readDomain(domain);
@@ -184,8 +185,9 @@ public final class ZoneScan {
       ZoneSnapshot.RangeQuery query =
           new ZoneSnapshot.RangeQuery(selectGeneration(row), range, pageRows + pageRows / 4);
       ZoneSnapshot.Page page = snapshot.readRanges(List.of(query), MAX_PAGE_BYTES).getFirst();
+      NameList names = NameList.from(page.names());
       KeyRange unread = new KeyRange(page.next(), range.to());
-      return Optional.of(new Page<>(row, unread, KeyDiff.countRows(page.names()), page.names()));
+      return Optional.of(new Page<>(row, unread, names.getRRsetCount(), names));
     }
   }
 

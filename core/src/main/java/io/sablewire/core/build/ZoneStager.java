@@ -158,10 +158,11 @@ public final class ZoneStager {
     try (ImageSink sink = sinks.get()) {
       boolean isComplete =
           scan.scanNames(
-              (_, names) -> compileNames(names),
-              entries -> {
-                entries.forEach(entry -> sink.addName(entry.key(), entry.value()));
-                nameCount[0] += entries.size();
+              // A list's values are what Compiler.compileName returns.
+              (_, names) -> names,
+              names -> {
+                sink.addNames(names);
+                nameCount[0] += names.getNameCount();
                 return task.progress().test(scan.getRowCount());
               });
       DomainVersion lastVersion = isComplete ? scan.findLastVersion().orElse(null) : null;
@@ -178,17 +179,6 @@ public final class ZoneStager {
               0);
       return Optional.of(new ZoneStep.Announce(task.zoneId(), image, lastVersion));
     }
-  }
-
-  private static List<KeyValue> compileNames(List<NameRecords> names) {
-    List<KeyValue> entries = new ArrayList<>(names.size());
-    for (NameRecords records : names) {
-      Bytes value = Compiler.compileName(records);
-      if (value != null) {
-        entries.add(new KeyValue(records.name().bytes(), value));
-      }
-    }
-    return entries;
   }
 
   /** Returns nothing as soon as more names differ than one batch should write. */
@@ -208,7 +198,7 @@ public final class ZoneStager {
     try {
       boolean isComplete =
           scan.scanNames(
-              (range, records) -> findDifferences(task, zone, range, records),
+              (range, page) -> findDifferences(task, zone, range, page.asRecords()),
               differences -> {
                 names.addAll(differences);
                 return names.size() <= limits.getMaxDifferences()

@@ -1,5 +1,8 @@
 package io.sablewire.core.keys;
 
+import java.util.Objects;
+import java.util.RandomAccess;
+import java.util.AbstractList;
 import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.NameKey;
 import io.sablewire.core.model.NameRecords;
@@ -31,8 +34,11 @@ public final class NameList {
     offsets = new int[2 * expectedNameCount + 2];
   }
 
-  /** Leaves out names without RRsets. */
-  public static NameList copyOf(List<NameRecords> names) {
+  /** Leaves out names without RRsets. For a result of {@link #asRecords}, it copies nothing. */
+  public static NameList from(List<NameRecords> names) {
+    if (names instanceof RecordsView view) {
+      return view.names;
+    }
     NameList list = new NameList(names.size(), 32 * names.size());
     names.forEach(list::addName);
     return list;
@@ -46,6 +52,19 @@ public final class NameList {
     for (RRset rrset : records.rrsets()) {
       Bytes rdata = rrset.encodedRdata();
       addRRset(rrset.type(), rrset.ttl(), rdata.array(), 0, rdata.length());
+    }
+  }
+
+  /** Adds the names of {@code source} from the index {@code from} until before {@code to}. */
+  public void addNames(NameList source, int from, int to) {
+    for (int index = from; index < to; index++) {
+      int valueStart = source.getValueStart(index);
+      int end = source.getValueEnd(index);
+      startName(source.bytes, source.getKeyStart(index), valueStart);
+      appendBytes(source.bytes, valueStart, end);
+      for (int offset = valueStart; offset < end; offset = source.getRRsetEnd(offset)) {
+        rrsetCount++;
+      }
     }
   }
 
@@ -103,6 +122,10 @@ public final class NameList {
     rrsetCount = 0;
   }
 
+  public boolean isEmpty() {
+    return nameCount == 0;
+  }
+
   public int getNameCount() {
     return nameCount;
   }
@@ -151,13 +174,34 @@ public final class NameList {
     return getRdataStart(rrsetOffset) + readShort(rrsetOffset + LENGTH_OFFSET);
   }
 
-  public int countRecords(int rrsetOffset) {
+  public int countRecords() {
     int recordCount = 0;
-    int end = getRRsetEnd(rrsetOffset);
-    for (int offset = getRdataStart(rrsetOffset); offset < end; recordCount++) {
-      offset += Short.BYTES + readShort(offset);
+    for (int index = 0; index < nameCount; index++) {
+      for (int offset = getValueStart(index); offset < getValueEnd(index); ) {
+        int rrsetEnd = getRRsetEnd(offset);
+        for (offset = getRdataStart(offset); offset < rrsetEnd; recordCount++) {
+          offset += Short.BYTES + readShort(offset);
+        }
+      }
     }
     return recordCount;
+  }
+
+  /** Returns the index of the first name from {@code key} on, if the names are in key order. */
+  public int findCeiling(Bytes key) {
+    int low = 0;
+    int high = nameCount;
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      int start = getKeyStart(middle);
+      if (Arrays.compareUnsigned(bytes, start, getValueStart(middle), key.array(), 0, key.length())
+          < 0) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
   }
 
   private int readShort(int offset) {
@@ -208,12 +252,27 @@ public final class NameList {
     return new NameRecords(getName(index), rrsets);
   }
 
-  public List<NameRecords> listRecords() {
-    List<NameRecords> names = new ArrayList<>(nameCount);
-    for (int i = 0; i < nameCount; i++) {
-      names.add(getRecords(i));
+  /** Returns a view that decodes a name at each access. */
+  public List<NameRecords> asRecords() {
+    return new RecordsView(this);
+  }
+
+  private static final class RecordsView extends AbstractList<NameRecords> implements RandomAccess {
+    private final NameList names;
+
+    RecordsView(NameList names) {
+      this.names = names;
     }
-    return names;
+
+    @Override
+    public NameRecords get(int index) {
+      return names.getRecords(Objects.checkIndex(index, size()));
+    }
+
+    @Override
+    public int size() {
+      return names.getNameCount();
+    }
   }
 
   private Bytes copyRange(int from, int to) {

@@ -126,9 +126,13 @@ public record NameKey(Bytes bytes) implements Comparable<NameKey> {
 
   /** Returns whether any label is {@code *}: {@code a.*} makes {@code *} exist (RFC 4592). */
   public boolean hasWildcardLabel() {
-    byte[] key = bytes.array();
-    for (int i = 0; i + 1 < key.length; i++) {
-      if (key[i] == '*' && key[i + 1] == 0 && (i == 0 || key[i - 1] == 0)) {
+    return hasWildcardLabel(bytes.array(), 0, bytes.length());
+  }
+
+  /** As {@link #hasWildcardLabel()}, for the key between two offsets of an array. */
+  public static boolean hasWildcardLabel(byte[] key, int from, int to) {
+    for (int i = from; i + 1 < to; i++) {
+      if (key[i] == '*' && key[i + 1] == 0 && (i == from || key[i - 1] == 0)) {
         return true;
       }
     }

@@ -1,5 +1,6 @@
 package io.sablewire.core.simulation;
 
+import io.sablewire.core.keys.NameList;
 import io.sablewire.core.build.ImageSink;
 import io.sablewire.core.build.MissingImageException;
 import io.sablewire.core.build.StoreReader;
@@ -86,10 +87,13 @@ final class ModelStore {
     NavigableMap<Bytes, Bytes> names = new TreeMap<>();
     return new ImageSink() {
       @Override
-      public void addName(Bytes nameKey, Bytes value) {
-        boolean isInOrder = ImageKeys.NAMES.contains(nameKey) && names.ceilingKey(nameKey) == null;
-        Invariants.check(isInOrder, "SortedImage", "nameKey=%s", nameKey);
-        names.put(nameKey, value);
+      public void addNames(NameList page) {
+        for (int i = 0; i < page.getNameCount(); i++) {
+          Bytes key = page.getName(i).bytes();
+          boolean isInOrder = ImageKeys.NAMES.contains(key) && names.ceilingKey(key) == null;
+          Invariants.check(isInOrder, "SortedImage", "nameKey=%s", key);
+          names.put(key, page.getValue(i));
+        }
       }
 
       @Override

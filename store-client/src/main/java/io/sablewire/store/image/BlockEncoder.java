@@ -1,5 +1,6 @@
 package io.sablewire.store.image;
 
+import io.sablewire.core.model.Bytes;
 import java.util.Arrays;
 
 /**
@@ -25,13 +26,13 @@ final class BlockEncoder {
   private static final int MIN_SHARED_VALUE_BYTES = 6;
 
   private static final int MAX_REFERENCE_COUNT = 8;
-  private static final byte[] NO_KEY = {};
 
   byte[] buffer = new byte[4096];
   int length;
   int entryCount;
-  byte[] lastKey = NO_KEY;
 
+  private byte[] lastKey = new byte[64];
+  private int lastKeyLength;
   private int blockStart;
   // The whole values of the open block that later values may refer to.
   private final int[] referenceStarts = new int[MAX_REFERENCE_COUNT];
@@ -42,33 +43,45 @@ final class BlockEncoder {
     return length - blockStart;
   }
 
-  void addEntry(byte[] key, byte[] value) {
-    int capacity = length + MAX_HEADER_BYTES + key.length + value.length + CHECKSUM_BYTES;
+  Bytes getLastKey() {
+    return Bytes.wrap(Arrays.copyOf(lastKey, lastKeyLength));
+  }
+
+  /** {@code entry} has a key from {@code start}, and then a value from {@code valueStart}. */
+  void addEntry(byte[] entry, int start, int valueStart, int end) {
+    int capacity = length + MAX_HEADER_BYTES + end - start + CHECKSUM_BYTES;
     if (capacity > buffer.length) {
       buffer = Arrays.copyOf(buffer, Math.max(capacity, 2 * buffer.length));
     }
-    int sharedKeyLength = entryCount == 0 ? 0 : Arrays.mismatch(lastKey, key);
+    int keyLength = valueStart - start;
+    int valueLength = end - valueStart;
+    int sharedKeyLength =
+        entryCount == 0 ? 0 : Arrays.mismatch(lastKey, 0, lastKeyLength, entry, start, valueStart);
     int sharedValueLength = 0;
     int referenceStart = 0;
     for (int i = 0; i < referenceCount && sharedValueLength == 0; i++) {
       referenceStart = referenceStarts[i];
-      int index = Arrays.mismatch(buffer, referenceStart, referenceEnds[i], value, 0, value.length);
-      sharedValueLength = index < 0 ? value.length : index < MIN_SHARED_VALUE_BYTES ? 0 : index;
+      int index = Arrays.mismatch(buffer, referenceStart, referenceEnds[i], entry, valueStart, end);
+      sharedValueLength = index < 0 ? valueLength : index < MIN_SHARED_VALUE_BYTES ? 0 : index;
     }
     writeNumber(sharedKeyLength);
-    writeNumber(key.length - sharedKeyLength);
+    writeNumber(keyLength - sharedKeyLength);
     writeNumber(sharedValueLength);
     if (sharedValueLength > 0) {
       writeNumber(referenceStart - blockStart);
     }
-    writeNumber(value.length - sharedValueLength);
-    writeSuffix(key, sharedKeyLength);
+    writeNumber(valueLength - sharedValueLength);
+    writeBytes(entry, start + sharedKeyLength, valueStart);
     if (sharedValueLength == 0 && referenceCount < MAX_REFERENCE_COUNT) {
       referenceStarts[referenceCount] = length;
-      referenceEnds[referenceCount++] = length + value.length;
+      referenceEnds[referenceCount++] = length + valueLength;
     }
-    writeSuffix(value, sharedValueLength);
-    lastKey = key;
+    writeBytes(entry, valueStart + sharedValueLength, end);
+    if (keyLength > lastKey.length) {
+      lastKey = new byte[2 * keyLength];
+    }
+    System.arraycopy(entry, start, lastKey, 0, keyLength);
+    lastKeyLength = keyLength;
     entryCount++;
   }
 
@@ -88,9 +101,9 @@ final class BlockEncoder {
     blockStart = 0;
   }
 
-  private void writeSuffix(byte[] bytes, int from) {
-    System.arraycopy(bytes, from, buffer, length, bytes.length - from);
-    length += bytes.length - from;
+  private void writeBytes(byte[] bytes, int from, int to) {
+    System.arraycopy(bytes, from, buffer, length, to - from);
+    length += to - from;
   }
 
   private void writeNumber(int number) {

@@ -1,5 +1,6 @@
 package io.sablewire.store.image;
 
+import io.sablewire.core.keys.NameList;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.sablewire.core.keys.ImageFile;
@@ -57,7 +58,25 @@ public final class ImageWriter {
         nameKey.compareTo(lastName) > 0, "nameKey=%s is not after nameKey=%s", nameKey, lastName);
     checkArgument(!value.isEmpty(), "nameKey=%s has an empty value", nameKey);
     lastName = nameKey;
-    addEntry(0, nameKey.array(), value.array());
+    addEntry(0, nameKey, value.array());
+  }
+
+  /** As {@link #addName}, for each of {@code names}. */
+  public void addNames(NameList names) {
+    if (names.isEmpty()) {
+      return;
+    }
+    addName(names.getName(0).bytes(), names.getValue(0));
+    for (int i = 1; i < names.getNameCount(); i++) {
+      int valueStart = names.getValueStart(i);
+      int end = names.getValueEnd(i);
+      if (valueStart == end || names.compareKeys(i - 1, names, i) >= 0) {
+        throw new IllegalArgumentException(
+            "nameKey=%s is out of order or has an empty value".formatted(names.getName(i).bytes()));
+      }
+      addEntry(0, names.getArray(), names.getKeyStart(i), valueStart, end);
+    }
+    lastName = names.getName(names.getNameCount() - 1).bytes();
   }
 
   /** Writes the rest of the file and flushes the output. */
@@ -96,9 +115,14 @@ public final class ImageWriter {
     levels.add(new Level(new BlockEncoder(), new ArrayList<>()));
   }
 
-  private void addEntry(int depth, byte[] key, byte[] value) {
+  private void addEntry(int depth, Bytes key, byte[] value) {
+    byte[] entry = key.concat(Bytes.wrap(value)).array();
+    addEntry(depth, entry, 0, key.length(), entry.length);
+  }
+
+  private void addEntry(int depth, byte[] entry, int start, int valueStart, int end) {
     BlockEncoder encoder = levels.get(depth).encoder();
-    encoder.addEntry(key, value);
+    encoder.addEntry(entry, start, valueStart, end);
     if (encoder.getOpenBlockLength() >= TARGET_BLOCK_BYTES
         && (depth == 0 || encoder.entryCount >= MIN_INDEX_ENTRY_COUNT)) {
       closeBlock(depth);
@@ -114,7 +138,7 @@ public final class ImageWriter {
       levels
           .get(depth)
           .closedBlocks()
-          .add(new ClosedBlock(Bytes.wrap(encoder.lastKey), encoder.closeBlock()));
+          .add(new ClosedBlock(encoder.getLastKey(), encoder.closeBlock()));
     }
   }
 
@@ -133,7 +157,7 @@ public final class ImageWriter {
       addLevel();
     }
     for (int i = 0; i < addresses.size(); i++) {
-      addEntry(depth + 1, level.closedBlocks().get(i).lastKey().array(), addresses.get(i).encode());
+      addEntry(depth + 1, level.closedBlocks().get(i).lastKey(), addresses.get(i).encode());
     }
     level.closedBlocks().clear();
     level.encoder().clearBuffer();

@@ -1,5 +1,7 @@
 package io.sablewire.zonedb.bulk;
 
+import io.sablewire.zonedb.PrimaryConnection;
+import io.sablewire.core.keys.NameList;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.sablewire.core.model.NameKey;
 import io.sablewire.core.model.NameRecords;
@@ -38,7 +40,7 @@ import org.slf4j.LoggerFactory;
 public final class GenerationLoader {
   private static final Logger LOG = LoggerFactory.getLogger(GenerationLoader.class);
   private static final SessionProfile PROFILE =
-      new SessionProfile("import", 4, Duration.ofSeconds(30), Map.of());
+      SessionProfile.createIndexed("import", 4, Duration.ofSeconds(30), Map.of());
 
   /** Small, because another zone's commit may have to wait for one batch to reach a standby. */
   private static final int BATCH_BYTES = 256 << 10;
@@ -55,9 +57,17 @@ public final class GenerationLoader {
       WHERE generation = ? AND state = 'importing'
       """;
 
-  /** Fences a batch against the cleaner, but against no other batch or update. */
+  /**
+   * Fences a batch against the cleaner, but against no other batch or update. Unless the generation
+   * is importing, it divides by zero, which rolls the batch back without another round trip.
+   */
   private static final String SHARE_GENERATION =
-      "SELECT 1 FROM detached_generations WHERE generation = ? AND state = 'importing' FOR KEY SHARE";
+      """
+      SELECT (1 / count(*))::int FROM (SELECT FROM detached_generations
+        WHERE generation = ? AND state = 'importing' FOR KEY SHARE) AS locked
+      """;
+
+  private static final String DIVISION_BY_ZERO = "22012";
 
   /**
    * Adds the counts if each batch has its last key, because a shard that goes back in time loses
@@ -82,18 +92,16 @@ public final class GenerationLoader {
   private final ZoneDatabase database;
   private final int partition;
   private final long generation;
-  private CopyBuffer batch;
-  private Segment.Builder segment = new Segment.Builder();
+  private final SegmentEncoder segment = new SegmentEncoder();
+  private RowBatch batch = new RowBatch();
   private @Nullable FutureTask<?> pendingWrite;
   private long rrsetCount;
   private Totals totals = new Totals();
-  private NameKey batchLastKey = NameKey.APEX;
 
   private GenerationLoader(ZoneDatabase database, int partition, long generation) {
     this.database = database;
     this.partition = partition;
     this.generation = generation;
-    batch = createBatch();
   }
 
   /** Registers an {@code importing} generation; see {@link SegmentStore} for {@code isPacked}. */
@@ -170,28 +178,34 @@ public final class GenerationLoader {
 
   /** Adds a name that has at least one RRset and follows the previous name in key order. */
   public void addName(NameRecords records) throws SQLException, InterruptedException {
-    // First, so that the last batch is never empty, and a retry can tell whether it is committed.
-    if (batch.getByteCount() >= BATCH_BYTES || batch.getRowCount() >= BATCH_ROW_COUNT) {
-      startWrite(false);
-    }
-    rrsetCount += records.rrsets().size();
-    totals.rrsetCount += records.rrsets().size();
-    totals.recordCount += RRset.countRecords(records.rrsets());
-    if (SegmentStore.isPacked(generation)) {
-      if (!segment.hasCapacity(records)) {
-        closeSegment();
+    addNames(NameList.from(List.of(records)));
+  }
+
+  /** Adds names in key order, which follow the previous name. */
+  public void addNames(NameList names) throws SQLException, InterruptedException {
+    for (int i = 0; i < names.getNameCount(); i++) {
+      // First, so that the last batch is never empty, and a retry can tell whether it is committed.
+      if (batch.getByteCount() >= BATCH_BYTES || batch.getRowCount() >= BATCH_ROW_COUNT) {
+        startWrite(false);
       }
-      segment.addName(records);
-    } else {
-      batch.addRRsets(generation, records);
-      batchLastKey = records.name();
+      if (SegmentStore.isPacked(generation)) {
+        if (!segment.hasCapacity(names, i)) {
+          batch.addSegment(segment.closeSegment());
+        }
+        segment.addName(names, i);
+      } else {
+        batch.addRRsets(names.getRecords(i));
+      }
     }
+    rrsetCount += names.getRRsetCount();
+    totals.rrsetCount += names.getRRsetCount();
+    totals.recordCount += names.countRecords();
   }
 
   /** Returns when every added name is committed and counted. */
   public void finishLoad() throws SQLException, InterruptedException {
     if (!segment.isEmpty()) {
-      closeSegment();
+      batch.addSegment(segment.closeSegment());
     }
     if (batch.getRowCount() > 0) {
       startWrite(true);
@@ -212,24 +226,11 @@ public final class GenerationLoader {
     }
   }
 
-  private CopyBuffer createBatch() {
-    return SegmentStore.isPacked(generation)
-        ? CopyBuffer.createForSegments()
-        : CopyBuffer.createForRRsets();
-  }
-
-  private void closeSegment() {
-    Segment closed = segment.build();
-    batch.addSegment(generation, closed);
-    batchLastKey = closed.lastKey();
-    segment = new Segment.Builder();
-  }
-
   private void startWrite(boolean isLast) throws SQLException, InterruptedException {
     awaitWrite();
-    CopyBuffer rows = batch;
-    batch = createBatch();
-    totals.lastKeys.add(batchLastKey);
+    RowBatch rows = batch;
+    batch = new RowBatch();
+    totals.lastKeys.add(rows.getLastKey());
     Totals counted = isLast ? totals : null;
     if (isLast) {
       totals = new Totals();
@@ -240,7 +241,8 @@ public final class GenerationLoader {
               writeBatchWithRetries(rows, counted);
               return rows.getByteCount();
             });
-    Thread.ofVirtual().name("import-copy").start(pendingWrite);
+    // A platform thread inherits this thread's priority.
+    Thread.ofPlatform().daemon().name("import-batch").start(pendingWrite);
   }
 
   private void awaitWrite() throws SQLException, InterruptedException {
@@ -256,73 +258,63 @@ public final class GenerationLoader {
     }
   }
 
-  private void writeBatchWithRetries(CopyBuffer rows, @Nullable Totals counted)
+  private void writeBatchWithRetries(RowBatch rows, @Nullable Totals counted)
       throws SQLException, InterruptedException {
     long deadline = System.nanoTime() + RETRY_TIMEOUT.toNanos();
     Backoff backoff = new Backoff(Duration.ofMillis(50), Duration.ofSeconds(1));
     for (boolean isRetry = false; ; isRetry = true) {
       Shard shard = database.getShardOfPartition(partition);
-      try (Connection connection = shard.getUnconfirmedConnection(PROFILE)) {
-        StandbyPacer.awaitStandbys(connection);
-        if (!beginBatch(shard, connection)) {
-          break;
-        }
-        try {
-          rows.copyRows(connection);
-          if (counted != null) {
-            addCounts(connection, counted);
-          }
-        } catch (SQLException e) {
-          if (!isRetry || !PSQLState.UNIQUE_VIOLATION.getState().equals(e.getSQLState())) {
-            throw e;
-          }
-          // An earlier attempt committed and its reply was lost, perhaps before a standby had it.
-          // A commit of only the heartbeat, on the same server, waits for the standby.
-          connection.rollback();
-          if (!beginBatch(shard, connection)) {
-            break;
-          }
-          new Pipeline().addCommand(UPDATE_STATE, "importing", generation).execute(connection);
-        }
-        connection.commit();
+      try (PrimaryConnection connection = shard.getUnconfirmedConnection(PROFILE)) {
+        writeBatch(shard, connection, rows, counted, isRetry);
         return;
       } catch (SQLException e) {
+        if (DIVISION_BY_ZERO.equals(e.getSQLState())) {
+          throw new SQLTransientException(
+              "The import into generation=%d stalled and has expired".formatted(generation));
+        }
         if (!SqlErrors.isTransient(e) || System.nanoTime() - deadline > 0) {
           throw e;
         }
         backoff.sleep();
       }
     }
-    throw new SQLTransientException(
-        "The import into generation=%d stalled and has expired".formatted(generation));
   }
 
-  /** Returns false, without a transaction, if the generation is no longer importing. */
-  private boolean beginBatch(Shard shard, Connection connection) throws SQLException {
-    connection.setAutoCommit(false);
-    List<Integer> lockedRows = new ArrayList<>();
-    new Pipeline()
-        .addFence(shard, IntStream.of(partition))
-        .addQuery(SHARE_GENERATION, row -> lockedRows.add(row.getInt(1)), generation)
-        .execute(connection);
-    if (lockedRows.isEmpty()) {
-      connection.rollback();
+  /** The transaction is one round trip, so a slow or paused node holds no lock. */
+  private void writeBatch(
+      Shard shard,
+      PrimaryConnection connection,
+      RowBatch rows,
+      @Nullable Totals counted,
+      boolean isRetry)
+      throws SQLException, InterruptedException {
+    Pipeline pipeline =
+        new Pipeline()
+            .addFence(shard, IntStream.of(partition))
+            .addCommand(SHARE_GENERATION, generation);
+    boolean[] isLagging = {false};
+    rows.addInsertions(StandbyPacer.addLagCheck(pipeline, () -> isLagging[0] = true), generation);
+    if (counted != null) {
+      pipeline.addCommand(
+          SegmentStore.isPacked(generation)
+              ? ADD_COUNTS.formatted("name_segments", "last_key")
+              : ADD_COUNTS.formatted("rrsets", "name_key"),
+          counted.rrsetCount,
+          counted.recordCount,
+          generation,
+          Pipeline.toByteArrays(counted.lastKeys, key -> key.bytes().array()));
     }
-    return !lockedRows.isEmpty();
-  }
-
-  private void addCounts(Connection connection, Totals counted) throws SQLException {
-    new Pipeline()
-        // The table may have been empty when it was last analyzed.
-        .addCommand("SET LOCAL enable_seqscan = off")
-        .addCommand(
-            SegmentStore.isPacked(generation)
-                ? ADD_COUNTS.formatted("name_segments", "last_key")
-                : ADD_COUNTS.formatted("rrsets", "name_key"),
-            counted.rrsetCount,
-            counted.recordCount,
-            generation,
-            Pipeline.toByteArrays(counted.lastKeys, key -> key.bytes().array()))
-        .execute(connection);
+    try {
+      pipeline.execute(connection);
+    } catch (SQLException e) {
+      if (!isRetry || !PSQLState.UNIQUE_VIOLATION.getState().equals(e.getSQLState())) {
+        throw e;
+      }
+      // An earlier attempt committed and its reply was lost, perhaps before a standby had it.
+      connection.confirmReads();
+    }
+    if (isLagging[0]) {
+      StandbyPacer.awaitStandbys(connection);
+    }
   }
 }

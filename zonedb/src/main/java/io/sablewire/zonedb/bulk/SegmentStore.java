@@ -1,5 +1,6 @@
 package io.sablewire.zonedb.bulk;
 
+import io.sablewire.core.keys.NameList;
 import static io.sablewire.zonedb.Pipeline.toByteArrays;
 import static io.sablewire.zonedb.Pipeline.toInts;
 import static java.util.Objects.requireNonNull;
@@ -46,6 +47,7 @@ public final class SegmentStore {
   private static final long MAX_SEGMENT_BYTES_PER_QUERY = 4 << 20;
   private static final int MAX_RRSETS_PER_READ = 131_072;
   private static final int TYPICAL_RRSETS_PER_SEGMENT = 64;
+  private static final int TYPICAL_NAME_BYTES = 32;
 
   /** The TID scan returns each segment once. Those that start past the byte limit are null. */
   private static final String FIND_SEGMENTS =
@@ -58,17 +60,22 @@ public final class SegmentStore {
           ORDER BY last_key LIMIT 1) found))
       """;
 
-  /** Returns null in place of the segments that start past the byte limit. */
+  /**
+   * Returns null in place of the segments that start past the limit of bytes or of RRsets. The
+   * first segment's RRsets do not count, because they may precede the range.
+   */
   private static final String SCAN_SEGMENTS =
       """
-      SELECT last_key, CASE WHEN sum(octet_length(names)) OVER (ROWS UNBOUNDED PRECEDING)
-        - octet_length(names) < ? THEN names END
+      SELECT last_key, CASE WHEN sum(octet_length(names)) OVER preceding_rows - octet_length(names) < ?
+        AND sum(rrset_count) OVER preceding_rows - rrset_count - first_value(rrset_count) OVER preceding_rows < ?
+        THEN names END
       FROM (
-        SELECT last_key, names FROM name_segments
+        SELECT last_key, rrset_count, names FROM name_segments
         WHERE generation = ? AND last_key >= ? AND last_key <= coalesce((
           SELECT last_key FROM name_segments WHERE generation = ? AND last_key >= ?
           ORDER BY last_key LIMIT 1), ?)
         ORDER BY last_key LIMIT ?) page
+      WINDOW preceding_rows AS (ROWS UNBOUNDED PRECEDING)
       """;
 
   private static final String FIND_SPLIT_KEY =
@@ -95,19 +102,6 @@ public final class SegmentStore {
   private static final String DELETE_SEGMENTS =
       "DELETE FROM name_segments WHERE generation = ? AND last_key = ANY (?::bytea[])";
 
-  private static final String INSERT_SEGMENTS =
-      """
-      INSERT INTO name_segments
-        (generation, last_key, rrset_count, has_wildcard, has_delegation, has_dname, names)
-      SELECT ?, * FROM unnest(?::bytea[], ?::int[], ?::bool[], ?::bool[], ?::bool[], ?::bytea[])
-      """;
-
-  private static final String INSERT_RRSETS =
-      """
-      INSERT INTO rrsets (generation, name_key, type, ttl, rdata)
-      SELECT ?, * FROM unnest(?::bytea[], ?::int[], ?::int[], ?::bytea[])
-      """;
-
   /** A result row. {@code names} is null if the segment starts past a byte limit. */
   private record SegmentRow(Bytes lastKey, @Nullable Bytes names) {
     List<NameRecords> decodeNames() {
@@ -115,7 +109,7 @@ public final class SegmentStore {
     }
   }
 
-  private record RRsetRow(NameKey name, RRset rrset) {}
+  private record PackedPage(NameList names, Bytes next) {}
 
   private final Connection connection;
 
@@ -139,58 +133,38 @@ public final class SegmentStore {
     for (List<NameKey> slice : Iterables.partition(names, MAX_NAMES_PER_QUERY)) {
       Set<NameKey> selected = Set.copyOf(slice);
       List<Bytes> replacedKeys = new ArrayList<>();
-      List<Segment> remainders = new ArrayList<>();
-      List<RRsetRow> rows = new ArrayList<>();
+      RowBatch rows = new RowBatch();
+      SegmentEncoder remainder = new SegmentEncoder();
       for (SegmentRow segment : findSegments(generation, slice, Long.MAX_VALUE)) {
-        int previousRowCount = rows.size();
-        Segment.Builder remainder = new Segment.Builder();
-        for (NameRecords records : segment.decodeNames()) {
-          if (selected.contains(records.name())) {
-            records.rrsets().forEach(rrset -> rows.add(new RRsetRow(records.name(), rrset)));
+        NameList packed = Segment.decodeList(requireNonNull(segment.names()).array());
+        int previousRowCount = rows.getRowCount();
+        for (int i = 0; i < packed.getNameCount(); i++) {
+          if (selected.contains(packed.getName(i))) {
+            NameRecords records = packed.getRecords(i);
+            totalBytes += records.getRdataBytes();
+            rows.addRRsets(records);
           } else {
-            remainder.addName(records);
+            remainder.addName(packed, i);
           }
         }
-        if (rows.size() > previousRowCount) {
+        if (totalBytes > maxBytes) {
+          throw new ReadLimitException(maxBytes);
+        }
+        if (rows.getRowCount() > previousRowCount) {
           replacedKeys.add(segment.lastKey());
           if (!remainder.isEmpty()) {
-            remainders.add(remainder.build());
+            rows.addSegment(remainder.closeSegment());
           }
         }
+        remainder.clearNames();
       }
-      totalBytes += rows.stream().mapToLong(row -> row.rrset().encodedRdata().length()).sum();
-      if (totalBytes > maxBytes) {
-        throw new ReadLimitException(maxBytes);
-      }
-      if (!rows.isEmpty()) {
-        replaceSegments(generation, replacedKeys, remainders, rows);
+      if (!replacedKeys.isEmpty()) {
+        Pipeline pipeline =
+            new Pipeline()
+                .addCommand(DELETE_SEGMENTS, generation, toByteArrays(replacedKeys, Bytes::array));
+        rows.addInsertions(pipeline, generation).execute(connection);
       }
     }
-  }
-
-  private void replaceSegments(
-      long generation, List<Bytes> replacedKeys, List<Segment> segments, List<RRsetRow> rows)
-      throws SQLException {
-    List<ZoneTraits> traits = segments.stream().map(Segment::traits).toList();
-    new Pipeline()
-        .addCommand(DELETE_SEGMENTS, generation, toByteArrays(replacedKeys, Bytes::array))
-        .addCommand(
-            INSERT_SEGMENTS,
-            generation,
-            toByteArrays(segments, segment -> segment.lastKey().bytes().array()),
-            toInts(segments, Segment::rrsetCount),
-            traits.stream().map(ZoneTraits::hasWildcard).toArray(Boolean[]::new),
-            traits.stream().map(ZoneTraits::hasDelegation).toArray(Boolean[]::new),
-            traits.stream().map(ZoneTraits::hasDname).toArray(Boolean[]::new),
-            toByteArrays(segments, segment -> segment.names().array()))
-        .addCommand(
-            INSERT_RRSETS,
-            generation,
-            toByteArrays(rows, row -> row.name().bytes().array()),
-            toInts(rows, row -> row.rrset().type()),
-            toInts(rows, row -> row.rrset().ttl()),
-            toByteArrays(rows, row -> row.rrset().encodedRdata().array()))
-        .execute(connection);
   }
 
   /**
@@ -263,30 +237,34 @@ public final class SegmentStore {
         parameters);
   }
 
-  /** Reads ranges of any generations. {@code rowReader} reads the same from {@code rrsets}. */
+  /**
+   * Reads ranges of any generations. {@code rowReader} reads the same from {@code rrsets}. Names of
+   * a packed generation are a {@linkplain NameList#asRecords view}.
+   */
   public List<Page> readRanges(
       List<RangeQuery> queries, long maxBytes, Function<List<RangeQuery>, List<Page>> rowReader)
       throws SQLException {
     List<RangeQuery> rowQueries = new ArrayList<>(queries);
-    Map<Integer, Page> packedPages = new HashMap<>();
+    Map<Integer, PackedPage> packedPages = new HashMap<>();
     long remainingBytes = Math.max(1, maxBytes);
     NavigableMap<Bytes, SegmentRow> firstSegments = findFirstSegments(queries, remainingBytes);
     for (int i = 0; i < queries.size(); i++) {
       RangeQuery query = queries.get(i);
       if (isPacked(query.generation())) {
-        Page page =
+        PackedPage page =
             firstSegments == null || remainingBytes <= 0
                 ? null
                 : readFirstName(query.range(), firstSegments);
         page = page == null ? readRange(query, remainingBytes) : page;
-        remainingBytes -= page.names().stream().mapToLong(NameRecords::getRdataBytes).sum();
+        remainingBytes -= page.names().getByteCount();
         packedPages.put(i, page);
         KeyRange covered = new KeyRange(query.range().from(), page.next());
         rowQueries.set(i, new RangeQuery(query.generation(), covered, query.maxRows()));
       }
     }
     List<Page> pages = new ArrayList<>(rowReader.apply(rowQueries));
-    packedPages.forEach((index, page) -> pages.set(index, mergePages(page, pages.get(index))));
+    packedPages.forEach(
+        (index, page) -> pages.set(index, mergePages(page, pages.get(index))));
     return pages;
   }
 
@@ -316,11 +294,11 @@ public final class SegmentStore {
   }
 
   /** Returns null if the first segment of {@code range} does not tell its first packed name. */
-  private static @Nullable Page readFirstName(
+  private static @Nullable PackedPage readFirstName(
       KeyRange range, NavigableMap<Bytes, SegmentRow> segments) {
     Map.Entry<Bytes, SegmentRow> first = segments.ceilingEntry(range.from());
     if (first == null) {
-      return new Page(List.of(), range.to());
+      return new PackedPage(new NameList(0, 0), range.to());
     }
     if (first.getValue().names() == null) {
       return null;
@@ -329,15 +307,15 @@ public final class SegmentStore {
       Bytes name = records.name().bytes();
       if (name.compareTo(range.from()) >= 0) {
         return range.contains(name)
-            ? new Page(List.of(records), name.getSuccessor())
-            : new Page(List.of(), range.to());
+            ? new PackedPage(NameList.from(List.of(records)), name.getSuccessor())
+            : new PackedPage(new NameList(0, 0), range.to());
       }
     }
     return null;
   }
 
   /** Reads the packed names at the start of a range. Progresses if {@code maxBytes} is positive. */
-  private Page readRange(RangeQuery query, long maxBytes) throws SQLException {
+  private PackedPage readRange(RangeQuery query, long maxBytes) throws SQLException {
     KeyRange range = query.range();
     // The first segment may have no name in the range.
     int maxSegments = query.maxRows() / TYPICAL_RRSETS_PER_SEGMENT + 2;
@@ -345,50 +323,57 @@ public final class SegmentStore {
         querySegments(
             SCAN_SEGMENTS,
             maxBytes,
+            (long) query.maxRows(),
             query.generation(),
             range.from().array(),
             query.generation(),
             range.to().array(),
             range.to().array(),
             (long) maxSegments);
-    List<NameRecords> names = new ArrayList<>();
-    int rrsetCount = 0;
+    int expectedCount = Math.min(query.maxRows(), segments.size() * SegmentEncoder.MAX_NAME_COUNT);
+    NameList names = new NameList(expectedCount, TYPICAL_NAME_BYTES * expectedCount);
     Bytes next = range.from();
     for (SegmentRow segment : segments) {
       if (segment.names() == null) {
-        return new Page(names, next);
+        return new PackedPage(names, next);
       }
-      for (NameRecords records : segment.decodeNames()) {
-        if (range.contains(records.name().bytes())) {
-          if (rrsetCount >= Math.max(1, query.maxRows())) {
-            return new Page(names, records.name().bytes());
-          }
-          names.add(records);
-          rrsetCount += records.rrsets().size();
+      boolean isInRange = !names.isEmpty() && range.contains(segment.lastKey());
+      SegmentDecoder decoder = new SegmentDecoder(segment.names().array());
+      while (decoder.readKey()) {
+        if (!isInRange && (decoder.isKeyBefore(range.from()) || !decoder.isKeyBefore(range.to()))) {
+          decoder.skipName();
+        } else if (names.getRRsetCount() >= Math.max(1, query.maxRows())
+            || names.getByteCount() >= maxBytes) {
+          return new PackedPage(names, decoder.getKey());
+        } else {
+          decoder.copyName(names);
         }
       }
       next = segment.lastKey().getSuccessor();
     }
-    return new Page(
+    return new PackedPage(
         names, segments.size() == maxSegments && range.contains(next) ? next : range.to());
   }
 
   /** Merges a page of segments with the page of {@code rrsets} up to {@code packed.next()}. */
-  private static Page mergePages(Page packed, Page rows) {
-    List<NameRecords> names = new ArrayList<>(packed.names().size() + rows.names().size());
-    int rowIndex = 0;
-    for (NameRecords records : packed.names()) {
-      if (records.name().bytes().compareTo(rows.next()) >= 0) {
-        break;
-      }
-      while (rowIndex < rows.names().size()
-          && rows.names().get(rowIndex).name().compareTo(records.name()) < 0) {
-        names.add(rows.names().get(rowIndex++));
-      }
-      names.add(records);
+  private static Page mergePages(PackedPage packed, Page rows) {
+    if (rows.names().isEmpty() && rows.next().equals(packed.next())) {
+      return new Page(packed.names().asRecords(), packed.next());
     }
-    names.addAll(rows.names().subList(rowIndex, rows.names().size()));
-    return new Page(names, rows.next());
+    NameList source = packed.names();
+    NameList names =
+        new NameList(
+            source.getNameCount() + rows.names().size(),
+            source.getByteCount() + TYPICAL_NAME_BYTES * rows.names().size());
+    int index = 0;
+    for (NameRecords records : rows.names()) {
+      int end = source.findCeiling(records.name().bytes());
+      names.addNames(source, index, end);
+      names.addName(records);
+      index = end;
+    }
+    names.addNames(source, index, source.findCeiling(rows.next()));
+    return new Page(names.asRecords(), rows.next());
   }
 
   /** Returns a key about {@code rrsetCount} packed RRsets into the range, or the range's end. */

@@ -1,5 +1,6 @@
 package io.sablewire.zonedb.bulk;
 
+import io.sablewire.zonedb.Pipeline;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -29,6 +30,17 @@ public final class StandbyPacer {
       """;
 
   private StandbyPacer() {}
+
+  /** Adds a query that runs {@code onLag} if the next batch should {@link #awaitStandbys}. */
+  static Pipeline addLagCheck(Pipeline pipeline, Runnable onLag) {
+    return pipeline.addQuery(
+        LAG_QUERY,
+        row -> {
+          if (row.getLong(1) > MAX_LAG_BYTES) {
+            onLag.run();
+          }
+        });
+  }
 
   /**
    * {@code primary} must belong to a pool for bulk work and be in auto-commit mode, in which each
