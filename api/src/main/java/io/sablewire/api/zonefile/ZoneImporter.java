@@ -326,7 +326,7 @@ final class ZoneImporter implements AutoCloseable {
               liveZone,
               differences,
               createQuota(source).andThen(comparedCount::add),
-              createTarget(job, isPacked));
+              createTarget(job, isPacked, differences));
       RangeLoader.Counts counts = load.compareNames();
       if (counts.rrsets().needsConfirmation() && !request.mode().allowsMassDeletion()) {
         throw createMassDeletionError(domain, counts.rrsets());
@@ -359,7 +359,7 @@ final class ZoneImporter implements AutoCloseable {
           null);
     }
 
-    private RangeLoader.Target createTarget(ImportJob job, boolean isPacked) {
+    private RangeLoader.Target createTarget(ImportJob job, boolean isPacked, ZoneDifferences differences) {
       return new RangeLoader.Target() {
         @Override
         public GenerationLoader createLoader() throws SQLException {
@@ -367,7 +367,11 @@ final class ZoneImporter implements AutoCloseable {
         }
 
         @Override
-        public void sealNames(Bytes key) {}
+        public void sealNames(Bytes key) throws SQLException {
+          if (isPacked && jobs.stagesImages() && differences.isOverflowed()) {
+            store.sealNames(job, getGeneration(isPacked), key);
+          }
+        }
       };
     }
 

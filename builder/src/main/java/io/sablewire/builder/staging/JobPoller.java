@@ -56,7 +56,7 @@ final class JobPoller implements Node.Task {
       }
       work.recordJobPoll();
       // Without heartbeats the job commits unstaged, and its zone is held until it can be staged.
-      if (sendsHeartbeats && work.isAdvancing()) {
+      if (sendsHeartbeats && job.isLoaded() && work.isAdvancing()) {
         var _ =
             jobs.recordProgress(job, (double) work.scannedRowCount / Math.max(1, job.rrsetCount()));
       }

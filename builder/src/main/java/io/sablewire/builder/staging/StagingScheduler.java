@@ -1,5 +1,7 @@
 package io.sablewire.builder.staging;
 
+import java.util.concurrent.locks.LockSupport;
+import io.sablewire.core.model.Bytes;
 import com.google.common.base.Ascii;
 import com.google.common.base.Throwables;
 import io.sablewire.builder.BuildScheduler;
@@ -48,8 +50,10 @@ import org.slf4j.LoggerFactory;
 public final class StagingScheduler {
   private static final Logger LOG = LoggerFactory.getLogger(StagingScheduler.class);
   private static final int CONCURRENT_ZONES = 16;
+
+  /** They have a low priority, and mostly wait for the database. */
   private static final int SCAN_THREADS =
-      Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 8);
+      Math.clamp(Runtime.getRuntime().availableProcessors(), 1, 8);
 
   /** Further zones stay listed in the store until there is room. */
   private static final int MAX_ZONES = 20_000;
@@ -57,6 +61,7 @@ public final class StagingScheduler {
   private static final int FAILURES_BEFORE_FLAG = 3;
   private static final int MAX_UPLOAD_FAILURES = 3;
   private static final Duration UPLOAD_RETRY_DELAY = Duration.ofSeconds(2);
+  private static final Duration SEAL_INTERVAL = Duration.ofMillis(100);
   private static final Duration AVAILABILITY_INTERVAL = Duration.ofMillis(20);
 
   private final ZoneDatabase database;
@@ -243,7 +248,8 @@ public final class StagingScheduler {
                 : new ZoneStager.PendingImport(
                     job.generation(),
                     job.startVersion(),
-                    () -> findJob(work).filter(open -> open.id() == job.id()).isPresent()),
+                    from -> awaitSealedKey(work, job, from),
+                    () -> findSameJob(work, job).isPresent()),
             (work.isReconcileIgnored && zone.isDelayed()) || isImageLost(zone),
             rowCount -> {
               work.recordScannedRows(rowCount);
@@ -319,6 +325,27 @@ public final class StagingScheduler {
           .filter(staging::isImageOf)
           .isPresent();
     }
+  }
+
+  /** Ends when the job does, or when its loader sends no heartbeats. */
+  private Optional<Bytes> awaitSealedKey(ZoneWork work, StagingJob job, Bytes from) {
+    while (scheduler.isOwned(work.domain)) {
+      Optional<Bytes> key = findSameJob(work, job).map(StagingJob::sealedKey);
+      if (key.isEmpty() || key.get().compareTo(from) > 0) {
+        return key;
+      }
+      LockSupport.parkNanos(SEAL_INTERVAL.toNanos());
+      if (Thread.currentThread().isInterrupted()) {
+        break;
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** A loading job gets another generation when another request takes it over. */
+  private Optional<StagingJob> findSameJob(ZoneWork work, StagingJob job) {
+    return findJob(work)
+        .filter(open -> open.id() == job.id() && open.generation() == job.generation());
   }
 
   private Optional<StagingJob> findJob(ZoneWork work) {

@@ -1,5 +1,6 @@
 package io.sablewire.core.build;
 
+import io.sablewire.core.model.NameKey;
 import io.sablewire.core.keys.NameList;
 import com.google.common.base.Throwables;
 import io.sablewire.core.keys.ImageKeys;
@@ -46,6 +47,18 @@ public final class ZoneScan {
       Executor executor,
       int parallelism) {}
 
+  /** Tells how much of a generation is stored. An import loads it from the lowest key on. */
+  @FunctionalInterface
+  public interface Seal {
+    Seal COMPLETE = _ -> Optional.of(NameKey.UPPER_BOUND);
+
+    /**
+     * Waits for a key above {@code from}, below which every later snapshot of the primary has all
+     * names. It is {@link NameKey#UPPER_BOUND} once the load has ended, and empty if that has failed.
+     */
+    Optional<Bytes> awaitSealedKey(Bytes from);
+  }
+
   private record Page<T>(ZoneSnapshot.DomainRow row, KeyRange unread, long rowCount, T result) {}
 
   private final Context context;
@@ -85,10 +98,22 @@ public final class ZoneScan {
    * it returns false. Returns whether it took all of them.
    */
   <T> boolean scanNames(
-      BiFunction<KeyRange, NameList, T> converter, Predicate<T> consumer) {
+      Seal seal, BiFunction<KeyRange, NameList, T> converter, Predicate<T> consumer) {
+    for (Bytes from = ImageKeys.NAMES.from(); ImageKeys.NAMES.contains(from); ) {
+      Bytes to = seal.awaitSealedKey(from).orElse(null);
+      if (to == null || !scanRange(new KeyRange(from, to), converter, consumer)) {
+        return false;
+      }
+      from = to;
+    }
+    return true;
+  }
+
+  private <T> boolean scanRange(
+      KeyRange sealed, BiFunction<KeyRange, NameList, T> converter, Predicate<T> consumer) {
     Deque<CompletableFuture<Page<T>>> pending = new ArrayDeque<>();
     Iterator<KeyRange> ranges = Collections.emptyIterator();
-    CompletableFuture<List<KeyRange>> nextRanges = startSplit(ImageKeys.NAMES.from());
+    CompletableFuture<List<KeyRange>> nextRanges = startSplit(sealed);
     try {
       while (!pending.isEmpty() || ranges.hasNext() || nextRanges != null) {
         while (pending.size() < context.parallelism() && (ranges.hasNext() || nextRanges != null)) {
@@ -96,7 +121,7 @@ public final class ZoneScan {
             List<KeyRange> split = nextRanges.join();
             ranges = split.iterator();
             Bytes end = split.getLast().to();
-            nextRanges = ImageKeys.NAMES.contains(end) ? startSplit(end) : null;
+            nextRanges = sealed.contains(end) ? startSplit(new KeyRange(end, sealed.to())) : null;
           }
           pending.addLast(startRead(ranges.next(), converter));
         }
@@ -139,19 +164,19 @@ public final class ZoneScan {
     return isLive ? context.standby() : context.primary();
   }
 
-  private CompletableFuture<List<KeyRange>> startSplit(Bytes from) {
-    return CompletableFuture.supplyAsync(() -> splitRanges(from), context.executor());
+  private CompletableFuture<List<KeyRange>> startSplit(KeyRange range) {
+    return CompletableFuture.supplyAsync(() -> splitRanges(range), context.executor());
   }
 
   /** Cuts the next ranges of about a page. Any cut is correct, and an even one is fast. */
-  private List<KeyRange> splitRanges(Bytes start) {
+  private List<KeyRange> splitRanges(KeyRange range) {
     List<KeyRange> ranges = new ArrayList<>();
     try (ZoneSnapshot snapshot = getPreferredSnapshots().get()) {
       long splitGeneration = selectGeneration(snapshot.readDomain(domain));
-      for (Bytes from = start;
-          ranges.size() < 2 * context.parallelism() && ImageKeys.NAMES.contains(from);
+      for (Bytes from = range.from();
+          ranges.size() < 2 * context.parallelism() && range.contains(from);
           from = ranges.getLast().to()) {
-        KeyRange rest = new KeyRange(from, ImageKeys.NAMES.to());
+        KeyRange rest = new KeyRange(from, range.to());
         ranges.add(new KeyRange(from, snapshot.findSplitKey(splitGeneration, rest, pageRows)));
       }
     }

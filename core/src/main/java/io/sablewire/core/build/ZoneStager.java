@@ -35,10 +35,11 @@ public final class ZoneStager {
    * A detached generation that an import or a rollback is about to make live. Its rows change only
    * at names that the zone's changes after {@code startVersion} list.
    *
-   * @param isOpen reads whether the job is still open, and so has kept the rows from being deleted
+   * @param isOpen reads whether the job is still open with this generation, and so has kept the
+   *     rows from being deleted
    */
   public record PendingImport(
-      long generation, DomainVersion startVersion, BooleanSupplier isOpen) {}
+      long generation, DomainVersion startVersion, ZoneScan.Seal seal, BooleanSupplier isOpen) {}
 
   /**
    * What to work on.
@@ -95,7 +96,7 @@ public final class ZoneStager {
     if (pending != null && !stored.isHeld()) {
       return staging != null && staging.generation() == pending.generation()
           ? Optional.empty()
-          : compileImage(task, context, pending.generation(), pending.startVersion())
+          : compileImage(task, context, pending.generation(), pending.startVersion(), pending.seal())
               .filter(_ -> pending.isOpen().getAsBoolean());
     }
     if (staging != null && !stored.isHeld()) {
@@ -106,7 +107,7 @@ public final class ZoneStager {
     if (shortcut.isPresent() || !(stored.hasOpenWork() || task.needsImage())) {
       return shortcut;
     }
-    return compileImage(task, context, StagedImage.LIVE_GENERATION, state.version());
+    return compileImage(task, context, StagedImage.LIVE_GENERATION, state.version(), ZoneScan.Seal.COMPLETE);
   }
 
   /**
@@ -142,7 +143,7 @@ public final class ZoneStager {
   }
 
   private Optional<ZoneStep> compileImage(
-      Task task, ZoneScan.Context context, long generation, DomainVersion firstVersion) {
+      Task task, ZoneScan.Context context, long generation, DomainVersion firstVersion, ZoneScan.Seal seal) {
     if (!task.progress().test(0)) {
       return Optional.empty();
     }
@@ -158,6 +159,7 @@ public final class ZoneStager {
     try (ImageSink sink = sinks.get()) {
       boolean isComplete =
           scan.scanNames(
+              seal,
               // A list's values are what Compiler.compileName returns.
               (_, names) -> names,
               names -> {
@@ -198,6 +200,7 @@ public final class ZoneStager {
     try {
       boolean isComplete =
           scan.scanNames(
+              ZoneScan.Seal.COMPLETE,
               (range, page) -> findDifferences(task, zone, range, page.asRecords()),
               differences -> {
                 names.addAll(differences);

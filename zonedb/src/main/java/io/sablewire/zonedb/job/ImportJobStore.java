@@ -1,5 +1,6 @@
 package io.sablewire.zonedb.job;
 
+import io.sablewire.core.model.Bytes;
 import static java.util.Objects.requireNonNull;
 
 import io.sablewire.core.model.DomainVersion;
@@ -130,6 +131,12 @@ public final class ImportJobStore {
       SELECT generation FROM job
       """
           .formatted(IS_CLAIMABLE);
+
+  private static final String SEAL_NAMES =
+      """
+      UPDATE detached_generations SET sealed_key = greatest(sealed_key, ?::bytea)
+      WHERE generation = ? AND state = 'importing' RETURNING generation
+      """;
 
   private static final String MARK_LOADED =
       """
@@ -346,6 +353,11 @@ public final class ImportJobStore {
     return updateRows(job, CREATE_GENERATION, runnerId, isPacked ? -1 : 1, job.id(), runnerId)
         .stream()
         .findAny();
+  }
+
+  /** Lets builders compile the names below {@code key}, all of which {@code generation} has. */
+  public void sealNames(ImportJob job, long generation, Bytes key) throws SQLException {
+    var _ = updateRows(job, SEAL_NAMES, key.array(), generation);
   }
 
   /** Claims the job and stores its plan. Returns false if it has ended or has another runner. */

@@ -1,5 +1,8 @@
 package io.sablewire.zonedb.job;
 
+import static java.util.Objects.requireNonNullElse;
+import io.sablewire.core.model.NameKey;
+import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.DnsName;
 import io.sablewire.core.model.DomainVersion;
 import io.sablewire.core.model.Partitions;
@@ -25,9 +28,13 @@ public final class StagingStore {
   private static final String LIST_JOBS =
       """
       SELECT id, domain, zone_id, generation, start_version, start_token, is_staged,
-        (SELECT rrset_count FROM detached_generations WHERE generation = job.generation) AS rrset_count
-      FROM import_jobs AS job
-      WHERE ended_at IS NULL AND needs_image
+        (SELECT rrset_count FROM detached_generations WHERE generation = job.generation) AS rrset_count,
+        loading.sealed_key
+      FROM import_jobs AS job LEFT JOIN LATERAL (
+        SELECT sealed_key FROM detached_generations WHERE generation = job.generation
+          AND job.state = 'loading' AND runner_active_at > now() - interval '10 seconds'
+        OFFSET 0) AS loading ON true
+      WHERE ended_at IS NULL AND (needs_image OR loading.sealed_key IS NOT NULL)
         AND zone_id & 255 = ANY ((SELECT get_owned_partitions())::int[])
       """;
 
@@ -38,11 +45,12 @@ public final class StagingStore {
       """;
 
   /**
-   * An open job whose generation is complete. From now on, a row of the generation changes only at
-   * a name that a change of the zone after {@code startVersion} lists.
+   * An open job whose generation has all names below {@code sealedKey}. From now on, their rows
+   * change only at a name that a change of the zone after {@code startVersion} lists.
    *
    * @param generation for a rollback, one that was live before and may be staged by a later job
    * @param rrsetCount the generation's size without edits, which may be 0; for progress reports
+   * @param sealedKey {@link NameKey#UPPER_BOUND} once the job is loaded
    */
   public record StagingJob(
       long id,
@@ -51,7 +59,12 @@ public final class StagingStore {
       long generation,
       long rrsetCount,
       DomainVersion startVersion,
-      boolean isStaged) {}
+      Bytes sealedKey,
+      boolean isStaged) {
+    public boolean isLoaded() {
+      return sealedKey.equals(NameKey.UPPER_BOUND);
+    }
+  }
 
   private final ZoneDatabase database;
 
@@ -88,6 +101,8 @@ public final class StagingStore {
                       row.getLong("generation"),
                       row.getLong("rrset_count"),
                       new DomainVersion(row.getLong("start_version"), row.getLong("start_token")),
+                      Bytes.wrap(
+                          requireNonNullElse(row.getBytes("sealed_key"), NameKey.UPPER_BOUND.array())),
                       row.getBoolean("is_staged")));
       if (!jobs.isEmpty()) {
         connection.confirmReads();
