@@ -14,6 +14,10 @@
 
   <dependencies>
     <dependency>
+      <groupId>com.github.luben</groupId>
+      <artifactId>zstd-jni</artifactId>
+    </dependency>
+    <dependency>
       <groupId>io.sablewire</groupId>
       <artifactId>sablewire-runtime</artifactId>
       <version>${project.version}</version>

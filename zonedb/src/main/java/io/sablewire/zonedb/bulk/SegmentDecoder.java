@@ -12,7 +12,7 @@ final class SegmentDecoder {
   private int keyLength;
 
   SegmentDecoder(byte[] encoded) {
-    input = encoded;
+    input = SegmentCompression.decompressNames(encoded);
   }
 
   /** Advances to the next name, or returns false at the end. */

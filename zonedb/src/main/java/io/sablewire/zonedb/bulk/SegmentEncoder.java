@@ -12,14 +12,21 @@ final class SegmentEncoder {
   /** Bounds what the first write to a name decodes and encodes again. */
   static final int MAX_NAME_COUNT = 192;
 
-  /** Four such rows fit in a page, and each stays below the TOAST threshold of 2,032 bytes. */
+  /** Of the compressed names and the last key. Four such rows fit in a page, with some slack. */
   private static final int TARGET_BYTES = 1_900;
+
+  /** Bounds the same for large records, unless one name alone is larger. */
+  private static final int MAX_PLAIN_BYTES = 16 << 10;
 
   /** Above what a name's lengths and count add to its bytes in a {@link NameList}. */
   private static final int MAX_HEADER_BYTES = 8;
 
   private byte[] output = new byte[2 * TARGET_BYTES];
   private int length;
+
+  /** The length that would have compressed to the target in the previous segment. */
+  private int targetLength = TARGET_BYTES;
+
   private byte[] lastKey = new byte[64];
   private int lastKeyLength;
   private int nameCount;
@@ -39,7 +46,7 @@ final class SegmentEncoder {
     int keyLength = Math.max(lastKeyLength, names.getValueStart(index) - names.getKeyStart(index));
     return isEmpty()
         || (nameCount < MAX_NAME_COUNT
-            && length + MAX_HEADER_BYTES + nameBytes + keyLength <= TARGET_BYTES);
+            && length + MAX_HEADER_BYTES + nameBytes + keyLength <= targetLength);
   }
 
   void addName(NameList names, int index) {
@@ -73,12 +80,14 @@ final class SegmentEncoder {
 
   /** Returns the names since the last call. */
   Segment closeSegment() {
+    byte[] stored = SegmentCompression.compressNames(output, length);
+    targetLength = (int) Math.min(MAX_PLAIN_BYTES, (long) TARGET_BYTES * length / stored.length);
     Segment segment =
         new Segment(
             new NameKey(Bytes.wrap(Arrays.copyOf(lastKey, lastKeyLength))),
             rrsetCount,
             new ZoneTraits(hasWildcard, hasDelegation, hasDname),
-            Bytes.wrap(Arrays.copyOf(output, length)));
+            Bytes.wrap(stored));
     clearNames();
     return segment;
   }
