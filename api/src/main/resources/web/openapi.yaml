@@ -288,6 +288,21 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Version"}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/imports:
+    get:
+      operationId: listOpenImports
+      summary: List the oldest 100 running imports, rollbacks and reverts of each shard (operator only)
+      responses:
+        "200":
+          description: The jobs, oldest first
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [imports]
+                properties:
+                  imports: {type: array, items: {$ref: "#/components/schemas/ImportJob"}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/zones/{id}/imports:
     parameters:
       - $ref: "#/components/parameters/Id"
@@ -899,9 +914,11 @@ components:
           items: {type: object, properties: {name: {type: string}, reason: {type: string}}}
     ImportJob:
       type: object
-      required: [import_id, state, progress, created_at]
+      required: [import_id, zone_id, zone_name, state, progress, created_at]
       properties:
         import_id: {type: string}
+        zone_id: {type: string}
+        zone_name: {type: string}
         state: {type: string, enum: [staging, committed, cancelled, failed]}
         phase: {type: string, enum: [reading, loading, distributing, committing]}
         progress: {type: number, minimum: 0, maximum: 1}

@@ -23,6 +23,8 @@
  * @typedef {{scope: string, reason: string, from_version: number, to_version: number,
  *   event_count: number, rows_read: number, keys_written: number,
  *   changed_at: string | null, built_at: string | null}} Build
+ * @typedef {{import_id: string, zone_id: string, zone_name: string, phase: string,
+ *   progress: number, created_at: string}} ImportJob
  * @typedef {Node | string} Content
  */
 
@@ -202,6 +204,27 @@ function renderEdges(edges) {
   );
 }
 
+/** @type {(zoneId: string, name: string) => HTMLElement} */
+function createZoneLink(zoneId, name) {
+  const link = createElement("a", "", name);
+  link.setAttribute("href", `#${zoneId}`);
+  return link;
+}
+
+/** @type {() => Promise<HTMLElement[]>} */
+async function loadImports() {
+  /** @type {{imports: ImportJob[]}} */
+  const { imports } = await fetchJson("/v1/imports");
+  const rows = imports.map((job) => [
+    createZoneLink(job.zone_id, job.zone_name),
+    job.import_id,
+    job.phase,
+    ["loading", "distributing"].includes(job.phase) ? createProgress(job.progress) : "",
+    new Date(job.created_at).toLocaleString(),
+  ]);
+  return [createTable(["Zone", "Import", "Phase", "Progress", "Started"], rows, "None.")];
+}
+
 /** @type {() => Promise<HTMLElement[]>} */
 async function loadFlaggedZones() {
   /** @type {ZonePage[]} */
@@ -212,17 +235,13 @@ async function loadFlaggedZones() {
   );
   const rows = pages
     .flatMap((page) => page.zones)
-    .map(({ id, name, account, build }) => {
-      const link = createElement("a", "", name);
-      link.setAttribute("href", `#${id}`);
-      return [
-        link,
-        account,
-        createState(build.state),
-        createProgress(build.progress),
-        build.reason ?? "",
-      ];
-    });
+    .map(({ id, name, account, build }) => [
+      createZoneLink(id, name),
+      account,
+      createState(build.state),
+      createProgress(build.progress),
+      build.reason ?? "",
+    ]);
   const table = createTable(["Zone", "Account", "State", "Progress", "Reason"], rows, "None.");
   return pages.some((page) => page.next_cursor !== null)
     ? [table, createNote("The list is incomplete; page through /v1/zones?build_state= for all.")]
@@ -323,6 +342,7 @@ async function refreshCluster() {
 /** Each runs in its own loop, so that a source that hangs delays no other. */
 const REFRESHERS = [
   refreshCluster,
+  () => refreshSection("imports", loadImports),
   () => refreshSection("flagged-zones", loadFlaggedZones),
   () => refreshSection("builds", loadBuilds),
 ];

@@ -1,5 +1,6 @@
 package io.sablewire.api.zonefile;
 
+import java.util.Comparator;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.common.primitives.Longs;
 import io.sablewire.api.http.ApiException;
@@ -29,6 +30,8 @@ public final class ImportJobRoutes implements RouteGroup {
   @JsonInclude(JsonInclude.Include.NON_NULL)
   private record JobBody(
       String importId,
+      String zoneId,
+      String zoneName,
       String state,
       @Nullable String phase,
       double progress,
@@ -48,6 +51,7 @@ public final class ImportJobRoutes implements RouteGroup {
 
   @Override
   public void registerRoutes(Routes routes) {
+    routes.addBlocking(HttpMethod.GET, "/v1/imports", this::listOpenJobs);
     routes.addBlocking(HttpMethod.GET, LIST_PATH, this::listJobs);
     routes.addBlocking(HttpMethod.GET, JOB_PATH, this::getJob);
     routes.addBlocking(HttpMethod.DELETE, JOB_PATH, this::cancelJob);
@@ -69,6 +73,17 @@ public final class ImportJobRoutes implements RouteGroup {
         .putHeader(
             HttpHeaders.LOCATION, "/v1/zones/%d/imports/%d".formatted(request.getZoneId(), jobId));
     return new ApiResponse(202, Map.of("import_id", Long.toString(jobId)));
+  }
+
+  private ApiResponse listOpenJobs(ApiRequest request) throws SQLException {
+    request.requireOperator("list the imports of all zones");
+    return ApiResponse.ok(
+        Map.of(
+            "imports",
+            store.listOpenJobs().stream()
+                .sorted(Comparator.comparing(ImportJob::createdAt))
+                .map(ImportJobRoutes::createBody)
+                .toList()));
   }
 
   private ApiResponse listJobs(ApiRequest request) throws SQLException {
@@ -124,6 +139,8 @@ public final class ImportJobRoutes implements RouteGroup {
             : null;
     return new JobBody(
         Long.toString(job.id()),
+        Long.toString(job.zoneId()),
+        job.domain().toString(),
         job.isOpen() ? "staging" : Labels.getLabel(job.state()),
         getPhase(job),
         Math.round(job.progress() * 1000) / 1000.0,

@@ -1,6 +1,7 @@
 package io.sablewire.systemtests.api;
 
 import static io.sablewire.systemtests.api.RawClient.formatRRset;
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -15,6 +16,8 @@ import io.sablewire.systemtests.harness.TestCluster;
 import io.sablewire.systemtests.harness.TestShard;
 import io.sablewire.zonedb.ZoneDatabase;
 import java.io.File;
+import java.net.Socket;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -131,6 +134,17 @@ class OperationsPageTest {
         "<img/src=x>.test. .*\n.*\nnames edit_records 1 → 2 1 1 1 \\d+/\\d+/\\d+.* [\\d,]+ ms");
     assertThat(browser.findElements(By.tagName("img"))).isEmpty();
     assertThat(browser.manage().logs().get(LogType.BROWSER).getAll()).isEmpty();
+
+    waitForText("imports", "None");
+    try (Socket upload = new Socket("127.0.0.1", URI.create(operator.url()).getPort())) {
+      String head =
+          "PUT %s/zonefile HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer %s\r\nContent-Length: 9\r\n\r\n";
+      upload
+          .getOutputStream()
+          .write(head.formatted(zone.getPath(), operator.token()).getBytes(US_ASCII));
+      waitForText("imports", "<img/src=x>.test. \\d+ reading");
+    }
+    waitForText("imports", "None");
 
     BlockedImages blocked = new BlockedImages(cluster, "edge-1");
     TestZone oversized = importLargeZone();

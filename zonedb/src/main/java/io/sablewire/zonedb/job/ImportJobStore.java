@@ -298,6 +298,22 @@ public final class ImportJobStore {
         MAX_LIST_SIZE);
   }
 
+  /** Returns the oldest open jobs of each shard. The result is not confirmed by a standby. */
+  public List<ImportJob> listOpenJobs() throws SQLException {
+    List<ImportJob> jobs = new ArrayList<>();
+    for (Shard shard : database.getShards()) {
+      try (Connection connection = shard.getUnconfirmedConnection(PROFILE)) {
+        jobs.addAll(
+            Pipeline.queryRows(
+                connection,
+                SELECT_JOBS + "WHERE ended_at IS NULL AND " + IS_OWNED + " ORDER BY id LIMIT ?",
+                ImportJob::readRow,
+                MAX_LIST_SIZE));
+      }
+    }
+    return jobs;
+  }
+
   /** Returns the plan of a loaded job; empty in every other state. */
   public Optional<String> findPlan(ImportJob job) throws SQLException {
     return queryRows(
