@@ -93,6 +93,7 @@ public final class GenerationLoader {
   private final int partition;
   private final long generation;
   private final SegmentEncoder segment = new SegmentEncoder();
+  private final CommitPacer pacer = new CommitPacer();
   private RowBatch batch = new RowBatch();
   private @Nullable FutureTask<?> pendingWrite;
   private long rrsetCount;
@@ -304,6 +305,7 @@ public final class GenerationLoader {
           generation,
           Pipeline.toByteArrays(counted.lastKeys, key -> key.bytes().array()));
     }
+    long startNanos = System.nanoTime();
     try {
       pipeline.execute(connection);
     } catch (SQLException e) {
@@ -313,6 +315,8 @@ public final class GenerationLoader {
       // An earlier attempt committed and its reply was lost, perhaps before a standby had it.
       connection.confirmReads();
     }
+    // The connection is kept meanwhile, so that no other loader takes its turn.
+    Thread.sleep(pacer.computeDelay(System.nanoTime() - startNanos));
     if (isLagging[0]) {
       StandbyPacer.awaitStandbys(connection);
     }
