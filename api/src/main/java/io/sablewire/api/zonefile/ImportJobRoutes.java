@@ -1,6 +1,5 @@
 package io.sablewire.api.zonefile;
 
-import java.util.Comparator;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.common.primitives.Longs;
 import io.sablewire.api.http.ApiException;
@@ -17,6 +16,7 @@ import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpMethod;
 import java.sql.SQLException;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;

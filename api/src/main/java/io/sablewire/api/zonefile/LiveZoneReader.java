@@ -1,15 +1,14 @@
 package io.sablewire.api.zonefile;
 
-import java.util.stream.IntStream;
-import com.google.common.collect.Iterators;
-import io.sablewire.core.keys.NameList;
 import com.google.common.base.Throwables;
 import com.google.common.collect.AbstractIterator;
+import com.google.common.collect.Iterators;
 import io.sablewire.core.build.ZoneSnapshot;
 import io.sablewire.core.build.ZoneSnapshot.DomainRow;
 import io.sablewire.core.build.ZoneSnapshot.Page;
 import io.sablewire.core.build.ZoneSnapshot.RangeQuery;
 import io.sablewire.core.keys.KeyRange;
+import io.sablewire.core.keys.NameList;
 import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.DnsName;
 import io.sablewire.core.model.NameRecords;
@@ -20,7 +19,6 @@ import io.sablewire.zonedb.ZoneDatabase;
 import io.sablewire.zonedb.snapshot.SnapshotException;
 import io.sablewire.zonedb.snapshot.SnapshotSource;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
@@ -65,9 +63,7 @@ record LiveZoneReader(
   /** Returns the names of {@code range} in key order. */
   Iterator<NameRecords> scanRange(KeyRange range) {
     return Iterators.concat(
-        Iterators.transform(
-            scanPages(range, _ -> {}),
-            page -> page.asRecords().iterator()));
+        Iterators.transform(scanPages(range, _ -> {}), page -> page.asRecords().iterator()));
   }
 
   /** {@code versionListener} gets the domain's version in each page's snapshot, before the page. */

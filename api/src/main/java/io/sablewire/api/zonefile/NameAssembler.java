@@ -1,11 +1,11 @@
 package io.sablewire.api.zonefile;
 
-import io.sablewire.core.keys.NameList;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.Table;
+import io.sablewire.core.keys.NameList;
 import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.DnsName;
 import io.sablewire.core.model.DnssecRules;

@@ -102,7 +102,8 @@ final class ParsedRecord implements Comparable<ParsedRecord> {
   }
 
   boolean isNameBefore(Bytes nameKey) {
-    return Arrays.compareUnsigned(bytes, start, getKeyEnd(), nameKey.array(), 0, nameKey.length()) < 0;
+    return Arrays.compareUnsigned(bytes, start, getKeyEnd(), nameKey.array(), 0, nameKey.length())
+        < 0;
   }
 
   NameKey getName() {

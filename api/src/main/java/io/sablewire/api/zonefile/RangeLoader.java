@@ -106,7 +106,8 @@ final class RangeLoader {
       queue =
           new RangeQueue(
               file.splitKeys(
-                  Math.clamp(fileRecordCount / RECORDS_PER_RANGE, maxThreadCount, MAX_RANGE_COUNT)));
+                  Math.clamp(
+                      fileRecordCount / RECORDS_PER_RANGE, maxThreadCount, MAX_RANGE_COUNT)));
     }
 
     /** Compares all names. From the first difference on, it also loads them. */
@@ -130,7 +131,9 @@ final class RangeLoader {
       KeyRange range = task.range();
       Runnable checkpoint = () -> checkNotCancelled(range);
       RRsetCounter counter =
-          task.needsComparison() ? new RRsetCounter(liveZone, range, differences, checkpoint) : null;
+          task.needsComparison()
+              ? new RRsetCounter(liveZone, range, differences, checkpoint)
+              : null;
       // After the comparison, the import's own report already has the warnings.
       NameAssembler assembler =
           new NameAssembler(

@@ -2,7 +2,6 @@ package io.sablewire.api.zonefile;
 
 import static java.util.Comparator.comparing;
 
-import com.google.common.primitives.Longs;
 import io.sablewire.api.http.ApiException;
 import io.sablewire.api.zonefile.SpillSpace.BlockBuffer;
 import io.sablewire.api.zonefile.SpillSpace.BlockFile;
@@ -86,7 +85,10 @@ final class SpillFile implements AutoCloseable {
                 Math.min(sliceLength, runLength - start),
                 range.skipBytes(offsets[i])));
       }
-      registerRun(new Run(slices, records.getRecord(runLength - 1).getName().bytes()), runLength, maxBlockBytes + maxRecordBytes);
+      registerRun(
+          new Run(slices, records.getRecord(runLength - 1).getName().bytes()),
+          runLength,
+          maxBlockBytes + maxRecordBytes);
       records.clearRecords();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -129,7 +131,10 @@ final class SpillFile implements AutoCloseable {
     Bytes from = Bytes.EMPTY;
     long precedingCount = 0;
     for (RunSlice slice :
-        runs.stream().flatMap(run -> run.slices().stream()).sorted(comparing(RunSlice::firstKey)).toList()) {
+        runs.stream()
+            .flatMap(run -> run.slices().stream())
+            .sorted(comparing(RunSlice::firstKey))
+            .toList()) {
       if (precedingCount * rangeCount >= (ranges.size() + 1) * recordCount
           && !slice.firstKey().equals(from)) {
         ranges.add(new KeyRange(from, slice.firstKey()));

@@ -180,13 +180,15 @@ final class ZoneImporter implements AutoCloseable {
         RangeLoader.Source source = sortFile(spillFile);
         LiveZoneReader liveZone = LiveZoneReader.open(database, domain, target.zoneId());
         RangeLoader.Counts counts =
-            rangeLoader.createLoad(
-                source,
-                report,
-                liveZone,
-                new ZoneDifferences(store, null),
-                request.mode().isDryRun() ? createQuota(source) : _ -> {},
-                null).compareNames();
+            rangeLoader
+                .createLoad(
+                    source,
+                    report,
+                    liveZone,
+                    new ZoneDifferences(store, null),
+                    request.mode().isDryRun() ? createQuota(source) : _ -> {},
+                    null)
+                .compareNames();
         return ImportResult.create(request.mode().isDryRun(), liveZone.minVersion(), counts, report)
             .withVersion(liveZone.minVersion());
       }
@@ -359,7 +361,8 @@ final class ZoneImporter implements AutoCloseable {
           null);
     }
 
-    private RangeLoader.Target createTarget(ImportJob job, boolean isPacked, ZoneDifferences differences) {
+    private RangeLoader.Target createTarget(
+        ImportJob job, boolean isPacked, ZoneDifferences differences) {
       return new RangeLoader.Target() {
         @Override
         public GenerationLoader createLoader() throws SQLException {

@@ -87,6 +87,42 @@ class ImportJobTest {
   }
 
   @Test
+  void showsBuildersTheSealedPartOfALoadingGeneration() throws Exception {
+    ImportJob job =
+        fixture
+            .store
+            .startJob(fixture.zone.id(), RetryGuard.generateRequestId(), null)
+            .orElseThrow()
+            .job();
+    long generation = fixture.store.createGeneration(job, 1, true).orElseThrow();
+    assertThat(fixture.listStagingJobs()).isEmpty();
+
+    fixture.store.sealNames(job, generation, createKey("m").bytes());
+    fixture.store.sealNames(job, generation, createKey("c").bytes());
+    assertThat(fixture.awaitStagingJob().sealedKey()).isEqualTo(createKey("m").bytes());
+
+    fixture.store.claimJob(job, 1);
+    long nextGeneration = fixture.store.createGeneration(job, 1, true).orElseThrow();
+    fixture.store.sealNames(job, generation, createKey("x").bytes());
+    assertThat(fixture.listStagingJobs()).isEmpty();
+
+    fixture.store.sealNames(job, nextGeneration, createKey("a").bytes());
+    fixture.store.markLoaded(job, 1, nextGeneration, true, "{}");
+    assertThat(fixture.awaitStagingJob().isLoaded()).isTrue();
+    assertThat(fixture.store.listOpenJobs()).map(ImportJob::id).containsExactly(job.id());
+  }
+
+  @Test
+  void loadsEveryRangeOfAFileThatDiffersOnlyAtItsEnd() throws Exception {
+    String text = "$GENERATE 1-60000 h$ 60 A 0.0.0.1\n";
+    fixture.importLargeText(text);
+
+    fixture.importText(fixture.target, text + "zz 60 A 0.0.0.2\n");
+
+    assertThat(fixture.readZone()).hasSize(60_001);
+  }
+
+  @Test
   void commitsWithoutAnImageIfNoBuilderReports() throws Exception {
     fixture.options.stagingTimeout = Duration.ofMillis(300);
     fixture.importer = fixture.createImporter(fixture.writes.writer);

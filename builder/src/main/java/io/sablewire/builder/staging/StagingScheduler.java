@@ -1,7 +1,5 @@
 package io.sablewire.builder.staging;
 
-import java.util.concurrent.locks.LockSupport;
-import io.sablewire.core.model.Bytes;
 import com.google.common.base.Ascii;
 import com.google.common.base.Throwables;
 import io.sablewire.builder.BuildScheduler;
@@ -13,6 +11,7 @@ import io.sablewire.core.build.ZoneSnapshot;
 import io.sablewire.core.build.ZoneStager;
 import io.sablewire.core.build.ZoneStep;
 import io.sablewire.core.keys.ImagePointer;
+import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.DnsName;
 import io.sablewire.core.store.DomainState;
 import io.sablewire.core.store.StagedImage;
@@ -38,6 +37,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;

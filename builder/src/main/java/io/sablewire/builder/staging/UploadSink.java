@@ -1,9 +1,8 @@
 package io.sablewire.builder.staging;
 
-import io.sablewire.core.keys.NameList;
 import io.sablewire.core.build.ImageSink;
 import io.sablewire.core.keys.ImageFile;
-import io.sablewire.core.model.Bytes;
+import io.sablewire.core.keys.NameList;
 import io.sablewire.store.ImageUpload;
 import io.sablewire.store.ImageUploader;
 import io.sablewire.store.StoreUnavailableException;

@@ -1,8 +1,7 @@
 package io.sablewire.core.build;
 
-import io.sablewire.core.keys.NameList;
 import io.sablewire.core.keys.ImageFile;
-import io.sablewire.core.model.Bytes;
+import io.sablewire.core.keys.NameList;
 
 /** Receives the names of one image in order. Closing it before {@link #finish} discards them. */
 public interface ImageSink extends AutoCloseable {

@@ -1,15 +1,14 @@
 package io.sablewire.core.build;
 
-import io.sablewire.core.model.NameKey;
-import io.sablewire.core.keys.NameList;
 import com.google.common.base.Throwables;
 import io.sablewire.core.keys.ImageKeys;
 import io.sablewire.core.keys.KeyRange;
+import io.sablewire.core.keys.NameList;
 import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.Change;
 import io.sablewire.core.model.DnsName;
 import io.sablewire.core.model.DomainVersion;
-import io.sablewire.core.model.NameRecords;
+import io.sablewire.core.model.NameKey;
 import io.sablewire.core.model.Zone;
 import io.sablewire.core.store.StagedImage;
 import java.util.ArrayDeque;
@@ -54,7 +53,8 @@ public final class ZoneScan {
 
     /**
      * Waits for a key above {@code from}, below which every later snapshot of the primary has all
-     * names. It is {@link NameKey#UPPER_BOUND} once the load has ended, and empty if that has failed.
+     * names. It is {@link NameKey#UPPER_BOUND} once the load has ended, and empty if that has
+     * failed.
      */
     Optional<Bytes> awaitSealedKey(Bytes from);
   }
@@ -188,8 +188,7 @@ public final class ZoneScan {
     return CompletableFuture.supplyAsync(() -> readPage(range, converter), context.executor());
   }
 
-  private <T> Page<T> readPage(
-      KeyRange range, BiFunction<KeyRange, NameList, T> converter) {
+  private <T> Page<T> readPage(KeyRange range, BiFunction<KeyRange, NameList, T> converter) {
     Page<NameList> page =
         readRows(range, getPreferredSnapshots())
             .or(() -> readRows(range, context.primary()))

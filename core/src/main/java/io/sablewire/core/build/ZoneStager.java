@@ -1,11 +1,9 @@
 package io.sablewire.core.build;
 
-import io.sablewire.core.compile.Compiler;
 import io.sablewire.core.keys.EdgeKeys;
 import io.sablewire.core.keys.ImageKeys;
 import io.sablewire.core.keys.KeyRange;
 import io.sablewire.core.keys.KeyValue;
-import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.DomainVersion;
 import io.sablewire.core.model.NameKey;
 import io.sablewire.core.model.NameRecords;
@@ -96,7 +94,8 @@ public final class ZoneStager {
     if (pending != null && !stored.isHeld()) {
       return staging != null && staging.generation() == pending.generation()
           ? Optional.empty()
-          : compileImage(task, context, pending.generation(), pending.startVersion(), pending.seal())
+          : compileImage(
+                  task, context, pending.generation(), pending.startVersion(), pending.seal())
               .filter(_ -> pending.isOpen().getAsBoolean());
     }
     if (staging != null && !stored.isHeld()) {
@@ -107,7 +106,8 @@ public final class ZoneStager {
     if (shortcut.isPresent() || !(stored.hasOpenWork() || task.needsImage())) {
       return shortcut;
     }
-    return compileImage(task, context, StagedImage.LIVE_GENERATION, state.version(), ZoneScan.Seal.COMPLETE);
+    return compileImage(
+        task, context, StagedImage.LIVE_GENERATION, state.version(), ZoneScan.Seal.COMPLETE);
   }
 
   /**
@@ -143,7 +143,11 @@ public final class ZoneStager {
   }
 
   private Optional<ZoneStep> compileImage(
-      Task task, ZoneScan.Context context, long generation, DomainVersion firstVersion, ZoneScan.Seal seal) {
+      Task task,
+      ZoneScan.Context context,
+      long generation,
+      DomainVersion firstVersion,
+      ZoneScan.Seal seal) {
     if (!task.progress().test(0)) {
       return Optional.empty();
     }

@@ -1,15 +1,15 @@
 package io.sablewire.core.keys;
 
-import java.util.Objects;
-import java.util.RandomAccess;
-import java.util.AbstractList;
 import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.NameKey;
 import io.sablewire.core.model.NameRecords;
 import io.sablewire.core.model.RRset;
+import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
+import java.util.RandomAccess;
 
 /**
  * Names with their RRsets in one array: each name key, and then its {@link NameValue}. Bulk work

@@ -1,18 +1,18 @@
 package io.sablewire.core.simulation;
 
-import io.sablewire.core.model.Bytes;
-import java.util.function.BooleanSupplier;
-import java.util.Optional;
-import java.util.List;
 import io.sablewire.core.build.ZoneStager;
+import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.DnsName;
 import io.sablewire.core.model.DomainVersion;
 import io.sablewire.core.model.NameKey;
 import io.sablewire.core.model.NameRecords;
+import java.util.List;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 
 /** An import or a rollback whose generation is not live yet. */
 final class ModelJob {

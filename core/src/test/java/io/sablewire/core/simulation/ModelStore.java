@@ -1,6 +1,5 @@
 package io.sablewire.core.simulation;
 
-import io.sablewire.core.keys.NameList;
 import io.sablewire.core.build.ImageSink;
 import io.sablewire.core.build.MissingImageException;
 import io.sablewire.core.build.StoreReader;
@@ -10,6 +9,7 @@ import io.sablewire.core.keys.ImageKeys;
 import io.sablewire.core.keys.ImagePointer;
 import io.sablewire.core.keys.KeyRange;
 import io.sablewire.core.keys.KeyValue;
+import io.sablewire.core.keys.NameList;
 import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.DnsName;
 import io.sablewire.core.model.NameKey;

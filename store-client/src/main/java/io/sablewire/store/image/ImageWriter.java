@@ -1,9 +1,9 @@
 package io.sablewire.store.image;
 
-import io.sablewire.core.keys.NameList;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.sablewire.core.keys.ImageFile;
+import io.sablewire.core.keys.NameList;
 import io.sablewire.core.model.Bytes;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;

@@ -1,14 +1,13 @@
 package io.sablewire.zonedb.bulk;
 
-import io.sablewire.zonedb.PrimaryConnection;
-import io.sablewire.core.keys.NameList;
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.sablewire.core.keys.NameList;
 import io.sablewire.core.model.NameKey;
 import io.sablewire.core.model.NameRecords;
 import io.sablewire.core.model.Partitions;
-import io.sablewire.core.model.RRset;
 import io.sablewire.runtime.Backoff;
 import io.sablewire.zonedb.Pipeline;
+import io.sablewire.zonedb.PrimaryConnection;
 import io.sablewire.zonedb.SessionProfile;
 import io.sablewire.zonedb.Shard;
 import io.sablewire.zonedb.SqlErrors;

@@ -13,8 +13,8 @@ import java.util.List;
  *
  * @param names for each name, the length of the prefix shared with the previous key, the length and
  *     bytes of the rest of the key, the RRset count, and for each RRset its type, TTL, and the
- *     length and bytes of {@link RRset#encodedRdata}. Numbers are unsigned LEB128. All of
- *     that may be {@linkplain SegmentCompression compressed}.
+ *     length and bytes of {@link RRset#encodedRdata}. Numbers are unsigned LEB128. All of that may
+ *     be {@linkplain SegmentCompression compressed}.
  */
 public record Segment(NameKey lastKey, int rrsetCount, ZoneTraits traits, Bytes names) {
   public static List<NameRecords> decodeNames(byte[] encoded) {

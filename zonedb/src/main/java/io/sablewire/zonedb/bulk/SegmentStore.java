@@ -1,8 +1,6 @@
 package io.sablewire.zonedb.bulk;
 
-import io.sablewire.core.keys.NameList;
 import static io.sablewire.zonedb.Pipeline.toByteArrays;
-import static io.sablewire.zonedb.Pipeline.toInts;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
@@ -11,10 +9,10 @@ import io.sablewire.core.build.ZoneSnapshot.NameQuery;
 import io.sablewire.core.build.ZoneSnapshot.Page;
 import io.sablewire.core.build.ZoneSnapshot.RangeQuery;
 import io.sablewire.core.keys.KeyRange;
+import io.sablewire.core.keys.NameList;
 import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.NameKey;
 import io.sablewire.core.model.NameRecords;
-import io.sablewire.core.model.RRset;
 import io.sablewire.core.model.ZoneTraits;
 import io.sablewire.zonedb.Pipeline;
 import java.sql.Connection;
@@ -263,8 +261,7 @@ public final class SegmentStore {
       }
     }
     List<Page> pages = new ArrayList<>(rowReader.apply(rowQueries));
-    packedPages.forEach(
-        (index, page) -> pages.set(index, mergePages(page, pages.get(index))));
+    packedPages.forEach((index, page) -> pages.set(index, mergePages(page, pages.get(index))));
     return pages;
   }
 

@@ -1,8 +1,8 @@
 package io.sablewire.zonedb.job;
 
-import io.sablewire.core.model.Bytes;
 import static java.util.Objects.requireNonNull;
 
+import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.DomainVersion;
 import io.sablewire.core.model.Partitions;
 import io.sablewire.core.model.ZoneSettings;

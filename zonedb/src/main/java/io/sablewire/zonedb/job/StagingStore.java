@@ -1,10 +1,11 @@
 package io.sablewire.zonedb.job;
 
 import static java.util.Objects.requireNonNullElse;
-import io.sablewire.core.model.NameKey;
+
 import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.DnsName;
 import io.sablewire.core.model.DomainVersion;
+import io.sablewire.core.model.NameKey;
 import io.sablewire.core.model.Partitions;
 import io.sablewire.zonedb.Pipeline;
 import io.sablewire.zonedb.PrimaryConnection;
@@ -102,7 +103,8 @@ public final class StagingStore {
                       row.getLong("rrset_count"),
                       new DomainVersion(row.getLong("start_version"), row.getLong("start_token")),
                       Bytes.wrap(
-                          requireNonNullElse(row.getBytes("sealed_key"), NameKey.UPPER_BOUND.array())),
+                          requireNonNullElse(
+                              row.getBytes("sealed_key"), NameKey.UPPER_BOUND.array())),
                       row.getBoolean("is_staged")));
       if (!jobs.isEmpty()) {
         connection.confirmReads();
