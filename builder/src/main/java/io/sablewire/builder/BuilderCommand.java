@@ -124,7 +124,15 @@ public final class BuilderCommand implements Callable<Integer> {
         new HintListener(scheduler, builder.getReplicatedVersions(), metrics));
     staging.startThreads(node);
     Auditor.startThreads(
-        node, database, client, store::readLatest, log, scheduler, metrics, auditOptions);
+        node,
+        database,
+        client,
+        store::readLatest,
+        new BatchBuilder(options.getPlanner(), options.getLimits(), store::readLatest, ids),
+        log,
+        scheduler,
+        metrics,
+        auditOptions);
     node.startThread("open-work", new OpenWorkPoller(client, log, scheduler, staging, metrics));
     kafkaOptions.startLinkMonitor(node);
     WarmUp warmUp = new WarmUp(kafkaOptions, name, database, pools.getFirst(), log);

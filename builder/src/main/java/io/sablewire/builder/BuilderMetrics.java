@@ -74,6 +74,12 @@ public final class BuilderMetrics {
     confirmStage = stages.getStage("confirm");
   }
 
+  public long getEventCount() {
+    return events.collect().getDataPoints().stream()
+        .mapToLong(point -> (long) point.getValue())
+        .sum();
+  }
+
   public Counter createCounter(String name, String help, String... labelNames) {
     return registerCounter(registry, name, help, labelNames);
   }

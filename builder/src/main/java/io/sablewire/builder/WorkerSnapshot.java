@@ -5,11 +5,11 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Holds the one snapshot that a worker has open, until its batches are appended. */
-final class WorkerSnapshot implements AutoCloseable {
+public final class WorkerSnapshot implements AutoCloseable {
   private @Nullable ZoneSnapshot current;
 
   /** Closes the current snapshot first, because the pool has one connection for each worker. */
-  ZoneSnapshot openSnapshot(Supplier<? extends ZoneSnapshot> source) {
+  public ZoneSnapshot openSnapshot(Supplier<? extends ZoneSnapshot> source) {
     close();
     current = source.get();
     return current;

@@ -32,9 +32,9 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Samples every machine and a few metrics of the API and edge nodes throughout a run, and runs the
- * echo and the query load. All samples are kept here, so a lost machine loses none. Without probes,
- * only a cluster on this machine has samples of machines, an echo and a query load.
+ * Samples every machine and a few metrics of Sablewire's nodes throughout a run, and runs the echo
+ * and the query load. All samples are kept here, so a lost machine loses none. Without probes, only
+ * a cluster on this machine has samples of machines, an echo and a query load.
  */
 public final class ClusterMonitor implements AutoCloseable {
   /** The path at which a probe serves its {@link HostCounters}. */
@@ -68,7 +68,7 @@ public final class ClusterMonitor implements AutoCloseable {
     client = cluster.createHttpClientBuilder().version(HttpClient.Version.HTTP_1_1).build();
     cluster.nodes().forEach(entry -> addNode(cluster, entry));
     for (MonitoredNode node : nodes) {
-      if (node.entry().role() == Role.EDGE || node.entry().role() == Role.API) {
+      if (node.entry().role().isApplication()) {
         startSampler(() -> scrapeMetrics(node));
       }
     }

@@ -23,10 +23,17 @@ public record MonitoredNode(
   public static final String LAG_SECONDS = "sablewire_edge_lag_seconds";
   public static final String TREE_DEPTH = "sablewire_edge_tree_depth";
   public static final String SAVED_CHANGES = "sablewire_write_changes_total";
+  public static final String BACKFILLED_DOMAINS = "sablewire_backfill_domains_total";
   public static final String FAILED_SCRAPES = "failed_scrapes";
 
   static final List<String> METRIC_NAMES =
-      List.of(IMAGE_BYTES_RECEIVED, IMAGE_BYTES_SENT, LAG_SECONDS, TREE_DEPTH, SAVED_CHANGES);
+      List.of(
+          IMAGE_BYTES_RECEIVED,
+          IMAGE_BYTES_SENT,
+          LAG_SECONDS,
+          TREE_DEPTH,
+          SAVED_CHANGES,
+          BACKFILLED_DOMAINS);
 
   public String formatName() {
     return "%s (%s)".formatted(entry.name(), machine.host);

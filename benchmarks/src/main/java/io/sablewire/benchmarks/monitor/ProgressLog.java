@@ -25,6 +25,7 @@ public final class ProgressLog implements AutoCloseable {
   private record Lag(MonitoredNode node, double seconds) {}
 
   private final List<MonitoredNode> edgeNodes;
+  private final List<MonitoredNode> builders;
   private final List<LoadDriver> drivers;
   private final Consumer<String> log;
   private final Thread thread;
@@ -32,6 +33,7 @@ public final class ProgressLog implements AutoCloseable {
   /** {@code drivers} must be a thread-safe list. */
   public ProgressLog(ClusterMonitor monitor, List<LoadDriver> drivers, Consumer<String> log) {
     edgeNodes = monitor.listNodes(Role.EDGE);
+    builders = monitor.listNodes(Role.BUILDER);
     this.drivers = drivers;
     this.log = log;
     thread = Thread.ofPlatform().daemon().name("progress").unstarted(this::logPeriodically);
@@ -44,7 +46,9 @@ public final class ProgressLog implements AutoCloseable {
         Thread.sleep(INTERVAL);
         logLaggingNodes(Window.since(System.nanoTime() - INTERVAL.toNanos()));
         if (count % 3 == 0) {
-          logLatency(Window.since(System.nanoTime() - 3 * INTERVAL.toNanos()));
+          Window window = Window.since(System.nanoTime() - 3 * INTERVAL.toNanos());
+          logLatency(window);
+          logBackfill(window);
         }
       }
     } catch (InterruptedException _) {
@@ -68,6 +72,24 @@ public final class ProgressLog implements AutoCloseable {
               summary.p50Ms(),
               summary.p99Ms(),
               drivers.stream().mapToInt(LoadDriver::getOutstandingCount).sum()));
+    }
+  }
+
+  private void logBackfill(Window window) {
+    List<Long> rates =
+        builders.stream()
+            .map(node -> node.metrics().getRate(MonitoredNode.BACKFILLED_DOMAINS, window))
+            .map(Math::round)
+            .toList();
+    if (rates.stream().anyMatch(rate -> rate > 0)) {
+      log.accept(
+          "backfill: domains=%.0f, per second on each builder: %s"
+              .formatted(
+                  builders.stream()
+                      .mapToDouble(
+                          node -> node.metrics().getLastValue(MonitoredNode.BACKFILLED_DOMAINS))
+                      .sum(),
+                  rates));
     }
   }
 

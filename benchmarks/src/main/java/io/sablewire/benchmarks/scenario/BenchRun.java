@@ -39,6 +39,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
@@ -59,6 +62,7 @@ public final class BenchRun implements AutoCloseable {
   final Findings findings;
   private final PrintWriter log;
   private final List<LoadDriver> drivers = new CopyOnWriteArrayList<>();
+  private final List<Map.Entry<String, Window>> endedPhases = new CopyOnWriteArrayList<>();
   private final long createdNanos = System.nanoTime();
   private volatile long measurementStartNanos;
   // Whether a measurement has started whose tables are not in the report yet.
@@ -101,10 +105,40 @@ public final class BenchRun implements AutoCloseable {
   void seedDataset() throws IOException, InterruptedException {
     logProgress("seeding %d zones", dataset.zoneCount());
     long startNanos = System.nanoTime();
-    target.seedDataset();
+    if (target instanceof SablewireTarget sablewire) {
+      try (ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor()) {
+        var _ =
+            timer.scheduleAtFixedRate(
+                () -> logProgress("zones in the database: %d", sablewire.countSeededZones()),
+                15,
+                15,
+                TimeUnit.SECONDS);
+        sablewire.seedDataset(
+            () -> {
+              timer.shutdown();
+              endPhase("copy and fill");
+            });
+      }
+    } else {
+      target.seedDataset();
+    }
+    endPhase("fill");
     logProgress("waiting until the zones are served");
     waitUntilDatasetServed();
     report.addMetric("seeding_s", Window.since(startNanos).getSeconds());
+  }
+
+  /** During a measurement, gives the time since the previous phase its own rows in the tables. */
+  void endPhase(String name) {
+    if (isMeasuring.get()) {
+      Window phase =
+          Window.since(
+              endedPhases.isEmpty()
+                  ? measurementStartNanos
+                  : endedPhases.getLast().getValue().endNanos());
+      endedPhases.add(Map.entry("%s, %.0f s".formatted(name, phase.getSeconds()), phase));
+      markEvent("ended: " + name);
+    }
   }
 
   void waitUntilDatasetServed() throws IOException {
@@ -242,6 +276,7 @@ public final class BenchRun implements AutoCloseable {
         drivers.stream().flatMap(driver -> driver.getStreams().stream()).toList();
     new EditTables(stopped, streams, window).addTo(report, options.subtractsNetworkDelay);
     Map<String, Window> phases = new LinkedHashMap<>(Map.of("whole window", window));
+    endedPhases.forEach(phase -> phases.put(phase.getKey(), phase.getValue()));
     Window steadyPeriod = window;
     TimedRewrite rewrite = reportedRewrite;
     if (rewrite != null) {

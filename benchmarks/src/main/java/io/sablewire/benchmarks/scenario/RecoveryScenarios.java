@@ -41,6 +41,7 @@ final class RecoveryScenarios {
     run.seedDataset();
     if (run.options.recordCount != null) {
       LargeZone.load(run, LargeZone.defineGiant(run));
+      run.endPhase("import");
     }
     run.endMeasurement();
   }

@@ -21,7 +21,7 @@ public final class AdminEndpoints {
     this.cluster = cluster;
   }
 
-  /** Requests a backfill pass from each builder that runs none, and blocks until all have ended. */
+  /** Requests a backfill pass from each builder, and blocks until all have ended. */
   public void backfillStore() throws InterruptedException {
     List<NodeEntry> builders = cluster.findNodes(Role.BUILDER);
     for (NodeEntry builder : builders) {
@@ -29,10 +29,8 @@ public final class AdminEndpoints {
         // A builder serves its metrics before it has registered the backfill route.
         ApiRequest readiness = ApiRequest.get("/ready");
         adminClient.send(readiness).join().requireSuccess(readiness);
-        if (!isBackfillRunning(adminClient)) {
-          ApiRequest request = new ApiRequest("POST", "/v1/backfill", null);
-          adminClient.send(request).join().requireSuccess(request);
-        }
+        ApiRequest request = new ApiRequest("POST", "/v1/backfill", null);
+        adminClient.send(request).join().requireSuccess(request);
       }
     }
     for (NodeEntry builder : builders) {

@@ -85,19 +85,23 @@ public final class SablewireTarget implements Target {
 
   @Override
   public void seedDataset() throws IOException, InterruptedException {
+    seedDataset(() -> {});
+  }
+
+  /** {@code copyListener} runs once a large data set is in the database, before it is served. */
+  public void seedDataset(Runnable copyListener) throws IOException, InterruptedException {
     dataset
         .streamZones()
         .limit(Dataset.ACCOUNT_COUNT)
         .forEach(zone -> updateWriters.addAccount(zone.account()));
-    if (dataset.streamZones().parallel().allMatch(zoneIds::containsZone)) {
+    if (countSeededZones() == dataset.zoneCount()) {
       return;
     }
     if (dataset.zoneCount() <= MAX_API_SEEDED_ZONES) {
       new ApiSeeder(client, zoneIds).seedZones(dataset);
     } else {
       copyDatasetToDatabase();
-      // The first call may only join a pass that began during the copy, and so missed zones.
-      getAdminEndpoints().backfillStore();
+      copyListener.run();
       getAdminEndpoints().backfillStore();
     }
   }
@@ -168,6 +172,11 @@ public final class SablewireTarget implements Target {
 
   public AdminEndpoints getAdminEndpoints() {
     return new AdminEndpoints(cluster);
+  }
+
+  /** Returns how many of the small zones exist or are being created. */
+  public long countSeededZones() {
+    return zoneIds.countSmallZones();
   }
 
   public String getZoneId(SeededZone zone) {

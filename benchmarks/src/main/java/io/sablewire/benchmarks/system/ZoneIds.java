@@ -5,6 +5,7 @@ import io.sablewire.benchmarks.data.SeededZone;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.stream.IntStream;
 
 /** The ids of one data set's zones, at 8 bytes for each small zone. Thread-safe. */
 final class ZoneIds {
@@ -24,6 +25,10 @@ final class ZoneIds {
     } else {
       additionalZoneIds.put(domain, id);
     }
+  }
+
+  long countSmallZones() {
+    return IntStream.range(0, smallZoneIds.length()).filter(i -> smallZoneIds.get(i) != 0).count();
   }
 
   boolean containsZone(SeededZone zone) {

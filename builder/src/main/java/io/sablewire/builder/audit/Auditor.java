@@ -8,6 +8,7 @@ import io.sablewire.core.audit.AuditListener;
 import io.sablewire.core.audit.Difference;
 import io.sablewire.core.audit.FullRebuild;
 import io.sablewire.core.audit.RangeComparer;
+import io.sablewire.core.build.BatchBuilder;
 import io.sablewire.core.build.StoreReader;
 import io.sablewire.core.keys.ImageKeys;
 import io.sablewire.core.model.DnsName;
@@ -91,6 +92,7 @@ public final class Auditor implements Node.Task, AuditListener {
       ZoneDatabase database,
       StoreClient store,
       StoreReader monotonicStore,
+      BatchBuilder batchBuilder,
       EdgeLogWriter log,
       BuildScheduler scheduler,
       BuilderMetrics metrics,
@@ -99,8 +101,20 @@ public final class Auditor implements Node.Task, AuditListener {
     DatabaseScan scan = new DatabaseScan(database, snapshots, snapshots::openPreferringStandby);
     // A standby's listing could lack a saved domain, whose partition would then count as filled.
     DatabaseScan primaryScan = new DatabaseScan(database, snapshots, snapshots::openOnPrimary);
+    StoreFill fill = new StoreFill(monotonicStore, log);
+    Counter builtDomains =
+        metrics.createCounter(
+            "sablewire_backfill_domains_total", "Domains that the backfill built.");
+    Prefill prefill =
+        new Prefill(
+            scan,
+            store,
+            monotonicStore,
+            new FirstBuilder(batchBuilder),
+            new FillAppender(fill, store::getLoad, metrics::getEventCount),
+            builtDomains::inc);
     Backfill backfill =
-        new Backfill(primaryScan, store, new StoreFill(monotonicStore, log), scheduler, metrics);
+        new Backfill(primaryScan, store, fill, prefill, scheduler, builtDomains, metrics);
     node.getAdminRouter()
         .post("/v1/backfill")
         .handler(node.createOperatorTokenCheck())

@@ -1,6 +1,7 @@
 package io.sablewire.builder.audit;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
 import com.google.common.util.concurrent.UncheckedExecutionException;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.sablewire.builder.BuildScheduler;
@@ -17,6 +18,7 @@ import io.sablewire.zonedb.snapshot.PostgresSnapshot.ListedDomain;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -30,20 +32,27 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiPredicate;
+import java.util.function.Predicate;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Builds the owned domains that the store lacks or holds at another version, as fast as the store
  * accepts them. A pass starts on request, while an owned partition of a new store is unfilled, or
- * when a random sample finds domains that stay absent.
+ * when a random sample finds domains that stay absent. A pass that finds many stale domains starts
+ * again after a {@link Prefill}.
  */
 final class Backfill implements Node.Task {
   private static final Logger LOG = LoggerFactory.getLogger(Backfill.class);
   private static final Duration SAMPLE_INTERVAL = Duration.ofSeconds(2);
   private static final Duration FILL_INTERVAL = Duration.ofMillis(200);
+  private static final Duration PREFILL_INTERVAL = Duration.ofSeconds(1);
+  private static final int CONCURRENT_PAGE_READS = 3;
   private static final int SAMPLE_DOMAINS = 64;
   private static final int PAGE_DOMAINS = 2048;
 
@@ -56,6 +65,7 @@ final class Backfill implements Node.Task {
   private final DatabaseScan scan;
   private final StoreClient store;
   private final StoreFill fill;
+  private final Prefill prefill;
   private final BuildScheduler scheduler;
   private final BulkPacer pacer;
   private final Counter builtDomains;
@@ -68,16 +78,17 @@ final class Backfill implements Node.Task {
       DatabaseScan scan,
       StoreClient store,
       StoreFill fill,
+      Prefill prefill,
       BuildScheduler scheduler,
+      Counter builtDomains,
       BuilderMetrics metrics) {
     this.fill = fill;
     this.scan = scan;
     this.store = store;
     this.scheduler = scheduler;
     pacer = new BulkPacer(store::getLoad);
-    builtDomains =
-        metrics.createCounter(
-            "sablewire_backfill_domains_total", "Domains that the backfill built.");
+    this.prefill = prefill;
+    this.builtDomains = builtDomains;
     metrics.registerGauge(
         "sablewire_backfill_running",
         "1 while a backfill pass runs or is requested.",
@@ -177,18 +188,57 @@ final class Backfill implements Node.Task {
         .toList();
   }
 
+  /**
+   * Repeats the prefill while it finds work, as when the database is still being loaded. Returns
+   * whether it found any.
+   */
+  private boolean runPrefill() throws InterruptedException {
+    boolean hasBuiltRuns = false;
+    while (prefill.fillShards(listOwnedShards(), fill.readProgress(), /* isOwner= */ true)
+        >= FirstBuilder.PAGE_DOMAINS) {
+      hasBuiltRuns = true;
+      Thread.sleep(PREFILL_INTERVAL);
+    }
+    // The other builders probably had as much to do, and may be slower.
+    if (hasBuiltRuns) {
+      List<Shard> otherShards = new ArrayList<>(scan.getDatabase().getShards());
+      otherShards.removeAll(listOwnedShards());
+      var _ = prefill.fillShards(otherShards, fill.readProgress(), /* isOwner= */ false);
+    }
+    return hasBuiltRuns;
+  }
+
   private void runPass() throws InterruptedException {
     isRunning = true;
+    boolean prefersPrefill = true;
+    while (!tryRunPass(prefersPrefill)) {
+      prefersPrefill = runPrefill();
+    }
+  }
+
+  /** Returns false if {@code prefersPrefill} and the pass has stopped at many stale domains. */
+  private boolean tryRunPass(boolean prefersPrefill) throws InterruptedException {
+    // The listing starts after every request so far.
+    requests.clear();
     List<Integer> partitions = scheduler.listOwnedLogicalPartitions();
     long mapVersion = scan.getDatabase().getPartitionMap().getVersion();
     completePartitions.clear();
     completePartitions.addAll(partitions);
     LOG.info("Starting a backfill of partition_count={}", partitions.size());
     Semaphore permits = new Semaphore(MAX_QUEUED_BUILDS, true);
+    AtomicBoolean isStopped = new AtomicBoolean();
+    Predicate<List<ListedDomain>> stopsPass =
+        stale -> {
+          if (prefersPrefill && stale.size() >= FirstBuilder.PAGE_DOMAINS) {
+            isStopped.set(true);
+          }
+          return isStopped.get();
+        };
     // Listing a page takes three round trips, and each shard has its own workers.
     List<Callable<Boolean>> tasks =
         Lists.transform(
-            scan.getDatabase().getShards(), shard -> () -> buildShard(shard, partitions, permits));
+            scan.getDatabase().getShards(),
+            shard -> () -> buildShard(shard, partitions, permits, stopsPass));
     try (ExecutorService executor =
         Executors.newThreadPerTaskExecutor(Thread.ofPlatform().name("backfill-", 0).factory())) {
       for (Future<Boolean> result : executor.invokeAll(tasks)) {
@@ -198,6 +248,9 @@ final class Backfill implements Node.Task {
       throw new UncheckedExecutionException(e.getCause());
     }
     permits.acquire(MAX_QUEUED_BUILDS);
+    if (isStopped.get()) {
+      return false;
+    }
     LOG.info("Finished the backfill of partition_count={}", partitions.size());
     if (mapVersion != scan.getDatabase().getPartitionMap().getVersion()) {
       // The listings of both shards can miss a partition that moved between them.
@@ -206,27 +259,41 @@ final class Backfill implements Node.Task {
     } else if (!partitions.containsAll(scheduler.listOwnedLogicalPartitions())) {
       requestPass();
     }
+    return true;
   }
 
-  private boolean buildShard(Shard shard, List<Integer> partitions, Semaphore permits)
+  private boolean buildShard(
+      Shard shard,
+      List<Integer> partitions,
+      Semaphore permits,
+      Predicate<List<ListedDomain>> stopsPass)
       throws InterruptedException {
     List<Integer> listed =
         scan.getDatabase().getPartitionMap().listPartitions(shard.getIndex()).stream()
             .filter(partitions::contains)
             .toList();
-    for (List<ListedDomain> page : scan.listDomains(shard, listed, PAGE_DOMAINS)) {
-      buildPage(page, permits);
+    // The store reads of some pages overlap the listing of the next.
+    try (Stream<List<ListedDomain>> stalePages =
+        Streams.stream(scan.listDomains(shard, listed, PAGE_DOMAINS))
+            .gather(Gatherers.mapConcurrent(CONCURRENT_PAGE_READS, this::selectStale))
+            .takeWhile(stopsPass.negate())) {
+      for (Iterator<List<ListedDomain>> pages = stalePages.iterator(); pages.hasNext(); ) {
+        buildDomains(pages.next(), permits);
+      }
     }
     return true;
   }
 
-  private void buildPage(List<ListedDomain> page, Semaphore permits) throws InterruptedException {
-    List<ListedDomain> stale =
-        selectOwned(
-            page,
-            (domain, state) ->
-                state.failure() == null
-                    && (state.version().number() != domain.version() || isWithheld(state)));
+  private List<ListedDomain> selectStale(List<ListedDomain> page) {
+    return selectOwned(
+        page,
+        (domain, state) ->
+            state.failure() == null
+                && (state.version().number() != domain.version() || isWithheld(state)));
+  }
+
+  private void buildDomains(List<ListedDomain> stale, Semaphore permits)
+      throws InterruptedException {
     pacer.acquireKeys(TYPICAL_DOMAIN_KEYS * stale.size());
     permits.acquire(stale.size());
     for (ListedDomain domain : stale) {
