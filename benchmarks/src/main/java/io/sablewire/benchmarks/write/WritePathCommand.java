@@ -13,6 +13,7 @@ import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
 import io.prometheus.metrics.model.snapshots.MetricSnapshot;
 import io.sablewire.api.overload.OverloadPolicy;
 import io.sablewire.api.write.GroupCommitWriter;
+import io.sablewire.api.write.RetryGuard;
 import io.sablewire.api.write.WriteRequest;
 import io.sablewire.api.write.WriteResult;
 import io.sablewire.api.write.ZoneTarget;
@@ -49,7 +50,6 @@ import picocli.CommandLine.Option;
     mixinStandardHelpOptions = true,
     showDefaultValues = true)
 public final class WritePathCommand implements Callable<Integer> {
-  private static final int NAMES_PER_ZONE = 1000;
   private static final int WARM_UP_RATE = 20_000;
 
   @Option(names = "--dir", description = "The cluster directory.")
@@ -66,6 +66,9 @@ public final class WritePathCommand implements Callable<Integer> {
 
   @Option(names = "--zones", description = "Zones to create, chosen with Zipf frequencies.")
   private int zoneCount = 50_000;
+
+  @Option(names = "--names", description = "Names in each zone among which an edit chooses.")
+  private int nameCount = 1000;
 
   @Option(names = "--writers", description = "Writers, each like one API node, used round robin.")
   private int writerCount = 2;
@@ -168,10 +171,11 @@ public final class WritePathCommand implements Callable<Integer> {
 
   private WriteRequest createEdit() {
     Zone zone = zones.get((int) Randomness.sampleZipf(random, zoneCount));
-    NameKey label = DnsName.parse("n" + random.nextInt(NAMES_PER_ZONE)).key();
+    NameKey label = DnsName.parse("n" + random.nextInt(nameCount)).key();
     RRset rrset = new RRset(Type.A, 60, List.of(Bytes.wrap(Ints.toByteArray(random.nextInt()))));
     return new WriteRequest.PatchRRsets(
-        new ZoneTarget(zone.id(), null),
+        new ZoneTarget(zone.id(), null)
+.withGuard(new RetryGuard(RetryGuard.generateRequestId(), RetryGuard.NO_DEADLINE)),
         List.of(new WriteRequest.RRsetPatch(zone.domain().resolve(label), Type.A, rrset)));
   }
 
