@@ -2,7 +2,7 @@ package io.sablewire.api.history;
 
 import com.google.common.collect.Collections2;
 import io.sablewire.api.http.ApiException;
-import io.sablewire.api.write.RevertStep.StaleException;
+import io.sablewire.api.write.RevertOperation.StaleException;
 import io.sablewire.core.model.Zone;
 import io.sablewire.zonedb.ZoneDatabase;
 import io.sablewire.zonedb.history.HistoryKind;

@@ -6,8 +6,8 @@ import com.google.common.base.Throwables;
 import com.google.common.collect.Lists;
 import io.sablewire.api.http.ApiException;
 import io.sablewire.api.routes.ZoneAccess;
-import io.sablewire.api.write.RevertStep;
-import io.sablewire.api.write.RevertStep.StaleException;
+import io.sablewire.api.write.RevertOperation;
+import io.sablewire.api.write.RevertOperation.StaleException;
 import io.sablewire.api.write.WriteException;
 import io.sablewire.api.write.WriteRequest;
 import io.sablewire.api.write.WriteRequest.Revert;
@@ -183,7 +183,7 @@ public final class ZoneReverter {
       throws SQLException {
     ChangeCounts counts = differences.counts();
     if (MassDeletions.needsConfirmation(counts, resultCount)) {
-      throw RevertStep.createMassDeletionError(zone.domain(), counts, resultCount);
+      throw RevertOperation.createMassDeletionError(zone.domain(), counts, resultCount);
     }
     RevertPlan recent =
         RevertPlan.readPlan(

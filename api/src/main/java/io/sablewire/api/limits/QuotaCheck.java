@@ -31,7 +31,7 @@ public final class QuotaCheck implements AutoCloseable {
       if (usage != null
           && !readStarts.containsKey(usage)
           && (QuotaTracker.isNearQuota(request, usage)
-              || QuotaTracker.replacesGeneration(request)
+              || request.replacesGeneration()
               || !usage.hasReadingSince(
                   shardIndex, nowNanos - QuotaTracker.MAX_READING_AGE_NANOS))) {
         readStarts.put(usage, usage.startRead(shardIndex, nowNanos));

@@ -104,7 +104,7 @@ public final class QuotaTracker implements AutoCloseable {
     boolean isPolledClosely = usage.isNearQuota && !(request instanceof WriteRequest.CreateZone);
     return (isNearQuota(request, usage) && !isPolledClosely)
         || !usage.isLoaded
-        || replacesGeneration(request);
+        || request.replacesGeneration();
   }
 
   /** The callers of a {@link ZoneWriter} expect its exceptions without a wrapper. */
@@ -154,12 +154,6 @@ public final class QuotaTracker implements AutoCloseable {
     }
     usage.isNearQuota = policy.maxRecords() != null && padded.recordCount() > policy.maxRecords();
     return usage.isNearQuota;
-  }
-
-  static boolean replacesGeneration(WriteRequest request) {
-    return request instanceof WriteRequest.SwitchGeneration
-        || request instanceof WriteRequest.RollBack
-        || request instanceof WriteRequest.RestoreZone;
   }
 
   @Override

@@ -97,14 +97,9 @@ public final class GroupCommitWriter implements ZoneWriter, AutoCloseable {
     quotas.addShard(shard);
     BatchCommitter committer =
         new BatchCommitter(
-            database,
-            shard,
-            queue,
+            new TransactionRunner(database, shard, metrics, quotas, requestTimeout),
             request -> queues.get(findShard(request).getIndex()),
-            publisher,
-            metrics,
-            quotas,
-            requestTimeout);
+            publisher);
     startThreads(queue, committer, Pool.SHARED, limits.threadCount());
     startThreads(queue, committer, Pool.LOCK_WAIT, LOCK_WAIT_THREAD_COUNT);
     startThreads(queue, committer, Pool.LARGE, LARGE_THREAD_COUNT);
@@ -126,7 +121,7 @@ public final class GroupCommitWriter implements ZoneWriter, AutoCloseable {
         () -> {
           try {
             while (true) {
-              committer.commitBatch(queue.takeBatch(pool), lockTimeout);
+              committer.commitBatch(new Batch(queue, queue.takeBatch(pool)), lockTimeout);
             }
           } catch (InterruptedException e) {
             Thread.currentThread().interrupt();

@@ -107,31 +107,19 @@ public record JobCommit(
     }
   }
 
-  /** Commits the job of {@code request}, or fails the jobs that its {@code change} invalidates. */
-  static void endJobs(
-      WorkingSet rows, WriteRequest request, Change change, @Nullable LastRound lastRound) {
+  /**
+   * Commits {@code job}, or without one fails the stalled job that {@code change} replaces. {@code
+   * summary} is null for a rollback.
+   */
+  static void endJob(
+      WorkingSet rows, @Nullable JobCommit job, Change change, @Nullable Summary summary) {
     ImportJobRows jobs = rows.getImportJobs();
-    switch (request) {
-      case SwitchGeneration switching when switching.job() != null -> {
-        JobCommit job = requireNonNull(switching.job());
-        jobs.commitJob(
-            job.jobId, change, job.outcomeFormatter.apply(requireNonNull(lastRound).summary()));
-      }
-      case WriteRequest.RollBack rollback when rollback.job() != null ->
-          jobs.commitJob(requireNonNull(rollback.job()).jobId, change, null);
-      case SwitchGeneration _, WriteRequest.RollBack _ ->
-          jobs.failZoneJob(
-              change.zoneId(),
-              409,
-              "The upload stalled, and another import or rollback replaced it");
-      case WriteRequest.DeleteZone _ ->
-          jobs.failZoneJob(change.zoneId(), 404, "The zone was deleted during the import");
-      case WriteRequest.AcceptHistory _ ->
-          jobs.failDomainJobs(
-              change.domain(),
-              409,
-              "An operator accepted a forked history of the domain during the import; repeat it");
-      default -> {}
+    if (job == null) {
+      jobs.failZoneJob(
+          change.zoneId(), 409, "The upload stalled, and another import or rollback replaced it");
+    } else {
+      jobs.commitJob(
+          job.jobId, change, summary == null ? null : job.outcomeFormatter.apply(summary));
     }
   }
 

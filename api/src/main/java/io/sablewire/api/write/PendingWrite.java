@@ -3,16 +3,15 @@ package io.sablewire.api.write;
 import io.sablewire.api.overload.Cost;
 import io.sablewire.api.overload.Flow;
 import io.sablewire.api.write.WriteException.Reason;
-import io.sablewire.api.write.WriteRequest.DryRun;
-import io.sablewire.api.write.WriteRequest.EditNames;
-import io.sablewire.api.write.WriteRequest.PatchRRsets;
-import io.sablewire.api.write.WriteRequest.RRsetPatch;
-import io.sablewire.zonedb.history.RRsetChange;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** A request between admission and its reply. The queue hands it to one thread at a time. */
 final class PendingWrite {
+  /** A write that takes this long runs alone in its next attempt. */
+  static final long SLOW_WRITE_NANOS = Duration.ofMillis(250).toNanos();
+
   /** The memory that a request holds besides its data, its HTTP exchange included. */
   private static final int REQUEST_OVERHEAD_BYTES = 2048;
 
@@ -21,6 +20,7 @@ final class PendingWrite {
   private static final String ATTEMPT_NOT_SAVED = "; this attempt was not saved";
 
   final WriteRequest request;
+  final WriteOperation<?> operation;
   final Flow flow;
   final Cost cost;
   final long submitNanos = System.nanoTime();
@@ -46,40 +46,18 @@ final class PendingWrite {
   boolean awaitsOwnerLock;
 
   PendingWrite(WriteRequest request) {
-
     this.request = request;
+    operation = WriteOperation.create(request);
     arrivalNanos = request.guard().resolveArrivalNanos();
     flow = request.getFlow();
     locksAncestors =
         request.isUnconfirmedActivation() && !(request instanceof WriteRequest.UpdateZone);
-    long nameCount = RequestExecutor.getNames(request).size();
+    long nameCount = operation.listNames().size();
     cost =
         new Cost(
-            request.getEventCount(),
-            REQUEST_OVERHEAD_BYTES + nameCount * NAME_OVERHEAD_BYTES + countDataBytes(request));
-    // A batch reads names before it executes requests, so a generation switch cannot share one.
-    // Nor can a revert, which must find all earlier writes in the stored history.
-    isIsolated =
-        request instanceof WriteRequest.SwitchGeneration
-            || request instanceof WriteRequest.RollBack
-            || request instanceof WriteRequest.Revert
-            || request instanceof WriteRequest.RestoreZone;
-  }
-
-  private static long countDataBytes(WriteRequest request) {
-    long byteCount = 0;
-    if (request instanceof PatchRRsets patches) {
-      for (RRsetPatch patch : patches.patches()) {
-        byteCount += patch.rrset() == null ? 0 : patch.rrset().encodedRdata().length();
-      }
-    } else if (request instanceof EditNames edit) {
-      byteCount = edit.requestBytes();
-    } else if (request instanceof WriteRequest.Revert revert) {
-      byteCount = revert.changes().stream().mapToLong(RRsetChange::estimateBytes).sum();
-    } else if (request instanceof DryRun dryRun) {
-      byteCount = countDataBytes(dryRun.request());
-    }
-    return byteCount;
+            Math.max(1, nameCount),
+            REQUEST_OVERHEAD_BYTES + nameCount * NAME_OVERHEAD_BYTES + operation.countDataBytes());
+    isIsolated = operation.needsOwnTransaction();
   }
 
   void markSlow() {
@@ -90,7 +68,7 @@ final class PendingWrite {
   /** Fails the request, with {@code OUTCOME_UNKNOWN} if an earlier attempt may have committed. */
   void fail(Reason reason, String message, @Nullable Throwable cause) {
     String outcome =
-        request.guard().requestId() == null && !isSignedUpdate()
+        request.guard().requestId() == null && !operation.isSignedUpdate()
             ? NOTHING_CHANGED
             : ATTEMPT_NOT_SAVED;
     future.completeExceptionally(
@@ -104,10 +82,6 @@ final class PendingWrite {
   void refuse(Reason reason, String message) {
     future.completeExceptionally(
         new WriteException(
-            reason, message + (isSignedUpdate() ? ATTEMPT_NOT_SAVED : NOTHING_CHANGED)));
-  }
-
-  private boolean isSignedUpdate() {
-    return request instanceof EditNames edit && edit.editor() instanceof SingleUseEditor;
+            reason, message + (operation.isSignedUpdate() ? ATTEMPT_NOT_SAVED : NOTHING_CHANGED)));
   }
 }

@@ -11,7 +11,7 @@ import io.sablewire.core.model.Zone;
 import io.sablewire.core.model.ZoneStatus;
 import io.sablewire.zonedb.ZoneDatabase;
 import io.sablewire.zonedb.write.LockRequest;
-import io.sablewire.zonedb.write.NameAddress;
+import io.sablewire.zonedb.write.WorkingSet;
 import io.sablewire.zonedb.write.WriteTransaction;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -44,15 +44,13 @@ public final class RollbackWriter implements ZoneWriter {
     PatchRRsets placeholder =
         new PatchRRsets(new ZoneTarget(Partitions.getPartition(domain), null), edit.patches());
     LockRequest locks =
-        BatchCommitter.createLockRequest(
+        ReadSet.createLockRequest(
             List.of(new PendingWrite(creation), new PendingWrite(placeholder)));
     try (WriteTransaction transaction = new WriteTransaction(database.getShard(domain))) {
-      RequestExecutor requests = new RequestExecutor(transaction.lockDomains(locks, Duration.ZERO));
+      WorkingSet rows = transaction.lockDomains(locks, Duration.ZERO);
+      RequestExecutor requests = new RequestExecutor(rows);
       Zone zone = requests.executeRequest(creation).zone();
-      transaction.readNames(
-          RequestExecutor.getNames(edit).stream()
-              .map(name -> new NameAddress(zone.generation(), domain.relativize(name)))
-              .toList());
+      transaction.readNames(WriteOperation.create(edit).listAddresses(rows, zone));
       WriteResult result =
           requests.executeRequest(new PatchRRsets(new ZoneTarget(zone.id(), null), edit.patches()));
       transaction.writeAndRollBack();

@@ -23,53 +23,28 @@ import org.jspecify.annotations.Nullable;
 public sealed interface WriteRequest {
   RetryGuard guard();
 
-  default Flow getFlow() {
-    return switch (this) {
-      case ZoneWrite write ->
-          new Flow(
-              Objects.requireNonNullElse(write.target().account(), Flow.OPERATOR),
-              write.target().zoneId());
-      case CreateZone create -> new Flow(create.account(), create.domain());
-      case AcceptHistory accept -> new Flow(Flow.OPERATOR, accept.domain());
-    };
-  }
+  Flow getFlow();
 
   /** Returns whether the client is known to have stopped waiting for the reply. */
   default boolean hasClientLeft() {
-    return switch (this) {
-      case ZoneWrite write -> write.target().isAbandoned().getAsBoolean();
-      case CreateZone create -> create.isAbandoned().getAsBoolean();
-      case AcceptHistory _ -> false;
-    };
-  }
-
-  /** Returns the number of names that the request reads, and at least 1. */
-  default int getEventCount() {
-    return Math.max(1, RequestExecutor.getNames(this).size());
+    return false;
   }
 
   /** Returns whether the request may give its domain another owner, or leave it without one. */
   default boolean mayChangeOwner() {
-    return switch (this) {
-      case CreateZone create -> create.status().isOwner();
-      case UpdateZone update -> update.status() != null;
-      case RestoreZone restore -> restore.restoresStatus();
-      case DeleteZone _ -> true;
-      default -> false;
-    };
+    return false;
   }
 
   /**
    * Returns whether the request sets an owner's status, and must not take another account's names.
    */
   default boolean isUnconfirmedActivation() {
-    return switch (this) {
-      case CreateZone create -> create.status().isOwner() && !create.allowsTakeover();
-      case UpdateZone update ->
-          update.status() != null && update.status().isOwner() && !update.allowsTakeover();
-      case RestoreZone restore -> restore.restoresStatus();
-      default -> false;
-    };
+    return false;
+  }
+
+  /** Returns whether the request may give a zone the records of another generation. */
+  default boolean replacesGeneration() {
+    return false;
   }
 
   /** A write to an existing zone. */
@@ -79,6 +54,17 @@ public sealed interface WriteRequest {
     @Override
     default RetryGuard guard() {
       return target().guard();
+    }
+
+    @Override
+    default Flow getFlow() {
+      return new Flow(
+          Objects.requireNonNullElse(target().account(), Flow.OPERATOR), target().zoneId());
+    }
+
+    @Override
+    default boolean hasClientLeft() {
+      return target().isAbandoned().getAsBoolean();
     }
   }
 
@@ -113,6 +99,26 @@ public sealed interface WriteRequest {
     public CreateZone(DnsName domain, String account, ZoneStatus status, ObjectNode settings) {
       this(domain, account, status, settings, false, RetryGuard.NONE);
     }
+
+    @Override
+    public Flow getFlow() {
+      return new Flow(account, domain);
+    }
+
+    @Override
+    public boolean hasClientLeft() {
+      return isAbandoned.getAsBoolean();
+    }
+
+    @Override
+    public boolean mayChangeOwner() {
+      return status.isOwner();
+    }
+
+    @Override
+    public boolean isUnconfirmedActivation() {
+      return status.isOwner() && !allowsTakeover;
+    }
   }
 
   /** Overrides a forked history: raises the version above {@code edgeVersion} and rebuilds. */
@@ -120,6 +126,11 @@ public sealed interface WriteRequest {
       implements DomainWrite {
     public AcceptHistory(DnsName domain, DomainVersion edgeVersion) {
       this(domain, edgeVersion, edgeVersion.number(), RetryGuard.NONE);
+    }
+
+    @Override
+    public Flow getFlow() {
+      return new Flow(Flow.OPERATOR, domain);
     }
   }
 
@@ -130,10 +141,25 @@ public sealed interface WriteRequest {
     public UpdateZone(ZoneTarget target, @Nullable ZoneStatus status, ObjectNode settings) {
       this(target, status, settings, false);
     }
+
+    @Override
+    public boolean mayChangeOwner() {
+      return status != null;
+    }
+
+    @Override
+    public boolean isUnconfirmedActivation() {
+      return status != null && status.isOwner() && !allowsTakeover;
+    }
   }
 
   /** Deletes a zone and retires its generation. */
-  record DeleteZone(ZoneTarget target) implements ZoneWrite {}
+  record DeleteZone(ZoneTarget target) implements ZoneWrite {
+    @Override
+    public boolean mayChangeOwner() {
+      return true;
+    }
+  }
 
   /** Requests a full build. */
   record Rebuild(ZoneTarget target) implements ZoneWrite {}
@@ -176,6 +202,11 @@ public sealed interface WriteRequest {
     boolean replacesRecords() {
       return generation != SAME_GENERATION;
     }
+
+    @Override
+    public boolean replacesGeneration() {
+      return true;
+    }
   }
 
   /**
@@ -192,6 +223,11 @@ public sealed interface WriteRequest {
 
     public RollBack(ZoneTarget target, long version) {
       this(target, version, false);
+    }
+
+    @Override
+    public boolean replacesGeneration() {
+      return true;
     }
   }
 
@@ -211,6 +247,21 @@ public sealed interface WriteRequest {
       implements ZoneWrite {
     public RestoreZone(ZoneTarget target, DnsName domain, long version, boolean restoresStatus) {
       this(target, domain, version, restoresStatus, false);
+    }
+
+    @Override
+    public boolean mayChangeOwner() {
+      return restoresStatus;
+    }
+
+    @Override
+    public boolean isUnconfirmedActivation() {
+      return restoresStatus;
+    }
+
+    @Override
+    public boolean replacesGeneration() {
+      return true;
     }
   }
 

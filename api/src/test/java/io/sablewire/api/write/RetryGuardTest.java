@@ -144,7 +144,7 @@ class RetryGuardTest {
   void rollsBackATransactionThatRunsPastItsDeadline() throws Exception {
     Zone zone = fixture.createZone("past-deadline.test");
     WriteRequest deletion = new DeleteZone(createTarget(zone, RetryGuard.NONE));
-    LockRequest locks = BatchCommitter.createLockRequest(List.of(new PendingWrite(deletion)));
+    LockRequest locks = ReadSet.createLockRequest(List.of(new PendingWrite(deletion)));
     try (WriteTransaction transaction = new WriteTransaction(fixture.database.getShard(0))) {
       WorkingSet rows = transaction.lockDomains(locks, Duration.ofSeconds(5));
       new RequestExecutor(rows).executeRequest(deletion);

@@ -92,7 +92,7 @@ class SlowWriteTest {
       fixture.execute(load);
       edits.add(
           new WriteRequest.EditNames(
-              load.target(), Set.copyOf(RequestExecutor.getNames(load)), 3 << 20, editor));
+              load.target(), Set.copyOf(WriteOperation.create(load).listNames()), 3 << 20, editor));
     }
     Zone other = fixture.createZone("other.test", "bob", ZoneStatus.ACTIVE);
 

@@ -193,8 +193,7 @@ class TakeoverRaceTest {
     List<PendingWrite> writes =
         List.of(new PendingWrite(createActivation(domain, RetryGuard.NONE)));
     transaction.extendIdleTimeout();
-    WorkingSet rows =
-        transaction.lockDomains(BatchCommitter.createLockRequest(writes), Duration.ZERO);
+    WorkingSet rows = transaction.lockDomains(ReadSet.createLockRequest(writes), Duration.ZERO);
     new OwnerLockPlan(writes, rows).takeLocks(transaction, database);
     return rows;
   }

@@ -175,7 +175,7 @@ public final class WritePathCommand implements Callable<Integer> {
     RRset rrset = new RRset(Type.A, 60, List.of(Bytes.wrap(Ints.toByteArray(random.nextInt()))));
     return new WriteRequest.PatchRRsets(
         new ZoneTarget(zone.id(), null)
-.withGuard(new RetryGuard(RetryGuard.generateRequestId(), RetryGuard.NO_DEADLINE)),
+            .withGuard(new RetryGuard(RetryGuard.generateRequestId(), RetryGuard.NO_DEADLINE)),
         List.of(new WriteRequest.RRsetPatch(zone.domain().resolve(label), Type.A, rrset)));
   }
 
