@@ -28,3 +28,19 @@ A write to a linked file now copies it first.
 ## Measured
 
 Eight nodes in one process, with 35 MB at 16 MiB/s for each sender, one run beside other work: all had it after 3.1 s. One node alone takes 2.3 s, and eight from one source would have taken 17 s.
+
+## On 30 relays
+
+All 30 started empty at once, with three roots as the only sources: 835 MB, on the machines of rehearsal-on-30-relays.md. One run each; seconds for the download.
+
+| | Half | 90% | Last |
+| --- | --- | --- | --- |
+| First version, BBR | 52 | 80 | 103 |
+| The same, CUBIC | 47 | 62 | 85 |
+| Without the rate limit for lagging nodes, and with a sender that shares by bytes | 28 | 33 | 53 |
+
+I first blamed BBR, whose pacing could look like a queue to the request window. Counters for each peer showed something else: the windows to near peers were halved six times a second and sat at 4 KiB, and the roots sent
+most of the bytes. A node that downloads a checkpoint counts as lagging, and so uploaded at an eighth of its rate. The sender also gave each peer one request in turn, so a small window waited
+behind the others' whole chunks and never grew. The two changes were measured only together.
+
+The last node lost its near peers when they finished. A node now keeps serving a checkpoint until nobody has read it for 30 s.

@@ -16,6 +16,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -42,6 +43,7 @@ final class CheckpointFiles implements DownloadTarget {
   private final List<CheckpointFile> files;
   private final NavigableMap<Long, CheckpointFile> filesByOffset = new TreeMap<>();
   private final int chunkCount;
+  private volatile long useNanos = System.nanoTime();
 
   /** Throws if {@code files}, which may come from a peer, has an invalid name or size. */
   CheckpointFiles(Path directory, List<CheckpointFile> files) throws IOException {
@@ -91,6 +93,15 @@ final class CheckpointFiles implements DownloadTarget {
     return chunkCount * ImageFile.HASH_BYTES;
   }
 
+  void recordUse() {
+    useNanos = System.nanoTime();
+  }
+
+  /** Returns whether there has been no read and no other use for {@code duration}. */
+  boolean isIdleFor(Duration duration) {
+    return System.nanoTime() - useNanos > duration.toNanos();
+  }
+
   /** Hashes the files on {@code executor}, and stores the manifest. */
   ImageFile writeManifest(ExecutorService executor)
       throws IOException, InterruptedException, ExecutionException {
@@ -136,7 +147,8 @@ final class CheckpointFiles implements DownloadTarget {
   }
 
   /** Makes a durable copy in {@code target}. Table files are immutable, and so are only linked. */
-  void copyFiles(Path target) throws IOException {
+  CheckpointFiles copyFiles(Path target) throws IOException {
+    Files.createDirectories(target);
     for (CheckpointFile file : files) {
       Path source = directory.resolve(file.getName());
       Path copy = target.resolve(file.getName());
@@ -149,12 +161,18 @@ final class CheckpointFiles implements DownloadTarget {
         channel.force(true);
       }
     }
+    return new CheckpointFiles(target, files);
+  }
+
+  void copyManifest(Path target) throws IOException {
+    Files.copy(directory.resolve(MANIFEST_NAME), target.resolve(MANIFEST_NAME));
   }
 
   @Override
   public byte[] readBytes(long offset, int length) throws IOException {
     Map.Entry<Long, CheckpointFile> entry = filesByOffset.floorEntry(offset);
     ByteBuffer bytes = ByteBuffer.allocate(length);
+    recordUse();
     try (var reader = new ChannelReader(FileChannel.open(getPath(entry)))) {
       reader.fillBuffer(offset - entry.getKey(), excludePadding(bytes, offset, entry));
     }

@@ -33,6 +33,7 @@ public final class CheckpointInstaller {
   private final EdgeStore store;
   private final StoreTransport transport;
   private final ChunkServer server;
+  private final CheckpointSource checkpoints;
   private final Topology topology;
   private final IntConsumer receivedBytesListener;
 
@@ -41,12 +42,14 @@ public final class CheckpointInstaller {
       EdgeStore store,
       StoreTransport transport,
       ChunkServer server,
+      CheckpointSource checkpoints,
       Topology topology,
       IntConsumer receivedBytesListener) {
     this.directory = directory;
     this.store = store;
     this.transport = transport;
     this.server = server;
+    this.checkpoints = checkpoints;
     this.topology = topology;
     this.receivedBytesListener = receivedBytesListener;
   }
@@ -121,7 +124,8 @@ public final class CheckpointInstaller {
         LOG.info("Downloaded the checkpoint after duration={}", stopwatch.elapsed());
         Path assembly = directory.resolve("assembly");
         Directories.deleteDirectory(assembly);
-        files.copyFiles(Files.createDirectories(assembly));
+        files.copyFiles(assembly);
+        checkpoints.addDownload(id, files);
         store.installCheckpoint(assembly);
       }
       LOG.info(

@@ -47,7 +47,7 @@ final class CheckpointSource implements SharedFiles {
   /** A node that joins later gets a new checkpoint, so that the frames after it are retained. */
   private static final Duration MAX_SHARED_AGE = Duration.ofMinutes(5);
 
-  /** A checkpoint pins table files, so it is deleted when nobody has asked for it for this long. */
+  /** A checkpoint pins table files, so it is deleted when nobody has used it for this long. */
   private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(30);
 
   private final Path directory;
@@ -124,6 +124,21 @@ final class CheckpointSource implements SharedFiles {
     }
   }
 
+  /** Keeps serving a downloaded checkpoint, so that slower nodes do not lose their near peers. */
+  void addDownload(ImageFile file, CheckpointFiles files) throws IOException {
+    String id = UUID.randomUUID().toString();
+    CheckpointFiles copy = files.copyFiles(directory.resolve(id));
+    Checkpoint checkpoint =
+        new Checkpoint(
+            CheckpointReply.getDefaultInstance(), 0, copy, CompletableFuture.completedFuture(file));
+    checkpoint.takesNewPeers = false;
+    try {
+      files.copyManifest(directory.resolve(id));
+    } finally {
+      checkpoints.put(id, checkpoint);
+    }
+  }
+
   @Override
   public @Nullable SliceReader tryOpenFile(ImageFile file) {
     return checkpoints.values().stream()
@@ -138,7 +153,7 @@ final class CheckpointSource implements SharedFiles {
   public void requestScrub(ImageFile file) {
     checkpoints.values().stream()
         .filter(checkpoint -> checkpoint.hasId(file))
-        .forEach(checkpoint -> checkpoint.isSuspect = true);
+        .forEach(checkpoint -> checkpoint.takesNewPeers = false);
   }
 
   /** Deletes idle checkpoints, until interrupted. */
@@ -147,7 +162,7 @@ final class CheckpointSource implements SharedFiles {
       Thread.sleep(PEER_TIMEOUT);
       checkpoints.forEach(
           (id, checkpoint) -> {
-            if (checkpoint.isIdleFor(IDLE_TIMEOUT)) {
+            if (checkpoint.files.isIdleFor(IDLE_TIMEOUT)) {
               deleteCheckpoint(id);
             }
           });
@@ -165,7 +180,7 @@ final class CheckpointSource implements SharedFiles {
 
   private static final class Checkpoint {
     final CheckpointFiles files;
-    volatile boolean isSuspect;
+    volatile boolean takesNewPeers = true;
 
     private final CheckpointReply description;
     private final long logId;
@@ -177,7 +192,6 @@ final class CheckpointSource implements SharedFiles {
             .maximumSize(MAX_KNOWN_PEERS)
             .<String, Integer>build()
             .asMap();
-    private volatile long requestNanos = System.nanoTime();
 
     Checkpoint(
         CheckpointReply description, long logId, CheckpointFiles files, Future<ImageFile> hashing) {
@@ -191,16 +205,12 @@ final class CheckpointSource implements SharedFiles {
       return hashing.state() == Future.State.SUCCESS && hashing.resultNow().equals(file);
     }
 
-    boolean isIdleFor(Duration duration) {
-      return System.nanoTime() - requestNanos > duration.toNanos();
-    }
-
     boolean canBeShared(long requiredLogId, long minPosition) {
       return logId == requiredLogId
           && description.getPosition() >= minPosition
-          && !isSuspect
+          && takesNewPeers
           && hashing.state() != Future.State.FAILED
-          && !isIdleFor(PEER_TIMEOUT)
+          && !files.isIdleFor(PEER_TIMEOUT)
           && age.elapsed().compareTo(MAX_SHARED_AGE) < 0;
     }
 
@@ -208,7 +218,7 @@ final class CheckpointSource implements SharedFiles {
       if (hashing.state() == Future.State.FAILED) {
         throw new IllegalStateException("Cannot hash the checkpoint", hashing.exceptionNow());
       }
-      requestNanos = System.nanoTime();
+      files.recordUse();
       peerDelayMicros.put(request.getAddress(), request.getLinkDelayMicros());
       CheckpointReply.Builder reply =
           description.toBuilder()

@@ -33,7 +33,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Serves slices of complete files, and of those that this node is downloading. One thread of low
- * priority serves all peers in turn, under one rate limit.
+ * priority serves all peers, under one rate limit.
  */
 final class ChunkServer {
   private static final Logger LOG = LoggerFactory.getLogger(ChunkServer.class);
@@ -97,16 +97,28 @@ final class ChunkServer {
     return session;
   }
 
-  /** Serves the sessions until interrupted. */
+  /**
+   * Serves the sessions until interrupted, by equal bytes. With equal turns, a small window would
+   * take its wait for the others' chunks for congestion, and stay small.
+   */
   void runSender() throws InterruptedException {
     ThreadPriority.lowerCurrentThread();
+    long minServedBytes = 0;
     while (!Thread.interrupted()) {
       wakeups.drainPermits();
-      boolean isBusy = false;
+      Session next = null;
       for (Session session : sessions) {
-        isBusy |= session.serveNextRequest();
+        session.servedBytes = Math.max(session.servedBytes, minServedBytes);
+        if (!session.hasRequest()) {
+          session.serveNextRequest();
+        } else if (next == null || session.servedBytes < next.servedBytes) {
+          next = session;
+        }
       }
-      if (!isBusy) {
+      if (next != null) {
+        minServedBytes = next.servedBytes;
+        next.serveNextRequest();
+      } else {
         Duration timeout = sessions.isEmpty() ? IDLE_POLL_TIMEOUT : ANNOUNCEMENT_INTERVAL;
         var _ = wakeups.tryAcquire(timeout.toNanos(), TimeUnit.NANOSECONDS);
       }
@@ -123,6 +135,7 @@ final class ChunkServer {
     // Either the complete file, or that of partial.
     private @Nullable SliceReader reader;
     private @Nullable PartialFile partial;
+    private long servedBytes;
     private int announcedCount;
     private long nextAnnouncementNanos = System.nanoTime();
 
@@ -151,14 +164,17 @@ final class ChunkServer {
       wakeups.release();
     }
 
-    /** Sends at most one reply, and returns whether it has taken a request. */
-    boolean serveNextRequest() {
-      ExchangeRequest request = null;
+    boolean hasRequest() {
+      return !hasCallerLeft && !requests.isEmpty() && responses.isReady();
+    }
+
+    /** Sends at most one reply. */
+    void serveNextRequest() {
       try {
         if (hasCallerLeft) {
           endCall(Status.OK);
         } else if (responses.isReady()) {
-          request = requests.poll();
+          ExchangeRequest request = requests.poll();
           if (request != null) {
             responses.request(1);
             serveRequest(request);
@@ -177,7 +193,6 @@ final class ChunkServer {
         }
         endCall(Status.UNAVAILABLE.withDescription(e.toString()));
       }
-      return request != null;
     }
 
     private void serveRequest(ExchangeRequest request) throws IOException {
@@ -214,7 +229,11 @@ final class ChunkServer {
         throw new FormatException(
             "The node has announced no slice at offset=%d of length=%d".formatted(offset, length));
       }
-      bytesLimiter.acquire(isLagging.getAsBoolean() ? LAGGING_RATE_DIVISOR * length : length);
+      // A node that downloads a checkpoint lags, but receives no frames.
+      boolean hasFrames = partial == null || !reader.isCheckpoint();
+      bytesLimiter.acquire(
+          hasFrames && isLagging.getAsBoolean() ? LAGGING_RATE_DIVISOR * length : length);
+      servedBytes += length;
       byte[] slice = reader.readBytes(offset, length);
       sentBytesListener.accept(reader, length);
       return slice;

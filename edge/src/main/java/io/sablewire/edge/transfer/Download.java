@@ -135,7 +135,10 @@ final class Download {
     PeerSession.ReceivedPiece piece;
     try {
       piece = session.handleReply(reply, topology.getFrameDelay());
-      reply.getPeerAddressesList().forEach(peer -> addCandidate(HostAndPort.fromString(peer)));
+      // The nodes of the tree do not have a checkpoint.
+      if (!partial.output.isCheckpoint()) {
+        reply.getPeerAddressesList().forEach(peer -> addCandidate(HostAndPort.fromString(peer)));
+      }
     } catch (FormatException | IllegalArgumentException e) {
       rejectSession(session, String.valueOf(e.getMessage()));
       return;

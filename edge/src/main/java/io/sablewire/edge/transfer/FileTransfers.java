@@ -95,6 +95,7 @@ public final class FileTransfers extends TransferImplBase {
             store,
             transport,
             server,
+            checkpoints,
             topology,
             receivedCheckpointBytes::inc);
     FileExchange exchange =

@@ -119,6 +119,23 @@ final class CheckpointTransferTest {
   }
 
   @Test
+  void servesAnInstalledCheckpointToASlowerNode() throws Exception {
+    TransferNode slowNode = startNode();
+    assertThat(tryInstallCheckpoint(target)).isTrue();
+    target.installer.deleteDownloads();
+    source.replyFilter =
+        message ->
+            message instanceof CheckpointReply reply
+                ? Optional.of(
+                    reply.toBuilder().addPeerAddresses(target.getAddress().toString()).build())
+                : Optional.empty();
+
+    assertThat(tryInstallCheckpoint(slowNode)).isTrue();
+
+    assertEqualsSource(slowNode);
+  }
+
+  @Test
   void keepsItsReplicaIfTheSourceIsDamaged() throws Exception {
     assertThat(tryInstallCheckpoint(target)).isTrue();
     Object expectedDigest = computeDigest(target.store);
