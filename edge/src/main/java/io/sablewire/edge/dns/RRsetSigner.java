@@ -4,6 +4,7 @@ import static io.sablewire.runtime.Counters.registerCounter;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.hash.Hashing;
 import io.prometheus.metrics.core.datapoints.CounterDataPoint;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -25,25 +26,24 @@ import org.xbill.DNS.Type;
 
 /**
  * Makes and caches RRSIG RRsets. Both caches are addressed by content and by the fingerprint of the
- * zone's keys, so no write has to invalidate them. They evict by frequency, so random names do not
- * displace the signatures that are in use. Thread-safe.
+ * zone's keys, so no write has to invalidate them. Thread-safe.
  */
 final class RRsetSigner {
   private static final long MAX_CACHE_BYTES =
       Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 16);
 
-  /** The objects of an entry, apart from the bytes of its owner, records and signatures. */
-  private static final int ENTRY_OVERHEAD_BYTES = 256;
-
   /** A parsed key takes about 1 KiB of native memory. */
   private static final int MAX_CACHED_KEY_COUNT = 32_768;
 
   private static final int RRSIG_HEADER_BYTES = 18;
+  private static final int EXPIRATION_OFFSET = 8;
+  private static final int INCEPTION_OFFSET = 12;
+  private static final int SIGNATURE_BYTES = 64;
   private static final int RECORD_FIELD_BYTES = 10;
+  private static final int DIGEST_PREFIX_BYTES = 23;
 
-  private static final int CACHE_KEY_HEADER_BYTES = 22;
-
-  private record Signatures(RRset rrset, long signedAtSecond, long refreshAtSecond) {}
+  /** A cached value is an RRSIG without its signer's name, and then the count of signing keys. */
+  private static final int KEY_COUNT_OFFSET = RRSIG_HEADER_BYTES + SIGNATURE_BYTES;
 
   private record KeyAddress(long zoneId, long fingerprint, boolean isKsk) {}
 
@@ -52,13 +52,10 @@ final class RRsetSigner {
   private final CounterDataPoint signedCounter;
   private final CounterDataPoint cachedCounter;
 
+  private final SignatureCache signatures =
+      new SignatureCache(MAX_CACHE_BYTES, KEY_COUNT_OFFSET + 1);
+
   // Maintenance runs on the calling thread: a pool's threads would starve behind the UDP threads.
-  private final Cache<Bytes, Signatures> signatures =
-      Caffeine.newBuilder()
-          .executor(Runnable::run)
-          .maximumWeight(MAX_CACHE_BYTES)
-          .weigher(RRsetSigner::countBytes)
-          .build();
   private final Cache<KeyAddress, List<SigningKey>> keys =
       Caffeine.newBuilder().executor(Runnable::run).maximumSize(MAX_CACHED_KEY_COUNT).build();
 
@@ -69,76 +66,89 @@ final class RRsetSigner {
         registerCounter(
             metrics,
             "sablewire_dns_signatures_total",
-            "Signed RRsets in responses, by the source of their signatures",
+            "Signatures in responses, by their source",
             "source");
     signedCounter = counter.labelValues("signed");
     cachedCounter = counter.labelValues("cache");
   }
 
-  private static int countBytes(Bytes cacheKey, Signatures value) {
-    return ENTRY_OVERHEAD_BYTES + cacheKey.length() + value.rrset().encodedRdata().length();
-  }
-
   /** Returns the RRSIG RRset for {@code rrset} with {@code ttl}, at the canonical {@code owner}. */
   RRset signRRset(ZoneReader zone, byte[] owner, RRset rrset, int ttl) {
-    // Bytes is Comparable, so names that are chosen to collide cost a logarithmic search.
-    Bytes cacheKey =
-        Bytes.wrap(
-            ByteBuffer.allocate(
-                    CACHE_KEY_HEADER_BYTES + owner.length + rrset.encodedRdata().length())
-                .putLong(zone.getZoneId())
-                .putLong(zone.getMetadata().keyFingerprint())
-                .putChar((char) rrset.type())
-                .putInt(ttl)
-                .put(owner)
-                .put(rrset.encodedRdata().array())
-                .array());
-    long nowSecond = clock.millis() / 1000;
-    Signatures cached = signatures.getIfPresent(cacheKey);
-    // The lower bound discards what was signed while the clock was ahead.
-    if (cached != null
-        && cached.signedAtSecond() <= nowSecond
-        && nowSecond < cached.refreshAtSecond()) {
-      cachedCounter.inc();
-      return cached.rrset();
+    byte[] signerName = zone.getDomain().key().toWire();
+    int nowSecond = (int) (clock.millis() / 1000);
+    List<Bytes> records = new ArrayList<>(1);
+    for (int keyIndex = 0, keyCount = 1; keyIndex < keyCount; keyIndex++) {
+      byte[] digest = computeDigest(zone, owner, rrset, ttl, keyIndex);
+      byte[] value = signatures.findValue(digest);
+      if (value != null && isReusable(value, nowSecond)) {
+        cachedCounter.inc();
+      } else {
+        value = createValue(zone, owner, rrset, ttl, keyIndex, nowSecond);
+        signatures.putValue(digest, value);
+        signedCounter.inc();
+      }
+      keyCount = value[KEY_COUNT_OFFSET];
+      records.add(
+          Bytes.wrap(
+              ByteBuffer.allocate(KEY_COUNT_OFFSET + signerName.length)
+                  .put(value, 0, RRSIG_HEADER_BYTES)
+                  .put(signerName)
+                  .put(value, RRSIG_HEADER_BYTES, SIGNATURE_BYTES)
+                  .array()));
     }
-    Signatures created =
-        createSignatures(
-            zone, owner, new RRset(rrset.type(), ttl, rrset.encodedRdata()), nowSecond);
-    signatures.put(cacheKey, created);
-    signedCounter.inc();
-    return created.rrset();
+    return new RRset(Type.RRSIG, ttl, records);
   }
 
-  private Signatures createSignatures(ZoneReader zone, byte[] owner, RRset rrset, long nowSecond) {
+  private static byte[] computeDigest(
+      ZoneReader zone, byte[] owner, RRset rrset, int ttl, int keyIndex) {
+    byte[] records = rrset.encodedRdata().array();
+    ByteBuffer input =
+        ByteBuffer.allocate(DIGEST_PREFIX_BYTES + owner.length + records.length)
+            .putLong(zone.getZoneId())
+            .putLong(zone.getMetadata().keyFingerprint())
+            .put((byte) keyIndex)
+            .putChar((char) rrset.type())
+            .putInt(ttl)
+            .put(owner)
+            .put(records);
+    return Hashing.sha256().hashBytes(input.array()).asBytes();
+  }
+
+  /** The second condition discards what was signed while the clock was ahead. */
+  private static boolean isReusable(byte[] value, int nowSecond) {
+    ByteBuffer header = ByteBuffer.wrap(value);
+    long minRemainingSeconds =
+        SignatureTimes.MAX_LIFETIME.toSeconds() - SignatureTimes.MAX_REUSE.toSeconds();
+    // The differences wrap as the fields do (RFC 4034 section 3.1.5).
+    int remainingSeconds = header.getInt(EXPIRATION_OFFSET) - nowSecond;
+    int elapsedSeconds = nowSecond - header.getInt(INCEPTION_OFFSET);
+    return remainingSeconds > minRemainingSeconds
+        && elapsedSeconds >= SignatureTimes.BACKDATING.toSeconds();
+  }
+
+  private byte[] createValue(
+      ZoneReader zone, byte[] owner, RRset rrset, int ttl, int keyIndex, int nowSecond) {
     byte[] signerName = zone.getDomain().key().toWire();
-    // Staggers both refresh and expiration of the signatures that a node makes after its start.
-    long reuseSeconds = SignatureTimes.MAX_REUSE.toSeconds();
-    long staggerSeconds = ThreadLocalRandom.current().nextLong(reuseSeconds / 2);
-    long expiration = nowSecond + SignatureTimes.MAX_LIFETIME.toSeconds() - staggerSeconds;
     boolean isKsk = owner.length == signerName.length && ApexKeys.isKeyType(rrset.type());
-    KeyAddress address =
-        new KeyAddress(zone.getZoneId(), zone.getMetadata().keyFingerprint(), isKsk);
-    List<Bytes> records = new ArrayList<>(1);
-    for (SigningKey key : keys.get(address, _ -> decryptKeys(zone, isKsk))) {
-      byte[] prefix =
-          ByteBuffer.allocate(RRSIG_HEADER_BYTES + signerName.length)
-              .putChar((char) rrset.type())
-              .put((byte) ZoneKey.ALGORITHM)
-              .put((byte) countLabels(owner))
-              .putInt(rrset.ttl())
-              .putInt((int) expiration)
-              .putInt((int) (nowSecond - SignatureTimes.BACKDATING.toSeconds()))
-              .putChar((char) key.getKeyTag())
-              .put(signerName)
-              .array();
-      byte[] signature = key.signMessage(encodeMessage(prefix, owner, rrset));
-      records.add(Bytes.wrap(prefix).concat(Bytes.wrap(signature)));
-    }
-    return new Signatures(
-        new RRset(Type.RRSIG, rrset.ttl(), records),
-        nowSecond,
-        nowSecond + reuseSeconds - staggerSeconds);
+    List<SigningKey> signingKeys =
+        keys.get(
+            new KeyAddress(zone.getZoneId(), zone.getMetadata().keyFingerprint(), isKsk),
+            _ -> decryptKeys(zone, isKsk));
+    SigningKey key = signingKeys.get(keyIndex);
+    // Staggers both refresh and expiration of the signatures that a node makes after its start.
+    long staggerSeconds =
+        ThreadLocalRandom.current().nextLong(SignatureTimes.MAX_REUSE.toSeconds() / 2);
+    ByteBuffer value =
+        ByteBuffer.allocate(KEY_COUNT_OFFSET + 1)
+            .putChar((char) rrset.type())
+            .put((byte) ZoneKey.ALGORITHM)
+            .put((byte) countLabels(owner))
+            .putInt(ttl)
+            .putInt((int) (nowSecond + SignatureTimes.MAX_LIFETIME.toSeconds() - staggerSeconds))
+            .putInt((int) (nowSecond - SignatureTimes.BACKDATING.toSeconds()))
+            .putChar((char) key.getKeyTag());
+    byte[] message = encodeMessage(value.array(), signerName, owner, rrset, ttl);
+    return value.put(key.signMessage(message)).put((byte) signingKeys.size()).array();
   }
 
   private List<SigningKey> decryptKeys(ZoneReader zone, boolean isKsk) {
@@ -163,14 +173,16 @@ final class RRsetSigner {
   }
 
   /** RFC 4034 section 3.1.8.1. Stored records are in canonical form and order. */
-  private static byte[] encodeMessage(byte[] rrsigPrefix, byte[] owner, RRset rrset) {
+  private static byte[] encodeMessage(
+      byte[] header, byte[] signerName, byte[] owner, RRset rrset, int ttl) {
     ByteArrayOutputStream message = new ByteArrayOutputStream(256);
-    message.writeBytes(rrsigPrefix);
+    message.write(header, 0, RRSIG_HEADER_BYTES);
+    message.writeBytes(signerName);
     ByteBuffer fields = ByteBuffer.allocate(RECORD_FIELD_BYTES);
     rrset.visitRecords(
         (records, start, end) -> {
           fields.clear().putChar((char) rrset.type()).putChar((char) DClass.IN);
-          fields.putInt(rrset.ttl()).putChar((char) (end - start));
+          fields.putInt(ttl).putChar((char) (end - start));
           message.writeBytes(owner);
           message.writeBytes(fields.array());
           message.write(records, start, end - start);
