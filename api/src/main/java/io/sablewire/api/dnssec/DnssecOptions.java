@@ -37,8 +37,8 @@ public final class DnssecOptions {
       names = "--dnssec-parent-wait",
       paramLabel = "DURATION",
       description =
-          "Time for which a DS record may stay in caches after its removal. Default: ${DEFAULT-VALUE}.")
-  Duration parentWait = Duration.ofDays(3);
+          "Time for which a DS record may stay in caches after its removal; in a hosted parent, a signature's lifetime. Default: ${DEFAULT-VALUE}.")
+  Duration parentWait = Duration.ofDays(5);
 
   @Option(
       names = "--dnssec-check-interval",

@@ -69,7 +69,7 @@ final class ParentReader {
   }
 
   /** Uses TCP, because a forged denial would end a switch-off early. */
-  private static List<Bytes> queryDs(HostAndPort address, DnsName domain) throws IOException {
+  static List<Bytes> queryDs(HostAndPort address, DnsName domain) throws IOException {
     SimpleResolver resolver =
         new SimpleResolver(new InetSocketAddress(address.getHost(), address.getPort()));
     resolver.setTCP(true);
