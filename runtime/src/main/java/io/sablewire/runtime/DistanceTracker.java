@@ -8,9 +8,9 @@ import java.time.Duration;
  */
 public final class DistanceTracker {
   /** Between these two the result stays as it is, because each change moves partitions. */
-  static final Duration MAX_NEAR_TIME = Duration.ofMillis(6);
+  static final Duration MAX_NEAR_TIME = Timeouts.scaleMillis(6);
 
-  static final Duration MIN_DISTANT_TIME = Duration.ofMillis(9);
+  static final Duration MIN_DISTANT_TIME = Timeouts.scaleMillis(9);
   static final Duration WINDOW = Duration.ofSeconds(5);
 
   /** The first probes of a process, and those around a pause, are slow at any distance. */

@@ -1,19 +1,22 @@
 package io.sablewire.systemtests.harness;
 
 import com.google.common.net.HostAndPort;
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 
-/** A loopback TCP proxy that can stop forwarding without closing any connection. */
+/** A loopback TCP proxy that can delay, or stop forwarding without closing any connection. */
 public final class BlackholeProxy implements AutoCloseable {
   private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
   private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
   private volatile CompletableFuture<Void> resumption = CompletableFuture.completedFuture(null);
+  private volatile long delayMillis;
 
   public BlackholeProxy(HostAndPort target) throws IOException {
     Thread.ofVirtual().start(() -> acceptConnections(target));
@@ -21,6 +24,11 @@ public final class BlackholeProxy implements AutoCloseable {
 
   public HostAndPort getAddress() {
     return HostAndPort.fromParts("127.0.0.1", listener.getLocalPort());
+  }
+
+  /** Delays each read of either direction. */
+  public void setDelay(Duration delay) {
+    delayMillis = delay.toMillis();
   }
 
   public void pauseForwarding() {
@@ -62,6 +70,9 @@ public final class BlackholeProxy implements AutoCloseable {
       while (true) {
         int byteCount = source.getInputStream().read(buffer);
         resumption.join();
+        if (delayMillis > 0) {
+          Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(delayMillis));
+        }
         if (byteCount < 0) {
           return;
         }
