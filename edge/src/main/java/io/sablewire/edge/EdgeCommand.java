@@ -1,6 +1,5 @@
 package io.sablewire.edge;
 
-import com.google.common.net.HostAndPort;
 import io.grpc.BindableService;
 import io.grpc.Server;
 import io.sablewire.edge.dns.DnsResponder;
@@ -12,19 +11,12 @@ import io.sablewire.edge.replica.ImageStatus;
 import io.sablewire.edge.replica.RocksSettings;
 import io.sablewire.edge.replica.StarvationMonitor;
 import io.sablewire.edge.replication.CpuMeter;
-import io.sablewire.edge.replication.DigestCoordinator;
 import io.sablewire.edge.replication.EdgeMetrics;
-import io.sablewire.edge.replication.KafkaUpstream;
-import io.sablewire.edge.replication.LogEndProber;
-import io.sablewire.edge.replication.LossDetector;
 import io.sablewire.edge.replication.NodeStatus;
 import io.sablewire.edge.replication.ParentUpstream;
-import io.sablewire.edge.replication.PeerWatcher;
 import io.sablewire.edge.replication.ReplicationService;
 import io.sablewire.edge.replication.Replicator;
 import io.sablewire.edge.replication.ReportedHeads;
-import io.sablewire.edge.replication.RootAnnouncer;
-import io.sablewire.edge.replication.SiteFile;
 import io.sablewire.edge.replication.Subtree;
 import io.sablewire.edge.replication.TieBreaker;
 import io.sablewire.edge.replication.TreeTopology;
@@ -33,24 +25,19 @@ import io.sablewire.edge.transfer.DiskReserve;
 import io.sablewire.edge.transfer.FileTransfers;
 import io.sablewire.edge.transfer.ReplicaDemand;
 import io.sablewire.runtime.KafkaOptions;
-import io.sablewire.runtime.KafkaTopics;
 import io.sablewire.runtime.Node;
 import io.sablewire.runtime.NodeOptions;
 import io.sablewire.runtime.UsageException;
 import io.sablewire.runtime.dns.DnsServer;
 import io.sablewire.runtime.dns.DnsServerLimits;
 import io.sablewire.store.AppendOptions;
-import io.sablewire.store.ClusterMonitor;
-import io.sablewire.store.KafkaLogWriter;
 import io.sablewire.store.StoreTransport;
-import io.sablewire.store.proto.StoreRpc.Site;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -62,8 +49,6 @@ import picocli.CommandLine.Mixin;
 public final class EdgeCommand implements Callable<Integer> {
   /** Queues 400 ms of 100,000 queries/s. A longer wait would reach resolvers' timeouts. */
   private static final int UDP_RECEIVE_BUFFER_BYTES = 16 << 20;
-
-  private static final int LOG_CONNECTION_COUNT = 3;
 
   @Mixin NodeOptions nodeOptions;
   @Mixin KafkaOptions kafka;
@@ -122,8 +107,20 @@ public final class EdgeCommand implements Callable<Integer> {
     Upstream upstream =
         node.closeOnShutdown(
             kafka.isConfigured()
-                ? connectToKafka(
-                    node, transport, store, status, subtree, reportedHeads, metrics, services)
+                ? new RootServices(
+                        node,
+                        nodeOptions.getName(),
+                        options,
+                        appendOptions,
+                        transport,
+                        store,
+                        status,
+                        subtree,
+                        reportedHeads,
+                        tieBreaker,
+                        metrics,
+                        services)
+                    .connectToLog(kafka, replay)
                 : new ParentUpstream(options.parents, transport, frames, status, subtree, metrics));
     services.add(new StoreService(store, subtree, reportedHeads, tieBreaker));
     services.add(new ReplicationService(status, subtree, reportedHeads, frames, upstream));
@@ -201,57 +198,5 @@ public final class EdgeCommand implements Callable<Integer> {
                 defaults.tcpIdleTimeout(),
                 UDP_RECEIVE_BUFFER_BYTES),
             responder));
-  }
-
-  /** Adds the services of a root to {@code services}. */
-  private Upstream connectToKafka(
-      Node node,
-      StoreTransport transport,
-      EdgeStore store,
-      NodeStatus status,
-      Subtree subtree,
-      ReportedHeads reportedHeads,
-      EdgeMetrics metrics,
-      List<BindableService> services)
-      throws InterruptedException {
-    List<HostAndPort> otherRoots =
-        options.peers.stream()
-            .filter(peer -> !peer.equals(options.getAdvertisedAddress()))
-            .toList();
-    Site self =
-        Site.newBuilder()
-            .setName(nodeOptions.getName())
-            .setAddress(options.getAdvertisedAddress().toString())
-            .build();
-    ClusterMonitor peers = node.closeOnShutdown(new ClusterMonitor(otherRoots, transport, self));
-    SiteFile siteFile =
-        new SiteFile(options.dataDirectory.resolve("sites"), subtree, options.peers);
-    boolean isLoaded = siteFile.tryLoadSites();
-    node.startThread("site-file", () -> siteFile.runSaving(isLoaded, peers));
-    KafkaTopics.ensureTopics(kafka);
-    kafka.startLinkMonitor(node);
-    KafkaLogWriter writer =
-        node.closeOnShutdown(
-            new KafkaLogWriter(
-                kafka,
-                nodeOptions.getName(),
-                LOG_CONNECTION_COUNT,
-                Duration.ofMillis(options.appendIntervalMillis)));
-    services.add(
-        StoreTransport.requireAppendToken(
-            new EdgeLogService(writer, store), appendOptions.readToken()));
-    DigestCoordinator coordinator =
-        new DigestCoordinator(status, subtree, peers, writer, tieBreaker, metrics);
-    node.startThread(
-        "digest-coordinator",
-        () -> coordinator.runRounds(Duration.ofSeconds(options.digestIntervalSeconds)));
-    node.startThread(
-        "loss-detector",
-        new LossDetector(status, subtree, peers, reportedHeads, writer)::runChecks);
-    node.startThread(
-        "root-announcer", () -> new RootAnnouncer(status, writer).runAnnouncements(peers));
-    node.startThread("peer-watcher", new PeerWatcher(status, subtree, peers)::runUpdates);
-    node.startThread("log-end", new LogEndProber(kafka, peers, status)::runProbes);
-    return new KafkaUpstream(kafka, writer, peers, options.peers, status, metrics);
   }
 }

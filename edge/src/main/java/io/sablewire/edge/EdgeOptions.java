@@ -15,6 +15,12 @@ import picocli.CommandLine.Option;
 final class EdgeOptions {
   private static final int CORE_COUNT = Runtime.getRuntime().availableProcessors();
 
+  /** Where the edge log is stored. */
+  enum EdgeLog {
+    KAFKA,
+    ROOTS
+  }
+
   @Option(
       names = "--data-directory",
       required = true,
@@ -92,6 +98,17 @@ final class EdgeOptions {
       paramLabel = "SECONDS",
       description = "On a root: time between digest rounds of 16 MiB. Default: ${DEFAULT-VALUE}.")
   long digestIntervalSeconds = 10;
+
+  // With roots, a batch reaches every root in one round trip instead of four, and Kafka's brokers
+  // have half their work. It is off because changes then need a majority of the roots, where today
+  // any one suffices, and because all roots must stop to switch or to change --peers. Turn it on
+  // for
+  // three roots, above all in different sites (journal/root-log.md).
+  @Option(
+      names = "--edge-log",
+      paramLabel = "kafka|roots",
+      description = "On a root: where the edge log is stored, the same on all. Default: kafka.")
+  EdgeLog edgeLog = EdgeLog.KAFKA;
 
   @Option(
       names = "--append-interval-millis",

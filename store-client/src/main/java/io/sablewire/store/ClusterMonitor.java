@@ -515,8 +515,8 @@ public final class ClusterMonitor implements AutoCloseable {
   }
 
   /**
-   * Lists the roots that can append, in the order that all clients prefer: the healthy ones first.
-   * Silent roots are listed only if all are silent.
+   * Lists the roots that can append, in the order that all clients of a site prefer: the healthy
+   * ones first, and of those the near ones. Silent roots are listed only if all are silent.
    */
   List<RootConnection> listAppendRoots() {
     synchronized (lock) {
@@ -528,7 +528,9 @@ public final class ClusterMonitor implements AutoCloseable {
       List<RootConnection> responsiveRoots =
           connectedRoots.stream()
               .filter(root -> root.getSilence().compareTo(FAILOVER_TIMEOUT) < 0)
-              .sorted(Comparator.comparing(root -> !isHealthy(root)))
+              .sorted(
+                  Comparator.comparing((RootConnection root) -> !isHealthy(root))
+                      .thenComparing(root -> root.distance.isDistant()))
               .toList();
       return responsiveRoots.isEmpty() ? connectedRoots : responsiveRoots;
     }

@@ -39,9 +39,9 @@ import org.slf4j.LoggerFactory;
 /**
  * A builder's writer: it streams entries to a root, which appends them to the log.
  *
- * <p>All builders prefer the same root, so that they share requests, but any number of roots may
- * append at once. When a root fails, the unacknowledged entries go to another one in their order.
- * They may then be in the log twice, and the guard rejects the second copy.
+ * <p>The builders of a site prefer the same root, so that they share requests, but any number of
+ * roots may append at once. When a root fails, the unacknowledged entries go to another one in
+ * their order. They may then be in the log twice, and the guard rejects the second copy.
  */
 public final class RemoteLogWriter extends EdgeLogWriter {
   private static final Logger LOG = LoggerFactory.getLogger(RemoteLogWriter.class);
@@ -104,6 +104,8 @@ public final class RemoteLogWriter extends EdgeLogWriter {
   private String lastFailure = "no root is reachable";
   private long failureNanos = System.nanoTime() - RETURN_DELAY.toNanos();
   private long progressNanos;
+  // Set while new requests wait for the open ones, so that the writer can leave a distant root.
+  private boolean isDraining;
   private boolean isClosed;
 
   /**
@@ -158,6 +160,9 @@ public final class RemoteLogWriter extends EdgeLogWriter {
   }
 
   private void sendQueuedEntries() {
+    if (isDraining) {
+      return;
+    }
     while (smallWindow.hasRoom()
         && tryAddRequest(
             smallWindow,
@@ -273,6 +278,7 @@ public final class RemoteLogWriter extends EdgeLogWriter {
   private void checkStream() {
     List<RootConnection> candidates = new ArrayList<>(monitor.listAppendRoots());
     probes.values().removeIf(probe -> probe.isEnded);
+    isDraining = false;
     if (stream != null && (stream.isEnded || !candidates.contains(stream.root))) {
       abandonStream(stream.root, stream.isEnded ? stream.failure : "it is silent or disconnected");
     }
@@ -284,6 +290,13 @@ public final class RemoteLogWriter extends EdgeLogWriter {
       Collections.rotate(candidates, -candidates.indexOf(failedRoot) - 1);
     }
     RootConnection preferredRoot = candidates.getFirst();
+    // Over a long link, a request is nearly always open.
+    isDraining =
+        stream != null
+            && stream.root.distance.isDistant()
+            && !preferredRoot.distance.isDistant()
+            && !hasRecentFailure
+            && !openRequests.isEmpty();
     if (stream == null
         || (!stream.root.equals(preferredRoot) && openRequests.isEmpty() && !hasRecentFailure)) {
       closeStream();
@@ -375,6 +388,9 @@ public final class RemoteLogWriter extends EdgeLogWriter {
         }
         recordProgress();
         entries = removeRequest(reply.getRequestId());
+        if (isDraining && openRequests.isEmpty()) {
+          checkStream();
+        }
         sendQueuedEntries();
       }
       boolean isAccepted =

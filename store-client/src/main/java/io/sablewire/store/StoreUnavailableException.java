@@ -2,7 +2,7 @@ package io.sablewire.store;
 
 import org.jspecify.annotations.Nullable;
 
-/** No edge node answered a read before its timeout. */
+/** A read of the edge store or its log, or an append, has failed and may be repeated. */
 public final class StoreUnavailableException extends RuntimeException {
   public StoreUnavailableException(String message, @Nullable Throwable cause) {
     super(message, cause);

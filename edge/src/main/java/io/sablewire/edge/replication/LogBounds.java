@@ -4,15 +4,15 @@ import static java.util.Objects.requireNonNull;
 
 import io.sablewire.runtime.KafkaTopics;
 import io.sablewire.store.EdgeLogWriter;
+import io.sablewire.store.StoreUnavailableException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
-import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 
-/** The offsets that Kafka retains of the edge log. A deposed leader can report too low an end. */
+/** The offsets that the edge log retains. A deposed Kafka leader can report too low an end. */
 record LogBounds(long startOffset, long endOffset) {
   static final TopicPartition PARTITION = new TopicPartition(KafkaTopics.EDGE_LOG, 0);
   static final Duration READ_TIMEOUT = Duration.ofSeconds(3);
@@ -28,12 +28,12 @@ record LogBounds(long startOffset, long endOffset) {
     return awaitAppend(writer.appendBarrier()) <= position;
   }
 
-  /** Returns the position of {@code append}, whose wait the producer's timeouts bound. */
+  /** Returns the position of {@code append}, whose wait the writer's timeouts bound. */
   static long awaitAppend(CompletableFuture<Long> append) throws InterruptedException {
     try {
       return append.get();
     } catch (ExecutionException e) {
-      throw new KafkaException("An append failed: " + e.getCause(), e);
+      throw new StoreUnavailableException("An append failed: " + e.getCause(), e);
     }
   }
 }

@@ -1,15 +1,12 @@
 package io.sablewire.edge.replication;
 
 import com.google.protobuf.ByteString;
-import io.sablewire.store.EdgeLogWriter;
+import io.sablewire.store.StoreUnavailableException;
 import io.sablewire.store.format.Frames;
 import io.sablewire.store.format.LogIdentity;
 import io.sablewire.store.proto.StoreRpc.LogEntry;
 import java.util.Collections;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.apache.kafka.clients.consumer.ConsumerRecords;
-import org.apache.kafka.clients.consumer.KafkaConsumer;
-import org.apache.kafka.common.KafkaException;
+import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,22 +26,15 @@ final class LogRestarter {
   /** About 300 MB on each broker. */
   private static final long MAX_PADDING_RECORDS = 10_000_000;
 
-  private final KafkaConsumer<byte[], byte[]> consumer;
-  private final EdgeLogWriter writer;
+  private final RootUpstream log;
   private final long lostLogId;
   private final long minRestartOffset;
 
   // The records from the replica's position up to this offset hold no restart frame.
   private long scannedOffset;
 
-  LogRestarter(
-      KafkaConsumer<byte[], byte[]> consumer,
-      EdgeLogWriter writer,
-      long lostLogId,
-      long replicaPosition,
-      long lostPosition) {
-    this.consumer = consumer;
-    this.writer = writer;
+  LogRestarter(RootUpstream log, long lostLogId, long replicaPosition, long lostPosition) {
+    this.log = log;
     this.lostLogId = lostLogId;
     scannedOffset = replicaPosition;
     minRestartOffset = Math.max(replicaPosition, lostPosition) + MARGIN_RECORDS;
@@ -58,20 +48,17 @@ final class LogRestarter {
    * Reads or appends some records, and returns the restart once the log has one.
    *
    * @param knownLogId the highest log id that another root has reported
-   * @throws KafkaException if the step fails, after which it may be repeated
+   * @throws RuntimeException if the log is unavailable, after which the step may be repeated
    */
   Upstream.Poll runStep(long knownLogId) throws InterruptedException {
-    LogBounds bounds = LogBounds.read(consumer);
+    LogBounds bounds = log.readBounds();
     scannedOffset = Math.max(scannedOffset, bounds.startOffset());
-    if (scannedOffset < bounds.endOffset()) {
-      consumer.seek(LogBounds.PARTITION, scannedOffset);
-    }
     while (scannedOffset < bounds.endOffset()) {
-      ConsumerRecords<byte[], byte[]> records = consumer.poll(LogBounds.READ_TIMEOUT);
+      List<RootUpstream.RawRecord> records = log.readRecords(scannedOffset);
       if (records.isEmpty()) {
-        throw new KafkaException("No record arrived at offset=" + scannedOffset);
+        throw new StoreUnavailableException("No record arrived at offset=" + scannedOffset, null);
       }
-      for (ConsumerRecord<byte[], byte[]> record : records) {
+      for (RootUpstream.RawRecord record : records) {
         byte[] frame = record.value();
         if (frame != null && Frames.isIntact(frame) && Frames.getRestartLogId(frame) > lostLogId) {
           return Upstream.Poll.createRestart(Frames.getRestartLogId(frame), record.offset() + 1);
@@ -81,9 +68,10 @@ final class LogRestarter {
     }
     long paddingCount = minRestartOffset - bounds.endOffset();
     if (paddingCount > MAX_PADDING_RECORDS) {
-      throw new KafkaException(
+      throw new StoreUnavailableException(
           "It lacks recordCount=%d, above maxPaddingRecords=%d: follow 'Lost edge log' in docs/recovery.md"
-              .formatted(paddingCount, MAX_PADDING_RECORDS));
+              .formatted(paddingCount, MAX_PADDING_RECORDS),
+          null);
     }
     long logId = LogIdentity.createLogId(Math.max(lostLogId, knownLogId));
     appendFrames(
@@ -98,6 +86,6 @@ final class LogRestarter {
             .setFrame(ByteString.copyFrom(frame))
             .setFramePayloadBytes(Frames.getPayloadBytes(frame))
             .build();
-    LogBounds.awaitAppend(writer.appendEntries(Collections.nCopies(count, entry)));
+    LogBounds.awaitAppend(log.writer.appendEntries(Collections.nCopies(count, entry)));
   }
 }

@@ -2,13 +2,13 @@ package io.sablewire.edge.replication;
 
 import io.sablewire.store.ClusterMonitor;
 import io.sablewire.store.EdgeLogWriter;
+import io.sablewire.store.StoreUnavailableException;
 import io.sablewire.store.format.LogIdentity;
 import io.sablewire.store.proto.StoreRpc.AppliedPosition;
 import io.sablewire.store.proto.StoreRpc.Site;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.function.ToLongFunction;
-import org.apache.kafka.common.KafkaException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -45,7 +45,7 @@ public record LossDetector(
             && LogBounds.confirmLoss(writer, appliedPosition)) {
           status.recordLoss(logId, appliedPosition);
         }
-      } catch (KafkaException e) {
+      } catch (StoreUnavailableException e) {
         LOG.warn("Cannot compare the applied positions with the edge log: {}", e.getMessage());
       }
     }
