@@ -10,7 +10,7 @@ public final class ImportOptions {
       names = "--import-threads",
       paramLabel = "COUNT",
       description =
-          "Threads that parse and load zone files, at a low priority. Default: half of the cores, at most 8, and at most"
+          "Threads that parse zone files, at a low priority; up to twice as many load them. Default: half of the cores, at most 8, and at most"
               + " one for each 256 MiB of heap.")
   int threadCount =
       Math.clamp(
@@ -55,6 +55,12 @@ public final class ImportOptions {
 
   /** A job fails if its backlog of edits does not shrink within this time. Only tests change it. */
   Duration backlogTimeout = Duration.ofSeconds(30);
+
+  /** A loader waits for the database about half of the time, and holds two pages of the zone. */
+  int getLoadThreadCount() {
+    long maxCount = Math.min(8, Runtime.getRuntime().maxMemory() >> 27);
+    return (int) Math.max(threadCount, Math.min(2L * threadCount, maxCount));
+  }
 
   void validate() {
     if (rollbackRetention.isNegative() || rollbackRetention.toDays() > 36_500) {

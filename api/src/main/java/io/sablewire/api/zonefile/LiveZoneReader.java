@@ -16,6 +16,7 @@ import io.sablewire.core.model.Zone;
 import io.sablewire.runtime.Backoff;
 import io.sablewire.zonedb.Shard;
 import io.sablewire.zonedb.ZoneDatabase;
+import io.sablewire.zonedb.bulk.SegmentStore;
 import io.sablewire.zonedb.snapshot.SnapshotException;
 import io.sablewire.zonedb.snapshot.SnapshotSource;
 import java.time.Duration;
@@ -40,10 +41,12 @@ record LiveZoneReader(
     long zoneId,
     long minVersion,
     @Nullable Long generation) {
-  /** A page takes about seven round trips, on two servers. */
-  private static final int PAGE_RRSET_COUNT = 49_152;
+  /** A page takes about seven round trips, on two servers, so a large heap reads larger ones. */
+  private static final int PACKED_PAGE_RRSET_COUNT =
+      Math.clamp(Runtime.getRuntime().maxMemory() >> 14, 8_192, 98_304);
 
-  private static final int PAGE_BYTES = 2 << 20;
+  private static final int ROW_PAGE_RRSET_COUNT = 8_192;
+  private static final int PAGE_BYTES = Math.max(1 << 20, 48 * PACKED_PAGE_RRSET_COUNT);
   private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(30);
   private static final SnapshotSource SNAPSHOTS =
       new SnapshotSource("compare", 8, Duration.ofSeconds(30));
@@ -125,7 +128,9 @@ record LiveZoneReader(
         generation != null ? generation : row.findZone(zoneId).map(Zone::generation).orElse(null);
     Page page = new Page(List.of(), range.to());
     if (scanned != null) {
-      RangeQuery query = new RangeQuery(scanned, range, PAGE_RRSET_COUNT);
+      int rrsetCount =
+          SegmentStore.isPacked(scanned) ? PACKED_PAGE_RRSET_COUNT : ROW_PAGE_RRSET_COUNT;
+      RangeQuery query = new RangeQuery(scanned, range, rrsetCount);
       page = snapshot.readRanges(List.of(query), PAGE_BYTES).getFirst();
     }
     return new VersionedPage(NameList.from(page.names()), page.next(), row.version().number());

@@ -100,7 +100,7 @@ final class ZoneImporter implements AutoCloseable {
     this.writer = writer;
     this.space = space;
     sorter = new ZoneFileSorter(options.threadCount, ZoneFileSorter.DEFAULT_CHUNK_BYTES);
-    rangeLoader = new RangeLoader(options.threadCount);
+    rangeLoader = new RangeLoader(options.getLoadThreadCount());
     jobs = new ImportJobs(database, writer, tokenChecks, options);
     store = jobs.getStore();
     packedRecordCount = options.packedRecordCount;

@@ -53,7 +53,12 @@ public final class StagingScheduler {
 
   /** They have a low priority, and mostly wait for the database. */
   private static final int SCAN_THREADS =
-      Math.clamp(Runtime.getRuntime().availableProcessors(), 1, 8);
+      Math.clamp(
+          Math.min(
+              2L * Runtime.getRuntime().availableProcessors(),
+              Runtime.getRuntime().maxMemory() >> 27),
+          1,
+          8);
 
   /** Further zones stay listed in the store until there is room. */
   private static final int MAX_ZONES = 20_000;

@@ -173,11 +173,11 @@ public final class ZoneScan {
     List<KeyRange> ranges = new ArrayList<>();
     try (ZoneSnapshot snapshot = getPreferredSnapshots().get()) {
       long splitGeneration = selectGeneration(snapshot.readDomain(domain));
-      for (Bytes from = range.from();
-          ranges.size() < 2 * context.parallelism() && range.contains(from);
-          from = ranges.getLast().to()) {
-        KeyRange rest = new KeyRange(from, range.to());
-        ranges.add(new KeyRange(from, snapshot.findSplitKey(splitGeneration, rest, pageRows)));
+      Bytes from = range.from();
+      for (Bytes to :
+          snapshot.findSplitKeys(splitGeneration, range, pageRows, 4 * context.parallelism())) {
+        ranges.add(new KeyRange(from, to));
+        from = to;
       }
     }
     return ranges;

@@ -10,6 +10,7 @@ import io.sablewire.core.model.NameRecords;
 import io.sablewire.core.model.Zone;
 import io.sablewire.core.model.ZoneTraits;
 import io.sablewire.core.plan.BuildScope;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -71,6 +72,16 @@ public interface ZoneSnapshot extends AutoCloseable {
    * or the range's end.
    */
   Bytes findSplitKey(long generation, KeyRange range, int rowCount);
+
+  /** Returns from one to {@code maxCount} consecutive results of {@link #findSplitKey}. */
+  default List<Bytes> findSplitKeys(long generation, KeyRange range, int rowCount, int maxCount) {
+    List<Bytes> keys = new ArrayList<>();
+    for (Bytes from = range.from(); keys.size() < maxCount && range.contains(from); ) {
+      from = findSplitKey(generation, new KeyRange(from, range.to()), rowCount);
+      keys.add(from);
+    }
+    return keys;
+  }
 
   /** Estimates a generation's RRset count without a scan; 0 if unknown. */
   long estimateRowCount(long generation);

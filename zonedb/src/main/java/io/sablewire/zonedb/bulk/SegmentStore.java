@@ -76,12 +76,12 @@ public final class SegmentStore {
       WINDOW preceding_rows AS (ROWS UNBOUNDED PRECEDING)
       """;
 
-  private static final String FIND_SPLIT_KEY =
+  private static final String FIND_SPLIT_KEYS =
       """
       SELECT last_key, NULL::bytea FROM (
-        SELECT last_key, sum(rrset_count) OVER (ORDER BY last_key ROWS UNBOUNDED PRECEDING) AS total
+        SELECT last_key, rrset_count, sum(rrset_count) OVER (ORDER BY last_key ROWS UNBOUNDED PRECEDING) AS total
         FROM name_segments WHERE generation = ? AND last_key > ? AND last_key < ?) counted
-      WHERE total >= ? LIMIT 1
+      WHERE total % ? < rrset_count LIMIT ?
       """;
 
   /** Only the partial indexes have this order, so the plan does not depend on statistics. */
@@ -373,19 +373,24 @@ public final class SegmentStore {
     return new Page(names.asRecords(), rows.next());
   }
 
-  /** Returns a key about {@code rrsetCount} packed RRsets into the range, or the range's end. */
-  public Bytes findSplitKey(long generation, KeyRange range, int rrsetCount) throws SQLException {
+  /**
+   * Returns up to {@code maxCount} keys inside the range, {@code rrsetCount} packed RRsets apart.
+   */
+  public List<Bytes> findSplitKeys(long generation, KeyRange range, int rrsetCount, int maxCount)
+      throws SQLException {
     if (!isPacked(generation)) {
-      return range.to();
+      return List.of();
     }
-    List<SegmentRow> found =
-        querySegments(
-            FIND_SPLIT_KEY,
+    return querySegments(
+            FIND_SPLIT_KEYS,
             generation,
             range.from().array(),
             range.to().array(),
-            (long) rrsetCount);
-    return found.isEmpty() ? range.to() : found.getFirst().lastKey();
+            (long) Math.max(1, rrsetCount),
+            (long) maxCount)
+        .stream()
+        .map(SegmentRow::lastKey)
+        .toList();
   }
 
   /**

@@ -244,9 +244,24 @@ public final class PostgresSnapshot implements ZoneSnapshot {
         });
   }
 
+  /** Splits packed names in one round trip. It ignores the rows among them, which are few. */
+  @Override
+  public List<Bytes> findSplitKeys(long generation, KeyRange range, int rowCount, int maxCount) {
+    List<Bytes> keys = runStep(() -> segments.findSplitKeys(generation, range, rowCount, maxCount));
+    if (keys.isEmpty()) {
+      return ZoneSnapshot.super.findSplitKeys(generation, range, rowCount, maxCount);
+    }
+    List<Bytes> result = new ArrayList<>(keys);
+    if (keys.size() < maxCount) {
+      result.add(findSplitKey(generation, new KeyRange(keys.getLast(), range.to()), rowCount));
+    }
+    return result;
+  }
+
   @Override
   public Bytes findSplitKey(long generation, KeyRange range, int rowCount) {
-    Bytes end = runStep(() -> segments.findSplitKey(generation, range, rowCount));
+    List<Bytes> keys = runStep(() -> segments.findSplitKeys(generation, range, rowCount, 1));
+    Bytes end = keys.isEmpty() ? range.to() : keys.getFirst();
     return executeQuery(
         SnapshotSql.FIND_SPLIT_KEY,
         rows -> rows.next() ? Bytes.wrap(rows.getBytes(1)) : end,

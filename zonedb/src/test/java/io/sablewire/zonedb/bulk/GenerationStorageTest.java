@@ -127,6 +127,9 @@ class GenerationStorageTest {
       assertThat(model.headMap(snapshot.findSplitKey(generation, ALL_NAMES, 5_000)))
           .hasSizeBetween(4_900, 5_100);
       assertThat(snapshot.findSplitKey(generation, ALL_NAMES, 30_000)).isEqualTo(ALL_NAMES.to());
+      List<Bytes> keys = snapshot.findSplitKeys(generation, ALL_NAMES, 6_000, 10);
+      assertThat(keys).hasSize(4).isSorted().endsWith(ALL_NAMES.to());
+      assertThat(model.headMap(keys.get(2))).hasSizeBetween(17_900, 18_200);
       NameQuery all = new NameQuery(generation, model.keySet().stream().map(NameKey::new).toList());
       assertThatThrownBy(() -> snapshot.readNames(List.of(all), 1_000))
           .isInstanceOf(ReadLimitException.class);
