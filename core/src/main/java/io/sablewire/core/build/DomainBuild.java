@@ -94,7 +94,10 @@ final class DomainBuild {
     List<BuildRecord> records = new ArrayList<>();
     long rowsRead = 0;
     for (ZoneBuild zone : plan.getZoneBuilds()) {
-      if (activation != null && activation.retainedZoneId() == zone.getZoneId()) {
+      // The id 0 is that of a change without a zone, and also means that none is retained.
+      if (activation != null
+          && zone.getZoneId() != 0
+          && activation.retainedZoneId() == zone.getZoneId()) {
         zone.retainKeys();
       }
       mutations.addAll(zone.finishMutations(stored));
