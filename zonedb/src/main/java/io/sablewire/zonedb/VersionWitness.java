@@ -41,6 +41,16 @@ public final class VersionWitness {
       WHERE (zone_id & 255)::int = ANY (get_owned_partitions())
       """;
 
+  /** A plain index lookup for each change, at a third of the cost of the checks themselves. */
+  private static final String DETECT_SKIPS =
+      """
+      SELECT WHERE EXISTS (SELECT FROM version_skips) OR EXISTS (
+        SELECT FROM (SELECT unnest(?::text[]) AS domain, unnest(?::bigint[]) AS version,
+          unnest(?::bigint[]) AS token) AS seen
+        WHERE token IS DISTINCT FROM (SELECT history_token FROM changes
+          WHERE domain = seen.domain COLLATE "C" AND version = seen.version))
+      """;
+
   /** {@code totalSkip} is that of the domain's partition when the change was seen. */
   private record SeenChange(DnsName domain, DomainVersion version, long totalSkip) {
     static SeenChange parseLine(String line) {
@@ -61,8 +71,29 @@ public final class VersionWitness {
   private List<SeenChange> ownChanges = List.of();
   private List<SeenChange> polledChanges = List.of();
 
+  private volatile boolean expectsSkips;
+
   VersionWitness(Shard shard) {
     this.shard = shard;
+  }
+
+  /**
+   * Adds a query that runs {@code onDetection} unless the shard has all remembered changes and has
+   * never skipped a version. If it does not run, {@link #addChecks} would do nothing.
+   */
+  public void addDetection(Pipeline pipeline, Runnable onDetection) {
+    List<SeenChange> changes = listChanges();
+    pipeline.addQuery(
+        DETECT_SKIPS,
+        _ -> onDetection.run(),
+        Pipeline.toTexts(changes, SeenChange::domain),
+        Pipeline.toLongs(changes, seen -> seen.version().number()),
+        Pipeline.toLongs(changes, seen -> seen.version().historyToken()));
+  }
+
+  /** Returns whether the last commit's partition had skips, which makes a detection pointless. */
+  public boolean expectsSkips() {
+    return expectsSkips;
   }
 
   /** Adds the statements that make the shard skip versions if it has lost a remembered change. */
@@ -85,9 +116,10 @@ public final class VersionWitness {
     return pipeline;
   }
 
-  /** Call it only after the commit of a transaction that ran {@link #addChecks}. */
+  /** Call it only after the commit of a transaction that ran the checks or the detection. */
   public synchronized void recordCommit(Change change, long totalSkip) {
     ownChanges = List.of(new SeenChange(change.domain(), change.version(), totalSkip));
+    expectsSkips = totalSkip > 0;
   }
 
   private synchronized List<SeenChange> listChanges() {

@@ -4,6 +4,8 @@ import io.sablewire.core.model.Change;
 import io.sablewire.core.model.DnsName;
 import io.sablewire.zonedb.Pipeline;
 import io.sablewire.zonedb.Shard;
+import java.sql.Connection;
+import java.sql.SQLException;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -25,9 +27,27 @@ final class VersionSkips {
 
   private final Map<DnsName, Skip> skips = new HashMap<>();
   private final Map<DnsName, Change> skippingChanges = new HashMap<>();
+  private boolean needsLookup;
 
-  /** Must follow the statements that lock the domains. */
-  void addLookup(Pipeline pipeline, Shard shard, LockRequest request) {
+  /** Must follow the statements that lock the domains, and precede {@link #completeLookup}. */
+  void startLookup(Pipeline pipeline, Shard shard, LockRequest request) {
+    if (shard.getWitness().expectsSkips()) {
+      addLookup(pipeline, shard, request);
+    } else {
+      shard.getWitness().addDetection(pipeline, () -> needsLookup = true);
+    }
+  }
+
+  /** Takes a round trip only if the shard may have lost commits. */
+  void completeLookup(Connection connection, Shard shard, LockRequest request) throws SQLException {
+    if (needsLookup) {
+      Pipeline pipeline = new Pipeline();
+      addLookup(pipeline, shard, request);
+      pipeline.execute(connection);
+    }
+  }
+
+  private void addLookup(Pipeline pipeline, Shard shard, LockRequest request) {
     shard
         .getWitness()
         .addChecks(pipeline)

@@ -36,6 +36,15 @@ import org.jspecify.annotations.Nullable;
  * not materialize its rows.
  */
 final class WriteStatements {
+  /** PostgreSQL compiles each expression for each execution, so the usual case has the fewest. */
+  private static final String UPDATE_VERSIONS =
+      """
+      UPDATE domains SET version = new.version, history_token = new.token
+      FROM (SELECT unnest(?::text[])::tid AS row_id, unnest(?::bigint[]) AS version,
+        unnest(?::bigint[]) AS token) AS new
+      WHERE domains.ctid = new.row_id
+      """;
+
   private static final String UPDATE_DOMAINS =
       """
       UPDATE domains SET version = new.version, history_token = new.token,
@@ -149,7 +158,8 @@ final class WriteStatements {
     rows.recordIds.addWriteStatements(pipeline);
     statements.addGenerations();
     if (!rows.changes.isEmpty()) {
-      statements.addHistory();
+      statements.addDomains();
+      statements.addChanges();
       statements.addSignedUpdates();
       statements.addZones();
       statements.addRRsets();
@@ -181,18 +191,30 @@ final class WriteStatements {
     }
   }
 
-  private void addHistory() {
-    List<Change> changes = rows.changes;
-    Set<DnsName> domains = new LinkedHashSet<>(Lists.transform(changes, Change::domain));
+  private void addDomains() {
+    Set<DnsName> domains = new LinkedHashSet<>(Lists.transform(rows.changes, Change::domain));
+    Object rowIds = toOptionalTexts(domains, rows.domainRowIds::get);
+    Object versions = toLongs(domains, domain -> rows.getVersion(domain).number());
+    Object tokens = toLongs(domains, domain -> rows.getVersion(domain).historyToken());
+    if (rows.acceptedTokens.isEmpty()
+        && rows.skippedVersions.isEmpty()
+        && rows.formerSerials.isEmpty()) {
+      addPart(UPDATE_VERSIONS, domains.size(), rowIds, versions, tokens);
+      return;
+    }
     addPart(
         UPDATE_DOMAINS,
         domains.size(),
-        toOptionalTexts(domains, rows.domainRowIds::get),
-        toLongs(domains, domain -> rows.getVersion(domain).number()),
-        toLongs(domains, domain -> rows.getVersion(domain).historyToken()),
+        rowIds,
+        versions,
+        tokens,
         toOptionalTexts(domains, domain -> Objects.toString(rows.acceptedTokens.get(domain), null)),
         toOptionalTexts(domains, rows.skippedVersions::get),
         toOptionalTexts(domains, domain -> Objects.toString(rows.formerSerials.get(domain), null)));
+  }
+
+  private void addChanges() {
+    List<Change> changes = rows.changes;
     List<Optional<RequestId>> requestIds =
         changes.stream()
             .map(change -> Optional.ofNullable(rows.requestIdsByVersion.get(change.version())))

@@ -38,7 +38,7 @@ import java.util.stream.Stream;
  * number of requests. Names that cannot be prefetched take another.
  */
 public final class WriteTransaction implements AutoCloseable {
-  public static final int MAX_CONNECTIONS = 16;
+  public static final int MAX_CONNECTIONS = 20;
   public static final int MAX_PREFETCH_NAMES = 2048;
   public static final long MAX_READ_BYTES = 32 << 20;
 
@@ -186,7 +186,7 @@ public final class WriteTransaction implements AutoCloseable {
     ZoneLockQuery zones =
         new ZoneLockQuery(rows, request.zoneIds(), isLarge ? List.of() : request.names());
     zones.addStatement(pipeline);
-    rows.versionSkips.addLookup(pipeline, shard, request);
+    rows.versionSkips.startLookup(pipeline, shard, request);
     if (!request.domains().isEmpty() || !request.statusZoneIds().isEmpty()) {
       Object zoneIds = toLongs(request.statusZoneIds(), id -> id);
       pipeline.addQuery(READ_DOMAIN_ZONES, rows::storeZone, zoneIds, names);
@@ -239,6 +239,7 @@ public final class WriteTransaction implements AutoCloseable {
           "SET LOCAL idle_in_transaction_session_timeout = " + idleTimeout.toMillis());
     }
     pipeline.execute(connection);
+    rows.versionSkips.completeLookup(connection, shard, request);
     zones.storeNames();
     return rows;
   }
