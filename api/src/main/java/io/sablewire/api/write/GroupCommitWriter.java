@@ -21,6 +21,9 @@ import java.util.concurrent.CopyOnWriteArrayList;
 public final class GroupCommitWriter implements ZoneWriter, AutoCloseable {
   static final Duration DEFAULT_COMMIT_INTERVAL = Duration.ofMillis(4);
 
+  /** Enough to start a transaction every 4 ms while each waits 25 ms for a distant standby. */
+  private static final int SHARED_THREAD_COUNT = 8;
+
   private static final int LOCK_WAIT_THREAD_COUNT = 4;
   private static final int LARGE_THREAD_COUNT = WriteQueue.MAX_LARGE_FLOWS_PER_ACCOUNT + 1;
   private static final int OWNERSHIP_THREAD_COUNT = 1;
@@ -53,7 +56,7 @@ public final class GroupCommitWriter implements ZoneWriter, AutoCloseable {
     public static Limits createDefault(int shardCount) {
       long maxBytes =
           Math.min(512L << 20, OverloadPolicy.MAX_WRITE_BYTES / Math.min(2, shardCount));
-      return new Limits(4, 150_000, maxBytes, Duration.ofSeconds(15));
+      return new Limits(SHARED_THREAD_COUNT, 150_000, maxBytes, Duration.ofSeconds(15));
     }
 
     Limits withCommitInterval(Duration interval) {

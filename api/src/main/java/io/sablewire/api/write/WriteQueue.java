@@ -101,7 +101,10 @@ final class WriteQueue {
 
   private final class PoolQueue {
     final SequencedMap<String, Deque<FlowQueue>> flowsByAccount = new LinkedHashMap<>();
-    final Condition hasWork = lock.newCondition();
+
+    /** The last to wait is woken first, because its PostgreSQL backend is in the CPU's caches. */
+    final Deque<Condition> waitingThreads = new ArrayDeque<>();
+
     int flowCount;
     int idleThreadCount;
 
@@ -109,7 +112,26 @@ final class WriteQueue {
       flowsByAccount.computeIfAbsent(queue.flow.account(), _ -> new ArrayDeque<>(2)).addLast(queue);
       // One thread takes all shared flows, and wakes the next if some remain.
       if (flowCount++ == 0) {
-        hasWork.signal();
+        wakeThread();
+      }
+    }
+
+    void wakeThread() {
+      Condition thread = waitingThreads.pollLast();
+      if (thread != null) {
+        thread.signal();
+      }
+    }
+
+    void awaitWork() throws InterruptedException {
+      Condition thread = lock.newCondition();
+      waitingThreads.addLast(thread);
+      try {
+        while (waitingThreads.contains(thread)) {
+          thread.await();
+        }
+      } finally {
+        waitingThreads.removeLastOccurrence(thread);
       }
     }
 
@@ -168,7 +190,7 @@ final class WriteQueue {
     try {
       source.idleThreadCount++;
       while (source.flowCount == 0 || (pool == Pool.SHARED && isIntervalAwaited)) {
-        source.hasWork.await();
+        source.awaitWork();
       }
       if (pool == Pool.SHARED) {
         awaitInterval();
@@ -203,7 +225,7 @@ final class WriteQueue {
           && source.flowCount > 0
           && canAddWrite(pool, source.peekFlow(), cost, limit));
       if (source.flowCount > 0) {
-        source.hasWork.signal();
+        source.wakeThread();
       }
       if (pool == Pool.SHARED) {
         double rate = sharedRate.recordEvents(cost.eventCount(), nowNanos);
