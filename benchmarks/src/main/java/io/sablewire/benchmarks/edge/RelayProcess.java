@@ -40,6 +40,9 @@ final class RelayProcess implements AutoCloseable {
     this.directory = directory;
     dnsAddress = new InetSocketAddress(HOST, firstPort);
     Path tokenFile = Files.writeString(directory.resolve("cluster.token"), token.value());
+    // No zone is signed, so any key will do.
+    Path dnssecKeyFile =
+        Files.writeString(directory.resolve("dnssec.key"), TokenHash.compute("unused") + "\n");
     List<String> command = new ArrayList<>(List.of("setsid", "taskset", "-c", cpus));
     // As the launcher runs an edge node with two cores.
     command.addAll(
@@ -56,6 +59,7 @@ final class RelayProcess implements AutoCloseable {
             "--dns-listen=" + HOST + ":" + firstPort,
             "--store-listen=" + HOST + ":" + (firstPort + 1),
             "--admin-listen=" + HOST + ":" + (firstPort + 2),
+            "--dnssec-key-file=" + dnssecKeyFile,
             "--cluster-token-file=" + tokenFile,
             "--operator-token-sha256=" + TokenHash.compute(token.value())));
     startProcess(command);

@@ -45,6 +45,7 @@ public final class DnsResponder implements DnsHandler {
           new ArrayBlockingQueue<>(MAX_SLOW_QUERY_COUNT),
           Thread.ofPlatform().name("dns-slow-", 1).daemon().factory());
   private final Counter responses;
+  private final Counter discardedQueries;
   private final Map<Integer, CounterDataPoint> responseCounters = new ConcurrentHashMap<>();
   private final AtomicLong udpCpuNanos = new AtomicLong();
   private final RateLimiter logLimiter = RateLimiter.create(1);
@@ -64,6 +65,9 @@ public final class DnsResponder implements DnsHandler {
     responses =
         registerCounter(
             metrics, "sablewire_dns_responses_total", "DNS responses by response code", "rcode");
+    discardedQueries =
+        registerCounter(
+            metrics, "sablewire_dns_discarded_queries_total", "UDP queries dropped under overload");
     // A rate misses the first increase of a series that did not exist before it.
     responses.initLabelValues(Rcode.string(Rcode.NOERROR));
     responses.initLabelValues(Rcode.string(Rcode.SERVFAIL));
@@ -71,7 +75,8 @@ public final class DnsResponder implements DnsHandler {
 
   @Override
   public ReadScheduler initializeUdpThread(int threadIndex, int threadCount) {
-    return new QueryThreadScheduler(threadIndex, threadCount, udpCpuNanos, () -> isPriorityAllowed);
+    return new QueryThreadScheduler(
+        threadIndex, threadCount, udpCpuNanos, () -> isPriorityAllowed, discardedQueries);
   }
 
   /** Sets whether the UDP threads may preempt the node's other work. */

@@ -1,5 +1,6 @@
 package io.sablewire.edge.dns;
 
+import io.prometheus.metrics.core.metrics.Counter;
 import io.sablewire.runtime.ThreadAffinity;
 import io.sablewire.runtime.ThreadPriority;
 import io.sablewire.runtime.dns.ReadScheduler;
@@ -21,6 +22,8 @@ final class QueryThreadScheduler implements ReadScheduler {
   private static final int CORE_COUNT = Runtime.getRuntime().availableProcessors();
 
   private final QueryThreadPolicy policy;
+  private final QueueDiscardPolicy discardPolicy;
+  private final Counter discardedQueries;
   private final boolean canRaisePriority = ThreadPriority.tryMakeCurrentThreadUrgent();
   private final AtomicLong totalCpuNanos;
   private final BooleanSupplier isPriorityAllowed;
@@ -31,7 +34,10 @@ final class QueryThreadScheduler implements ReadScheduler {
       int threadIndex,
       int threadCount,
       AtomicLong totalCpuNanos,
-      BooleanSupplier isPriorityAllowed) {
+      BooleanSupplier isPriorityAllowed,
+      Counter discardedQueries) {
+    this.discardedQueries = discardedQueries;
+    discardPolicy = new QueueDiscardPolicy(threadCount, System.nanoTime());
     this.isPriorityAllowed = isPriorityAllowed;
     this.totalCpuNanos = totalCpuNanos;
     policy =
@@ -50,6 +56,15 @@ final class QueryThreadScheduler implements ReadScheduler {
           "DNS threads keep the default priority, so other threads delay queries on a busy node: grant"
               + " CAP_SYS_NICE or RLIMIT_NICE=35");
     }
+  }
+
+  @Override
+  public boolean shouldDiscardRead(int datagramCount, long lagNanos, long nowNanos) {
+    boolean discards = discardPolicy.shouldDiscard(datagramCount, lagNanos, nowNanos);
+    if (discards) {
+      discardedQueries.inc(datagramCount);
+    }
+    return discards;
   }
 
   @Override

@@ -10,4 +10,12 @@ public interface ReadScheduler {
    * next read. That time does not apply if the read left datagrams in the socket's queue.
    */
   Duration recordRead(int datagramCount, long nowNanos);
+
+  /**
+   * Returns whether to drop the datagrams of a read unanswered. {@code lagNanos} is as in {@link
+   * DnsExchange#getQueueLagNanos}.
+   */
+  default boolean shouldDiscardRead(int datagramCount, long lagNanos, long nowNanos) {
+    return false;
+  }
 }

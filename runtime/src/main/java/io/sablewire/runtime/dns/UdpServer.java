@@ -65,13 +65,20 @@ final class UdpServer implements AutoCloseable {
         if (isFull == (lagStartNanos == NO_LAG)) {
           lagStartNanos = isFull ? readNanos : NO_LAG;
         }
-        serveBatch(requests, count, replies);
+        if (!scheduler.shouldDiscardRead(count, isFull ? getLagNanos(readNanos) : 0, readNanos)) {
+          serveBatch(requests, count, replies);
+        }
         Duration interval = scheduler.recordRead(count, readNanos);
         if (!isFull && interval.isPositive()) {
           LockSupport.parkNanos(readNanos + interval.toNanos() - System.nanoTime());
         }
       }
     }
+  }
+
+  private long getLagNanos(long nowNanos) {
+    long startNanos = lagStartNanos;
+    return startNanos == NO_LAG ? 0 : Math.max(0, nowNanos - startNanos);
   }
 
   private void serveBatch(DatagramBatch requests, int count, DatagramBatch replies) {
@@ -141,8 +148,7 @@ final class UdpServer implements AutoCloseable {
 
     @Override
     public long getQueueLagNanos() {
-      long startNanos = lagStartNanos;
-      return startNanos == NO_LAG ? 0 : System.nanoTime() - startNanos;
+      return getLagNanos(System.nanoTime());
     }
 
     @Override
