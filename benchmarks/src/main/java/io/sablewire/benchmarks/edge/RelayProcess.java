@@ -5,6 +5,7 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.io.MoreFiles;
 import com.google.common.net.HostAndPort;
+import com.google.common.net.InetAddresses;
 import io.sablewire.launcher.node.Installation;
 import io.sablewire.runtime.Token;
 import io.sablewire.runtime.TokenHash;
@@ -38,7 +39,7 @@ final class RelayProcess implements AutoCloseable {
       int cacheMegabytes)
       throws IOException {
     this.directory = directory;
-    dnsAddress = new InetSocketAddress(HOST, firstPort);
+    dnsAddress = new InetSocketAddress(InetAddresses.forString(HOST), firstPort);
     Path tokenFile = Files.writeString(directory.resolve("cluster.token"), token.value());
     // No zone is signed, so any key will do.
     Path dnssecKeyFile =
