@@ -27,6 +27,14 @@ public final class ImportOptions {
   int spillSpaceMib = 16 << 10;
 
   @Option(
+      names = "--max-staged-mib",
+      paramLabel = "MIB",
+      description =
+          "Names and data of all large imports in the cluster that are not committed yet; one"
+              + " account may have half. Default: ${DEFAULT-VALUE}.")
+  int maxStagedMib = 16 << 10;
+
+  @Option(
       names = "--packed-import-records",
       paramLabel = "COUNT",
       description =
@@ -67,10 +75,10 @@ public final class ImportOptions {
       throw new UsageException(
           "--rollback-retention=%s must be from PT0S to P36500D", rollbackRetention);
     }
-    if (threadCount < 1 || spillSpaceMib < 1) {
+    if (threadCount < 1 || spillSpaceMib < 1 || maxStagedMib < 1) {
       throw new UsageException(
-          "--import-threads=%d and --spill-space-mib=%d must be positive",
-          threadCount, spillSpaceMib);
+          "--import-threads=%d, --spill-space-mib=%d and --max-staged-mib=%d must be positive",
+          threadCount, spillSpaceMib, maxStagedMib);
     }
   }
 }

@@ -43,6 +43,11 @@ final class RunBuffer {
     return recordCount;
   }
 
+  /** Returns the length of all keys and RDATA. */
+  int getDataBytes() {
+    return data.position() - recordCount * (Integer.BYTES + ParsedRecord.OVERHEAD_BYTES);
+  }
+
   private boolean isFull() {
     return data.position() > OFFSET_MASK;
   }

@@ -41,6 +41,7 @@ final class SpillFile implements AutoCloseable {
   // Guarded by this.
   private final List<Run> runs = new ArrayList<>();
   private long recordCount;
+  private long dataBytes;
   // What one merge holds at most: the largest block and the largest record of each run.
   private long mergeBytes;
 
@@ -87,7 +88,7 @@ final class SpillFile implements AutoCloseable {
       }
       registerRun(
           new Run(slices, records.getRecord(runLength - 1).getName().bytes()),
-          runLength,
+          records,
           maxBlockBytes + maxRecordBytes);
       records.clearRecords();
     } catch (IOException e) {
@@ -95,7 +96,7 @@ final class SpillFile implements AutoCloseable {
     }
   }
 
-  private synchronized void registerRun(Run run, int runRecordCount, int runMergeBytes) {
+  private synchronized void registerRun(Run run, RunBuffer records, int runMergeBytes) {
     if (runs.size() == MAX_RUN_COUNT) {
       throw new ApiException(
           413,
@@ -109,11 +110,17 @@ final class SpillFile implements AutoCloseable {
     }
     mergeBytes += runMergeBytes;
     runs.add(run);
-    recordCount += runRecordCount;
+    recordCount += records.getRecordCount();
+    dataBytes += records.getDataBytes();
   }
 
   synchronized long getRecordCount() {
     return recordCount;
+  }
+
+  /** Returns the length of all keys and RDATA, which is about the size of their image. */
+  synchronized long getDataBytes() {
+    return dataBytes;
   }
 
   long getByteCount() {

@@ -83,6 +83,7 @@ final class ZoneImporter implements AutoCloseable {
   private final RangeLoader rangeLoader;
   private final ImportJobs jobs;
   private final ImportJobStore store;
+  private final StagingBudget stagingBudget;
   private final long packedRecordCount;
 
   @VisibleForTesting
@@ -103,6 +104,7 @@ final class ZoneImporter implements AutoCloseable {
     rangeLoader = new RangeLoader(options.getLoadThreadCount());
     jobs = new ImportJobs(database, writer, tokenChecks, options);
     store = jobs.getStore();
+    stagingBudget = new StagingBudget(database, (long) options.maxStagedMib << 20);
     packedRecordCount = options.packedRecordCount;
   }
 
@@ -314,6 +316,9 @@ final class ZoneImporter implements AutoCloseable {
       long startNanos = System.nanoTime();
       ImportJob job = lease.getJob();
       boolean isPacked = source.spillFile().getRecordCount() >= packedRecordCount;
+      if (isPacked) {
+        stagingBudget.reserveBytes(job, source.spillFile().getDataBytes());
+      }
       LiveZoneReader liveZone =
           new LiveZoneReader(database, domain, job.zoneId(), job.startVersion().number(), null);
       ZoneDifferences differences = new ZoneDifferences(store, job);

@@ -20,6 +20,7 @@ import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.Change;
 import io.sablewire.core.model.DomainVersion;
 import io.sablewire.core.model.NameKey;
+import io.sablewire.core.model.Zone;
 import io.sablewire.zonedb.bulk.GenerationCleaner;
 import io.sablewire.zonedb.job.ImportJob;
 import io.sablewire.zonedb.job.ImportJob.State;
@@ -120,6 +121,35 @@ class ImportJobTest {
     fixture.importText(fixture.target, text + "zz 60 A 0.0.0.2\n");
 
     assertThat(fixture.readZone()).hasSize(60_001);
+  }
+
+  @Test
+  void boundsTheStagedBytesOfAnAccountAndOfAllAccounts() throws Exception {
+    fixture.options.maxStagedMib = 1;
+    fixture.importer = fixture.createImporter(fixture.writes.writer);
+    // About 700 kB, which is over an account's half.
+    String text = "$GENERATE 1-21000 h$ 60 TXT " + "x".repeat(26) + "\n";
+    String smallText = "$GENERATE 1-200 h$ 60 TXT x\n";
+    long jobId = fixture.importAsync(fixture.target, text);
+    Zone sibling = fixture.writes.createZone("sibling.test");
+    Zone foreign = fixture.writes.createZone("foreign.test");
+    fixture.queryTexts(
+        "UPDATE zones SET account = 'other' WHERE id = ? RETURNING id", foreign.id());
+
+    assertThatThrownBy(() -> importText(sibling, smallText)).hasMessageContaining("account's");
+    assertThatThrownBy(() -> importText(foreign, text)).hasMessageContaining("Other imports");
+    importText(foreign, smallText);
+
+    fixture.store.cancelJob(fixture.zone.id(), jobId);
+    importText(sibling, smallText);
+  }
+
+  private void importText(Zone zone, String text) throws Exception {
+    fixture.importer.importZoneFile(
+        new ZoneTarget(zone.id(), null),
+        zone.domain(),
+        ImportFixture.openText(text),
+        ImportFixture.CONFIRMED);
   }
 
   @Test
