@@ -285,7 +285,9 @@ public final class BenchRun implements AutoCloseable {
       phases.putAll(tables.listSampledPhases());
       steadyPeriod = tables.getReferencePeriod();
     }
-    new EditCostTable(stopped, steadyPeriod).addTo(report);
+    if (!streams.isEmpty()) {
+      new EditCostTable(stopped, steadyPeriod).addTo(report);
+    }
     new MachineTables(stopped, phases).addTo(report);
   }
 

@@ -68,12 +68,22 @@ public final class HostCounters {
     }
     for (List<String> link : readRows("/proc/net/dev")) {
       if (link.getFirst().startsWith("eth") || link.getFirst().startsWith("en")) {
-        counters.merge(RECEIVED_BYTES, sumColumns(link, 1), Double::sum);
         counters.merge(SENT_BYTES, sumColumns(link, 9), Double::sum);
+      } else if (link.getFirst().equals("lo")) {
+        counters.put(RECEIVED_BYTES, readReceivedIpBytes() - sumColumns(link, 1));
       }
     }
     nodes.forEach(node -> addNodeCounters(node, counters));
     return counters;
+  }
+
+  /**
+   * Some virtual devices do not count the bytes that they receive. Loopback traffic is included.
+   */
+  private static double readReceivedIpBytes() {
+    List<List<String>> rows =
+        readRows("/proc/net/netstat").stream().filter(row -> row.contains("IpExt")).toList();
+    return rows.isEmpty() ? 0 : sumColumns(rows.getLast(), rows.getFirst().indexOf("InOctets"));
   }
 
   private static void addNodeCounters(NodeEntry node, Map<String, Double> counters) {
