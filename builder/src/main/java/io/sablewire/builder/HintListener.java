@@ -20,8 +20,8 @@ record HintListener(
 
   private static final int MAX_HINTED_NAMES = 16;
 
-  /** Of one transaction. A few writes of a busy domain share one whenever a commit is slow. */
-  private static final int MAX_HINTS_PER_DOMAIN = 8;
+  /** Of one transaction. The writes of a busy domain share one whenever a commit is slow. */
+  private static final int MAX_HINTS_PER_DOMAIN = 64;
 
   void queueHints(Hints hints) {
     // Also for the changes that wait for their events.

@@ -27,8 +27,11 @@ import org.jspecify.annotations.Nullable;
 final class QueueEntry {
   private static final int MAX_UNCONFIRMED_BATCHES = 16;
 
-  /** A batch that merged more events than this marks a burst, in which waiting merges more. */
-  private static final int MAX_EVENTS_BEFORE_PIPELINING = 8;
+  /**
+   * A batch that merged more events than this marks a burst, in which waiting merges more. A domain
+   * that gets this many during one append keeps waiting (journal/busy-domains.md).
+   */
+  private static final int MAX_EVENTS_BEFORE_PIPELINING = 64;
 
   /** So many events build while the previous batch of a burst is in the log, to keep up. */
   private static final int MIN_EVENTS_TO_OVERLAP_BURST = 256;

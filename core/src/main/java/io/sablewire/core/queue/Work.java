@@ -18,7 +18,7 @@ final class Work {
   private static final int MAX_EXPECTED_NAMES = 64;
 
   private static final int MAX_EXPECTED_ZONES = 4;
-  private static final int MAX_HINTED_VERSIONS = 16;
+  private static final int MAX_HINTED_VERSIONS = 128;
   private static final int MAX_TARGETED_WEIGHT = 2049;
 
   /** Work with more weight for each event is large. A burst of small edits is not. */

@@ -97,6 +97,24 @@ class GroupSelectorTest {
   }
 
   @Test
+  void keepsPipeliningABusyDomainAfterASlowCommit() {
+    IntStream.rangeClosed(1, 40).forEach(version -> addEdit(0, version));
+    completeBuild(startOnlyTask(queue));
+    addEdit(0, 41);
+    assertThat(queue.isReady(Lane.EDITS)).isTrue();
+  }
+
+  @Test
+  void startsAHintedGroupWithinTheInterval() {
+    addEdit(0, 1);
+    assertThat(selector.startGroup(false).tasks()).hasSize(1);
+    queue.addHint(createEdit(1, 1), 0);
+    assertThat(selector.startGroup(false).tasks()).isEmpty();
+    selector.endInterval();
+    assertThat(selector.startGroup(false).tasks()).hasSize(1);
+  }
+
+  @Test
   void overlapsTwoBatchesOfABurst() {
     for (int round = 0; round < 2; round++) {
       int first = 1 + 300 * round;
