@@ -226,14 +226,15 @@ public final class PostgresSnapshot implements ZoneSnapshot {
   private List<ZoneTraits> probeTraits(List<Long> generations, Set<NameKey> excludedNames) {
     List<ZoneTraits> knownTraits =
         generations.stream().map(readAhead::findTraits).filter(Objects::nonNull).toList();
+    if (excludedNames.isEmpty() && knownTraits.size() == generations.size()) {
+      return knownTraits;
+    }
     List<ZoneTraits> traits =
-        excludedNames.isEmpty() && knownTraits.size() == generations.size()
-            ? new ArrayList<>(knownTraits)
-            : queryRows(
-                SnapshotSql.PROBE_TRAITS,
-                Rows::readTraits,
-                toLongArray(generations),
-                toByteArrays(excludedNames, name -> name.bytes().array()));
+        queryRows(
+            SnapshotSql.PROBE_TRAITS,
+            Rows::readTraits,
+            toLongArray(generations),
+            toByteArrays(excludedNames, name -> name.bytes().array()));
     return runStep(
         () -> {
           for (int i = 0; i < traits.size(); i++) {

@@ -96,7 +96,7 @@ final class ReadAhead {
         : namesByZoneId.getOrDefault(zoneIdsByGeneration.get(generation), Map.of()).get(name);
   }
 
-  /** Returns the traits of a generation's rows, or null unless they were probed. */
+  /** Returns the traits of a generation's rows and segments, or null unless they were probed. */
   @Nullable ZoneTraits findTraits(long generation) {
     return traitsByZoneId.get(zoneIdsByGeneration.get(generation));
   }

@@ -107,20 +107,40 @@ final class SnapshotSql {
       LIMIT %d"""
           .formatted(MAX_INLINE_RDATA_BYTES, MAX_RANGE_ROWS);
 
-  private static final String TRAITS_TEMPLATE =
+  /** Only the partial indexes have these orders. */
+  private static final String ROW_PROBE =
       """
-      SELECT
-        EXISTS (SELECT FROM rrsets WHERE generation = q.generation
-          AND position('\\x002a00'::bytea IN '\\x00'::bytea || name_key) > 0
-          AND name_key <> ALL (excluded_keys) ORDER BY length(name_key) OFFSET 0),
-        EXISTS (SELECT FROM rrsets WHERE generation = q.generation AND type = 2
-          AND name_key <> ALL (excluded_keys) ORDER BY length(name_key) OFFSET 0),
-        EXISTS (SELECT FROM rrsets WHERE generation = q.generation AND type = 39
-          AND name_key <> ALL (excluded_keys) ORDER BY length(name_key) OFFSET 0)
-      FROM unnest(%s) q(generation), (SELECT ?::bytea[]) e(excluded_keys)""";
+      EXISTS (SELECT FROM rrsets WHERE generation = q.generation AND %s
+        AND name_key <> ALL (excluded_keys) ORDER BY length(name_key) OFFSET 0)""";
 
-  static final String PROBE_TRAITS = TRAITS_TEMPLATE.replace("%s", GENERATIONS);
-  static final String PROBE_ZONE_TRAITS = TRAITS_TEMPLATE.replace("%s", ZONE_GENERATIONS);
+  private static final String SEGMENT_PROBE =
+      """
+      (q.generation < 0 AND EXISTS (SELECT FROM name_segments WHERE generation = q.generation AND %s
+        ORDER BY length(last_key) OFFSET 0))""";
+
+  private static final String HAS_WILDCARD_ROW =
+      ROW_PROBE.replace("%s", "position('\\x002a00'::bytea IN '\\x00'::bytea || name_key) > 0");
+  private static final String HAS_DELEGATION_ROW = ROW_PROBE.replace("%s", "type = 2");
+  private static final String HAS_DNAME_ROW = ROW_PROBE.replace("%s", "type = 39");
+
+  /** Covers only {@code rrsets}, because a segment's flags cannot exclude names. */
+  static final String PROBE_TRAITS =
+      "SELECT %s, %s, %s FROM unnest(%s) q(generation), (SELECT ?::bytea[]) e(excluded_keys)"
+          .formatted(HAS_WILDCARD_ROW, HAS_DELEGATION_ROW, HAS_DNAME_ROW, GENERATIONS);
+
+  /** Covers rows and segments, so the excluded keys must be empty. */
+  static final String PROBE_ZONE_TRAITS =
+      """
+      SELECT %s OR %s, %s OR %s, %s OR %s
+      FROM unnest(%s) q(generation), (SELECT ?::bytea[]) e(excluded_keys)"""
+          .formatted(
+              HAS_WILDCARD_ROW,
+              SEGMENT_PROBE.replace("%s", "has_wildcard"),
+              HAS_DELEGATION_ROW,
+              SEGMENT_PROBE.replace("%s", "has_delegation"),
+              HAS_DNAME_ROW,
+              SEGMENT_PROBE.replace("%s", "has_dname"),
+              ZONE_GENERATIONS);
 
   static final String FIND_SPLIT_KEY =
       """

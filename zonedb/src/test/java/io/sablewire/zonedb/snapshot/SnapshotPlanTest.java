@@ -3,6 +3,12 @@ package io.sablewire.zonedb.snapshot;
 import static io.sablewire.zonedb.snapshot.PostgresSnapshotTest.executeSql;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.ImmutableMap;
+import io.sablewire.core.build.ZoneSnapshot;
+import io.sablewire.core.model.DnsName;
+import io.sablewire.core.model.ZoneTraits;
+import io.sablewire.core.plan.BuildScope;
+import io.sablewire.core.plan.ScopeKind;
 import io.sablewire.zonedb.Shard;
 import io.sablewire.zonedb.TestPostgres;
 import io.sablewire.zonedb.ZoneDatabase;
@@ -22,27 +28,40 @@ import org.junit.jupiter.api.Test;
 /** A session keeps its plans while tables grow, so they must not depend on statistics. */
 public class SnapshotPlanTest {
   private static final Map<String, List<String>> EXPECTED_INDEXES =
-      Map.of(
-          SnapshotSql.READ_DOMAINS,
-          List.of("domains_pkey", "zones_by_domain"),
-          SnapshotSql.READ_CHANGES,
-          List.of("changes_pkey", "changes_pkey"),
-          SnapshotSql.READ_NAMES,
-          List.of("rrsets_pkey"),
-          SnapshotSql.READ_RANGES,
-          List.of("rrsets_pkey"),
-          SnapshotSql.FIND_SPLIT_KEY,
-          List.of("rrsets_pkey"),
-          SnapshotSql.LIST_DOMAINS,
-          List.of("domains_pkey"),
-          SnapshotSql.LIST_ZONE_IDS,
-          List.of("zones_pkey"),
-          SnapshotSql.FIND_ABSENT_DOMAINS,
-          List.of("domains_pkey"),
-          SnapshotSql.FIND_ZONE_DOMAINS,
-          List.of("zones_pkey"),
-          SnapshotSql.PROBE_TRAITS,
-          List.of("rrsets_wildcards", "rrsets_delegations", "rrsets_dnames"));
+      ImmutableMap.<String, List<String>>builder()
+          .putAll(
+              Map.of(
+                  SnapshotSql.READ_DOMAINS,
+                  List.of("domains_pkey", "zones_by_domain"),
+                  SnapshotSql.READ_CHANGES,
+                  List.of("changes_pkey", "changes_pkey"),
+                  SnapshotSql.READ_NAMES,
+                  List.of("rrsets_pkey"),
+                  SnapshotSql.READ_RANGES,
+                  List.of("rrsets_pkey"),
+                  SnapshotSql.FIND_SPLIT_KEY,
+                  List.of("rrsets_pkey"),
+                  SnapshotSql.LIST_DOMAINS,
+                  List.of("domains_pkey"),
+                  SnapshotSql.LIST_ZONE_IDS,
+                  List.of("zones_pkey"),
+                  SnapshotSql.FIND_ABSENT_DOMAINS,
+                  List.of("domains_pkey"),
+                  SnapshotSql.FIND_ZONE_DOMAINS,
+                  List.of("zones_pkey"),
+                  SnapshotSql.PROBE_TRAITS,
+                  List.of("rrsets_wildcards", "rrsets_delegations", "rrsets_dnames")))
+          .put(
+              SnapshotSql.PROBE_ZONE_TRAITS,
+              List.of(
+                  "zones_pkey",
+                  "rrsets_wildcards",
+                  "name_segments_wildcards",
+                  "rrsets_delegations",
+                  "name_segments_delegations",
+                  "rrsets_dnames",
+                  "name_segments_dnames"))
+          .buildOrThrow();
 
   private static final String INSERT_ZONES =
       """
@@ -51,6 +70,8 @@ public class SnapshotPlanTest {
         SELECT i, i || '.', 'a', 'active', i, 1 FROM generate_series(%1$d, %2$d) i;
       INSERT INTO changes (domain, version, history_token, previous_token, zone_id, kind)
         SELECT '1.', i, 0, 0, 1, 'rebuild' FROM generate_series(%1$d, %2$d) i;
+      INSERT INTO name_segments
+        SELECT -1, 1, true, i %% 2 = 0, false, int4send(i), '' FROM generate_series(%1$d, %2$d) i;
       INSERT INTO rrsets SELECT %3$s, int4send(i), '' FROM generate_series(%1$d, %2$d) i""";
 
   @Test
@@ -71,6 +92,24 @@ public class SnapshotPlanTest {
         assertPlans(shard, "before VACUUM after " + sql);
         executeSql(shard, "VACUUM");
         assertPlans(shard, "after " + sql);
+      }
+    }
+  }
+
+  /** The segments are undecodable, so a second read of them would fail. */
+  @Test
+  void probesTheTraitsOfSegmentsInTheRoundTripOfTheDomain() throws Exception {
+    try (ZoneDatabase database = TestPostgres.openDatabase(1)) {
+      Shard shard = database.getShard(0);
+      executeSql(shard, INSERT_ZONES.formatted(1, 1, "-1, 39, 0"));
+      executeSql(shard, "UPDATE zones SET generation = -1");
+      try (ZoneSnapshot snapshot =
+          new SnapshotSource("traits", 1, Duration.ofMinutes(1)).openOnPrimary(shard)) {
+        snapshot.readDomains(
+            List.of(new ZoneSnapshot.ChangeQuery(DnsName.parse("1."), 1)),
+            Map.of(1L, BuildScope.of(ScopeKind.NAMES_AND_METADATA)));
+        assertThat(snapshot.probeTraits(List.of(-1L)))
+            .containsExactly(new ZoneTraits(true, false, true));
       }
     }
   }
