@@ -77,6 +77,22 @@ final class BenchmarkTest {
     assertThat(report.at("/metrics/builder_us_per_change").asLong()).isPositive();
   }
 
+  @Test
+  void fairnessTimesTheSteadyLoadBesideEachHeavyLoad() throws IOException, InterruptedException {
+    JsonNode report =
+        runBenchmark(
+            "fairness",
+            "--seed=3",
+            "--duration=1",
+            "--import-records=100",
+            "--no-verify",
+            "--cluster=" + TestCluster.getSharedSmall().getDirectory());
+    for (String load : List.of("large_names", "many_accounts", "many_zones", "rebuilds")) {
+      assertThat(report.at("/results/" + load + "_served_per_s").asDouble()).as(load).isPositive();
+    }
+    assertThat(report.at("/latencies/beside large-names/count").asInt()).isPositive();
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"bind", "knot"})
   void measuresPeer(String peer) throws IOException, InterruptedException {

@@ -17,6 +17,8 @@ public enum Scenario {
   ZONE_FILE,
   FULL_BUILD,
   MANY_REBUILDS,
+  FAIRNESS,
+  BACKLOG,
   FAULT,
   BACKFILL,
   EDGE_RESTORE,
@@ -45,6 +47,8 @@ public enum Scenario {
       case ZONE_FILE -> GiantScenarios.runZoneFile(run);
       case FULL_BUILD -> GiantScenarios.runFullBuild(run);
       case MANY_REBUILDS -> GiantScenarios.runManyRebuilds(run);
+      case FAIRNESS -> new FairnessScenario(run).runFairness();
+      case BACKLOG -> BacklogScenario.runBacklog(run);
       case FAULT -> LoadScenarios.runFault(run);
       case BACKFILL -> RecoveryScenarios.runBackfill(run);
       case EDGE_RESTORE -> RecoveryScenarios.runEdgeRestore(run);

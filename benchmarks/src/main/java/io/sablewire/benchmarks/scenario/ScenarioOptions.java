@@ -48,7 +48,7 @@ public final class ScenarioOptions {
       names = "--rate",
       converter = CountConverter.class,
       description =
-          "Changes per second of all generators. Default: 920, or 10k for throughput, saturation and fault.")
+          "Changes per second of all generators. Default: 920, or 10k for throughput, saturation, backlog and fault.")
   @Nullable Integer rate;
 
   @Option(
@@ -56,7 +56,7 @@ public final class ScenarioOptions {
       paramLabel = "SECONDS",
       converter = CountConverter.class,
       description =
-          "Length of a timed window. Default: 30, 15 for each step of saturation, or 10 for each fault and dns query mix. For headline, the least length; default: 120.")
+          "Length of a timed window. Default: 30, 15 for each step of saturation and load of fairness, 60 for the outage of backlog, or 10 for each fault and dns query mix. For headline, the least length; default: 120.")
   @Nullable Integer durationSeconds;
 
   @Option(
@@ -94,6 +94,13 @@ public final class ScenarioOptions {
       description =
           "Zones of --records that mixed imports continuously. Default: ${DEFAULT-VALUE}.")
   int giantCount = 2;
+
+  @Option(
+      names = "--heavy-loads",
+      split = ",",
+      paramLabel = "LOAD",
+      description = "The loads of fairness. Default: ${COMPLETION-CANDIDATES}.")
+  List<FairnessScenario.HeavyLoad> heavyLoads = new ArrayList<>();
 
   @Option(
       names = "--generator",
