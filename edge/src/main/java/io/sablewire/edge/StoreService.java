@@ -152,7 +152,10 @@ final class StoreService extends StoreImplBase {
         () ->
             readAfter(
                 store.awaitVersion(
-                    domain, request.getVersion(), Duration.ofMillis(request.getTimeoutMillis())),
+                    domain,
+                    request.getVersion(),
+                    request.hasKnownPosition() ? request.getKnownPosition() : -1,
+                    Duration.ofMillis(request.getTimeoutMillis())),
                 0,
                 MoreExecutors.directExecutor(),
                 snapshot -> {

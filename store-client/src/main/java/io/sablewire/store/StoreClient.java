@@ -203,15 +203,33 @@ public final class StoreClient implements StoreReader, AutoCloseable {
    * accepted batch.
    */
   public CompletableFuture<Result> awaitVersion(DnsName domain, long version, Duration timeout) {
+    return awaitState(createVersionRequest(domain, version).build(), timeout);
+  }
+
+  /**
+   * Like {@link #awaitVersion}, but also waits until the domain has a batch after {@code
+   * knownPosition}. It may return earlier.
+   */
+  public CompletableFuture<Result> awaitNextBatch(
+      DnsName domain, long version, long knownPosition, Duration timeout) {
+    return awaitState(
+        createVersionRequest(domain, version).setKnownPosition(knownPosition).build(), timeout);
+  }
+
+  private static AwaitVersionRequest.Builder createVersionRequest(DnsName domain, long version) {
+    return AwaitVersionRequest.newBuilder()
+        .setDomain(StoreCodec.encodeDomain(domain))
+        .setVersion(version);
+  }
+
+  private CompletableFuture<Result> awaitState(AwaitVersionRequest request, Duration timeout) {
     Deadline deadline = Deadline.after(timeout.toNanos(), TimeUnit.NANOSECONDS);
     return startCall(
             Kind.SMALL,
             timeout.plus(READ_TIMEOUT),
             stub ->
                 stub.awaitVersion(
-                    AwaitVersionRequest.newBuilder()
-                        .setDomain(StoreCodec.encodeDomain(domain))
-                        .setVersion(version)
+                    request.toBuilder()
                         .setTimeoutMillis(
                             Math.clamp(
                                 deadline.timeRemaining(TimeUnit.MILLISECONDS),

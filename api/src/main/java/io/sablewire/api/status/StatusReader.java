@@ -29,7 +29,11 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -41,7 +45,7 @@ public final class StatusReader {
   private static final Duration MIN_REPORT_TIMEOUT = Duration.ofMillis(100);
 
   private static final Duration MAX_STEP_TIMEOUT = Duration.ofSeconds(1);
-  private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+  private static final Duration RETRY_INTERVAL = Duration.ofMillis(50);
   private static final int MAX_CACHED_POSITIONS = 50_000;
   private static final BuildStatus STORE_UNAVAILABLE =
       new BuildStatus(BuildState.PENDING, "No root edge node is available", 0);
@@ -54,6 +58,7 @@ public final class StatusReader {
 
   private final StoreClient store;
   private final ZoneQueries zones;
+  private final ProgressWatcher watcher;
   // The position at which a change was first seen on a root. Without it, polls for a change of a
   // busy domain would wait for ever newer positions and never see a distant site in sync.
   private final Cache<ChangeKey, Long> positions =
@@ -62,6 +67,10 @@ public final class StatusReader {
   public StatusReader(StoreClient store, ZoneQueries zones) {
     this.store = store;
     this.zones = zones;
+    watcher =
+        new ProgressWatcher(
+            (domain, version, position, timeout) ->
+                store.awaitNextBatch(domain, version, position, timeout).join());
   }
 
   /** Returns the build status of each zone on a root edge node, in order. */
@@ -177,28 +186,71 @@ public final class StatusReader {
       throws SQLException, InterruptedException {
     Stopwatch stopwatch = Stopwatch.createStarted();
     Optional<Change> change = zones.findChange(row.zone().domain(), version);
+    long logId = store.getLogId();
+    StoreReader.Result result = null;
     while (true) {
       Duration stepStart = stopwatch.elapsed();
-      Duration remaining = Comparators.max(Duration.ZERO, timeout.minus(stepStart));
-      ChangeStatus status =
-          readChangeStatus(row, version, change, Comparators.min(remaining, MAX_STEP_TIMEOUT));
-      if (status.status() == BuildState.IN_SYNC
+      Duration stepEnd = Comparators.min(timeout, stepStart.plus(MAX_STEP_TIMEOUT));
+      if (result == null) {
+        logId = store.getLogId();
+        result =
+            awaitVersion(row.zone().domain(), version, computeRemaining(stopwatch, stepEnd))
+                .orElse(null);
+      }
+      Step step =
+          readChangeStatus(
+              row, version, change, logId, result, computeRemaining(stopwatch, stepEnd));
+      if (step.status().status() == BuildState.IN_SYNC
           || stopwatch.elapsed().compareTo(timeout) >= 0
           || isCancelled.getAsBoolean()) {
-        return status;
+        return step.status();
       }
-      // Only a wait for a version or position blocks. Other states, such as a hold, are polled.
-      Thread.sleep(
-          Comparators.min(remaining, POLL_INTERVAL).minus(stopwatch.elapsed().minus(stepStart)));
+      Duration remaining = computeRemaining(stopwatch, timeout);
+      if (result == null || step.awaitedChange() == null) {
+        // No root answers, or the step has waited for the other nodes.
+        Thread.sleep(
+            Comparators.min(
+                remaining, computeRemaining(stopwatch, stepStart.plus(RETRY_INTERVAL))));
+        result = null;
+      } else {
+        result = awaitProgress(logId, step.awaitedChange(), result, remaining);
+        // Positions of a previous log are void.
+        result = store.getLogId() == logId ? result : null;
+      }
     }
   }
 
-  private ChangeStatus readChangeStatus(
-      ZoneRow row, long version, Optional<Change> retainedChange, Duration timeout) {
+  private static Duration computeRemaining(Stopwatch stopwatch, Duration end) {
+    return Comparators.max(Duration.ZERO, end.minus(stopwatch.elapsed()));
+  }
+
+  /** Returns null if the state must be read again, as after {@code timeout}. */
+  private StoreReader.@Nullable Result awaitProgress(
+      long logId, Change change, StoreReader.Result known, Duration timeout)
+      throws InterruptedException {
+    try {
+      return watcher
+          .awaitProgress(logId, change, known)
+          .get(timeout.toNanos(), TimeUnit.NANOSECONDS);
+    } catch (ExecutionException | TimeoutException e) {
+      return null;
+    }
+  }
+
+  /** {@code awaitedChange} is set if the status can only improve with the domain's state. */
+  private record Step(ChangeStatus status, @Nullable Change awaitedChange) {}
+
+  /** {@code result} is null if no root answers. {@code logId} was known before it was read. */
+  private Step readChangeStatus(
+      ZoneRow row,
+      long version,
+      Optional<Change> retainedChange,
+      long logId,
+      StoreReader.@Nullable Result result,
+      Duration timeout) {
     Stopwatch stopwatch = Stopwatch.createStarted();
     BuildState progress = BuildState.PENDING;
-    long logId = store.getLogId();
-    StoreReader.Result result = awaitVersion(row.zone().domain(), version, timeout).orElse(null);
+    Change awaitedChange = null;
     if (result != null) {
       DomainState state = result.states().getFirst();
       Change change = retainedChange.orElseGet(() -> describeExpiredChange(row, version, state));
@@ -216,16 +268,20 @@ public final class StatusReader {
         Duration remaining =
             Comparators.max(MIN_REPORT_TIMEOUT, timeout.minus(stopwatch.elapsed()));
         SyncStatus sync = store.awaitPosition(state.domain(), position, remaining).join();
-        return new ChangeStatus(
-            sync.isInSync() ? BuildState.IN_SYNC : BuildState.PENDING,
-            sync.inSyncCount(),
-            sync.totalCount(),
-            sync.unreachableCount());
+        return new Step(
+            new ChangeStatus(
+                sync.isInSync() ? BuildState.IN_SYNC : BuildState.PENDING,
+                sync.inSyncCount(),
+                sync.totalCount(),
+                sync.unreachableCount()),
+            null);
       }
+      awaitedChange = change;
       progress = progress == BuildState.IN_SYNC ? BuildState.DELAYED : progress;
     }
     SyncStatus nodes = store.awaitPosition(0, Duration.ZERO).join();
-    return new ChangeStatus(progress, 0, nodes.totalCount(), nodes.unreachableCount());
+    return new Step(
+        new ChangeStatus(progress, 0, nodes.totalCount(), nodes.unreachableCount()), awaitedChange);
   }
 
   private OptionalLong findVisiblePosition(Change change, StoreReader.Result result) {

@@ -8,6 +8,7 @@ import io.sablewire.core.store.DomainState;
 import io.sablewire.edge.dns.DnsSnapshot;
 import io.sablewire.edge.dns.DnsStore;
 import io.sablewire.store.ThresholdWaiters;
+import io.sablewire.store.proto.LogFormat.State;
 import io.sablewire.store.proto.StoreRpc.AppliedPosition;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -342,6 +343,12 @@ public final class EdgeStore implements DnsStore, AutoCloseable {
 
   /** Like {@link #awaitPosition}, for a domain's version. */
   public CompletableFuture<Boolean> awaitVersion(DnsName domain, long version, Duration timeout) {
+    return awaitVersion(domain, version, -1, timeout);
+  }
+
+  /** Also waits for the next batch, if the domain's last one has {@code knownPosition}. */
+  public CompletableFuture<Boolean> awaitVersion(
+      DnsName domain, long version, long knownPosition, Duration timeout) {
     CompletableFuture<Boolean> result = new CompletableFuture<>();
     ThresholdWaiters waiters =
         versionWaiters.compute(
@@ -357,7 +364,11 @@ public final class EdgeStore implements DnsStore, AutoCloseable {
                 versionWaiters.computeIfPresent(
                     domain, (_, existing) -> existing.isEmpty() ? null : existing));
     try (ReplicaSnapshot snapshot = openSnapshot()) {
-      waiters.releaseWaiters(snapshot.readState(domain).getVersion());
+      State state = snapshot.readState(domain);
+      // Other waiters may be released too, and then ask again.
+      if (state.getPosition() != knownPosition) {
+        waiters.releaseWaiters(state.getVersion());
+      }
     }
     return cleanedResult;
   }

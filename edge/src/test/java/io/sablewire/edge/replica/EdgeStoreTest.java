@@ -393,6 +393,20 @@ final class EdgeStoreTest {
   }
 
   @Test
+  void releasesASubscriberAtTheNextBatchOfItsDomain() {
+    applyBatches(createBatch("a.test", 1, List.of()));
+    long position = store.getCursor().position();
+    CompletableFuture<Boolean> waiter =
+        store.awaitVersion(DOMAIN, 1, position, Duration.ofMinutes(1));
+    applyBatches(createBatch("b.test", 1, List.of()));
+    assertThat(waiter).isNotDone();
+    applyBatches(createBatch("a.test", 2, List.of()));
+    assertThat(waiter).isCompletedWithValue(true);
+    assertThat(store.awaitVersion(DOMAIN, 1, position, Duration.ofMinutes(1)))
+        .isCompletedWithValue(true);
+  }
+
+  @Test
   void releasesVersionWaitersAtTheirVersion() {
     CompletableFuture<Boolean> waiter = store.awaitVersion(DOMAIN, 2, Duration.ofMinutes(1));
     applyBatches(createBatch("a.test", 1, List.of()));
