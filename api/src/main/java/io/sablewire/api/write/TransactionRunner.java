@@ -49,10 +49,7 @@ record TransactionRunner(
       long deadlineEpochMillis = enforceConditions(batch, rows);
       lockOwners(batch, rows, transaction);
       List<PendingWrite> unsavedWrites = listUnsavedWrites(batch, rows);
-      transaction.readNames(ReadSet.listAddresses(unsavedWrites, rows));
-      if (unsavedWrites.size() == 1) {
-        ReadSet.readHistory(unsavedWrites.getFirst(), rows, transaction);
-      }
+      readNames(unsavedWrites, rows, transaction);
       batch.postponeSlices(write -> detectSlowWrite(write, rows));
       // Under the domain locks, so whatever a client sends after leaving follows the other writes.
       batch.dropAbandonedWrites();
@@ -105,6 +102,17 @@ record TransactionRunner(
     ownerLocks.takeLocks(transaction, database);
     batch.listWrites().forEach(ownerLocks::recordMissingLocks);
     batch.postponeSlices(ownerLocks::lacksLock);
+  }
+
+  private static void readNames(
+      List<PendingWrite> writes, WorkingSet rows, WriteTransaction transaction)
+      throws SQLException {
+    if (writes.size() == 1 && writes.getFirst().operation.needsOwnTransaction()) {
+      transaction.readNames(ReadSet.listAddresses(writes, rows));
+      ReadSet.readHistory(writes.getFirst(), rows, transaction);
+    } else {
+      transaction.readLastNames(ReadSet.listAddresses(writes, rows));
+    }
   }
 
   /** Leaves out the writes that are already saved, which no limit or condition may refuse. */

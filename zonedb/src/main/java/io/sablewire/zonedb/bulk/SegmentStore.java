@@ -35,20 +35,17 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Invariant: a name of a packed generation is in one segment or in {@code rrsets}, never in
  * both. A segment is never empty, and its names are above the previous {@code last_key} and not
- * above its own. Writers call {@link #unpackNames} and then see only rows; readers combine both
- * tables.
+ * above its own. Writers move the names that they edit to rows; readers combine both tables.
  */
 public final class SegmentStore {
-  /** Bounds a result, because one segment can be as large as the largest name. */
-  private static final int MAX_NAMES_PER_QUERY = 256;
-
+  private static final int MAX_NAMES_PER_QUERY = UnpackedNames.MAX_NAME_COUNT;
   private static final long MAX_SEGMENT_BYTES_PER_QUERY = 4 << 20;
   private static final int MAX_RRSETS_PER_READ = 131_072;
   private static final int TYPICAL_RRSETS_PER_SEGMENT = 64;
   private static final int TYPICAL_NAME_BYTES = 32;
 
   /** The TID scan returns each segment once. Those that start past the byte limit are null. */
-  private static final String FIND_SEGMENTS =
+  static final String FIND_SEGMENTS =
       """
       SELECT last_key, CASE WHEN sum(octet_length(names)) OVER (ROWS UNBOUNDED PRECEDING)
         - octet_length(names) < ? THEN names END
@@ -97,9 +94,6 @@ public final class SegmentStore {
           "has_delegation", ZoneTraits::hasDelegation,
           "has_dname", ZoneTraits::hasDname);
 
-  private static final String DELETE_SEGMENTS =
-      "DELETE FROM name_segments WHERE generation = ? AND last_key = ANY (?::bytea[])";
-
   /** A result row. {@code names} is null if the segment starts past a byte limit. */
   private record SegmentRow(Bytes lastKey, @Nullable Bytes names) {
     List<NameRecords> decodeNames() {
@@ -121,7 +115,7 @@ public final class SegmentStore {
   }
 
   /**
-   * Moves {@code names} from segments to {@code rrsets}. The caller holds the domain lock. *
+   * Moves {@code names} from segments to {@code rrsets}. The caller holds the domain lock.
    *
    * @throws ReadLimitException as soon as their RDATA exceeds {@code maxBytes}
    */
@@ -129,38 +123,17 @@ public final class SegmentStore {
       throws SQLException {
     long totalBytes = 0;
     for (List<NameKey> slice : Iterables.partition(names, MAX_NAMES_PER_QUERY)) {
-      Set<NameKey> selected = Set.copyOf(slice);
-      List<Bytes> replacedKeys = new ArrayList<>();
-      RowBatch rows = new RowBatch();
-      SegmentEncoder remainder = new SegmentEncoder();
-      for (SegmentRow segment : findSegments(generation, slice, Long.MAX_VALUE)) {
-        NameList packed = Segment.decodeList(requireNonNull(segment.names()).array());
-        int previousRowCount = rows.getRowCount();
-        for (int i = 0; i < packed.getNameCount(); i++) {
-          if (selected.contains(packed.getName(i))) {
-            NameRecords records = packed.getRecords(i);
-            totalBytes += records.getRdataBytes();
-            rows.addRRsets(records);
-          } else {
-            remainder.addName(packed, i);
-          }
-        }
-        if (totalBytes > maxBytes) {
-          throw new ReadLimitException(maxBytes);
-        }
-        if (rows.getRowCount() > previousRowCount) {
-          replacedKeys.add(segment.lastKey());
-          if (!remainder.isEmpty()) {
-            rows.addSegment(remainder.closeSegment());
-          }
-        }
-        remainder.clearNames();
+      Pipeline query = new Pipeline();
+      UnpackedNames unpacked = UnpackedNames.addQuery(query, generation, slice, maxBytes);
+      query.execute(connection);
+      totalBytes += unpacked.getByteCount();
+      if (totalBytes > maxBytes) {
+        throw new ReadLimitException(maxBytes);
       }
-      if (!replacedKeys.isEmpty()) {
-        Pipeline pipeline =
-            new Pipeline()
-                .addCommand(DELETE_SEGMENTS, generation, toByteArrays(replacedKeys, Bytes::array));
-        rows.addInsertions(pipeline, generation).execute(connection);
+      if (!unpacked.getNames().isEmpty()) {
+        RowBatch rows = new RowBatch();
+        unpacked.getNames().forEach(rows::addRRsets);
+        rows.addInsertions(unpacked.addRemoval(new Pipeline()), generation).execute(connection);
       }
     }
   }

@@ -16,6 +16,7 @@ import io.sablewire.core.model.DomainVersion;
 import io.sablewire.core.model.NameRecords;
 import io.sablewire.core.model.Partitions;
 import io.sablewire.core.model.RRset;
+import io.sablewire.zonedb.bulk.UnpackedNames;
 import io.sablewire.zonedb.recordid.RecordIdUpdates;
 import io.sablewire.zonedb.recordid.RecordIdentity;
 import io.sablewire.zonedb.recordid.RecordKey;
@@ -63,6 +64,8 @@ public final class WorkingSet {
   final Map<Long, ZoneRow> storedZones = new HashMap<>();
   final SetMultimap<DnsName, Long> zoneIdsByDomain = LinkedHashMultimap.create();
   final Map<NameAddress, StoredName> storedNames = new HashMap<>();
+  // The stored names that are still in their segments, and so have no ctid.
+  final List<UnpackedNames> unpackedNames = new ArrayList<>();
   final ListMultimap<Integer, Long> unusedZoneIdsByPartition = ArrayListMultimap.create();
   final Map<Long, Long> zoneIdsByImportingGeneration = new HashMap<>();
   final Map<Long, Long> loadedCountsByGeneration = new HashMap<>();

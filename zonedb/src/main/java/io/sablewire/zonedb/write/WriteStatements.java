@@ -14,6 +14,7 @@ import io.sablewire.core.model.RRset;
 import io.sablewire.core.model.Zone;
 import io.sablewire.core.model.ZoneSettings;
 import io.sablewire.zonedb.Pipeline;
+import io.sablewire.zonedb.bulk.UnpackedNames;
 import io.sablewire.zonedb.recordid.RetainedRecordIds;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -340,8 +341,17 @@ final class WriteStatements {
     List<RRsetRow> inserts = new ArrayList<>();
     List<RRsetRow> updates = new ArrayList<>();
     List<RRsetRow> deletes = new ArrayList<>();
+    Set<NameAddress> unpacked = addSegmentRemovals();
+    for (NameAddress address : unpacked) {
+      rows.getRRsets(address)
+          .values()
+          .forEach(rrset -> inserts.add(new RRsetRow(address, rrset, null)));
+    }
     rows.modifiedNames.forEach(
         (address, modified) -> {
+          if (unpacked.contains(address)) {
+            return;
+          }
           StoredName stored = requireNonNull(rows.storedNames.get(address));
           for (RRset rrset : modified.values()) {
             if (!rrset.equals(stored.rrsets().get(rrset.type()))) {
@@ -364,6 +374,22 @@ final class WriteStatements {
       deleteColumns.add(toOptionalTexts(deletes, RRsetRow::rowId));
       addPart(DELETE_RRSETS, deletes.size(), deleteColumns.toArray());
     }
+  }
+
+  /** Returns the names that leave their segments. A generation without an edit of one stays. */
+  private Set<NameAddress> addSegmentRemovals() {
+    Set<NameAddress> removed = new LinkedHashSet<>();
+    for (UnpackedNames unpacked : rows.unpackedNames) {
+      List<NameAddress> addresses =
+          Lists.transform(
+              unpacked.getNames(),
+              found -> new NameAddress(unpacked.getGeneration(), found.name()));
+      if (addresses.stream().anyMatch(rows.modifiedNames::containsKey)) {
+        unpacked.addRemoval(pipeline);
+        removed.addAll(addresses);
+      }
+    }
+    return removed;
   }
 
   /** Returns the parameters {@code generation, name_key, type, ttl, rdata}. */

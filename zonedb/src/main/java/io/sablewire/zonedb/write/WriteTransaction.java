@@ -1,17 +1,12 @@
 package io.sablewire.zonedb.write;
 
-import static io.sablewire.zonedb.Pipeline.toByteArrays;
 import static io.sablewire.zonedb.Pipeline.toInts;
 import static io.sablewire.zonedb.Pipeline.toLongs;
 import static io.sablewire.zonedb.Pipeline.toTexts;
-import static java.util.stream.Collectors.groupingBy;
-import static java.util.stream.Collectors.mapping;
-import static java.util.stream.Collectors.toList;
 
 import io.sablewire.core.build.ReadLimitException;
 import io.sablewire.core.model.Change;
 import io.sablewire.core.model.DnsName;
-import io.sablewire.core.model.NameKey;
 import io.sablewire.core.model.Partitions;
 import io.sablewire.zonedb.Pipeline;
 import io.sablewire.zonedb.PrimaryConnection;
@@ -19,7 +14,6 @@ import io.sablewire.zonedb.Rows;
 import io.sablewire.zonedb.SessionProfile;
 import io.sablewire.zonedb.Shard;
 import io.sablewire.zonedb.ZoneDatabase;
-import io.sablewire.zonedb.bulk.SegmentStore;
 import io.sablewire.zonedb.recordid.RecordIdQuery;
 import io.sablewire.zonedb.usage.UsageStore;
 import java.sql.ResultSet;
@@ -31,7 +25,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * One group commit: one round trip to lock and read, and one to write and commit, whatever the
@@ -114,16 +107,6 @@ public final class WriteTransaction implements AutoCloseable {
         previous_token, zone_id, kind, name_keys, types, setting_names, zone_status
       FROM (SELECT (date_part('epoch', statement_timestamp()) * 1000)::bigint AS epoch_ms) AS clock
         LEFT JOIN changes ON request_id = ANY (?::text[]::uuid[])
-      """;
-
-  /** Returns a null {@code rdata} past the byte limit. */
-  private static final String READ_NAMES =
-      """
-      SELECT query.index, found.ctid::text AS row_id, type, ttl,
-        CASE WHEN sum(octet_length(rdata)) OVER (ROWS UNBOUNDED PRECEDING) <= ? THEN rdata END AS rdata
-      FROM unnest(?::bigint[], ?::bytea[]) WITH ORDINALITY AS query(generation, name_key, index),
-        LATERAL (SELECT ctid, type, ttl, rdata FROM rrsets
-          WHERE generation = query.generation AND name_key = query.name_key OFFSET 0) AS found
       """;
 
   private final Shard shard;
@@ -276,51 +259,19 @@ public final class WriteTransaction implements AutoCloseable {
    * @throws ReadLimitException if their RDATA exceeds {@link #MAX_READ_BYTES}
    */
   public void readNames(Collection<NameAddress> addresses) throws SQLException {
-    try {
-      readMissingNames(addresses);
-    } catch (ReadLimitException e) {
-      connection.confirmReads();
-      throw e;
-    }
+    new NameReader(connection, rows).readNames(addresses, false);
+  }
+
+  /**
+   * Like {@link #readNames}, but leaves packed names in their segments until the commit, which
+   * saves two round trips. No other read of names may follow.
+   */
+  public void readLastNames(Collection<NameAddress> addresses) throws SQLException {
+    new NameReader(connection, rows).readNames(addresses, true);
   }
 
   void executeQueries(Pipeline queries) throws SQLException {
     queries.execute(connection);
-  }
-
-  private void readMissingNames(Collection<NameAddress> addresses) throws SQLException {
-    List<NameAddress> queries =
-        addresses.stream().filter(name -> !rows.storedNames.containsKey(name)).distinct().toList();
-    if (queries.isEmpty()) {
-      return;
-    }
-    unpackNames(queries);
-    List<StoredName> results = Stream.generate(StoredName::new).limit(queries.size()).toList();
-    new Pipeline()
-        .addQuery(
-            READ_NAMES,
-            row -> {
-              if (!results.get(row.getInt("index") - 1).tryAddRow(row)) {
-                throw new ReadLimitException(MAX_READ_BYTES);
-              }
-            },
-            MAX_READ_BYTES,
-            toLongs(queries, NameAddress::generation),
-            toByteArrays(queries, address -> address.name().bytes().array()))
-        .execute(connection);
-    for (int i = 0; i < queries.size(); i++) {
-      rows.storedNames.put(queries.get(i), results.get(i));
-    }
-  }
-
-  private void unpackNames(List<NameAddress> addresses) throws SQLException {
-    Map<Long, List<NameKey>> namesByGeneration =
-        addresses.stream()
-            .filter(address -> SegmentStore.isPacked(address.generation()))
-            .collect(groupingBy(NameAddress::generation, mapping(NameAddress::name, toList())));
-    for (Map.Entry<Long, List<NameKey>> entry : namesByGeneration.entrySet()) {
-      new SegmentStore(connection).unpackNames(entry.getKey(), entry.getValue(), MAX_READ_BYTES);
-    }
   }
 
   /**
