@@ -37,6 +37,12 @@ We expected a fifth from the statements. The first two rows differ only in the o
 The statements' own gain was not separated from that. Eight threads are for a distant standby: with commits of 25 ms, four allow only 160 transactions a second. That is arithmetic, and was not measured.
 `DnsName.toString` was 12% of a hot zone's write thread before it got its plain case.
 
+## Packed names
+
+A batch with the first edit of a [packed](giant-zone-storage.md) name took five round trips: lock, find the segment, rewrite it and insert the name's rows, read those rows, commit.
+In the headline, about 100 of 250 batches a second can have such an edit, and the other zones in them wait too. The segment and the rows are now read together, and the commit rewrites the segment and inserts the edited rows: **three round trips**, and one row version instead of two.
+A dry run or a refused edit no longer writes. Batches with over 256 packed names, reverts and imports keep the old path, because they read one segment more than once.
+
 ## One round trip
 
 The first round trip takes 0.8 ms of an edit's 15, when the writer is near its primary. Without it, the API node would have to know the zone's row and the name's RRsets, which the history stores as the values before.
