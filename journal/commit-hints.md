@@ -56,3 +56,43 @@ is slow, so its slowest changes also took the change log. The limit is now eight
 | Eight | 1.0 | 1.7 |
 
 The effect on the total median was +1 ± 4%, so none was shown.
+
+## A stream instead of `NOTIFY`
+
+**Problem.** At 920 changes/s, `NOTIFY` cost a transaction for each of 640 commits, and woke every listening backend, those of the request rates too: 6,100 of the cluster's 80,000
+context switches a second. Across three sites a hint took a round trip. Any database user could send one, so it [proved nothing](replication-barrier.md). And the builder's timer then regrouped what the writer had just grouped.
+
+| Option | Verdict |
+| --- | --- |
+| **Builders subscribe to the API nodes' admin ports** | The forwarding transport and token, and one more flag. Each builder gets only its partitions, at any rate |
+| One process for the writer and the builder | Not built. The hop that it saves takes 0.2 ms and one wake-up, and a build that exhausts the heap would stop the API |
+| No hints | Not built again. An event takes 35 ms through the change log across three sites, and its build needs the barrier |
+| One event record for each transaction | Not built; see below |
+
+Each row adds one step. `bench steady --zones 5k`, one run each, on 32 cores at a load average of 60 to 190, so trust the counts and the medians of single stages.
+
+| Step | Transactions/s | Builds/s | Switches/s | Its stage, p50, ms |
+| --- | --- | --- | --- | --- |
+| Before | About 640 | 475 | 84,000 | |
+| The stream | About 640 | 494 | 81,900 | Hint: 0.49 to 0.21 |
+| [No barrier](replication-barrier.md) | About 640 | 420 | 62,400 | Build: 2.6 to 2.0, at twice the load |
+| A hint starts its group at once | About 640 | 650 | 68,500 | Builder's queue: 1.6 to 0.10 |
+| [One writer](colocation.md) | 250 | 411 | 54,700 | Write queue: 1.3 to 2.1 |
+
+Without its timer the builder does more work until there is one writer, so those two steps belong together. The timer remains for events without a hint, such as the products'.
+
+All steps together, on an idle machine with 32 AMD EPYC cores: `bench steady --zones 5k --timed-rate 20 --warmup 45 --duration 15`, three alternating runs, median and range.
+
+| | p50, ms | p99, ms | Cores | Reply, p50, ms |
+| --- | --- | --- | --- | --- |
+| `c5aa96b1` | 17.2 (16.6 to 17.3) | 25.6 (23.7 to 26.1) | 8.7 (8.5 to 8.7) | 7.9 |
+| `e0d88134` | 14.0 (13.5 to 14.4) | 23.3 (22.2 to 23.7) | 5.8 (5.8 to 6.2) | 9.3 |
+
+### One event record
+
+We expected the change log's cost to follow its records. It follows its requests: one broker leads all 16 partitions, so a transaction is already one request.
+
+- A record must stay within one builder's partitions. With the topic cut to two partitions, which is the best that it could do for two builders, the brokers used 1.02 cores instead of 1.15, in single runs at different loads.
+- At 12,000 changes/s, JFR puts the encoding and decoding of events and hints, and the producer's work for each record, at about 20 µs of a change's 860.
+
+That does not pay for a second format, an upgrade order, and offsets that no longer belong to a domain's partition.
