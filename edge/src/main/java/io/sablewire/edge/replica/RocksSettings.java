@@ -113,6 +113,9 @@ public final class RocksSettings {
     frames =
         new Options(
             new DBOptions(database)
+                // One thread appends, so each insert can continue where the last one ended.
+                .setUnorderedWrite(false)
+                .setAllowConcurrentMemtableWrite(false)
                 .setRateLimiter(
                     new RateLimiter(FRAME_FLUSH_BYTES_PER_SECOND, /* refillPeriodMicros= */ 2000)),
             createFifoOptions(cache, smallBufferBytes, frameRetentionBytes, false)

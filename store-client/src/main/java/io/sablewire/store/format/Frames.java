@@ -2,7 +2,6 @@ package io.sablewire.store.format;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdException;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
@@ -45,7 +44,6 @@ public final class Frames {
 
   private static final int VERSION_OFFSET = 4;
   private static final int MIN_COMPRESSED_PAYLOAD_BYTES = 512;
-  private static final int COMPRESSION_LEVEL = 1;
 
   private Frames() {}
 
@@ -60,7 +58,7 @@ public final class Frames {
     byte[] body =
         payload.length < MIN_COMPRESSED_PAYLOAD_BYTES
             ? payload
-            : Zstd.compress(payload, COMPRESSION_LEVEL);
+            : FrameCompression.compress(payload);
     boolean isCompressed = body.length < payload.length;
     ByteBuffer frame = ByteBuffer.allocate(HEADER_BYTES + Math.min(body.length, payload.length));
     frame.putInt(0).put((byte) formatVersion).put((byte) (isCompressed ? 1 : 0));
@@ -162,9 +160,7 @@ public final class Frames {
     }
     byte[] payload = new byte[payloadLength];
     try {
-      checkLength(
-          Zstd.decompressByteArray(payload, 0, payloadLength, frame, HEADER_BYTES, bodyLength),
-          payloadLength);
+      checkLength(FrameCompression.decompress(frame, HEADER_BYTES, payload), payloadLength);
     } catch (ZstdException e) {
       throw new FormatException("Cannot decompress frame: " + e.getMessage(), e);
     }
