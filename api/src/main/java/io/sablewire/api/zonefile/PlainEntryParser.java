@@ -25,7 +25,7 @@ final class PlainEntryParser {
   private static final int IPV6_BYTES = 16;
   private static final int MAX_RDATA_BYTES = 1024;
   private static final int[] TYPES = {
-    Type.A, Type.NS, Type.AAAA, Type.CNAME, Type.TXT, Type.MX, Type.PTR
+    Type.A, Type.NS, Type.AAAA, Type.CNAME, Type.TXT, Type.MX, Type.SRV, Type.PTR
   };
   private static final long[] MNEMONICS =
       Arrays.stream(TYPES).mapToLong(type -> packWord(Type.string(type))).toArray();
@@ -217,7 +217,8 @@ final class PlainEntryParser {
       case Type.A -> readIpv4Address();
       case Type.AAAA -> readIpv6Address();
       case Type.NS, Type.CNAME, Type.PTR -> readTarget();
-      case Type.MX -> readPreference() && readTarget();
+      case Type.MX -> readShorts(1) && readTarget();
+      case Type.SRV -> readShorts(3) && readTarget();
       case Type.TXT -> readString();
       default -> false;
     };
@@ -268,10 +269,15 @@ final class PlainEntryParser {
     return (gapStart >= 0) == (gapLength > 0);
   }
 
-  private boolean readPreference() {
-    int preference = readNumber();
-    rdata.putShort((short) preference);
-    return preference >= 0 && preference <= 0xffff && skipBlanks();
+  private boolean readShorts(int count) {
+    for (int i = 0; i < count; i++) {
+      int number = readNumber();
+      if (number < 0 || number > 0xffff || !skipBlanks()) {
+        return false;
+      }
+      rdata.putShort((short) number);
+    }
+    return true;
   }
 
   /** A relative name may lack its final dot if it has several labels or is the zone's name. */

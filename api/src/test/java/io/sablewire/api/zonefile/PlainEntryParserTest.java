@@ -47,6 +47,7 @@ class PlainEntryParserTest {
           "cname %s",
           "PTR %s",
           "MX 65535 %s",
+          "SRV 0 5 5060 %s",
           "TXT \"v=spf1 (a); @ -all\"",
           "TXT \"\"",
           "TXT \"" + "x".repeat(255) + "\"");
