@@ -9,11 +9,15 @@ import java.io.SequenceInputStream;
 import java.util.Iterator;
 import java.util.function.LongToIntFunction;
 import java.util.function.ObjLongConsumer;
+import java.util.stream.Gatherers;
 import java.util.stream.LongStream;
 
 /** Generates zone files as streams, in constant memory. */
 public final class ZoneFileStream {
   private static final int LINES_PER_CHUNK = 4096;
+
+  /** One thread that generates and uploads is slower than an API node's sort. */
+  private static final int CONCURRENT_CHUNKS = 8;
 
   private ZoneFileStream() {}
 
@@ -70,14 +74,19 @@ public final class ZoneFileStream {
     }
   }
 
-  /** Returns one line from {@code lineWriter} for each record index of {@code zone}. */
+  /**
+   * Returns one line from the thread-safe {@code lineWriter} for each record index of {@code zone}.
+   */
   public static InputStream open(SeededZone zone, ObjLongConsumer<StringBuilder> lineWriter) {
     Iterator<InputStream> chunks =
         LongStream.iterate(
                 0,
                 index -> index == 0 || index < zone.recordCount(),
                 index -> index + LINES_PER_CHUNK)
-            .mapToObj(startIndex -> generateChunk(zone, startIndex, lineWriter))
+            .boxed()
+            .gather(
+                Gatherers.mapConcurrent(
+                    CONCURRENT_CHUNKS, startIndex -> generateChunk(zone, startIndex, lineWriter)))
             .iterator();
     return new SequenceInputStream(Iterators.asEnumeration(chunks));
   }
