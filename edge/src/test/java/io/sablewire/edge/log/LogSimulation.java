@@ -175,7 +175,7 @@ final class LogSimulation {
     Node node = drawNode();
     Node other = drawNode();
     long endTime = now + 1 + random.nextLong(ELECTION_TIMEOUT << random.nextInt(4));
-    switch (random.nextInt(13)) {
+    switch (random.nextInt(15)) {
       case 0, 1, 2 -> crashNode(node);
       case 3 -> node.pauseEndTime = endTime;
       case 4 -> cutEndTimes[node.index][other.index] = endTime;
@@ -198,6 +198,19 @@ final class LogSimulation {
               Arrays.fill(holdEndTimes[node.index], 0);
               cutEndTimes[other.index][drawNode().index] = endTime;
             });
+      }
+      case 12, 13 -> {
+        // The others elect a successor, of whom the node never hears, and a voter crashes.
+        Node voter = drawNode();
+        long crashTime = now + 10 + random.nextInt(50);
+        for (Node peer : nodes) {
+          cutEndTimes[node.index][peer.index] = peer.equals(voter) ? crashTime : endTime;
+          cutEndTimes[peer.index][node.index] = peer.equals(voter) ? crashTime : endTime;
+          if (peer.member != null && !peer.equals(node)) {
+            peer.member.handleDisconnection(node.index);
+          }
+        }
+        scheduleAction(crashTime, () -> crashNode(voter));
       }
       default -> {
         if (random.nextInt(4) == 0) {
