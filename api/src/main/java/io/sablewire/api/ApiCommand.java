@@ -220,7 +220,7 @@ public final class ApiCommand implements Callable<Integer> {
             new CloudflareRoutes(settingsWriter, database, registry, zoneFiles),
             new RollbackRoutes(
                 writer, zoneFiles.getJobs(), database, importOptions.getRollbackRetention()),
-            new HistoryRoutes(writer, database),
+            new HistoryRoutes(writer, database, zoneFiles.getJobs()),
             new DnssecRoutes(writer, zones, keyGenerator, dnssecOptions),
             new ExplainRoutes(settingsWriter, zones),
             new AccountRoutes(accounts, authenticator, revocations, zones),

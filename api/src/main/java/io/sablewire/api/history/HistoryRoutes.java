@@ -13,6 +13,7 @@ import io.sablewire.api.http.Routes;
 import io.sablewire.api.routes.ZoneAccess;
 import io.sablewire.api.write.ZoneTarget;
 import io.sablewire.api.write.ZoneWriter;
+import io.sablewire.api.zonefile.GenerationStager;
 import io.sablewire.api.zonefile.TransferSlots;
 import io.sablewire.core.model.DnsName;
 import io.sablewire.core.model.NameKey;
@@ -39,10 +40,10 @@ public final class HistoryRoutes implements RouteGroup {
   private final ZoneHistory history;
   private final ZoneReverter reverter;
 
-  public HistoryRoutes(ZoneWriter writer, ZoneDatabase database) {
+  public HistoryRoutes(ZoneWriter writer, ZoneDatabase database, GenerationStager stager) {
     zones = new ZoneQueries(database);
     history = new ZoneHistory(database);
-    reverter = new ZoneReverter(writer, database);
+    reverter = new ZoneReverter(writer, database, stager);
   }
 
   @Override

@@ -1,6 +1,7 @@
 package io.sablewire.api.history;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.google.common.annotations.VisibleForTesting;
 import com.google.common.base.Strings;
 import com.google.common.base.Throwables;
 import com.google.common.collect.Lists;
@@ -14,6 +15,7 @@ import io.sablewire.api.write.WriteRequest.Revert;
 import io.sablewire.api.write.ZoneTarget;
 import io.sablewire.api.write.ZoneWriter;
 import io.sablewire.api.zonefile.GenerationCopier;
+import io.sablewire.api.zonefile.GenerationStager;
 import io.sablewire.api.zonefile.MassDeletions;
 import io.sablewire.core.build.ZoneSnapshot;
 import io.sablewire.core.model.Zone;
@@ -51,11 +53,18 @@ public final class ZoneReverter {
   private final ZoneWriter writer;
   private final ZoneDatabase database;
   private final ZoneQueries zones;
+  private final GenerationStager stager;
 
   // Guarded by itself. The operator is the empty string.
   private final Set<String> accountsWithLargeReverts = new HashSet<>();
 
+  @VisibleForTesting
   public ZoneReverter(ZoneWriter writer, ZoneDatabase database) {
+    this(writer, database, GenerationStager.NONE);
+  }
+
+  public ZoneReverter(ZoneWriter writer, ZoneDatabase database, GenerationStager stager) {
+    this.stager = stager;
     this.writer = writer;
     this.database = database;
     zones = new ZoneQueries(database);
@@ -162,16 +171,27 @@ public final class ZoneReverter {
         loader.abandonGeneration();
         return savedVersion;
       }
-      return writer
-          .submit(
-              new WriteRequest.SwitchGeneration(
-                      target,
-                      loader.getGeneration(),
-                      rrsetCount,
-                      JsonNodeFactory.instance.objectNode())
-                  .withDifferences(differences))
-          .join()
-          .getVersion();
+      return stager.stageAndCommit(
+          target,
+          loader.getGeneration(),
+          rrsetCount,
+          job -> {
+            if (job != null && !allowsMassDeletion) {
+              // RRsets may have been added while the image was staged.
+              checkDeletions(zone, differences, rrsetCount);
+            }
+            return writer
+                .submit(
+                    new WriteRequest.SwitchGeneration(
+                        original.withGuard(original.guard().restartTimeout()),
+                        loader.getGeneration(),
+                        rrsetCount,
+                        JsonNodeFactory.instance.objectNode(),
+                        job,
+                        differences))
+                .join()
+                .getVersion();
+          });
     } catch (SQLException | RuntimeException e) {
       loader.abandonGeneration();
       throw e;

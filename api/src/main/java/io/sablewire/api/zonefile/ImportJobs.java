@@ -44,7 +44,7 @@ import org.slf4j.LoggerFactory;
  * Starts and joins the jobs of imports and large rollbacks, runs the loaded ones, and adopts those
  * of stopped nodes. Thread-safe. See journal/import-jobs.md.
  */
-public final class ImportJobs implements AutoCloseable {
+public final class ImportJobs implements GenerationStager, AutoCloseable {
   /** A builder writes a generation of up to this many RRsets in one batch, without an image. */
   static final int MAX_SMALL_RRSET_COUNT = BuildLimits.DEFAULT.maxFullRows();
 
@@ -198,6 +198,10 @@ public final class ImportJobs implements AutoCloseable {
 
   private void runLoadedJob(JobLease lease, ImportPlan plan, long generation, boolean needsImage)
       throws InterruptedException {
+    if (plan.file() == null && plan.rollback() == null) {
+      lease.leaveJob(new ApiException(503, "The API node stopped during the revert; repeat it"));
+      return;
+    }
     JobRunner runner =
         createRunner(
             lease, plan, generation, plan.conditions().createTarget(lease.getJob(), tokenChecks));
@@ -333,6 +337,56 @@ public final class ImportJobs implements AutoCloseable {
       }
     }
     return new RollbackReply(0, replayRequest(target, 0));
+  }
+
+  /** Unlike other jobs, this one ends with its request, which alone can commit it. */
+  @Override
+  public long stageAndCommit(
+      ZoneTarget request, long generation, long rrsetCount, Committer committer)
+      throws SQLException, InterruptedException {
+    if (!stagesImages() || rrsetCount <= MAX_SMALL_RRSET_COUNT) {
+      return committer.commitGeneration(null);
+    }
+    ZoneTarget target = ensureRequestId(request);
+    ImportJobStore.Start start = startJob(target);
+    if (start.isSaved()) {
+      return committer.commitGeneration(null);
+    }
+    ImportJob job = requireNonNull(start.job());
+    ImportPlan plan = new ImportPlan(ImportPlan.Conditions.from(target), null, null);
+    try (JobLease lease = createLease(job)) {
+      try {
+        long runnerId = lease.getRunnerId();
+        if (store.markLoaded(job, runnerId, generation, true, ImportPlan.formatJson(plan))) {
+          createRunner(lease, plan, generation, target).awaitImage(builderTimeout);
+          return committer.commitGeneration(
+              new JobCommit(job.id(), runnerId, null, null, _ -> null));
+        }
+        awaitCopy(lease, target);
+      } catch (LostJobException e) {
+        ApiException error = new ApiException(503, "The revert has stalled; repeat it");
+        lease.leaveJob(error);
+        throw error;
+      } catch (SQLException | InterruptedException | RuntimeException e) {
+        lease.leaveJob(e);
+        throw e;
+      }
+    }
+    return stageAndCommit(request, generation, rrsetCount, committer);
+  }
+
+  /** Returns once the job that a copy of the request runs has been committed or has failed. */
+  private static void awaitCopy(JobLease lease, ZoneTarget target)
+      throws SQLException, InterruptedException {
+    while (lease.readJob().isOpen()) {
+      if (target.isAbandoned().getAsBoolean()) {
+        throw new ApiException(503, "The client disconnected during the revert");
+      }
+      Thread.sleep(POLL_INTERVAL);
+    }
+    if (lease.getJob().state() == ImportJob.State.CANCELLED) {
+      lease.checkNotAborted();
+    }
   }
 
   /** Maintains the jobs of {@code shard} until the thread is interrupted. */

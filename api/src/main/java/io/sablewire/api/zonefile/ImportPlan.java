@@ -26,7 +26,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What any API node needs to commit a loaded job. It is stored as JSON, so a member keeps its name
- * and meaning across releases. Exactly one of {@code file} and {@code rollback} is set.
+ * and meaning across releases. At most one of {@code file} and {@code rollback} is set; a revert
+ * has neither.
  */
 record ImportPlan(Conditions conditions, @Nullable LoadedFile file, @Nullable Rollback rollback) {
   private static final ObjectMapper MAPPER =

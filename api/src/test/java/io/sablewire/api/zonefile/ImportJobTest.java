@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.sablewire.api.auth.CredentialCheck;
+import io.sablewire.api.history.ZoneReverter;
 import io.sablewire.api.write.RetryGuard;
 import io.sablewire.api.write.WriteRequest;
 import io.sablewire.api.write.WriteResult;
@@ -26,6 +27,7 @@ import io.sablewire.zonedb.job.ImportJob;
 import io.sablewire.zonedb.job.ImportJob.State;
 import io.sablewire.zonedb.job.StagingStore.StagingJob;
 import io.sablewire.zonedb.outbox.OutboxSession;
+import io.sablewire.zonedb.query.ZoneQueries;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.Statement;
@@ -121,6 +123,34 @@ class ImportJobTest {
     fixture.importText(fixture.target, text + "zz 60 A 0.0.0.2\n");
 
     assertThat(fixture.readZone()).hasSize(60_001);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void stagesALargeRevertBeforeItsCommit(boolean isCancelled) throws Exception {
+    long version = fixture.importLargeText(generateLargeFile(1)).version();
+    fixture.importLargeText(generateLargeFile(2));
+    Zone zone =
+        new ZoneQueries(fixture.writes.database).findZone(fixture.zone.id()).orElseThrow().zone();
+    ZoneReverter reverter =
+        new ZoneReverter(
+            fixture.writes.writer, fixture.writes.database, fixture.importer.getJobs());
+
+    FutureTask<Long> revert =
+        ImportFixture.startTask(() -> reverter.revertZone(fixture.target, zone, version, false));
+    StagingJob staging = fixture.awaitStagingJob();
+    fixture.editRRsets(createPatch("h1", Type.A, createAddress(3)));
+    assertThat(fixture.readZone().get(createKey("h2"))).containsExactly(createAddress(2));
+
+    if (isCancelled) {
+      fixture.store.cancelJob(zone.id(), staging.id());
+      assertThatThrownBy(revert::get).hasMessageContaining("cancelled");
+    } else {
+      fixture.staging.markStaged(staging);
+      assertThat(revert.get()).isEqualTo(fixture.readJob(staging.id()).version());
+    }
+    assertThat(fixture.readZone().get(createKey("h1")))
+        .containsExactly(createAddress(isCancelled ? 3 : 1));
   }
 
   @Test
