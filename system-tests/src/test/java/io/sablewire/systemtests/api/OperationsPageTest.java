@@ -16,6 +16,7 @@ import io.sablewire.systemtests.harness.TestCluster;
 import io.sablewire.systemtests.harness.TestShard;
 import io.sablewire.zonedb.ZoneDatabase;
 import java.io.File;
+import java.net.InetAddress;
 import java.net.Socket;
 import java.net.URI;
 import java.nio.file.Files;
@@ -136,7 +137,8 @@ class OperationsPageTest {
     assertThat(browser.manage().logs().get(LogType.BROWSER).getAll()).isEmpty();
 
     waitForText("imports", "None");
-    try (Socket upload = new Socket("127.0.0.1", URI.create(operator.url()).getPort())) {
+    try (Socket upload =
+        new Socket(InetAddress.getLoopbackAddress(), URI.create(operator.url()).getPort())) {
       String head =
           "PUT %s/zonefile HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer %s\r\nContent-Length: 9\r\n\r\n";
       upload
