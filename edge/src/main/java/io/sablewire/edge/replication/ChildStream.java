@@ -91,7 +91,6 @@ final class ChildStream implements StreamObserver<ChildMessage> {
 
     private final Subscription subscription;
     private final long logId;
-    private final Duration minInterval;
     // The position of the last frame that was sent.
     private long position;
 
@@ -103,7 +102,6 @@ final class ChildStream implements StreamObserver<ChildMessage> {
       child.isUnverified = position > status.getPosition() || hasDifferentFrame();
       Duration roundTrip = Duration.of(2L * subscription.getLinkDelayMicros(), ChronoUnit.MICROS);
       window = new SendWindow(roundTrip);
-      minInterval = roundTrip.compareTo(FAR_ROUND_TRIP) > 0 ? FAR_INTERVAL : Duration.ZERO;
     }
 
     @Override
@@ -115,6 +113,11 @@ final class ChildStream implements StreamObserver<ChildMessage> {
       } finally {
         subtree.removeChild(child);
       }
+    }
+
+    private Duration getMinInterval() {
+      Duration roundTrip = Duration.of(2L * lastMessage.getLinkDelayMicros(), ChronoUnit.MICROS);
+      return roundTrip.compareTo(FAR_ROUND_TRIP) > 0 ? FAR_INTERVAL : Duration.ZERO;
     }
 
     private boolean hasDifferentFrame() {
@@ -172,7 +175,8 @@ final class ChildStream implements StreamObserver<ChildMessage> {
               isLagging || position < endPosition
                   ? LAGGING_INTERVAL
                   : Comparators.max(
-                      minInterval, INTERVAL_PER_CHILD.multipliedBy(subtree.getChildCount() - 1L)));
+                      getMinInterval(),
+                      INTERVAL_PER_CHILD.multipliedBy(subtree.getChildCount() - 1L)));
         }
       }
       return "the parent stopped serving";

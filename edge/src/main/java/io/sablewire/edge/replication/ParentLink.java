@@ -55,10 +55,10 @@ final class ParentLink implements ClientResponseObserver<ChildMessage, ParentMes
   // Written on the event loop.
   private volatile LogCursor cursor;
   private volatile int detourMicros = Subtree.NO_SLOT;
+  private volatile int linkDelayMicros;
   // The fields below are guarded by this.
   private ParentMessage lastMessage = ParentMessage.getDefaultInstance();
   private Duration queueDelay = Duration.ZERO;
-  private int linkDelayMicros;
   private long firstMessageNanos;
   private long lastProgressNanos;
   private long lastFrameNanos = System.nanoTime();
@@ -106,6 +106,7 @@ final class ParentLink implements ClientResponseObserver<ChildMessage, ParentMes
             .setReport(report)
             .setReceivedPosition(cursor.position())
             .setIsLagging(status.store.isReady() && status.isLagging())
+            .setLinkDelayMicros(linkDelayMicros)
             .setDetourMicros(detourMicros);
     if (!isSubscribed) {
       isSubscribed = true;
