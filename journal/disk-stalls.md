@@ -121,3 +121,36 @@ All three together, at full size on 32 cores, alternating with the new commit fi
 
 The old commit met more steal. At equal steal the p99 went from 80 to 61 ms and from 102 to 79. But the upload's p99 went from 34 to 65 and from 73 to 86. We did not find out whether that is
 a cost of these changes, such as the spill file's slower truncation, or of a checkpoint's timing: an earlier run of the old commit had 56 at a steal of 0.2.
+
+## Image flushes beside checkpoints
+
+With zone images, writes [stalled for seconds](time-on-one-machine.md) again. `scripts/trace-stalls.py` samples all three PostgreSQL servers' wait events 20 times a second, beside a flush probe and the disk's counters.
+`bench headline --zones 10k --records 30M --duration 45 --warmup 4 --no-verify` on an idle 32-core machine, alternating, on the code of `00a62f17`:
+
+| `max_wal_size` | Headline p99, ms | Longest flush of the probe, ms | WAL of the run, MB | Steal |
+| --- | --- | --- | --- | --- |
+| 1GB, the default | 15,496; 1,160; 1,358 | 134; 460; 410 | 2,207; 2,035; 2,181 | 7.2; 0.1; 0.1 |
+| 16GB, so no checkpoint | 132; 185; 142 | 37; 37; 43 | 1,509; 1,512; 1,509 | 0.0; 0.1; 0.0 |
+
+The first run measured its host. Each of the other two default runs had **one stall, of 1.1 and 1.7 s, at the end of the rewrite**. The disk took 946 and 875 MB in that time, about two copies of the image, while the primary wrote 1 and 20 MB of WAL.
+Commits waited in `WALWrite` and `SyncRep`, and the standbys' receivers and checkpointers in the block layer's queue. Replay lagged by at most 1 MB, and nothing was discarded. Collector pauses were not sampled.
+
+- **The write queue was a wrong lead.** It is timed for each write and the commit for each transaction, so four stalled commits are 0.01% of one histogram, and the writes behind them over 1% of the other.
+- **An edge node's flush had no bound.** `BulkFile` started one every 32 MiB, but skipped it while the last one ran. So a slow flush made the next one larger.
+- **Checkpoints made the disk slow enough for that.** They added 40% to the WAL, in full-page images, and wrote each imported page on three servers. We infer that the disk sustains about a third of its burst rate; that was not measured.
+
+| Option | Verdict |
+| --- | --- |
+| **The writer waits for the previous flush, and starts one every 8 MiB** | Chosen |
+| [Fewer bytes, and a load that yields to slow commits](import-pipeline.md) | Chosen too |
+| A larger `max_wal_size` | It bounds the [replay after a power loss](recovery.md), which is near its limit |
+| A `max_wal_size` that the agent raises while the WAL is mostly bulk, which replays faster | Not built. A load above the raised size would meet a checkpoint with several times the dirty pages |
+
+The first option alone: three threads write 500 MiB each through `BulkFile`, beside a probe that flushes 512 bytes. Alternating, at a load average of 57.
+
+| | The probe's longest flush, ms | Until all files are durable, s |
+| --- | --- | --- |
+| Before | 390; 218; 305 | 0.89; 0.78; 0.81 |
+| After | 30; 21; 19 | 1.34; 0.86; 1.10 |
+
+So it costs a third of the burst rate. The stall 20 s after the rewrite lay outside these short windows, and its cause remains unmeasured.

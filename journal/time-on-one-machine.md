@@ -66,7 +66,7 @@ An edit's limit was not remeasured. It was [2 ms](release-figures.md#one-change)
 - **One more stall follows the rewrite**, by 16 to 25 s: 3.5 s with seed 202 and 1.9 s with seed 203. The first run's window ended before that time.
 - **The generator amplifies the settings' tail.** Only four settings can be timed, and each waits for its previous write. The generator's own delay reached 4.3 to 7.2 s.
 
-An untested guess: commits wait for flushes behind the write-back, checkpoints and vacuum of three PostgreSQL servers on one disk, and the late stall is the deletion or vacuum of a generation.
+[disk-stalls.md](disk-stalls.md#image-flushes-beside-checkpoints) has the later measurement. Our guess at the time: commits wait for flushes behind the write-back, checkpoints and vacuum of three PostgreSQL servers on one disk, and the late stall is the deletion or vacuum of a generation.
 `d4e03ba` had a p99 of 78 ms during its upload of the same file, on another machine of this kind, so the shared disk alone does not explain it.
 
 **Another machine did not show these stalls.** One run of the same headline at `85e31ccd`, with `--no-verify`, beside other tests and at a steal of 2.3, had a p99 of 181 ms and no stall above 0.6 s.
