@@ -268,6 +268,12 @@ public final class ParentUpstream implements Upstream {
     Selection selection = finished.task().resultNow();
     Candidate best = selection.best();
     ParentLink current = link;
+    Candidate probedParent = selection.parent();
+    if (current != null
+        && probedParent != null
+        && probedParent.address().equals(current.parent.address())) {
+      current.updateLinkDelay(probedParent);
+    }
     if (best == null) {
       return null;
     }
@@ -281,9 +287,6 @@ public final class ParentUpstream implements Upstream {
       subscribe(best);
       replaceLink("the node has no parent");
     } else if (best.isIdeal()) {
-      if (selection.parent() != null) {
-        current.updateLinkDelay(selection.parent());
-      }
       long detourMicros = best.getCostMicros() - status.getPathDelayMicros();
       current.setDetourMicros(detourMicros);
       // A root that is cut off from Kafka and its peers does not know that it is behind.
