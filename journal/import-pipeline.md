@@ -28,6 +28,23 @@ For 5M names of six types, the API's CPU time went from 28 to 11 s, the database
 
 A later step runs up to eight readers whatever the core count, and finds 36 pages' ends in one statement instead of 72. By count, it takes 3,600 serial round trips out of the compilation of 60M records. Loopback does not show it.
 
+## At full size on one machine
+
+32 cores that ran nothing else, with one disk for all nodes. Each column is one run, on a fresh cluster of about `28dbca75`. The generator now makes the file on eight threads; before, it had one.
+
+| Seconds | 60M rewrite, before | `headline`, 20,000 zones | `full-build`, no edits | 400M, one node of each role |
+| --- | --- | --- | --- | --- |
+| Upload and sort | 16 to 26 | 9.9 | 17.1 | 40.0 |
+| Compare and load | 41 to 66 | 13.3 | 23.1 | 74.3 |
+| Compile, beyond the load | 17 to 28 | About 0 | About 0 | About 0.5 |
+| Distribute, commit and switch | 3 to 7 | 6.9 | 5.2 | 1.7 |
+| **First byte to visible** | **86 to 116** | **30** | **45** | **116** |
+| Disk writes for each import, GB | 36 | About 15 | About 10 | 27 |
+
+The `full-build` run was slower although it had no edits, and was the machine's first; the disk is the likely cause, and was not traced. At the 500 MB/s that the disk sustains, 10 to 15 GB need 20 to 30 s, so **the rewrite is now near the disk's limit, and edits still pay for that.**
+The neighbors' p99 was 447 ms, and that of the giant's settings 1,796 ms. Over 15 s that held the sort and the burst it was 138 ms, and over the next 15 s, with the load and the distribution, 634 ms.
+The API node's longest collector pause was 2.3 ms in three rewrites of 10M. What is left are the bytes: a stored byte is written about 12 times, and the image three times.
+
 ## Sealed ranges
 
 Loaders take up to 64 key ranges in order, and store the key below which all are complete. The builder scans up to that key, and waits. Only the job's state `loaded` ends the scan, so a file that fails or is refused announces nothing.
@@ -38,7 +55,7 @@ Loaders take up to 64 key ranges in order, and store the key below which all are
 | The shard loses sealed rows | No loader writes them again, so the counts differ and the job cannot commit |
 | A builder of an earlier release | It looks only at `needs_image`, which is still set when the load ends |
 
-The simulation's jobs now load while they are scanned. Its changed schedules also found an older bug: a change without a zone, built beside a waiting activation, held "zone 0" forever.
+The simulation's jobs now load while they are scanned, and a scan that ignores the key fails 56 of 1,000 schedules. Its changed schedules also found an older bug: a change without a zone, built beside a waiting activation, held "zone 0" forever.
 
 ## Not built
 
