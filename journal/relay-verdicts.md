@@ -42,3 +42,36 @@ The relay keeps the guard, for three cases:
 
 **The cost is independence.** A root whose state of a domain is wrong, with valid checksums, now misleads its subtree about that domain. Digests find that, and then discard all those replicas and not only the root's.
 Letting a majority of roots overrule the relays was written and dropped: a root that bootstraps from a damaged one would then overrule every site.
+
+With the overload rule of [dns-overload.md](dns-overload.md), queries can time the cold case too: 105 / 244 ms. With a warm store and 500 queries/s, a third of a core never collapsed: 4 / 15 ms
+before, and 6 / 58 after, in one run each.
+
+## CPU time for an edit
+
+The targets at 920/s are 50 µs, and 20 as a goal. **Both are missed.** Two cores, `--evict --warmup 150`, without TLS; µs per edit. The first three ran side by side at a load average of 93, and the last at 40.
+
+| Version | Frames/s | Replication | Receiving | Reports, timers, polls and flushes | Sum | Compiler, besides |
+| --- | --- | --- | --- | --- | --- | --- |
+| `00a62f17` | 300 | 106 | 31 | 17 | 154 | 10 |
+| Verdicts | 300 | 52 | 30 | 17 | 99 | 30 |
+| The same, as a child beyond 15 ms gets them | 190 | 46 | 22 | 18 | 86 | 12 |
+| Also pooled Zstandard contexts, and frames cached without a search | 190 | 45 | 23 | 16 | 84 | 23 |
+
+Creating a Zstandard context was 8% of the replication thread's samples, but the last row shows no gain beyond the noise.
+
+**What stands in the way is running with cold caches.** The same code takes 11 µs in the replication thread and 0.8 for receiving at 60,000 edits/s. In the profile at 920/s, the search in the memtable
+is a fifth of the replication thread, wake-ups are a seventh of the relay without its compiler, and the rest is flat. Longer intervals between messages would meet the target and add their length to every
+edit, to save a twentieth of a core. Applying on the event loop would save one of the two wake-ups, but a write stall would then stop the forwarding. Neither was built.
+
+## Higher rates
+
+Two cores, `--cache-megabytes 512`, side by side at a load average of 40.
+
+| Version | Edits/s | p50 / p99, ms | Cores | µs per edit |
+| --- | --- | --- | --- | --- |
+| `00a62f17` | 60,000 | 2,622 / 4,512 | 1.79 | 30 |
+| Verdicts | 60,000 | 8 / 66 | 1.31 | 22 |
+| Verdicts, `--evict` | 10,000 | 4 / 27 | 0.64 | 64, half of it compaction |
+
+At a load average of 100 the new version took 627 / 1,549 ms at 60,000/s, so a slow machine has no reserve there. Memtable inserts and compaction are three quarters of its time, and compaction will be larger at 30M zones.
+The roots' apply path is unchanged: alone it took 329,000 edits/s, twice the origin's goal.
