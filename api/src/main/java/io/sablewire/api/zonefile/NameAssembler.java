@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.Table;
+import io.sablewire.core.dnssec.ForeignKeys;
 import io.sablewire.core.keys.NameList;
 import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.DnsName;
@@ -18,6 +19,7 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.xbill.DNS.Type;
 
@@ -116,7 +118,25 @@ final class NameAssembler extends AbstractIterator<NameRecords> {
       lastLine = requireNonNull(apexLinesByTypeAndRdata.get(violation.type(), violation.rdata()));
     }
     result.validate(domain);
+    if (name.isApex()) {
+      reportUnpublishedKeys(result.listRdata(Type.DNSKEY));
+    }
     return result;
+  }
+
+  private void reportUnpublishedKeys(List<Bytes> dnskeys) {
+    int validCount = 0;
+    for (Bytes rdata : dnskeys) {
+      String formatError = ForeignKeys.findFormatError(rdata);
+      if (formatError != null || ++validCount > ForeignKeys.MAX_KEY_COUNT) {
+        report.addWarning(
+            WarningCause.UNPUBLISHED_KEY,
+            requireNonNull(apexLinesByTypeAndRdata.get(Type.DNSKEY, rdata)),
+            () ->
+                "With dnssec=true, this DNSKEY record is not published: "
+                    + Objects.requireNonNullElse(formatError, ForeignKeys.COUNT_ERROR));
+      }
+    }
   }
 
   /**

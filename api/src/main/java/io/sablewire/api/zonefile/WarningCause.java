@@ -10,6 +10,7 @@ enum WarningCause {
   AUTOMATIC_TTL,
   DIFFERENT_TTLS,
   UNPORTABLE_DATA,
+  UNPUBLISHED_KEY,
   CLOUDFLARE_TAGS,
   /** A lossy cause in a record that is not stored, such as the SOA. */
   UNSTORED_RECORD,
@@ -42,6 +43,7 @@ enum WarningCause {
           AUTOMATIC_TTL,
           DIFFERENT_TTLS,
           UNPORTABLE_DATA,
+          UNPUBLISHED_KEY,
           CLOUDFLARE_TAGS,
           UNSTORED_RECORD ->
           false;

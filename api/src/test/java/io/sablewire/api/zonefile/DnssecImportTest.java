@@ -39,7 +39,9 @@ class DnssecImportTest {
     assertThat(zone.recordCount()).isEqualTo(2);
     assertThat(zone.report().getWarnings())
         .map(ImportReport.Warning::line)
-        .containsExactly(4L, 7L, 9L);
+        .containsExactly(2L, 4L, 7L, 9L);
+    assertThat(zone.report().getWarnings().getFirst().message())
+        .endsWith("not published: a key of algorithm=13 has 64 bytes, not 3");
   }
 
   @ParameterizedTest

@@ -37,15 +37,16 @@ public final class ApexKeys {
   public static NameRecords addKeys(DnsName domain, NameRecords apex, KeySet keys) {
     List<RRset> rrsets = new ArrayList<>(apex.rrsets());
     rrsets.removeIf(rrset -> isKeyType(rrset.type()));
-    rrsets.add(mergeRecords(apex, Type.DNSKEY, listRdata(keys.listKeys())));
+    List<Bytes> foreignKeys = ForeignKeys.selectPublished(keys, apex.listRdata(Type.DNSKEY));
+    rrsets.add(mergeRecords(Type.DNSKEY, listRdata(keys.listKeys()), foreignKeys));
     List<ZoneKey> parentKeys = keys.listParentKeys();
     if (parentKeys.isEmpty()) {
       rrsets.add(new RRset(Type.CDS, TTL, List.of(CDS_DELETION)));
       rrsets.add(new RRset(Type.CDNSKEY, TTL, List.of(CDNSKEY_DELETION)));
     } else {
       List<Bytes> digests = parentKeys.stream().map(key -> key.computeDs(domain)).toList();
-      rrsets.add(mergeRecords(apex, Type.CDS, digests));
-      rrsets.add(mergeRecords(apex, Type.CDNSKEY, listRdata(parentKeys)));
+      rrsets.add(mergeRecords(Type.CDS, digests, apex.listRdata(Type.CDS)));
+      rrsets.add(mergeRecords(Type.CDNSKEY, listRdata(parentKeys), apex.listRdata(Type.CDNSKEY)));
     }
     rrsets.add(encodeSigningKeys(keys));
     return new NameRecords(apex.name(), rrsets);
@@ -55,10 +56,10 @@ public final class ApexKeys {
     return keys.stream().map(ZoneKey::dnskeyRdata).toList();
   }
 
-  private static RRset mergeRecords(NameRecords apex, int type, List<Bytes> ownRdata) {
+  private static RRset mergeRecords(int type, List<Bytes> ownRdata, List<Bytes> foreignRdata) {
     List<Bytes> merged = new ArrayList<>(ownRdata);
     int wireBytes = 0;
-    for (Bytes rdata : apex.listRdata(type)) {
+    for (Bytes rdata : foreignRdata) {
       wireBytes += RRset.RECORD_HEADER_BYTES + rdata.length();
       if (wireBytes <= MAX_FOREIGN_WIRE_BYTES
           && !rdata.equals(CDS_DELETION)
