@@ -1,8 +1,10 @@
 package io.sablewire.api.dnssec;
 
 import com.google.common.net.HostAndPort;
+import io.sablewire.core.dnssec.KeySet;
 import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.DnsName;
+import io.sablewire.core.model.NameKey;
 import io.sablewire.core.model.NameRecords;
 import io.sablewire.core.model.Zone;
 import io.sablewire.zonedb.query.ZoneQueries;
@@ -20,6 +22,7 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.xbill.DNS.DClass;
 import org.xbill.DNS.Message;
+import org.xbill.DNS.Name;
 import org.xbill.DNS.Rcode;
 import org.xbill.DNS.Record;
 import org.xbill.DNS.Section;
@@ -55,6 +58,8 @@ final class ParentReader {
         .map(ZoneRow::zone)
         .filter(zone -> zone.status().isOwner())
         .max(Comparator.comparing(Zone::domain))
+        // Validators get no DS from an unsigned zone, but another provider may serve it signed.
+        .filter(parent -> KeySet.find(parent.settings()) != null)
         .flatMap(parent -> readCut(parent, domain))
         // Without either type, the hosted zone need not be the parent that resolvers see.
         .filter(cut -> !cut.listRdata(Type.NS).isEmpty() || !cut.listRdata(Type.DS).isEmpty())
@@ -62,10 +67,25 @@ final class ParentReader {
   }
 
   private Optional<NameRecords> readCut(Zone parent, DnsName domain) {
+    NameKey cut = parent.domain().relativize(domain);
     try (PostgresSnapshot snapshot = zones.openSnapshot(parent.domain())) {
       return ZoneView.findZone(snapshot, parent.domain(), parent.id())
-          .map(view -> view.readName(parent.domain().relativize(domain)));
+          .filter(view -> !isOccluded(view, cut))
+          .map(view -> view.readName(cut));
     }
+  }
+
+  /** Returns whether a zone cut or a DNAME above {@code name} hides its records. */
+  private static boolean isOccluded(ZoneView view, NameKey name) {
+    for (NameKey ancestor = name; !ancestor.isApex(); ) {
+      ancestor = ancestor.getParent();
+      // The apex NS RRset is a setting, so is not among these records.
+      if (view.readName(ancestor).rrsets().stream()
+          .anyMatch(rrset -> rrset.type() == Type.NS || rrset.type() == Type.DNAME)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Uses TCP, because a forged denial would end a switch-off early. */
@@ -74,20 +94,24 @@ final class ParentReader {
         new SimpleResolver(new InetSocketAddress(address.getHost(), address.getPort()));
     resolver.setTCP(true);
     resolver.setTimeout(QUERY_TIMEOUT);
-    Message reply =
-        resolver.send(Message.newQuery(Record.newRecord(domain.toName(), Type.DS, DClass.IN)));
-    boolean isReferral =
-        reply.getSection(Section.ANSWER).isEmpty()
-            && reply.getSection(Section.AUTHORITY).stream()
-                .noneMatch(record -> record.getType() == Type.SOA);
-    if (isReferral || (reply.getRcode() != Rcode.NOERROR && reply.getRcode() != Rcode.NXDOMAIN)) {
+    Name name = domain.toName();
+    Message reply = resolver.send(Message.newQuery(Record.newRecord(name, Type.DS, DClass.IN)));
+    List<Bytes> dsRdata =
+        reply.getSection(Section.ANSWER).stream()
+            .filter(record -> record.getType() == Type.DS && record.getName().equals(name))
+            .map(record -> Bytes.wrap(record.rdataToWireCanonical()))
+            .toList();
+    // The zone's own servers deny its DS too, with its own SOA.
+    boolean isDeniedByParent =
+        reply.getSection(Section.AUTHORITY).stream()
+            .filter(record -> record.getType() == Type.SOA)
+            .anyMatch(soa -> name.subdomain(soa.getName()) && !name.equals(soa.getName()));
+    if ((dsRdata.isEmpty() && !isDeniedByParent)
+        || (reply.getRcode() != Rcode.NOERROR && reply.getRcode() != Rcode.NXDOMAIN)) {
       throw new IOException(
-          "resolver=%s has no answer for the DS of domain=%s: rcode=%s"
+          "resolver=%s has no answer from the parent for the DS of domain=%s: rcode=%s"
               .formatted(address, domain, Rcode.string(reply.getRcode())));
     }
-    return reply.getSection(Section.ANSWER).stream()
-        .filter(record -> record.getType() == Type.DS && record.getName().equals(domain.toName()))
-        .map(record -> Bytes.wrap(record.rdataToWireCanonical()))
-        .toList();
+    return dsRdata;
   }
 }

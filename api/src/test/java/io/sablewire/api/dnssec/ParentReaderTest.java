@@ -45,10 +45,22 @@ class ParentReaderTest {
         .isThrownBy(() -> queryStub(Rcode.NOERROR, Section.AUTHORITY, Type.NS, "a."));
   }
 
-  /** Queries a resolver on loopback whose reply has one record. */
+  /** An edge node, or a resolver with a stub zone for the domain, replies with the child's SOA. */
+  @Test
+  void takesNoDenialFromTheZoneItself() {
+    assertThatIOException()
+        .isThrownBy(() -> queryStub(Rcode.NOERROR, Section.AUTHORITY, DOMAIN, Type.SOA, SOA));
+  }
+
   private static List<Bytes> queryStub(int rcode, int section, int type, String rdata)
       throws IOException {
-    Record record = Record.fromString(DOMAIN.toName(), type, DClass.IN, 60, rdata, Name.root);
+    return queryStub(rcode, section, type == Type.SOA ? DOMAIN.getParent() : DOMAIN, type, rdata);
+  }
+
+  /** Queries a resolver on loopback whose reply has one record. */
+  private static List<Bytes> queryStub(
+      int rcode, int section, DnsName owner, int type, String rdata) throws IOException {
+    Record record = Record.fromString(owner.toName(), type, DClass.IN, 60, rdata, Name.root);
     try (ServerSocket server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       Thread.startVirtualThread(
           new FutureTask<>(
