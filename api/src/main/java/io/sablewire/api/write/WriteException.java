@@ -1,5 +1,6 @@
 package io.sablewire.api.write;
 
+import io.sablewire.core.dnssec.KeySet;
 import io.sablewire.core.model.DnsName;
 import io.sablewire.core.model.Zone;
 import org.jspecify.annotations.Nullable;
@@ -52,10 +53,14 @@ public final class WriteException extends RuntimeException {
 
   /** Refuses an unconfirmed activation of {@code domain} at or below the zone {@code owner}. */
   public static WriteException createTakeoverError(DnsName domain, Zone owner, String account) {
+    String dnssecWarning =
+        owner.domain().equals(domain) && KeySet.find(owner.settings()) != null
+            ? " That zone is signed and keeps its keys, so validators reject the new zone's answers while its DS record is in the parent or in caches."
+            : "";
     return new WriteException(
         Reason.CONFLICT,
-        "This would take over the names at and below %s from the %s zone %s (id %d) of account '%s'. To confirm, repeat it with \"allow_takeover\": true (--allow-takeover)"
-            .formatted(domain, owner.status(), owner.domain(), owner.id(), account));
+        "This would take over the names at and below %s from the %s zone %s (id %d) of account '%s'.%s To confirm, repeat it with \"allow_takeover\": true (--allow-takeover)"
+            .formatted(domain, owner.status(), owner.domain(), owner.id(), account, dnssecWarning));
   }
 
   public Reason getReason() {

@@ -11,18 +11,20 @@ import com.google.common.collect.Lists;
 import io.sablewire.cli.client.ApiClient;
 import io.sablewire.cli.client.DnsProbe;
 import io.sablewire.cli.client.RRsetEdit;
+import io.sablewire.core.KnownBug;
 import io.sablewire.edge.dns.RandomZone;
 import io.sablewire.launcher.node.Role;
+import io.sablewire.runtime.SecretCipher;
 import io.sablewire.systemtests.harness.PortRange;
 import io.sablewire.systemtests.harness.TestCluster;
 import io.sablewire.systemtests.harness.TestDatabases;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -31,8 +33,11 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
 import org.xbill.DNS.Flags;
 import org.xbill.DNS.Message;
@@ -46,6 +51,7 @@ import org.xbill.DNS.Type;
 
 /** Every zone is a hosted child of one signed parent, which is the validators' trust anchor. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class DnssecTest {
   private static final String PARENT = "signed.test.";
   private static final int RANDOM_ZONE_COUNT = Integer.getInteger("dnssec.zoneCount", 6);
@@ -285,7 +291,7 @@ class DnssecTest {
   void publishesForeignKeysAndRefusesWhatWouldBreakValidation() throws Exception {
     Zone zone = createSignedChild("rules", RECORDS);
     String path = "/v1/zones/" + zone.id();
-    String foreignKey = "256 3 13 " + Base64.getEncoder().encodeToString(new byte[64]);
+    String foreignKey = listStrings(readKeys(parent), "dnskeys").getLast();
     waitUntilInSync(
         zone, editRRset(zone, RRsetEdit.replace(zone.name(), "DNSKEY", 60, foreignKey)));
     Message reply = validators.queryUnbound(zone.name(), Type.DNSKEY);
@@ -312,6 +318,9 @@ class DnssecTest {
       errors.append(TestDatabases.runProgram("psql", url, "-c", sql).errors());
     }
     assertThat(errors).contains("only through the HTTP API");
+    String takeover = "{'name':'%s','account':'other','status':'active'}".formatted(zone.name());
+    assertThat(operator.send("POST", "/v1/zones", takeover).expectStatus(409).toString())
+        .contains("That zone is signed");
     assertThat(readKeys(zone)).isEqualTo(before);
     assertThat(requestTransfer(zone).getRcode()).isEqualTo(Rcode.REFUSED);
 
@@ -358,6 +367,28 @@ class DnssecTest {
     api.updateSettings(zone.id(), Map.of("dnssec", false)).join();
     cluster.runSablewire("dnssec", "confirm-ds", zone.name()).requireOutput();
     await().atMost(TestCluster.TIMEOUT).until(() -> readKeys(zone).get("dnskeys").isEmpty());
+  }
+
+  @Test
+  @KnownBug("dnssec-1")
+  @Order(Integer.MAX_VALUE) // Unbound remembers the failure of its only server.
+  void keepsAnsweringIfOnlyTheApiNodeHasTheNewEncryptionKey() throws Exception {
+    Zone zone = createZone("rotated." + PARENT, Map.of());
+    Path keyFile = cluster.getDirectory().resolve("secrets/encryption-key");
+    Files.writeString(keyFile, SecretCipher.generateKeyFile() + Files.readString(keyFile));
+    try {
+      restartNode("api-1");
+      // A refusal and a signed answer would both be correct.
+      cluster.runSablewire("dnssec", "enable", zone.name(), "--wait");
+      assertThat(validators.queryUnbound(zone.name(), Type.SOA).getRcode()).isZero();
+    } finally {
+      restartNode("edge-1");
+    }
+  }
+
+  private void restartNode(String name) throws Exception {
+    cluster.stopNode(name);
+    cluster.startNode(name);
   }
 
   private Zone createZone(String name, Map<String, ?> settings) {
