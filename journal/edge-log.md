@@ -1,6 +1,6 @@
 # Edge-log latency
 
-Later work on scale, partitions and Raft is in [edge-log-designs.md](edge-log-designs.md).
+Later work is in [edge-log-designs.md](edge-log-designs.md) and [root-log.md](root-log.md).
 
 ## Problem
 

@@ -47,6 +47,65 @@ If more than one disk is lost, the existing [detection and refill](log-restart.m
 `LogSimulation` runs the product's `LogMember` on a seeded clock, network and disks: crashes of any number of members, pauses, one-way cuts, lost, repeated and overtaken messages, slow disks, retention,
 and for one member at a time an empty disk or any earlier copy. It checks that no position is ever committed with two entries, and that all members commit again after the faults.
 
+| Planted bug | Seeds of 3,000 that find it |
+| --- | --- |
+| A restarted member votes by its own log, as in plain Raft | 742 |
+| It asks only one peer | 880 |
+| It forgets its promise | 5 |
+| Sessions never end | 2 |
+| Votes ignore the logs | 657 |
+| A crash undoes the last flush | 688 |
 
-The simulation found no fault in the protocol itself. Its first version missed the bug in the sessions in 20,000 seeds: the plant was ineffective, and no fault let a process's messages outlive it. Both were corrected.
+Without a planted bug, 79,500 seeds with one, two, three and five members had no violation, over 20M entries and 680,000 lost disks. The test runs 2,650.
+The first version missed the bug in the sessions in 20,000 seeds, and the forgotten promise took up to 15,652. The first plant was ineffective, and each got a fault that aims at it; the long run precedes the second of those.
+Two bugs are found by only a few seeds, so a bug that needs a longer chain of faults could be missed. The transport, the storage and the replica are outside the simulation.
 
+## Figures
+
+Commit `3457e89f` at 920 changes/s, with 5,000 zones and no TLS. **Each is one window of 15 s on a machine of 32 cores that ran other work**, at a load average of 5 to 64.
+The delays are those of a TUN device (`scripts/bench-delay.sh`), which adds its own under load. Times are p50 / p99 in ms.
+
+| Round trip | Log | Edge-log stage | Until the verdict, p50 | Whole edit | Cores: roots; brokers; all |
+| --- | --- | --- | --- | --- | --- |
+| 20 ms between three sites | Kafka | 83 / 169 | 8.8 | 128 / 204 | 1.2; 0.8; 5.2 |
+| | **Roots** | 20 / 32 | 0.3 | **62 / 87** | 1.4; 0.6; 5.3 |
+| 3 ms between all nodes | Kafka | 20 / 32 | 4.4 | 53 / 75 | 1.3; 1.1; 6.0 |
+| | Roots | 13 / 22 | 0.4 | 45 / 144 | 1.8; 0.8; 6.9 |
+| None | Kafka | 3.1 / 8.0 | 0.3 | 11.5 / 22.7 | 1.4; 1.3; 6.0 |
+| | Roots | 1.7 / 2.8 | 0.3 | 9.3 / 17.5 | 1.5; 0.7; 5.4 |
+
+Across sites the stage is at its limit of one round trip. At 3 ms it includes the builder's own round trip, so its limit is 6 ms; the rest, and that run's p99 of 144 ms, which is not in this stage, were not explained.
+
+The stage's p50 across sites, change by change, at load averages of up to 106:
+
+| Change | Kafka | Roots |
+| --- | --- | --- |
+| The verdict in the append stream, and a limit on the mean rate instead of a timer. Every site builds | 115, as before | 56, with appends sent to the leader |
+| Builders run in the primary's site and append to its root, and the leadership follows the appends | 83 | 29 and 20 |
+
+So the cheaper changes on Kafka gain a third of what the roots' log does. The verdict removes a wait of up to 20 ms and a read from each confirmation, which is not on an isolated edit's path.
+Its gain, and the timer's, were not measured by themselves.
+
+## Faults
+
+| Run, with `--edge-log roots` | Result |
+| --- | --- |
+| `check`, three roots and a relay, seeds 11 and 14: 34 kills, pauses, old and empty disks, partitions and restarts of edge nodes | No violation. The slowest edit took 0.3 s at a kill, 1.5 s at a pause and 1.8 s at a blackhole |
+| `check`, a lone root, seed 12: 7 kills and pauses | No violation. Edits took up to 16 s after a kill, with the refill |
+| `bench fault --pause` of the leader at 10,000 changes/s | The slowest change took 1.04 s. A handover took 10 to 60 ms |
+| The same with a kill | No result: other work saturated the machine, and replies took 8 s at the median |
+
+Slow disks were only simulated. No run had separate machines, a power loss, or more than 10,000 changes/s.
+
+## Decision
+
+**The roots' log is the faster one, and stays behind its switch.** The documents and tests promise that any one root suffices, and a majority cannot keep that promise.
+With it as the default, `NodeCrashTest`, `PartitionTest`, `FullEdgeDiskTest`, `RetireSiteTest`, `PinnedStatusTest` and `BuilderTest` passed. What remains to make it the default for three or more roots:
+
+1. Decide that changes may need two of three roots, and that a restarted root may wait for a third that is down, as brokers and database nodes do. Until then it answers no queries, and relays that restart meanwhile get no barrier.
+   A `disk-is-current` file would give an operator the same way out as there.
+2. `DigestTieTest` failed because it stops one of two roots, and `DataAgeTest` because it kills the broker. From their code, `AppendFailoverTest`, `CutOffRootTest`, `EdgeTreeTest`, `ImageTreeTest`,
+   `LostEdgeLogTest`, `LostRootsTest`, `StoreAvailabilityTest` and the checker's `retention` fault also assume Kafka or one root. They were not run with it.
+3. The switch stops all roots at once, where upgrades otherwise go one host at a time. Adding a root stops changes until all have restarted; a further root could instead read its peers without a vote.
+4. A root that is started without the flag on an empty disk reads Kafka's outdated log. Only one that has `log/` refuses.
+5. Removing Kafka's edge log, which would make the system smaller, needs an answer for one and two roots. Until then the switch adds about 2,000 lines. A root also stores each frame twice, in the log and in its frame cache.
