@@ -154,3 +154,6 @@ The first option alone: three threads write 500 MiB each through `BulkFile`, bes
 | After | 30; 21; 19 | 1.34; 0.86; 1.10 |
 
 So it costs a third of the burst rate. The stall 20 s after the rewrite lay outside these short windows, and its cause remains unmeasured.
+
+With both remedies, the headline was not repeated on an idle machine. One run of `4f8deaf1` with 30M records and a window of 60 s, beside other work that left 4% of the CPUs idle, had a p99 of 215 ms, a maximum of 528 ms and no flush above 97 ms.
+`verify` was clean. Writes waited 84 ms in the queue and 37 ms for their commit at p99, so the target of 40 ms is still missed.
