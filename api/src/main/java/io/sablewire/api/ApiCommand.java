@@ -38,13 +38,11 @@ import io.sablewire.api.routes.ZoneRoutes;
 import io.sablewire.api.status.StatusReader;
 import io.sablewire.api.transfer.Notifier;
 import io.sablewire.api.transfer.TransferOptions;
-import io.sablewire.api.write.WindowedWriter;
 import io.sablewire.api.write.WriteOptions;
 import io.sablewire.api.write.WritePath;
 import io.sablewire.api.write.ZoneWriter;
 import io.sablewire.api.zonefile.ImportOptions;
 import io.sablewire.api.zonefile.ZoneFileRoutes;
-import io.sablewire.core.model.Partitions;
 import io.sablewire.runtime.AddressConverter;
 import io.sablewire.runtime.KafkaOptions;
 import io.sablewire.runtime.Node;
@@ -171,8 +169,8 @@ public final class ApiCommand implements Callable<Integer> {
     PeerProbe peers = new PeerProbe(node, nodeOptions, forwardOptions.getAddresses());
     OwnerTracker owners =
         forwardOptions.startOwnerTracker(node, nodeOptions, database, peers::readBody);
-    WindowedWriter windowedWriter =
-        new WindowedWriter(
+    PropagationSampler writer =
+        new PropagationSampler(
             forwardOptions.startForwarding(
                 node,
                 nodeOptions,
@@ -189,11 +187,9 @@ public final class ApiCommand implements Callable<Integer> {
                     overload,
                     apiToken,
                     owners::ownsShard)),
-            overload,
-            zoneId -> database.getShardOfPartition(Partitions.getPartition(zoneId)).getIndex());
-    node.startThread("account-windows", windowedWriter::runQueuedWrites);
-    PropagationSampler writer =
-        new PropagationSampler(windowedWriter, store, node.getMetrics(), overload);
+            store,
+            node.getMetrics(),
+            overload);
     PartitionLagReader lagReader = new PartitionLagReader(kafkaOptions);
     node.startThread("partition-lag", lagReader::pollLog);
     OperationsRoutes.registerSiteMetrics(store, node.getMetrics());
