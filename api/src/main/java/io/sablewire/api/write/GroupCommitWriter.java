@@ -104,7 +104,6 @@ public final class GroupCommitWriter implements ZoneWriter, AutoCloseable {
             request -> queues.get(findShard(request).getIndex()),
             publisher);
     startThreads(queue, committer, Pool.SHARED, limits.threadCount());
-    startThreads(queue, committer, Pool.BULK, limits.threadCount());
     startThreads(queue, committer, Pool.LOCK_WAIT, LOCK_WAIT_THREAD_COUNT);
     startThreads(queue, committer, Pool.LARGE, LARGE_THREAD_COUNT);
     startThreads(queue, committer, Pool.OWNERSHIP, OWNERSHIP_THREAD_COUNT);

@@ -62,8 +62,6 @@ final class WriteQueue {
   enum Pool {
     /** Many flows in a transaction that skips locked domains. */
     SHARED,
-    /** Like {@link #SHARED}, for accounts that fill a batch, so that the others' stay short. */
-    BULK,
     /** Like {@link #SHARED}, for changes of a domain's owner. */
     OWNERSHIP,
     /** Like {@link #OWNERSHIP}, for the changes that depend on the shards of their ancestors. */
@@ -92,8 +90,6 @@ final class WriteQueue {
     final Flow flow;
     final Deque<PendingWrite> writes = new ArrayDeque<>(2);
     long takenNanos;
-    // What nameCountsByAccount holds for this flow.
-    int nameCount;
     int retryDelayMs;
     boolean hasFailed;
     boolean holdsLargeSlot;
@@ -160,8 +156,6 @@ final class WriteQueue {
 
   // Each flow here is in exactly one pool, one batch, one timer or waitingLargeFlows.
   private final Map<Flow, FlowQueue> flows = new HashMap<>();
-  // The names of the first write of each flow.
-  private final Multiset<String> nameCountsByAccount = HashMultiset.create();
   private final Multiset<String> largeSlotAccounts = HashMultiset.create();
   private final ListMultimap<String, FlowQueue> waitingLargeFlows = LinkedListMultimap.create();
 
@@ -203,12 +197,12 @@ final class WriteQueue {
       }
       long nowNanos = System.nanoTime();
       source.idleThreadCount--;
-      int sharingCount = pool == Pool.SHARED || pool == Pool.BULK ? source.flowCount : 1;
+      int sharingCount = pool == Pool.SHARED ? source.flowCount : 1;
       Cost limit =
           switch (pool) {
             case LOCK_WAIT -> MAX_HOT_BATCH_COST;
             case OWNERSHIP, ACTIVATION, OWNER_LOCK_WAIT -> MAX_OWNERSHIP_BATCH_COST;
-            case SHARED, BULK, LARGE -> MAX_BATCH_COST;
+            case SHARED, LARGE -> MAX_BATCH_COST;
           };
       long turnSize = Math.max(MIN_WRITES_PER_TURN, limit.eventCount() / sharingCount);
       List<Slice> batch = new ArrayList<>();
@@ -260,9 +254,7 @@ final class WriteQueue {
   private static boolean canAddWrite(Pool pool, FlowQueue queue, Cost batchCost, Cost limit) {
     PendingWrite write = queue.writes.peekFirst();
     return write != null
-        && (pool == Pool.LOCK_WAIT
-            ? !isLarge(write)
-            : selectPool(write) == (pool == Pool.BULK ? Pool.SHARED : pool))
+        && (pool == Pool.LOCK_WAIT ? !isLarge(write) : selectPool(write) == pool)
         && batchCost.add(write.cost).fitsWithin(limit);
   }
 
@@ -354,23 +346,13 @@ final class WriteQueue {
   }
 
   private void scheduleFlow(FlowQueue queue) {
-    String account = queue.flow.account();
-    nameCountsByAccount.remove(account, queue.nameCount);
     if (queue.writes.isEmpty()) {
       flows.remove(queue.flow);
       return;
     }
-    queue.nameCount = (int) queue.writes.getFirst().cost.eventCount();
-    int otherNameCount = nameCountsByAccount.add(account, queue.nameCount);
     // In a shared batch, a hot flow would slow the others and hold its lock for all of their work.
     boolean isHot = queue.writes.size() >= HOT_FLOW_WRITES && !queue.hasFailed;
     Pool pool = selectPool(queue.writes.getFirst());
-    // The operator's flows belong to many accounts.
-    if (pool == Pool.SHARED
-        && otherNameCount >= MAX_BATCH_COST.eventCount()
-        && !account.equals(Flow.OPERATOR)) {
-      pool = Pool.BULK;
-    }
     if (pool != Pool.LARGE) {
       getPool(isHot ? Pool.LOCK_WAIT : pool).addFlow(queue);
     } else if (largeSlotAccounts.count(queue.flow.account()) < MAX_LARGE_FLOWS_PER_ACCOUNT) {

@@ -44,21 +44,6 @@ class FairnessTest {
     assertThat(queue.takeBatch(Pool.LOCK_WAIT).getFirst().writes()).hasSize(8192);
   }
 
-  @Test
-  void givesTheExcessOfAHeavyAccountItsOwnBatches() throws Exception {
-    int batchSize = (int) WriteQueue.MAX_BATCH_COST.eventCount();
-    for (int zoneId = 0; zoneId < 50_000; zoneId++) {
-      addWrite("product", zoneId);
-    }
-    queue.releaseSlices(queue.takeBatch(Pool.SHARED), WriteQueue.Release.EXECUTED);
-    addWrite("product", 50_000);
-    addWrite("customer", -1);
-    assertThat(queue.takeBatch(Pool.SHARED))
-        .map(Slice::flow)
-        .containsExactly(new Flow("customer", -1L));
-    assertThat(queue.takeBatch(Pool.BULK)).hasSize(batchSize);
-  }
-
   private void addWrite(String account, long zoneId) {
     queue.addWrite(new PendingWrite(new Rebuild(new ZoneTarget(zoneId, account))));
   }
