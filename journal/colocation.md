@@ -35,6 +35,7 @@ A near root then lowered the mean wait for the store from 4.9 ms to 0.2, and its
 
 - **Failover.** The primary, its API node and its builder were killed together at 920 changes/s. The builder in the new primary's site had all partitions 1.2 s later, and the slowest change took 1.8 s (one run). A paused or cut-off site, and 10,000 changes/s, were not measured.
 - **Idle builders.** Those in other sites have no work, so each site needs the capacity for its primaries. They build and discard live edits until their code is compiled; the gain of that was not measured.
+- **Throughput.** One writer and two were not compared at saturation on an idle machine. On a busy one, `c5aa96b1` saved 20,000 of 35,000 changes/s at a load average of 96, and `e0d88134` 8,000 at 186, which shows nothing. Later, one writer [kept up](steady-cpu.md#with-one-writer-and-hinted-builds) with that rate.
 - **Replies** in one site take 1.4 ms longer at 920/s, from the hop and the longer interval of a single writer.
 - **A paused owner** now delays forwarded writes by 1 s from 200 writes/s on, instead of 1,000. The known issue of a forwarded write that its client abandons applies from that rate too, and at any rate on a distant node.
 - Writes without an idempotency key are [not forwarded](bug-writes-7-forwarded-write-undoes-later-write.md), so on a distant node they still take two more round trips.

@@ -43,3 +43,27 @@ We had expected idle polling, compilation and collection to explain the gap. The
 
 On `cc7bbe0` and another machine of this kind, the defaults used 6.65 cores. Machines differed by more than the kept changes gain, so that is no measure of them.
 Even `--commit-interval PT0.024S`, with 7.2 changes in a transaction, used 4.62, at a median of 22.5 ms.
+
+## With one writer and hinted builds
+
+At `01b4a845`, with the edge log in Kafka: 250 transactions and about 410 builds a second. `schedstat` by thread, one run at a load average of 30, which had a p50 / p99 of 10.5 / 16.8 ms.
+
+| Cores | | Of which |
+| --- | --- | --- |
+| Brokers | 1.23 | Requests and replication of both logs: 1.06 |
+| Database | 1.18 | Writes 0.37, builds 0.34, replication 0.35 |
+| Edge | 1.02 | Applying 0.35, reads and appends 0.34, the probes' queries 0.17 |
+| API | 0.82 | HTTP and forwarding 0.32, writers 0.15 |
+| Builders | 0.67 | Workers 0.22, gRPC 0.16 |
+| All, with etcd | 5.01 | The compilers: 0.28 |
+| All, just after the load | 0.79 | The compilers 0.14, etcd 0.075, the brokers' requests 0.05; no other kind of thread above 0.03 |
+
+A build costs PostgreSQL 0.8 ms for about two changes. Over half of its statements' time is the executor's start, spread evenly over four statements, and `perf` shows no function of PostgreSQL above 4%.
+
+| Option | Its own gain, one run | Decision |
+| --- | --- | --- |
+| `linger.ms=8` for the change log, which hints keep off the path to the edge | 0.3 cores | Not a default: the reply's median rose from 6.9 to 11.9 ms. `--kafka-config` sets it |
+| Reusing the last worker and its backend; tried as `--workers 1` | A sixth of PostgreSQL's time for each wake-up, or about 0.05 cores | Not built |
+
+**The 4 cores are still missed**, and so are 300 µs for a change. At `37039d84`, with the changes to the write path and the edge, `throughput --rate 35k` kept up with one writer and took 404 µs:
+API 114, database 106, edge 96, builders 57, brokers 29 (one run, load average 89).
