@@ -45,7 +45,8 @@ on a default cluster on an idle 32-core machine, one run each. The earlier colum
 | New edits after 60 s at 10,000/s; the drain | 3,668 / 19,743; 28 s | 180 to 430 / **2,600 to 2,900** in the first two periods of 5 s; about 9 s | |
 
 In the last row, the second builder joined during the drain. We infer that the tail is new events of a moved partition, which its next owner read at the end of its backlog.
-The consumer therefore skips only to the last 2 s. **That change was not measured**, nor were the stagers' shares, bisection, the heavy account's samples and the status subscription by themselves.
+The consumer therefore skips only to the last 2 s. With that, `bench backlog --small --up=--builders=2 --zones 5000 --duration 30` drained 267,000 changes in 7.3 s, with new edits at 213 / 632 ms, in one run at a load average of 80.
+**The default cluster was not measured again.** Nor were the stagers' shares, bisection, the heavy account's samples and the status subscription by themselves.
 
 ## A flood of small edits: not solved
 
