@@ -63,5 +63,6 @@ The simulation's jobs now load while they are scanned, and a scan that ignores t
 | --- | --- |
 | A 1% import shares unchanged segments with the old generation | With random names, 1% of them touch three quarters of the segments. So it stores and compiles as much as a rewrite, and only the edge nodes get a patch |
 | Batches that do not wait for a standby | A failover would fail the import, which today survives it |
+| A fixed rate limit for the load, to keep the disk below saturation | The next thing to try. Two runs timed out without a result, on a host that took 8 to 11 cores, so it was not merged |
 | The API node compiles the image | The image would no longer be a function of the database |
 | The load overlaps the sort | The last line of a file may have the lowest name |
