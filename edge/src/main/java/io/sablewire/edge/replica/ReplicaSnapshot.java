@@ -514,6 +514,11 @@ public final class ReplicaSnapshot implements DnsSnapshot {
     }
   }
 
+  /** Returns the id of this opening of the replica, as {@link #createCheckpoint} does. */
+  public String getInstanceId() {
+    return replica.instanceId;
+  }
+
   /** Reads a numeric RocksDB property of the replica's current state. */
   long readProperty(String name) {
     try {

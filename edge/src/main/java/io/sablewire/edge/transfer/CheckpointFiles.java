@@ -28,6 +28,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Pattern;
 
 /**
@@ -102,8 +103,8 @@ final class CheckpointFiles implements DownloadTarget {
     return System.nanoTime() - useNanos > duration.toNanos();
   }
 
-  /** Hashes the files on {@code executor}, and stores the manifest. */
-  ImageFile writeManifest(ExecutorService executor)
+  /** Hashes the files on {@code executor}, counts their chunks, and stores the manifest. */
+  ImageFile writeManifest(ExecutorService executor, AtomicLong hashedChunkCount)
       throws IOException, InterruptedException, ExecutionException {
     byte[] manifest = new byte[getManifestLength()];
     List<Callable<Boolean>> tasks = new ArrayList<>();
@@ -118,6 +119,7 @@ final class CheckpointFiles implements DownloadTarget {
                       manifest,
                       (int) (offset / CHUNK_BYTES) * ImageFile.HASH_BYTES,
                       ImageFile.HASH_BYTES);
+              hashedChunkCount.incrementAndGet();
             }
             return true;
           });
@@ -136,9 +138,11 @@ final class CheckpointFiles implements DownloadTarget {
     for (CheckpointFile file : files) {
       Path path = directory.resolve(file.getName());
       obsoletePaths.remove(path);
-      try (FileChannel channel = FileChannel.open(path, CREATE, WRITE)) {
-        channel.truncate(file.getSizeBytes());
+      // A truncation would also damage the replica, which may share the table.
+      if (Files.exists(path) && Files.size(path) > file.getSizeBytes()) {
+        Files.delete(path);
       }
+      Files.write(path, new byte[0], CREATE, WRITE);
     }
     for (Path path : obsoletePaths) {
       Files.delete(path);

@@ -97,17 +97,17 @@ public final class CheckpointInstaller {
       throws IOException, InterruptedException, ExecutionException {
     Stopwatch stopwatch = Stopwatch.createStarted();
     ManagedChannel channel = transport.openChannel(source.address());
-    try (PeerChannels peerChannels = new PeerChannels(transport)) {
-      CheckpointSubscription subscription =
-          new CheckpointSubscription(
-              source,
-              channel,
-              CheckpointRequest.newBuilder()
-                  .setMinPosition(store.getCursor().position() + 1)
-                  .setLogId(store.getLogId())
-                  .setAddress(topology.getAddress().toString())
-                  .setLinkDelayMicros(source.linkDelayMicros())
-                  .build());
+    try (PeerChannels peerChannels = new PeerChannels(transport);
+        CheckpointSubscription subscription =
+            new CheckpointSubscription(
+                source,
+                channel,
+                CheckpointRequest.newBuilder()
+                    .setMinPosition(store.getCursor().position() + 1)
+                    .setLogId(store.getLogId())
+                    .setAddress(topology.getAddress().toString())
+                    .setLinkDelayMicros(source.linkDelayMicros())
+                    .build())) {
       CheckpointReply checkpoint = subscription.awaitCheckpoint();
       ImageFile id = FileIds.decode(checkpoint.getId());
       LOG.info(

@@ -28,6 +28,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -67,6 +68,7 @@ final class CheckpointSource implements SharedFiles {
                         task.run();
                       }));
   private final Map<String, Checkpoint> checkpoints = new ConcurrentHashMap<>();
+  private final AtomicLong hashedChunkCount = new AtomicLong();
 
   CheckpointSource(Path directory, EdgeStore store) {
     this.directory = directory;
@@ -99,7 +101,7 @@ final class CheckpointSource implements SharedFiles {
       checkState(
           position >= minPosition, "position=%s is below minPosition=%s", position, minPosition);
       for (Checkpoint checkpoint : checkpoints.values()) {
-        if (checkpoint.canBeShared(logId, minPosition)) {
+        if (checkpoint.canBeShared(snapshot.getInstanceId(), logId, minPosition)) {
           return checkpoint;
         }
       }
@@ -114,7 +116,8 @@ final class CheckpointSource implements SharedFiles {
               .setPosition(position)
               .addAllFiles(files.listFiles())
               .build();
-      FutureTask<ImageFile> hashing = new FutureTask<>(() -> files.writeManifest(hashExecutor));
+      FutureTask<ImageFile> hashing =
+          new FutureTask<>(() -> files.writeManifest(hashExecutor, hashedChunkCount));
       Thread.startVirtualThread(hashing);
       Checkpoint checkpoint = new Checkpoint(description, logId, files, hashing);
       checkpoints.put(id, checkpoint);
@@ -125,17 +128,22 @@ final class CheckpointSource implements SharedFiles {
   }
 
   /** Keeps serving a downloaded checkpoint, so that slower nodes do not lose their near peers. */
-  void addDownload(ImageFile file, CheckpointFiles files) throws IOException {
+  void addDownload(ImageFile file, CheckpointFiles files) {
     String id = UUID.randomUUID().toString();
-    CheckpointFiles copy = files.copyFiles(directory.resolve(id));
-    Checkpoint checkpoint =
-        new Checkpoint(
-            CheckpointReply.getDefaultInstance(), 0, copy, CompletableFuture.completedFuture(file));
-    checkpoint.takesNewPeers = false;
     try {
+      CheckpointFiles copy = files.copyFiles(directory.resolve(id));
       files.copyManifest(directory.resolve(id));
-    } finally {
+      Checkpoint checkpoint =
+          new Checkpoint(
+              CheckpointReply.getDefaultInstance(),
+              0,
+              copy,
+              CompletableFuture.completedFuture(file));
+      checkpoint.takesNewPeers = false;
       checkpoints.put(id, checkpoint);
+    } catch (IOException e) {
+      LOG.warn("Cannot keep the downloaded checkpoint for peers: {}", e.toString());
+      deleteCheckpoint(id);
     }
   }
 
@@ -178,7 +186,7 @@ final class CheckpointSource implements SharedFiles {
     }
   }
 
-  private static final class Checkpoint {
+  private final class Checkpoint {
     final CheckpointFiles files;
     volatile boolean takesNewPeers = true;
 
@@ -205,8 +213,10 @@ final class CheckpointSource implements SharedFiles {
       return hashing.state() == Future.State.SUCCESS && hashing.resultNow().equals(file);
     }
 
-    boolean canBeShared(long requiredLogId, long minPosition) {
-      return logId == requiredLogId
+    /** A replica with another {@code instanceId} may have been discarded as corrupt. */
+    boolean canBeShared(String instanceId, long requiredLogId, long minPosition) {
+      return description.getSourceId().equals(instanceId)
+          && logId == requiredLogId
           && description.getPosition() >= minPosition
           && takesNewPeers
           && hashing.state() != Future.State.FAILED
@@ -222,6 +232,7 @@ final class CheckpointSource implements SharedFiles {
       peerDelayMicros.put(request.getAddress(), request.getLinkDelayMicros());
       CheckpointReply.Builder reply =
           description.toBuilder()
+              .setHashedChunkCount(hashedChunkCount.get())
               .addAllPeerAddresses(
                   Topology.selectSimilarPeers(
                       peerDelayMicros, request.getLinkDelayMicros(), MAX_LISTED_PEERS));

@@ -2,8 +2,12 @@ package io.sablewire.edge.transfer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.Iterables;
 import com.google.common.io.MoreFiles;
+import com.google.common.util.concurrent.MoreExecutors;
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.sablewire.core.keys.ImageFile;
 import io.sablewire.core.store.EdgeBatch;
 import io.sablewire.edge.replica.EdgeStore;
 import io.sablewire.edge.replica.ReplicaSnapshot;
@@ -13,13 +17,16 @@ import io.sablewire.store.format.Frames;
 import io.sablewire.store.format.StoreCodec;
 import io.sablewire.store.image.ImageManifest;
 import io.sablewire.store.proto.LogFormat.DigestRequest;
+import io.sablewire.store.proto.TransferRpc.CheckpointFile;
 import io.sablewire.store.proto.TransferRpc.CheckpointReply;
+import io.sablewire.store.proto.TransferRpc.CheckpointRequest;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -28,12 +35,17 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(120)
 final class CheckpointTransferTest {
@@ -135,14 +147,28 @@ final class CheckpointTransferTest {
     assertEqualsSource(slowNode);
   }
 
-  @Test
-  void keepsItsReplicaIfTheSourceIsDamaged() throws Exception {
-    assertThat(tryInstallCheckpoint(target)).isTrue();
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsItsReplicaIfTheSourceIsDamaged(boolean isTruncated) throws Exception {
+    // Both nodes compact the first tables. The replica shares only a later one with the download.
+    long previousBytes;
+    do {
+      previousBytes = countReceivedBytes(target);
+      source.store.applyFrames(List.of(Frames.encodePaddingFrame(1)), _ -> {});
+      assertThat(tryInstallCheckpoint(target)).isTrue();
+      target.store.ensureOpen();
+    } while (countReceivedBytes(target) - previousBytes > TABLE_BYTES / 4);
     Object expectedDigest = computeDigest(target.store);
     try (FileChannel table = openLargestTable(source.directory.resolve("replica"))) {
-      table.write(ByteBuffer.allocate(16), KEPT_BYTES);
+      if (isTruncated) {
+        table.truncate(KEPT_BYTES);
+        // A batch would read the table's end.
+        source.store.applyFrames(List.of(Frames.encodePaddingFrame(1)), _ -> {});
+      } else {
+        table.write(ByteBuffer.allocate(16), KEPT_BYTES);
+        applyBatch("b.test", 2, 1000);
+      }
     }
-    applyBatch("b.test", 2, 1000);
 
     assertThat(tryInstallCheckpoint(target)).isFalse();
 
@@ -152,6 +178,101 @@ final class CheckpointTransferTest {
             target.directory.resolve("replica"), new RocksSettings(8 << 20, 1 << 20, false))) {
       assertThat(computeDigest(reopened)).isEqualTo(expectedDigest);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3, 4})
+  void changesNoTableThatTheReplicaShares(int sizeBytes) throws IOException {
+    Path replicaTable = Files.writeString(directory.resolve("1.sst"), "abc");
+    Path tables = Files.createDirectories(directory.resolve("tables"));
+    Path table = Files.createLink(tables.resolve("1.sst"), replicaTable);
+    CheckpointFiles files =
+        new CheckpointFiles(
+            tables,
+            List.of(CheckpointFile.newBuilder().setName("1.sst").setSizeBytes(sizeBytes).build()));
+
+    files.prepareDownload();
+    files.writeBytes(0, ByteBuffer.allocate(ImageManifest.CHUNK_BYTES));
+
+    assertThat(replicaTable).hasContent("abc");
+    assertThat(table).hasBinaryContent(new byte[sizeBytes]);
+  }
+
+  @Test
+  void sharesNoCheckpointOfADiscardedReplica() throws Exception {
+    CheckpointSource checkpoints = new CheckpointSource(directory.resolve("shared"), source.store);
+    CheckpointRequest request = CheckpointRequest.getDefaultInstance();
+    String discardedId = checkpoints.openCheckpoint(request).join().getCheckpointId();
+    source.store.discardReplica();
+    source.store.ensureOpen();
+    source.store.startServing();
+    applyBatch("a.test", 1, 1000);
+    CheckpointRequest renewal = request.toBuilder().setCheckpointId(discardedId).build();
+    TransferNode.waitUntil(() -> checkpoints.openCheckpoint(renewal).join().hasId());
+
+    String id = checkpoints.openCheckpoint(request).join().getCheckpointId();
+
+    assertThat(id).isNotEqualTo(discardedId);
+    CheckpointRequest poll = request.toBuilder().setCheckpointId(id).build();
+    TransferNode.waitUntil(() -> checkpoints.openCheckpoint(poll).join().hasId());
+  }
+
+  /** The check of a resumed download can take longer than the source keeps an idle checkpoint. */
+  @Test
+  void renewsTheCheckpointWhileTheDownloadThreadIsBusy() throws Exception {
+    Semaphore renewals = new Semaphore(0);
+    source.replyFilter =
+        message -> {
+          renewals.release(message instanceof CheckpointReply ? 1 : 0);
+          return Optional.of(message);
+        };
+    Supplier<Boolean> waitForRenewals =
+        Suppliers.memoize(
+            () -> {
+              renewals.drainPermits();
+              return Uninterruptibles.tryAcquireUninterruptibly(
+                  renewals, 2, Duration.ofSeconds(30));
+            });
+    CheckpointInstaller installer =
+        new CheckpointInstaller(
+            target.directory.resolve("download"),
+            target.store,
+            TransferNode.TRANSPORT,
+            new ChunkServer(List.of(), target, BYTES_PER_SECOND, () -> false, (_, _) -> {}),
+            new CheckpointSource(directory.resolve("shared"), target.store),
+            target,
+            _ -> {
+              var _ = waitForRenewals.get();
+            });
+
+    assertThat(installer.tryInstallCheckpoint(new CheckpointPeer(source.getAddress(), 0))).isTrue();
+
+    assertThat(waitForRenewals.get()).isTrue();
+  }
+
+  @Test
+  @Timeout(60)
+  void leavesASourceWhoseHashingMakesNoProgress() throws Exception {
+    source.replyFilter =
+        message -> Optional.of(((CheckpointReply) message).toBuilder().clearId().build());
+
+    assertThat(tryInstallCheckpoint(target)).isFalse();
+  }
+
+  @Test
+  void deletesTheLinksOfADownloadThatItCannotCopy() throws Exception {
+    Path tables = Files.createDirectories(directory.resolve("tables"));
+    Files.write(tables.resolve("1.sst"), new byte[1]);
+    Path unreadableFile = Files.write(tables.resolve("CURRENT"), new byte[1]);
+    CheckpointFiles files = CheckpointFiles.listDirectory(tables);
+    ImageFile id = files.writeManifest(MoreExecutors.newDirectExecutorService(), new AtomicLong());
+    Files.delete(unreadableFile);
+    CheckpointSource checkpoints = new CheckpointSource(directory.resolve("shared"), target.store);
+
+    checkpoints.addDownload(id, files);
+
+    assertThat(directory.resolve("shared")).isEmptyDirectory();
+    assertThat(checkpoints.tryOpenFile(id)).isNull();
   }
 
   @Test
