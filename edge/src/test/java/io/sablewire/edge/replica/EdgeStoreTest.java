@@ -148,6 +148,33 @@ final class EdgeStoreTest {
     }
   }
 
+  /** The relay's digest then differs from the intact roots', as does that of the whole subtree. */
+  @Test
+  @KnownBug("relay-verdicts")
+  void appliesABatchThatARootWithAWrongStateRejects() throws RocksDBException {
+    byte[] firstFrame =
+        Frames.encodeFrame(StoreCodec.encodeRecord(createBatch("a.test", 1, List.of())));
+    byte[] secondFrame =
+        Frames.encodeFrame(StoreCodec.encodeRecord(createBatch("a.test", 2, createPuts(1, 1, 8))));
+    applyFrame(store, firstFrame);
+    List<GuardedFrame> sentFrames = new ArrayList<>();
+    try (EdgeStore root = new EdgeStore(directory.resolve("root"), SETTINGS)) {
+      root.ensureOpen();
+      applyFrame(root, firstFrame);
+      root.getOpenReplica().database.delete(ReplicaKeys.getStateKey(DOMAIN).array());
+      root.close();
+      root.ensureOpen();
+      root.applyFrames(
+          GuardedFrame.listWithoutVerdicts(List.of(secondFrame)),
+          (_, frames) -> sentFrames.addAll(frames),
+          _ -> {});
+    }
+
+    store.applyFrames(sentFrames, FrameSink.DISCARD, _ -> {});
+
+    assertThat(listKeys()).containsExactly(createKey(1, 0));
+  }
+
   @Test
   void keepsDomainsExactWhenFewerFramesFollowAPartlyWrittenCommit() {
     RocksSettings settings = new RocksSettings(64 << 20, 1 << 20, true);
