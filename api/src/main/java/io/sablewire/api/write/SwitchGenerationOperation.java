@@ -45,7 +45,7 @@ final class SwitchGenerationOperation extends WriteOperation<SwitchGeneration> {
   @Override
   void readHistory(WorkingSet rows, Zone zone, WriteTransaction transaction) throws SQLException {
     ImportDifferences differences = request.differences();
-    if (request.job() == null
+    if (!keepsEdits()
         && differences != null
         && differences.rrsets() != null
         && rows.isImporting(request.generation(), zone.id())) {
@@ -54,6 +54,12 @@ final class SwitchGenerationOperation extends WriteOperation<SwitchGeneration> {
       HistoryRecorder.readEditedNames(
           request.generation(), history.findRecentChanges(), transaction);
     }
+  }
+
+  /** A revert may have a job, but it replaces the edits that followed its comparison. */
+  private boolean keepsEdits() {
+    JobCommit job = request.job();
+    return job != null && job.edits() != null;
   }
 
   /** The result's records are the names of the job's last round, in the new generation. */
@@ -124,16 +130,17 @@ final class SwitchGenerationOperation extends WriteOperation<SwitchGeneration> {
   @Override
   @Nullable List<RRsetChange> listReplacedRRsets(WorkingSet rows) {
     ImportDifferences prepared = requireNonNull(lastRound).differences();
-    if (request.job() != null) {
+    if (keepsEdits()) {
       // The job's last round has left out the kept edits.
       return prepared == null ? null : prepared.rrsets();
     }
     NetChanges recent = rows.getHistory().findRecentChanges();
-    if (recent == null) {
+    List<RRsetChange> compared = prepared == null ? null : prepared.rrsets();
+    if (recent == null || compared == null) {
       return null;
     }
     NetChanges differences = new NetChanges();
-    differences.addChanges(requireNonNull(requireNonNull(prepared).rrsets()));
+    differences.addChanges(compared);
     for (RRsetChange edit : recent.getAll()) {
       NameAddress address = new NameAddress(request.generation(), edit.name());
       if (!rows.hasName(address)) {

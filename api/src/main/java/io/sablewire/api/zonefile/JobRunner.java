@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.SetMultimap;
 import io.sablewire.api.auth.CredentialCheck;
+import io.sablewire.api.http.ApiException;
 import io.sablewire.api.write.JobCommit;
 import io.sablewire.api.write.KeptEdits;
 import io.sablewire.api.write.WriteException;
@@ -93,6 +94,10 @@ final class JobRunner {
       ImportJob job = lease.readJob();
       if (!job.isOpen() || job.runnerId() != lease.getRunnerId()) {
         throw new LostJobException();
+      }
+      // Only a revert's runner has a client. Its job would block the zone's other imports.
+      if (request.isAbandoned().getAsBoolean()) {
+        throw new ApiException(503, "The client disconnected during the revert");
       }
       Long ifMatchVersion = request.ifMatchVersion();
       if (job.isStaged()

@@ -316,7 +316,7 @@ final class ZoneImporter implements AutoCloseable {
       long startNanos = System.nanoTime();
       ImportJob job = lease.getJob();
       boolean isPacked = source.spillFile().getRecordCount() >= packedRecordCount;
-      if (isPacked) {
+      if (isPacked || source.spillFile().getRecordCount() > ImportJobs.MAX_SMALL_RRSET_COUNT) {
         stagingBudget.reserveBytes(job, source.spillFile().getDataBytes());
       }
       LiveZoneReader liveZone =

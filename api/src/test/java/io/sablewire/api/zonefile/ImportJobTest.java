@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.util.concurrent.Futures;
 import io.sablewire.api.auth.CredentialCheck;
 import io.sablewire.api.history.ZoneReverter;
 import io.sablewire.api.write.RetryGuard;
@@ -35,6 +36,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -151,6 +154,77 @@ class ImportJobTest {
     }
     assertThat(fixture.readZone().get(createKey("h1")))
         .containsExactly(createAddress(isCancelled ? 3 : 1));
+  }
+
+  @Test
+  void recordsTheEditsThatAStagedRevertDiscards() throws Exception {
+    long version = fixture.importLargeText(generateLargeFile(1)).version();
+    fixture.importLargeText(generateLargeFile(2));
+    fixture.importLargeText(generateLargeFile(1) + "extra 60 A 0.0.0.1\n");
+    // The copy polls this. An edit during it makes a revert of one RRset a job.
+    AtomicBoolean isEdited = new AtomicBoolean();
+    BooleanSupplier editsDuringCopy =
+        () -> {
+          if (!isEdited.getAndSet(true)) {
+            var _ =
+                Futures.getUnchecked(
+                    ImportFixture.startTask(
+                        () -> fixture.editRRsets(createPatch("h1", Type.A, createAddress(3)))));
+          }
+          return false;
+        };
+    FutureTask<Long> revert = startRevert(version, editsDuringCopy);
+    StagingJob staging = fixture.awaitStagingJob();
+    long editedVersion =
+        fixture.editRRsets(createPatch("h2", Type.A, createAddress(4))).getVersion();
+    fixture.staging.markStaged(staging);
+    revert.get();
+    assertThat(fixture.readZone().get(createKey("h2"))).containsExactly(createAddress(1));
+
+    startRevert(editedVersion, () -> false).get();
+
+    var names = fixture.readZone();
+    assertThat(names.get(createKey("extra"))).containsExactly(createAddress(1));
+    assertThat(names.get(createKey("h1"))).containsExactly(createAddress(3));
+    assertThat(names.get(createKey("h2"))).containsExactly(createAddress(4));
+  }
+
+  @Test
+  void endsTheJobOfARevertWhoseClientDisconnects() throws Exception {
+    long version = fixture.importLargeText(generateLargeFile(1)).version();
+    fixture.importLargeText(generateLargeFile(2));
+    AtomicBoolean isAbandoned = new AtomicBoolean();
+    var _ = startRevert(version, isAbandoned::get);
+    StagingJob staging = fixture.awaitStagingJob();
+
+    isAbandoned.set(true);
+
+    assertThat(fixture.awaitEnd(staging.id()).state()).isEqualTo(State.FAILED);
+    assertThat(fixture.readZone().get(createKey("h1"))).containsExactly(createAddress(2));
+  }
+
+  private FutureTask<Long> startRevert(long version, BooleanSupplier isAbandoned) throws Exception {
+    Zone zone =
+        new ZoneQueries(fixture.writes.database).findZone(fixture.zone.id()).orElseThrow().zone();
+    ZoneReverter reverter =
+        new ZoneReverter(
+            fixture.writes.writer, fixture.writes.database, fixture.importer.getJobs());
+    ZoneTarget target = new ZoneTarget(zone.id(), null, null, isAbandoned);
+    return ImportFixture.startTask(() -> reverter.revertZone(target, zone, version, false));
+  }
+
+  @Test
+  void boundsTheStagedBytesOfImportsThatAreNotPacked() throws Exception {
+    fixture.options.maxStagedMib = 1;
+    fixture.options.packedRecordCount = 100_000;
+    fixture.importer = fixture.createImporter(fixture.writes.writer);
+    String text = "$GENERATE 1-21000 h$ 60 TXT " + "x".repeat(26) + "\n";
+    fixture.importAsync(fixture.target, text);
+    fixture.options.stagingTimeout = Duration.ofMillis(300);
+    fixture.importer = fixture.createImporter(fixture.writes.writer);
+    Zone sibling = fixture.writes.createZone("sibling.test");
+
+    assertThatThrownBy(() -> importText(sibling, text)).hasMessageContaining("account's");
   }
 
   @Test

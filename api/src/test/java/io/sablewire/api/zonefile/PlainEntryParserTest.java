@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sablewire.api.zonefile.ChunkParser.Inherited;
 import io.sablewire.api.zonefile.ChunkReader.Chunk;
 import io.sablewire.core.model.DnsName;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -109,6 +110,52 @@ class PlainEntryParserTest {
             "c.sub 100 NS ns.sub.example.com.",
             "c.sub 100 NS ns2.sub.example.com.",
             "d.sub 110 MX 1 .");
+  }
+
+  /** Covers what entries inherit, the line numbers, the line breaks and the ends of chunks. */
+  @Test
+  void fileEqualsThatOfTheGeneralParser() throws Exception {
+    List<String> owners =
+        List.of("", "", "a", "B.c", "*", "@", "\\097", "d.example.com.", "e.net.");
+    List<String> otherLines =
+        List.of("", " ", "$TTL 70", "$TTL 1", "$ORIGIN Sub.example.com.", "$ORIGIN example.com.");
+    Random random = new Random(2);
+    int validCount = 0;
+    for (int i = 0; i < 3_000; i++) {
+      List<String> lines = new ArrayList<>(List.of("first 50 A 192.0.2.1"));
+      for (int count = random.nextInt(10); count > 0; count--) {
+        lines.add(
+            switch (random.nextInt(20)) {
+              case 0 -> generateEntry(random).replaceAll("[\"\\\\(;]", "");
+              case 1, 2, 3, 4 -> pickText(random, otherLines);
+              default ->
+                  "%s\t%s%s"
+                      .formatted(
+                          pickText(random, owners),
+                          pickText(random, PREFIXES).replace("2147483648", "2147483647"),
+                          pickText(random, DATA).replace("%s", pickText(random, NAMES)));
+            });
+      }
+      String lineBreak = pickText(random, List.of("\n", "\r\n", "\r"));
+      String expected = describeResult(String.join(" ;\n", lines) + " ;", 1 << 16);
+      String text = String.join(lineBreak, lines) + (random.nextBoolean() ? lineBreak : "");
+      assertThat(describeResult(text, random.nextInt(16, 400))).as(text).isEqualTo(expected);
+      validCount += expected.startsWith("[") ? 1 : 0;
+    }
+    assertThat(validCount).isGreaterThan(1_000);
+  }
+
+  private static String describeResult(String text, int chunkBytes) throws Exception {
+    try {
+      ParsedZone zone = ParsedZone.parse("example.com", text.getBytes(ISO_8859_1), chunkBytes);
+      return zone.formatRecords()
+          + " "
+          + zone.report().getWarnings().stream()
+              .filter(warning -> !warning.message().contains("is a comment"))
+              .toList();
+    } catch (ZoneFileException e) {
+      return e.toString();
+    }
   }
 
   private static String generateEntry(Random random) {
