@@ -85,8 +85,8 @@ public final class DnssecRoutes implements RouteGroup {
   }
 
   private ApiResponse startRollover(ApiRequest request) throws SQLException {
-    int flags = request.parseBody("key").getMember("key").parseText(DnssecRoutes::parseKeyFlags);
     Zone zone = ZoneAccess.readZone(zones, request).zone();
+    int flags = request.parseBody("key").getMember("key").parseText(DnssecRoutes::parseKeyFlags);
     return submitCommand(
         request, new KeyCommand.Rollover(generator.generateKey(flags, listKeyTags(zone))));
   }
@@ -115,6 +115,7 @@ public final class DnssecRoutes implements RouteGroup {
 
   /** What the parent publishes overrides the client's statement, if it can be read. */
   private ApiResponse confirmDs(ApiRequest request) throws SQLException {
+    Zone zone = ZoneAccess.readZone(zones, request).zone();
     List<Bytes> statedRdata =
         request.parseBody("ds").getMember("ds").getElements().stream()
             .map(element -> element.parseText(text -> RdataCodec.parse(Type.DS, text)))
@@ -122,7 +123,6 @@ public final class DnssecRoutes implements RouteGroup {
     if (statedRdata.size() > MAX_DS_COUNT) {
       throw new ApiException(422, "ds may have at most %d records".formatted(MAX_DS_COUNT));
     }
-    Zone zone = ZoneAccess.readZone(zones, request).zone();
     try {
       return submitCommand(
           request, new KeyCommand.ConfirmDs(parents.readDs(zone.domain()).orElse(statedRdata)));
