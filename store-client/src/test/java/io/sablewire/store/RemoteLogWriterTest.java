@@ -52,6 +52,8 @@ final class RemoteLogWriterTest {
   private final ScheduledExecutorService executor = Executors.newScheduledThreadPool(2);
   private final Token appendToken = Token.generate();
   private final AtomicLong position = new AtomicLong();
+  // Excludes barriers: the probe that loses may be appended after the batches.
+  private final AtomicLong lastBatchPosition = new AtomicLong();
   private final PausedTicker ticker = new PausedTicker();
   private final List<FakeRoot> roots =
       Stream.generate(FakeRoot::new)
@@ -138,13 +140,21 @@ final class RemoteLogWriterTest {
     private synchronized void handleRequest(
         AppendRequest request, StreamObserver<AppendReply> responses) {
       request.getEntriesList().forEach(entry -> receivedEntries.add(describeEntry(entry)));
+      boolean hasBatch =
+          request.getEntriesList().stream()
+              .anyMatch(entry -> !describeEntry(entry).equals("barrier"));
       heldReplies.add(
-          () ->
-              responses.onNext(
-                  verdict.toBuilder()
-                      .setRequestId(request.getRequestId())
-                      .setPosition(position.incrementAndGet())
-                      .build()));
+          () -> {
+            long requestPosition = position.incrementAndGet();
+            if (hasBatch) {
+              lastBatchPosition.set(requestPosition);
+            }
+            responses.onNext(
+                verdict.toBuilder()
+                    .setRequestId(request.getRequestId())
+                    .setPosition(requestPosition)
+                    .build());
+          });
       setStalled(isStalled);
     }
 
@@ -191,7 +201,7 @@ final class RemoteLogWriterTest {
     List<FakeRoot> otherRoots = roots.stream().filter(root -> !root.equals(failedRoot)).toList();
     otherRoots.forEach(root -> root.setStalled(false));
 
-    assertThat(last.join()).isEqualTo(position.get());
+    assertThat(last.join()).isEqualTo(lastBatchPosition.get());
     assertThat(Lists.transform(otherRoots, FakeRoot::listBatches))
         .contains(List.of("a.test./1", "frame", "a.test./3"));
   }
