@@ -108,10 +108,26 @@ final class BacklogReader implements AutoCloseable {
             consumer,
             POLL_TIMEOUT,
             records -> handler.handleRecords(records.stream().filter(this::advanceRange).toList()));
+    if (recordCount == 0) {
+      skipOffsetsWithoutRecords(consumer);
+    }
     if (ranges.values().removeIf(range -> range.nextOffset() >= range.endOffset())) {
       updateAssignment();
     }
     return recordCount;
+  }
+
+  /** A range can end with a transaction's marker, or with events that retention has deleted. */
+  private void skipOffsetsWithoutRecords(Consumer<byte[], byte[]> reader) {
+    for (TopicPartition partition : reader.assignment()) {
+      try {
+        long position = reader.position(partition, Duration.ZERO);
+        ranges.computeIfPresent(
+            partition.partition(), (_, range) -> new Range(position, range.endOffset()));
+      } catch (TimeoutException e) {
+        LOG.debug("The position of partition={} is being reset", partition.partition(), e);
+      }
+    }
   }
 
   /** Returns false for a record that the live consumer reads. */

@@ -77,6 +77,17 @@ class BacklogReaderTest {
     assertThat(reader.hasUnreadEvents()).isFalse();
   }
 
+  /** A transaction's marker, or an event that retention has deleted, is never returned. */
+  @Test
+  void endsARangeWhoseLastOffsetHasNoRecord() {
+    readRecords(100, 999);
+    second.seek(LAGGING, 1000);
+    readRecords(1000, 1000);
+    assertThat(computeCommittableOffset()).isEqualTo(1000);
+    assertThat(reader.hasUnreadEvents()).isFalse();
+    assertThat(second.closed()).isTrue();
+  }
+
   @Test
   void dropsTheRangeOfARevokedPartition() {
     reader.removePartitions(Set.of(0));
