@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Path;
 
 /** The PEM files of a self-signed certificate for {@link #HOST}. */
-record TestCertificate(String certificatePath, String keyPath) {
+public record TestCertificate(String certificatePath, String keyPath) {
   static final String HOST = "127.0.0.1";
 
-  static TestCertificate createCertificate(Path directory) throws Exception {
+  public static TestCertificate createCertificate(Path directory) throws Exception {
     String certificate = directory.resolve("certificate.pem").toString();
     String key = directory.resolve("key.pem").toString();
     Process openssl =

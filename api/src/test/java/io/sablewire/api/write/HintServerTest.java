@@ -4,7 +4,9 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Lists;
 import com.google.common.net.HostAndPort;
+import io.sablewire.api.http.TestCertificate;
 import io.sablewire.changelog.ChangePublisher;
 import io.sablewire.changelog.HintCodec;
 import io.sablewire.core.model.Change;
@@ -13,11 +15,15 @@ import io.sablewire.core.model.DomainVersion;
 import io.sablewire.core.model.InvalidInputException;
 import io.sablewire.core.model.Partitions;
 import io.sablewire.runtime.AdminSockets;
+import io.sablewire.runtime.TlsFiles;
 import io.sablewire.runtime.Token;
 import io.vertx.core.Vertx;
 import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.http.WebSocket;
+import io.vertx.core.net.PemKeyCertOptions;
 import io.vertx.ext.web.Router;
+import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -29,23 +35,33 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class HintServerTest {
   private final Vertx vertx = Vertx.vertx();
   private final Token token = Token.generate();
-  private final AdminSockets sockets = new AdminSockets(vertx, Optional.empty());
+  private AdminSockets sockets = new AdminSockets(vertx, Optional.empty());
   private final BlockingQueue<HintCodec.Hints> messages = new LinkedBlockingQueue<>();
   private ChangePublisher publisher;
   private HostAndPort address;
 
   @BeforeEach
-  void startServer() {
+  void startPlainServer() {
+    startServer(new HttpServerOptions());
+  }
+
+  private void startServer(HttpServerOptions options) {
     HintServer hints = new HintServer();
     Router router = Router.router(vertx);
     hints.registerRoute(router, () -> token);
     publisher = hints.addHints(_ -> List.of());
     int port =
-        vertx.createHttpServer().requestHandler(router).listen(0, "127.0.0.1").await().actualPort();
+        vertx
+            .createHttpServer(options)
+            .requestHandler(router)
+            .listen(0, "127.0.0.1")
+            .await()
+            .actualPort();
     address = HostAndPort.fromParts("127.0.0.1", port);
   }
 
@@ -71,10 +87,33 @@ class HintServerTest {
 
   @Test
   void splitsALargeTransactionInOrder() throws Exception {
-    subscribe(Partitions.COUNT);
-    List<Change> changes = createChanges(10_000);
+    assertDeliveredInOrder(10_000, 10_000);
+  }
 
-    publisher.publishChanges(changes);
+  /** Each message spans several TLS records. All fit the write queue, so none may be dropped. */
+  @Test
+  void deliversEveryHintInOrderOverTls(@TempDir Path directory) throws Exception {
+    TestCertificate files = TestCertificate.createCertificate(directory);
+    Path certificate = Path.of(files.certificatePath());
+    sockets =
+        new AdminSockets(
+            vertx, Optional.of(new TlsFiles(certificate, Path.of(files.keyPath()), certificate)));
+    startServer(
+        new HttpServerOptions()
+            .setSsl(true)
+            .setKeyCertOptions(
+                new PemKeyCertOptions()
+                    .setCertPath(files.certificatePath())
+                    .setKeyPath(files.keyPath())));
+
+    assertDeliveredInOrder(4000, 400);
+  }
+
+  private void assertDeliveredInOrder(int changeCount, int transactionSize) throws Exception {
+    subscribe(Partitions.COUNT);
+    List<Change> changes = createChanges(changeCount);
+
+    Lists.partition(changes, transactionSize).forEach(publisher::publishChanges);
 
     List<Change> received = new ArrayList<>();
     while (received.size() < changes.size()) {

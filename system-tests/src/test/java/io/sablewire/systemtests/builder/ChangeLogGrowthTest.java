@@ -60,6 +60,8 @@ class ChangeLogGrowthTest {
                     PARTITION_COUNT * readPartitionBytes(admin, KafkaTopics.CHANGES)
                         <= KafkaTopics.CHANGE_PARTITION_COUNT * defaultBytes);
       }
+      assertThat(cluster.readMetric("sablewire_builder_hints_total", "builder-1", "builder-2"))
+          .isZero();
       cluster.assertVerified();
     }
   }
