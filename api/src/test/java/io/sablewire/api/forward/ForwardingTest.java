@@ -164,6 +164,15 @@ class ForwardingTest {
     assertLaterWriteIsKept(this::submitWithKey);
   }
 
+  @Test
+  @KnownBug("K37")
+  void keepsALaterWriteIfAnAbandonedWriteWithAKeyHasNotReachedItsDeadline() throws Exception {
+    RetryGuard guard =
+        new RetryGuard(RetryGuard.generateRequestId(), System.currentTimeMillis() + 600_000);
+
+    assertLaterWriteIsKept(request -> writer.submit(ForwardCodec.replaceGuard(request, guard)));
+  }
+
   private void assertLaterWriteIsKept(Function<PatchRRsets, CompletableFuture<WriteResult>> submit)
       throws Exception {
     isOwnerStalled = true;
