@@ -40,6 +40,7 @@ had the same setup. Both now download until a table is reused, and one more test
 | --- | --- | --- |
 | A root's disk refuses writes | Two roots and three relays as processes, with a file size limit on one root | Its subtree moved within 2 s and stayed current. Only that root failed `/ready`, after 30 s. All keys were equal after its recovery |
 | Frames cached by `9b5ac332` | The code and its test | They are read under the old key, without a verdict |
+| The rolling upgrade from `9b5ac332` | `scripts/test-upgrade.sh` with `--small`: three roots and three relays, one run | All six served all 4,279 saved writes, and `verify` found no difference. The longest write during the edge step took 119 ms |
 | Verdicts on a replica that is ahead of its cursor | The code and `GuardShortcutTest` | The replay converges, and the barrier hides it |
 | A log restart | The code only | Backup reads and majority positions are bound to the log id |
 | Overlapping, late and diverging sources | The new `FrameInboxTest` | No gap and no duplicate |
