@@ -111,6 +111,9 @@ public final class CoalescingTlsEngine extends SSLEngineOptions {
 
     private void flushNow(ChannelHandlerContext context) {
       isFlushScheduled = false;
+      if (context.isRemoved()) {
+        return;
+      }
       try {
         super.flush(context);
       } catch (Exception e) {
