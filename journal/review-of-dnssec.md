@@ -42,6 +42,6 @@ Refusing bad keys on each write path was the alternative to the compiler's filte
 
 - Both validators reject a TXT RRset of 64,800 bytes, by their own limits. BIND rejects a DNSKEY RRset below the apex, which it expects to be self-signed.
 - By calculation, an RRset of 65,000 bytes and its signature exceed a TCP message if the query name and the zone's name together have over about 410 bytes. The reply has TC.
-- A signed copy of a parent that has moved to another provider still overrides the resolver and `confirm-ds`, until it is deleted. A hosted parent's DS is read from the database, and the wait of five days covers its propagation.
+- A signed copy of a parent that has moved to another provider overrode the resolver and `confirm-ds`, until it was deleted. The resolver now comes first; without one the README lists the case. A hosted parent's DS is read from the database, and the wait of five days covers its propagation.
 - The first signed query still loads the native library.
 - Not run: NS records at a wildcard, and a rolling upgrade.

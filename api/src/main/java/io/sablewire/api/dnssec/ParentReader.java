@@ -29,7 +29,9 @@ import org.xbill.DNS.Section;
 import org.xbill.DNS.SimpleResolver;
 import org.xbill.DNS.Type;
 
-/** Reads the DS records of a zone from its hosted parent, or else through a resolver. Blocks. */
+/**
+ * Reads the DS records of a zone through a resolver, or without one from its hosted parent. Blocks.
+ */
 final class ParentReader {
   private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(5);
 
@@ -43,9 +45,9 @@ final class ParentReader {
 
   /** Returns the RDATA of the parent's DS records, or empty if this deployment cannot know them. */
   Optional<List<Bytes>> readDs(DnsName domain) throws SQLException, IOException {
-    Optional<List<Bytes>> hosted = readHostedDs(domain);
-    return hosted.isPresent() || resolverAddress == null
-        ? hosted
+    // A hosted parent may be an outdated copy of a zone that has moved to another provider.
+    return resolverAddress == null
+        ? readHostedDs(domain)
         : Optional.of(queryDs(resolverAddress, domain));
   }
 

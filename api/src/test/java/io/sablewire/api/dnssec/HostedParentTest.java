@@ -1,7 +1,9 @@
 package io.sablewire.api.dnssec;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
+import com.google.common.net.HostAndPort;
 import io.sablewire.api.write.WriteFixture;
 import io.sablewire.api.write.WriteRequest;
 import io.sablewire.api.write.ZoneTarget;
@@ -14,8 +16,11 @@ import io.sablewire.core.rdata.RdataCodec;
 import io.sablewire.runtime.SecretCipher;
 import io.sablewire.zonedb.TestPostgres;
 import io.sablewire.zonedb.query.ZoneQueries;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -62,6 +67,27 @@ class HostedParentTest {
   void ignoresAnUnsignedParent() throws Exception {
     putRecord(fixture.createZone("unsigned.test"), "child.unsigned.test", Type.NS, "ns.example.");
     assertThat(readDs("child.unsigned.test")).isEmpty();
+  }
+
+  /** As when the parent has moved to another provider, and its copy here has no DS. */
+  @Test
+  void prefersTheResolverToAHostedParent() throws Exception {
+    putRecord(createSignedZone("moved.test"), "child.moved.test", Type.NS, "ns.example.");
+    try (ServerSocket resolver = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      Thread.startVirtualThread(
+          new FutureTask<>(
+              () -> {
+                resolver.accept().close();
+                return true;
+              }));
+      ParentReader reader =
+          new ParentReader(
+              new ZoneQueries(fixture.database),
+              HostAndPort.fromParts(
+                  resolver.getInetAddress().getHostAddress(), resolver.getLocalPort()));
+
+      assertThatIOException().isThrownBy(() -> reader.readDs(DnsName.parse("child.moved.test")));
+    }
   }
 
   private static Optional<List<Bytes>> readDs(String domain) throws Exception {
