@@ -2,14 +2,59 @@
 
 **Question.** With zone images, where does the rewrite of 60M records spend its time, and what does it do to the edits beside it?
 
-**Answer.** The rewrite takes 86 to 116 s against a target of 75 s, and the headline p99 is 4.1 to 6.3 s against 40 ms. The CPUs are more than half idle.
+**Answer.** On `712a6fd0` the rewrite takes 23 and 40 s against a target of 75 s, and the headline p99 is 239 and 777 ms against 40 ms.
+
+## Runs of `712a6fd0`
+
+`bin/sablewire bench headline --zones 1M --records 60M --seed S`, on a fresh default cluster for each run: 32 virtual AMD EPYC cores, 128 GiB, nothing else running.
+Each run read back over 120,000 values, and `verify` was clean. A third run was planned, and skipped for lack of time.
+The last column repeats [the earlier runs](#runs-of-43151f91), on another machine of this kind, so it is no alternating comparison.
+
+| | Seed 301 | Seed 302 | `43151f91` |
+| --- | --- | --- | --- |
+| Upload and sort, s | 12.8 | 7.1 | 15.7 to 25.6 |
+| Compare and load, which the compilation now overlaps, s | 21.3 | 11.6 | 41.5 to 66.1 |
+| Remaining compilation, distribution and commit, s | 5.4 | 4.2 | 23.4 to 30.5 |
+| Commit until all three edge nodes serve it, s | 0.3 | 0.2 | 0.5 to 0.8 |
+| **First byte to visible, s** | **39.8** | **23.1** | **85.8 to 116.0** |
+| Edits to the giant's neighbors: p50 / p99 / maximum, ms | 16 / 641 / 1,514 | 15 / **239** / 575 | p99 1,233 to 2,350 |
+| Edits to the giant | 18 / **777** / 1,539 | 17 / 186 / 574 | p99 1,808 to 2,939 |
+| Setting changes on the giant | 18 / 745 / 1,600 | 17 / 147 / 981 | p99 4,116 to 6,255 |
+| The burst | 84 / 177 / 208 | 63 / 132 / 153 | p99 230 to 460 |
+| All replies alone | 11 / 510 / 1,541 | 11 / 106 / 946 | |
+| Worst p99 during the rewrite alone, ms | 1,389 | 517 | |
+| Worst p99 of seconds 0 to 15; 15 to 30; 30 to 45; any later 15 s | 63; 1,487; 173; 40 | 79; 561; 35; 29 | |
+| Stages' p99: write queue; commit; build; edge log | 109; 24; 6; 20 | 21; 22; 5; 22 | |
+| Cores of all nodes; steal | 10.1; 0.01 | 9.6; 0.01 | 13.5 to 13.9; 0.06 to 3.56 |
+| Copying 1M zones and filling the store, s | 85 | 69 | |
+
+- **The shorter rewrite dilutes the p99.** It now covers a third or a fifth of the 120 s window, so the row for the rewrite alone is the harder figure.
+- **The tail lies in seconds 15 to 30 in both runs**, and the replies have it too. With seed 301 that is within the load. The stall after the rewrite did not recur.
+- **Not recorded:** wait events, disk writes, each phase's resources and the rewrite's limit. So neither the stall nor the factor of 1.7 between the runs is explained.
+
+`steady --rate 920 --zones 10k --warmup 20 --duration 20`, alternating on that machine, with a fresh cluster for each run and the same seed in each pair:
+
+| | `00a62f17` | `712a6fd0` |
+| --- | --- | --- |
+| p50, ms | 21.9, 19.3, 18.2 | 16.2, 14.3, 15.7 |
+| p99, ms | 52.0, 31.3, 27.6 | 26.0, 26.2, 26.0 |
+| Cores of all nodes | 13.63, 12.75, 11.80 | 10.03, 8.44, 9.41 |
+| Of these, the database | 3.25, 3.17, 3.02 | 1.41, 1.24, 1.36 |
+| Steal | 1.17, 0.01, 0.01 | 0.01, 0.00, 0.01 |
+
+The medians fall by 18% for p50 and 26% for cores, half of that in the database. The p99's gain is smaller than the range of `00a62f17`. The targets of 10 / 20 ms and 4 cores are missed.
+These cores cannot be compared with the 7.6 to 8.6 of `9b5ac332`, at 17 / 25 ms: those runs had `--warmup 60 --timed-rate 20`, which was not repeated. With `--warmup 20`, that commit used 12.2 and 12.4.
+
+## Runs of `43151f91`
+
+The rewrite took 86 to 116 s, and the headline p99 was 4.1 to 6.3 s. The CPUs were more than half idle.
 The database's load is half of the rewrite, and writes stall for seconds during the load, during the compilation and once more afterward.
 
 `bin/sablewire bench headline --zones 1M --records 60M --seed S --dir D`, on a fresh default cluster for each run: 32 virtual AMD EPYC cores, 128 GiB, one disk.
 The nodes were those of `43151f91`, and the generator had the change [below](#runs-without-a-result). Each run read back 121,000 values, and `verify` was clean.
 Phases come from the nodes' logs, and resources from `/proc`, sampled every 0.5 s.
 
-## The rewrite
+### The rewrite
 
 | Seconds | Seed 201 | Seed 202 | Seed 203 |
 | --- | --- | --- | --- |
@@ -46,7 +91,7 @@ Most of the bytes are not the sorted file or the image: 19 GB are written during
 Without any edits, one run of `full-build --records 60M` on `16dcdd65` also took 89 s for the rewrite, and 79 s when 1% differed, against 33 s for an identical file.
 So the edits are probably not what slows the rewrite.
 
-## The edits
+### The edits
 
 p50 / p99 / maximum in ms, over the 120 s from the first byte. No timed change was refused or timed out.
 
@@ -75,7 +120,7 @@ The giant's edits paused for about 0.4 s at the switch. This suggests that the s
 
 **Not measured in the three runs:** PostgreSQL's wait events, flush latency, collector pauses, which process wrote the bytes, and when each edge node finished. With three edge nodes there is no 90% mark.
 
-## Runs without a result
+### Runs without a result
 
 Three runs of `930e04db`, with seeds 101 to 103, ended with 1,207, 2,101 and 3,423 regressions, and so skipped their read-back. The generator edited the giant during its warm-up.
 The import replaced those edits, as it must, and the checks saw those names return to a file's value. Their rewrites took 106, 89 and 80 s, and the neighbors' p99 was 2.3, 3.2 and 1.2 s.
