@@ -69,7 +69,11 @@ public final class RocksSettings {
     this.keepsBuildHistory = keepsBuildHistory;
     // Compaction yields to queries and frames. See also setIdleCompaction.
     ThreadPriority.startIdleThreads(
-        () -> Env.getDefault().incBackgroundThreadsIfNeeded(MAX_BACKGROUND_JOBS, Priority.LOW));
+        () -> {
+          Env.getDefault().incBackgroundThreadsIfNeeded(MAX_BACKGROUND_JOBS, Priority.LOW);
+          // A database that this process opened earlier has started some of the threads.
+          setIdleCompaction(true);
+        });
     queryCacheBytes = Math.min(memoryBytes / 8, Runtime.getRuntime().maxMemory() / 16);
     minDomainFilterCapacity = queryCacheBytes / 32;
     long writeBufferBytes = Math.clamp(memoryBytes / 8, MIB, 64 * MIB);
