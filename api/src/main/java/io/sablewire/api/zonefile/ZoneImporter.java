@@ -85,6 +85,7 @@ final class ZoneImporter implements AutoCloseable {
   private final ImportJobStore store;
   private final StagingBudget stagingBudget;
   private final long packedRecordCount;
+  private final RunningUploads uploads = new RunningUploads();
 
   @VisibleForTesting
   ZoneImporter(ZoneDatabase database, ZoneWriter writer, SpillSpace space, ImportOptions options) {
@@ -126,6 +127,13 @@ final class ZoneImporter implements AutoCloseable {
     if (request.mode().isDryRun()) {
       return new Reply(0, new Upload(request, request.target(), null).runDryRun());
     }
+    try (var registration = uploads.registerUpload(request.target())) {
+      registration.awaitAbandonedUploads();
+      return runImport(request);
+    }
+  }
+
+  private Reply runImport(Request request) throws IOException, SQLException, InterruptedException {
     ZoneTarget target = ImportJobs.ensureRequestId(request.target());
     ImportJobStore.Start start = jobs.startJob(target);
     ImportJob job = start.job();
@@ -216,9 +224,7 @@ final class ZoneImporter implements AutoCloseable {
       if (lease != null) {
         lease.checkNotAborted();
       }
-      if (target.isAbandoned().getAsBoolean()) {
-        throw new ApiException(400, "The client closed the connection during the import");
-      }
+      RunningUploads.checkNotAbandoned(target);
     }
 
     private int getChecksum() {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.sablewire.api.write.WriteFixture;
 import io.sablewire.api.write.ZoneTarget;
 import io.sablewire.api.write.ZoneWriter;
@@ -13,11 +14,14 @@ import io.sablewire.core.model.Zone;
 import io.sablewire.zonedb.TestPostgres;
 import io.sablewire.zonedb.bulk.GenerationCleaner;
 import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -60,6 +64,51 @@ class LongImportTest {
                         new ZoneImporter.Mode(false, false, false, false)))
             .hasCause(endOfTest);
       }
+    }
+  }
+
+  @Test
+  void waitsUntilAnAbandonedUploadHasLeftItsJob() throws Exception {
+    CountDownLatch isReading = new CountDownLatch(1);
+    InputStream failingUpload =
+        new InputStream() {
+          @Override
+          public int read() throws IOException {
+            return read(new byte[1], 0, 1);
+          }
+
+          @Override
+          public int read(byte[] buffer, int offset, int length) throws IOException {
+            isAbandoned.set(true);
+            isReading.countDown();
+            Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(1));
+            throw new IOException("The stream was reset");
+          }
+        };
+    ZoneImporter.Mode mode = new ZoneImporter.Mode(false, false, false, false);
+    try (WriteFixture fixture = new WriteFixture(TestPostgres.openDatabase(1));
+        ZoneImporter importer =
+            new ZoneImporter(
+                fixture.database,
+                fixture.writer,
+                new SpillSpace(directory, 1 << 20),
+                new ImportOptions())) {
+      Zone zone = fixture.createZone("long.test");
+      ZoneTarget abandoned = new ZoneTarget(zone.id(), null, null, isAbandoned::get);
+      FutureTask<ImportResult> first =
+          new FutureTask<>(() -> importer.importZoneFile(abandoned, DOMAIN, failingUpload, mode));
+      Thread.ofVirtual().start(first);
+      isReading.await();
+
+      ImportResult result =
+          importer.importZoneFile(
+              new ZoneTarget(zone.id(), null),
+              DOMAIN,
+              new ByteArrayInputStream("www 60 A 192.0.2.1".getBytes(US_ASCII)),
+              mode);
+
+      assertThat(result.version()).isEqualTo(2);
+      assertThatThrownBy(first::get).hasMessageContaining("The stream was reset");
     }
   }
 
