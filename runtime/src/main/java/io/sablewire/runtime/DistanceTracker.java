@@ -1,10 +1,12 @@
 package io.sablewire.runtime;
 
+import com.google.common.net.HostAndPort;
 import java.time.Duration;
 
 /**
- * Tells from a server's probes whether it is in another site. It uses the lowest round-trip time of
- * the last one or two windows, which load hardly raises. Thread-safe. See journal/colocation.md.
+ * Tells whether a server is in another site. Without a declared {@link LocalSite}, it uses the
+ * lowest round-trip time of the last one or two windows, which load hardly raises. Thread-safe. See
+ * journal/colocation.md.
  */
 public final class DistanceTracker {
   /** Between these two the result stays as it is, because each change moves partitions. */
@@ -22,7 +24,17 @@ public final class DistanceTracker {
   private int windowProbeCount;
   private volatile boolean isDistant;
 
+  private final boolean isDeclared;
+
+  public DistanceTracker(LocalSite site, HostAndPort server) {
+    isDeclared = site.isDeclared();
+    isDistant = isDeclared && !site.containsServer(server);
+  }
+
   public synchronized void recordProbe(long startNanos, long endNanos) {
+    if (isDeclared) {
+      return;
+    }
     if (windowProbeCount >= MIN_PROBE_COUNT && endNanos - windowStartNanos >= WINDOW.toNanos()) {
       previousMinNanos = minNanos;
       minNanos = Long.MAX_VALUE;

@@ -6,7 +6,7 @@ import com.google.common.base.Splitter;
 import com.google.common.collect.Lists;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -45,6 +45,9 @@ import org.slf4j.LoggerFactory;
  */
 final class TopicSetup {
   private static final Logger LOG = LoggerFactory.getLogger(TopicSetup.class);
+
+  /** Kafka creates it, but does not move its replicas when brokers get racks later. */
+  private static final String OFFSETS_TOPIC = "__consumer_offsets";
 
   /** Kafka repeats these until an operator acts. Their subclasses are not all permanent. */
   private static final Set<Class<?>> PERMANENT_ERRORS =
@@ -86,7 +89,7 @@ final class TopicSetup {
       var descriptions =
           admin.describeTopics(Lists.transform(topics, TopicSpec::name)).topicNameValues();
       var configs = admin.describeConfigs(Lists.transform(topics, TopicSetup::toResource)).values();
-      List<Integer> liveBrokerIds = listBrokerIds(false);
+      Collection<Node> liveBrokers = listBrokers(false);
       boolean isComplete = true;
       for (TopicSpec topic : topics) {
         action = "describe topic=" + topic.name();
@@ -94,15 +97,25 @@ final class TopicSetup {
             findDescription(requireNonNull(descriptions.get(topic.name())));
         if (description.isEmpty()) {
           // Only the next attempt's description shows which optional limits the brokers have.
-          createTopic(topic, liveBrokerIds);
+          createTopic(topic, toSortedIds(liveBrokers));
         }
         isComplete &=
             description.isPresent()
-                && correctLayout(topic, description.get(), liveBrokerIds)
+                && correctLayout(topic, description.get(), liveBrokers)
                 && correctConfig(
                     topic, description.get(), requireNonNull(configs.get(toResource(topic))).get());
       }
-      return isComplete;
+      action = "describe topic=" + OFFSETS_TOPIC;
+      Optional<TopicDescription> offsets =
+          ReplicaRacks.hasRacks(liveBrokers) && LocalSite.CURRENT.isDeclared()
+              ? findDescription(
+                  requireNonNull(
+                      admin
+                          .describeTopics(List.of(OFFSETS_TOPIC))
+                          .topicNameValues()
+                          .get(OFFSETS_TOPIC)))
+              : Optional.empty();
+      return isComplete && (offsets.isEmpty() || correctReplicas(offsets.get(), liveBrokers));
     } catch (ExecutionException e) {
       Throwable cause = requireNonNull(e.getCause());
       if (isRefusal(cause)) {
@@ -125,16 +138,20 @@ final class TopicSetup {
     }
   }
 
-  private List<Integer> listBrokerIds(boolean includesFenced)
+  private static List<Integer> toSortedIds(Collection<Node> brokers) {
+    return brokers.stream().map(Node::id).sorted().toList();
+  }
+
+  private Collection<Node> listBrokers(boolean includesFenced)
       throws ExecutionException, InterruptedException {
     try {
       DescribeClusterOptions options =
           new DescribeClusterOptions().includeFencedBrokers(includesFenced);
-      return admin.describeCluster(options).nodes().get().stream().map(Node::id).sorted().toList();
+      return admin.describeCluster(options).nodes().get();
     } catch (ExecutionException e) {
       // Brokers before 4.0 do not report fenced brokers.
       if (includesFenced && e.getCause() instanceof UnsupportedVersionException) {
-        return listBrokerIds(false);
+        return listBrokers(false);
       }
       throw e;
     }
@@ -144,7 +161,8 @@ final class TopicSetup {
   private void createTopic(TopicSpec topic, List<Integer> liveBrokerIds)
       throws ExecutionException, InterruptedException {
     action = "create topic=" + topic.name();
-    List<Integer> brokerIds = listBrokerIds(true);
+    Collection<Node> brokers = listBrokers(true);
+    List<Integer> brokerIds = toSortedIds(brokers);
     int brokerFactor = liveBrokerIds.isEmpty() ? 1 : readBrokerFactor(liveBrokerIds.getFirst());
     if (brokerIds.size()
         < Math.min(TopicSpec.MAX_REPLICA_COUNT, Math.max(bootstrapCount, brokerFactor))) {
@@ -155,6 +173,10 @@ final class TopicSetup {
           brokerIds,
           bootstrapCount,
           brokerFactor);
+      return;
+    }
+    if (!ReplicaRacks.canSpreadReplicas(brokers) && brokers.size() < bootstrapCount) {
+      LOG.warn("Waiting to {}: brokers={} are in fewer than three racks", action, brokers);
       return;
     }
     admin.createTopics(List.of(topic.defineTopic(brokerIds))).all().get();
@@ -180,7 +202,7 @@ final class TopicSetup {
   }
 
   /** Adds missing partitions or replicas, and returns whether none were missing. */
-  private boolean correctLayout(TopicSpec topic, TopicDescription actual, List<Integer> brokerIds)
+  private boolean correctLayout(TopicSpec topic, TopicDescription actual, Collection<Node> brokers)
       throws ExecutionException, InterruptedException {
     if (actual.partitions().size() < topic.partitionCount()) {
       announceAction(
@@ -192,25 +214,25 @@ final class TopicSetup {
           .get();
       return false;
     }
-    int replicaCount = Math.min(TopicSpec.MAX_REPLICA_COUNT, brokerIds.size());
+    return correctReplicas(actual, brokers);
+  }
+
+  /** Adds missing replicas, spreads them over racks, and returns whether none had to change. */
+  private boolean correctReplicas(TopicDescription topic, Collection<Node> brokers)
+      throws ExecutionException, InterruptedException {
     Map<TopicPartition, Optional<NewPartitionReassignment>> reassignments = new HashMap<>();
-    for (TopicPartitionInfo partition : actual.partitions()) {
-      if (partition.replicas().size() < replicaCount) {
-        List<Integer> candidates = new ArrayList<>(brokerIds);
-        Collections.rotate(candidates, partition.partition());
-        List<Integer> replicas =
-            Stream.concat(partition.replicas().stream().map(Node::id), candidates.stream())
-                .distinct()
-                .limit(replicaCount)
-                .toList();
-        reassignments.put(
-            new TopicPartition(topic.name(), partition.partition()),
-            Optional.of(new NewPartitionReassignment(replicas)));
-      }
+    for (TopicPartitionInfo partition : topic.partitions()) {
+      ReplicaRacks.findBetterReplicas(partition, brokers)
+          .ifPresent(
+              replicas ->
+                  reassignments.put(
+                      new TopicPartition(topic.name(), partition.partition()),
+                      Optional.of(new NewPartitionReassignment(replicas))));
     }
     if (!reassignments.isEmpty()) {
       announceAction(
-          "raise the replication factor of topic=%s to %d".formatted(topic.name(), replicaCount));
+          "raise the replication factor of topic=%s to %d, in different racks"
+              .formatted(topic.name(), Math.min(TopicSpec.MAX_REPLICA_COUNT, brokers.size())));
       admin.alterPartitionReassignments(reassignments).all().get();
     }
     return reassignments.isEmpty();

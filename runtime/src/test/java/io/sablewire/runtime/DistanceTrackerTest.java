@@ -2,10 +2,13 @@ package io.sablewire.runtime;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.net.HostAndPort;
 import org.junit.jupiter.api.Test;
 
 class DistanceTrackerTest {
-  private final DistanceTracker tracker = new DistanceTracker();
+  private static final HostAndPort SERVER = HostAndPort.fromParts("::1", 80);
+
+  private DistanceTracker tracker = new DistanceTracker(LocalSite.UNDECLARED, SERVER);
   private long nowNanos;
 
   @Test
@@ -42,6 +45,16 @@ class DistanceTrackerTest {
     assertThat(tracker.isDistant()).isTrue();
     recordProbes(1, 2);
     assertThat(tracker.isDistant()).isFalse();
+  }
+
+  @Test
+  void prefersTheDeclaredSiteToProbes() {
+    tracker = new DistanceTracker(LocalSite.parseServers("a:80,[::1]:80"), SERVER);
+    recordProbes(100, 20);
+    assertThat(tracker.isDistant()).isFalse();
+    tracker = new DistanceTracker(LocalSite.parseServers(""), SERVER);
+    recordProbes(100, 1);
+    assertThat(tracker.isDistant()).isTrue();
   }
 
   private void recordProbes(int count, long roundTripMillis) {

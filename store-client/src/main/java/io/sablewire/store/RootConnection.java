@@ -10,6 +10,7 @@ import io.grpc.ManagedChannel;
 import io.grpc.stub.ClientCallStreamObserver;
 import io.grpc.stub.ClientResponseObserver;
 import io.sablewire.runtime.DistanceTracker;
+import io.sablewire.runtime.LocalSite;
 import io.sablewire.store.proto.StoreGrpc;
 import io.sablewire.store.proto.StoreRpc.AppliedPosition;
 import io.sablewire.store.proto.StoreRpc.ReadRequest;
@@ -39,7 +40,7 @@ final class RootConnection {
   final AtomicInteger callCount = new AtomicInteger();
 
   /** Fed by {@link #probeDistance}. Reading it needs no lock. */
-  final DistanceTracker distance = new DistanceTracker();
+  final DistanceTracker distance;
 
   /** Null while disconnected. */
   @Nullable Report report;
@@ -77,6 +78,7 @@ final class RootConnection {
       Runnable onChange) {
     this.onMembershipChange = onMembershipChange;
     this.address = address;
+    distance = new DistanceTracker(LocalSite.CURRENT, address);
     this.ticker = ticker;
     this.lock = lock;
     this.localRoot = localRoot;

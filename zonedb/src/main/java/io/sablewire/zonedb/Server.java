@@ -3,6 +3,7 @@ package io.sablewire.zonedb;
 import com.google.common.net.HostAndPort;
 import io.sablewire.runtime.DistanceTracker;
 import io.sablewire.runtime.JdbcAddresses;
+import io.sablewire.runtime.LocalSite;
 import io.sablewire.runtime.Timeouts;
 import java.net.ConnectException;
 import java.net.NoRouteToHostException;
@@ -77,7 +78,7 @@ final class Server implements AutoCloseable, StandbyProbes.Target {
   private final Thread prober;
   private final SocketGroup probeSockets = new SocketGroup();
   private final Semaphore probeRequests = new Semaphore(0);
-  private final DistanceTracker distance = new DistanceTracker();
+  private final DistanceTracker distance;
 
   /** The outcome of the next probe that starts. */
   private volatile CompletableFuture<Long> nextProbe = new CompletableFuture<>();
@@ -105,6 +106,7 @@ final class Server implements AutoCloseable, StandbyProbes.Target {
     this.sessionName = sessionName;
     this.url = url;
     this.address = address;
+    distance = new DistanceTracker(LocalSite.CURRENT, address);
     expectsStandby = url.servers().size() > 1;
     prober =
         Thread.ofPlatform()

@@ -4,8 +4,14 @@ import io.sablewire.checker.history.History;
 import java.io.IOException;
 import java.security.GeneralSecurityException;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 
-/** The clients of one run, and the history that they write. */
+/**
+ * The clients of one run, and the history that they write.
+ *
+ * @param lostNodeNames the nodes of the site that a fault has disconnected; thread-safe
+ */
 public record Clients(
     Cluster cluster,
     History history,
@@ -13,7 +19,8 @@ public record Clients(
     ApiCaller api,
     List<EdgeReader> edges,
     DatabaseClient database,
-    LogClient log)
+    LogClient log,
+    Set<String> lostNodeNames)
     implements AutoCloseable {
   public static Clients connect(Cluster cluster, History history)
       throws IOException, GeneralSecurityException {
@@ -21,16 +28,17 @@ public record Clients(
         cluster,
         history,
         new HttpCaller(cluster, Thread::startVirtualThread),
-        new LogClient(cluster));
+        new LogClient(cluster),
+        ConcurrentHashMap.newKeySet());
   }
 
   /** Returns clients that send their requests through {@code otherHttp}. Do not close them. */
   public Clients withHttp(HttpCaller otherHttp) {
-    return createClients(cluster, history, otherHttp, log);
+    return createClients(cluster, history, otherHttp, log, lostNodeNames);
   }
 
   private static Clients createClients(
-      Cluster cluster, History history, HttpCaller http, LogClient log) {
+      Cluster cluster, History history, HttpCaller http, LogClient log, Set<String> lostNodeNames) {
     return new Clients(
         cluster,
         history,
@@ -40,7 +48,8 @@ public record Clients(
             .map(node -> new EdgeReader(node, http, history))
             .toList(),
         new DatabaseClient(cluster.databaseUrls()),
-        log);
+        log,
+        lostNodeNames);
   }
 
   @Override

@@ -30,7 +30,8 @@ public record Cluster(
       @Nullable String address,
       String dnsAddress,
       @Nullable String dnsUpdateAddress,
-      @Nullable Integer shard) {
+      @Nullable Integer shard,
+      @Nullable String site) {
     public String getHost() {
       return URI.create(address == null ? adminUrl : "//" + address).getHost();
     }

@@ -131,6 +131,7 @@ public final class FaultInjector {
     if (role.equals("edge") && (kind == FaultKind.IMPORT_KILL || kind == FaultKind.IMPORT_PAUSE)) {
       candidates.removeAll(relayFaults.listRelays());
     }
+    candidates.removeIf(node -> kind.needsSites() && node.site() == null);
     return candidates;
   }
 
@@ -194,7 +195,10 @@ public final class FaultInjector {
                         candidates.size() == 1 || primaries.contains(other.name()) == isPrimary)
                 .toList());
     Duration downtime = Duration.ofSeconds(random.nextInt(4, 10));
-    String kind = target.formatLabel();
+    String kind =
+        target.kind().needsSites()
+            ? Ascii.toLowerCase(target.kind() + (isPrimary ? " of a primary" : " of a standby"))
+            : target.formatLabel();
     output.printf("%s %s: %s%s%n", Instant.now(), kind, node.name(), isPrimary ? " (primary)" : "");
     long start = History.readClock();
     try {
@@ -202,6 +206,48 @@ public final class FaultInjector {
       nodes.waitUntilReady();
     } finally {
       clients.history().appendEvent(new Fault(kind, node.name(), start, History.readClock()));
+    }
+    if (target.kind().needsSites()) {
+      checkOtherPrimaries(primaries, node);
+    }
+  }
+
+  /** Neither the loss of a site nor its return may replace a primary in another site. */
+  private void checkOtherPrimaries(List<String> before, Node lostNode)
+      throws IOException, InterruptedException {
+    List<String> replaced = new ArrayList<>(before);
+    replaced.removeAll(nodes.listPrimaries());
+    listSiteNodes(lostNode).forEach(node -> replaced.remove(node.name()));
+    if (!replaced.isEmpty()) {
+      clients
+          .history()
+          .appendViolation(
+              Promise.NO_FALSE_FAILOVER,
+              "the loss of site=%s replaced primaries=%s".formatted(lostNode.site(), replaced));
+    }
+  }
+
+  private List<Node> listSiteNodes(Node member) {
+    return clients.cluster().nodes().stream()
+        .filter(node -> Objects.equals(node.site(), member.site()))
+        .toList();
+  }
+
+  private void injectSiteFault(FaultKind kind, List<Node> siteNodes, Duration downtime)
+      throws IOException, SQLException, ExecutionException, InterruptedException {
+    siteNodes.forEach(node -> clients.lostNodeNames().add(node.name()));
+    try {
+      if (kind == FaultKind.SITE_KILL) {
+        nodes.killNodes(siteNodes);
+        Thread.sleep(downtime);
+        nodes.runLocalCommand("up");
+      } else if (kind == FaultKind.SITE_PAUSE) {
+        pauseNodes(siteNodes, downtime, () -> true);
+      } else {
+        networkFaults.cutOffSite(siteNodes, kind == FaultKind.SITE_ONE_WAY_PARTITION, downtime);
+      }
+    } finally {
+      clients.lostNodeNames().clear();
     }
   }
 
@@ -216,6 +262,9 @@ public final class FaultInjector {
       case PAUSE -> pauseNodes(List.of(node), downtime, () -> true);
       case BLACKHOLE, PARTITION, ONE_WAY_PARTITION, PARTIAL_PARTITION ->
           networkFaults.cutOffNode(target.kind(), node, downtime);
+      case SITE_KILL, SITE_PAUSE, SITE_PARTITION, SITE_ONE_WAY_PARTITION ->
+          // Longer than the limit of 5 s, so that the site's return cannot hide a late failover.
+          injectSiteFault(target.kind(), listSiteNodes(node), downtime.plusSeconds(6));
       case EMPTY_DISK -> {
         nodes.killNodes(List.of(node));
         LocalNodes.deleteDirectory(dataDirectory);

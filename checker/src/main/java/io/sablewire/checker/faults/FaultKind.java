@@ -19,6 +19,13 @@ public enum FaultKind {
   ONE_WAY_PARTITION("api", "builder", "edge", "log", "database", "coordinator"),
   /** The node is cut off from one or all of the nodes of one role. */
   PARTIAL_PARTITION("api", "builder", "edge", "log", "database", "coordinator"),
+  /**
+   * These four hit every node in the site of a database node. The first two need a test network.
+   */
+  SITE_PARTITION("database"),
+  SITE_ONE_WAY_PARTITION("database"),
+  SITE_KILL("database"),
+  SITE_PAUSE("database"),
   LAGGING_STANDBY("database"),
   /** A paused primary resumes after it was replaced, while the other two nodes are down. */
   STALE_PRIMARY("database"),
@@ -58,7 +65,7 @@ public enum FaultKind {
   /** Returns whether the fault can be injected where this process runs. */
   public boolean isAvailable() {
     return System.getenv("SABLEWIRE_TEST_NETWORK") != null
-        || !EnumSet.range(BLACKHOLE, PARTIAL_PARTITION).contains(this);
+        || !EnumSet.range(BLACKHOLE, SITE_ONE_WAY_PARTITION).contains(this);
   }
 
   /** Returns the steps that the fault is aimed at; none if it is injected at any time. */
@@ -69,6 +76,10 @@ public enum FaultKind {
       return EnumSet.range(ImportStep.DISTRIBUTION, ImportStep.SWITCH);
     }
     return compareTo(IMPORT_KILL) >= 0 ? EnumSet.allOf(ImportStep.class) : Set.of();
+  }
+
+  boolean needsSites() {
+    return EnumSet.range(SITE_PARTITION, SITE_PAUSE).contains(this);
   }
 
   boolean needsRelay() {

@@ -39,16 +39,30 @@ record NetworkFaults(Cluster cluster, RandomGenerator random, PrintWriter output
     if (kind == FaultKind.BLACKHOLE) {
       hosts.add(CLIENT_ADDRESS);
     }
-    boolean isOneWay = kind == FaultKind.ONE_WAY_PARTITION;
+    cutLinks(List.of(node), hosts, kind == FaultKind.ONE_WAY_PARTITION, downtime);
+  }
+
+  /** Clients still reach the site. */
+  void cutOffSite(List<Node> siteNodes, boolean isOneWay, Duration downtime)
+      throws IOException, InterruptedException {
+    List<String> hosts = new ArrayList<>(cluster.nodes().stream().map(Node::getHost).toList());
+    siteNodes.forEach(node -> hosts.remove(node.getHost()));
+    cutLinks(siteNodes, hosts, isOneWay, downtime);
+  }
+
+  private void cutLinks(List<Node> victims, List<String> hosts, boolean isOneWay, Duration downtime)
+      throws IOException, InterruptedException {
     boolean dropsOutgoing = !isOneWay || random.nextBoolean();
     boolean dropsIncoming = !isOneWay || !dropsOutgoing;
     List<String> arguments = new ArrayList<>(List.of("cut"));
-    for (String host : hosts) {
-      if (dropsOutgoing) {
-        arguments.addAll(List.of(node.getHost(), host));
-      }
-      if (dropsIncoming) {
-        arguments.addAll(List.of(host, node.getHost()));
+    for (Node node : victims) {
+      for (String host : hosts) {
+        if (dropsOutgoing) {
+          arguments.addAll(List.of(node.getHost(), host));
+        }
+        if (dropsIncoming) {
+          arguments.addAll(List.of(host, node.getHost()));
+        }
       }
     }
     try {

@@ -143,7 +143,7 @@ public sealed interface Event {
   /**
    * An edit on the oversized zone's partition.
    *
-   * @param visible when every answering node, and at least one, served it
+   * @param visible when every answering node outside a lost site, and at least one, served it
    * @param complete when every node served it
    */
   record Propagation(long scheduled, long saved, long visible, long complete, boolean duringRebuild)

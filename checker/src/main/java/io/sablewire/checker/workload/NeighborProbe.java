@@ -63,7 +63,7 @@ final class NeighborProbe {
     private final long version;
     private final long scheduledTime;
     private final BooleanSupplier overlapsRewrite;
-    // The pending nodes that have answered every poll.
+    // The pending nodes that have answered every poll, and were in no lost site.
     private final Set<String> answeringNodes = ConcurrentHashMap.newKeySet();
     private long lastServedTime;
     private long visibleTime;
@@ -82,7 +82,7 @@ final class NeighborProbe {
         lastServedTime = Math.max(lastServedTime, now);
         pendingNodes.remove(node);
       }
-      if (servedVersion >= version || servedVersion < 0) {
+      if (servedVersion >= version || servedVersion < 0 || clients.lostNodeNames().contains(node)) {
         answeringNodes.remove(node);
       }
       if (visibleTime == 0 && answeringNodes.isEmpty()) {

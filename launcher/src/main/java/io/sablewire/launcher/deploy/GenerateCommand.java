@@ -35,7 +35,7 @@ final class GenerateCommand implements Callable<Integer> {
       names = "--hosts",
       required = true,
       paramLabel = "FILE",
-      description = "Lines of ROLE HOST [count=N] [shard=N] [PORT_NAME=PORT].")
+      description = "Lines of ROLE HOST [site=NAME] [count=N] [shard=N] [PORT_NAME=PORT].")
   Path hostsFile;
 
   @Option(
@@ -57,6 +57,11 @@ final class GenerateCommand implements Callable<Integer> {
   boolean allowInsecure;
 
   @Option(
+      names = "--allow-site-outage",
+      description = "Accept a layout that the loss of one site would stop.")
+  boolean allowSiteOutage;
+
+  @Option(
       names = "--replace",
       paramLabel = "HOST",
       description =
@@ -71,6 +76,7 @@ final class GenerateCommand implements Callable<Integer> {
     Path secrets = directory.resolve(ClusterFiles.SECRETS_DIRECTORY);
     PortAssignments ports = readPorts(directory);
     ClusterLayout layout = createLayout(directory, ports);
+    checkSites(layout);
     EncryptionKeyFile.distributeKeys(
         secrets, layout.nodes(), node -> resolveNodeDirectory(layout, node));
     Secret.generateMissing(secrets);
@@ -179,7 +185,22 @@ final class GenerateCommand implements Callable<Integer> {
         isSmall,
         layout.tls(),
         layout.overrides(),
-        NodeNumbers.assignNumbers(layout, existing, this::isReplaced));
+        NodeNumbers.assignNumbers(layout, existing, this::isReplaced),
+        existing.controllers());
+  }
+
+  private void checkSites(ClusterLayout layout) {
+    List<String> outages = SiteCheck.listOutages(layout);
+    if (outages.isEmpty()) {
+      return;
+    }
+    String message =
+        "The loss of one site would stop the cluster:\n  " + String.join("\n  ", outages);
+    if (!allowSiteOutage) {
+      throw new UsageException(
+          "%s%nSpread these nodes over three sites, or pass --allow-site-outage", message);
+    }
+    System.out.println(message);
   }
 
   /** Must precede the new layout, in which the replaced host no longer appears. */
@@ -206,7 +227,7 @@ final class GenerateCommand implements Callable<Integer> {
                 index ->
                     isReplaced(before.get(index))
                         ? before.get(index).shard() == after.get(index).shard()
-                        : before.get(index).equals(after.get(index)));
+                        : before.get(index).withoutSite().equals(after.get(index).withoutSite()));
   }
 
   private boolean isReplaced(NodeSpec node) {

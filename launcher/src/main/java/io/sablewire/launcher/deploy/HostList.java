@@ -16,8 +16,9 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
-/** Parses a host list: one {@code ROLE HOST [OPTION=NUMBER...]} per line. */
+/** Parses a host list: one {@code ROLE HOST [OPTION=VALUE...]} per line. */
 final class HostList {
   private static final Splitter FIELDS = Splitter.on(CharMatcher.whitespace()).omitEmptyStrings();
 
@@ -28,7 +29,12 @@ final class HostList {
       String host,
       int shard,
       boolean isRelay,
-      Map<String, Integer> ports) {}
+      @Nullable String site,
+      Map<String, Integer> ports) {
+    NodeLine withPlacement(@Nullable String hostSite, int shardIndex) {
+      return new NodeLine(lineNumber, role, host, shardIndex, isRelay, hostSite, ports);
+    }
+  }
 
   private HostList() {}
 
@@ -48,6 +54,7 @@ final class HostList {
         throw addLineNumber(index + 1, e);
       }
     }
+    nodes = SitePlacement.placeNodes(nodes);
     List<Map<String, Integer>> ports = assignments.assignPorts(nodes);
     ClusterLayout layout = emptyLayout;
     for (int index = 0; index < nodes.size(); index++) {
@@ -55,13 +62,18 @@ final class HostList {
       try {
         layout =
             layout.addNode(
-                node.role(), node.host(), node.shard(), node.isRelay(), ports.get(index));
+                node.role(),
+                node.host(),
+                node.shard(),
+                node.isRelay(),
+                node.site(),
+                ports.get(index));
       } catch (UsageException e) {
         throw addLineNumber(node.lineNumber(), e);
       }
     }
     checkNodeCounts(layout);
-    return layout;
+    return layout.spreadControllers();
   }
 
   private static UsageException addLineNumber(int lineNumber, UsageException error) {
@@ -71,7 +83,7 @@ final class HostList {
 
   private static List<NodeLine> parseNodes(int lineNumber, List<String> fields) {
     if (fields.size() < 2) {
-      throw new UsageException("expected ROLE HOST [OPTION=NUMBER...]");
+      throw new UsageException("expected ROLE HOST [OPTION=VALUE...]");
     }
     boolean isRelay = fields.getFirst().equals("relay");
     Role role = isRelay ? Role.EDGE : parseRole(fields.getFirst());
@@ -79,11 +91,29 @@ final class HostList {
     if (!InetAddresses.isInetAddress(host) && !host.matches("[a-z0-9][a-z0-9.-]*")) {
       throw new UsageException("'%s' is neither a host name nor an IP address", host);
     }
-    Map<String, Integer> options = parseOptions(role, fields.subList(2, fields.size()));
+    List<String> optionFields = new ArrayList<>(fields.subList(2, fields.size()));
+    String site = removeSite(optionFields);
+    Map<String, Integer> options = parseOptions(role, optionFields);
     int count = Objects.requireNonNullElse(options.remove("count"), 1);
-    int shard = Objects.requireNonNullElse(options.remove("shard"), 0);
+    int shard =
+        Objects.requireNonNullElse(
+            options.remove("shard"), role == Role.DATABASE ? SitePlacement.UNASSIGNED_SHARD : 0);
     return Collections.nCopies(
-        count, new NodeLine(lineNumber, role, host, shard, isRelay, options));
+        count, new NodeLine(lineNumber, role, host, shard, isRelay, site, options));
+  }
+
+  /** Removes the option {@code site} from {@code fields}, and returns its value. */
+  private static @Nullable String removeSite(List<String> fields) {
+    List<String> matches = fields.stream().filter(field -> field.matches("site(=.*)?")).toList();
+    if (matches.isEmpty()) {
+      return null;
+    }
+    if (matches.size() > 1 || !matches.getFirst().matches("site=[a-z0-9][a-z0-9._-]{0,62}")) {
+      throw new UsageException(
+          "expected one site=NAME of up to 63 letters, digits, '.', '_' and '-'; got %s", matches);
+    }
+    fields.removeAll(matches);
+    return matches.getFirst().substring("site=".length());
   }
 
   private static Role parseRole(String name) {
@@ -103,7 +133,7 @@ final class HostList {
       boolean isShard = name.equals("shard") && role == Role.DATABASE;
       if (!isShard && !name.equals("count") && !role.getPortNames().contains(name)) {
         throw new UsageException(
-            "unknown option '%s'; expected count, a database's shard, or a port of %s",
+            "unknown option '%s'; expected site, count, a database's shard, or a port of %s",
             name, role.getPortNames());
       }
       Integer value = Ints.tryParse(parts.getLast());

@@ -54,7 +54,8 @@ final class NodeNumbers {
                     node.host(),
                     node.ports(),
                     node.shard(),
-                    node.relay()))
+                    node.relay(),
+                    node.site()))
         .toList();
   }
 }

@@ -50,7 +50,8 @@ public record ClusterFile(
       @Nullable String dnsAddress,
       @Nullable String dnsUpdateAddress,
       @Nullable String storeAddress,
-      @Nullable Integer shard) {}
+      @Nullable Integer shard,
+      @Nullable String site) {}
 
   public static ClusterFile read(Path clusterDirectory) {
     Path file = clusterDirectory.resolve(FILE_NAME);

@@ -61,7 +61,8 @@ public final class ClusterFiles {
         findAddress(node, "dns"),
         findAddress(node, "dns-update"),
         findAddress(node, "store"),
-        node.role() == Role.DATABASE ? node.shard() : null);
+        node.role() == Role.DATABASE ? node.shard() : null,
+        node.site());
   }
 
   private static @Nullable String findAddress(NodeSpec node, String portName) {

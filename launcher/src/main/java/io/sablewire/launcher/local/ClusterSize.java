@@ -14,6 +14,7 @@ import picocli.CommandLine.Option;
 /** The flags of {@code local up}. Unset flags keep the values of an existing cluster. */
 public final class ClusterSize {
   private static final int DEFAULT_BASE_PORT = 8000;
+  private static final int SITE_COUNT = 3;
 
   @Option(names = "--base-port", paramLabel = "P", description = "Uses P..P+999. Default: 8000.")
   @Nullable Integer basePort;
@@ -48,6 +49,11 @@ public final class ClusterSize {
   @Option(names = "--standbys", paramLabel = "0|2", description = "Standbys per shard. Default: 2.")
   @Nullable Integer standbyCount;
 
+  @Option(
+      names = "--three-sites",
+      description = "Assign each role's nodes to three sites in turn. Counts then default to 3.")
+  boolean hasSites;
+
   @Mixin OverrideOptions overrides = new OverrideOptions();
 
   @Option(
@@ -60,15 +66,15 @@ public final class ClusterSize {
     ClusterLayout layout =
         ClusterLayout.createEmpty(
             basePort == null ? DEFAULT_BASE_PORT : basePort, isSmall, usesTls);
-    layout = growRole(layout, Role.API, "--apis", selectCount(apiCount, 2, 1));
-    layout = growRole(layout, Role.BUILDER, "--builders", selectCount(builderCount, 2, 1));
-    layout = growRole(layout, Role.LOG, "--brokers", selectCount(brokerCount, 3, 1));
-    int standbys = selectCount(standbyCount, 2, 0);
-    layout = growShards(layout, selectCount(shardCount, 1, 1), standbys);
+    layout = growRole(layout, Role.API, "--apis", selectCount(apiCount, 2));
+    layout = growRole(layout, Role.BUILDER, "--builders", selectCount(builderCount, 2));
+    layout = growRole(layout, Role.LOG, "--brokers", selectCount(brokerCount, 3));
+    int standbys = standbyCount != null ? standbyCount : isSmall && !hasSites ? 0 : 2;
+    layout = growShards(layout, shardCount != null ? shardCount : 1, standbys);
     if (standbys > 0) {
       layout = growRole(layout, Role.COORDINATOR, "--standbys", 3);
     }
-    return updateLayout(growRole(layout, Role.EDGE, "--edges", selectCount(edgeCount, 3, 1)));
+    return updateLayout(growRole(layout, Role.EDGE, "--edges", selectCount(edgeCount, 3)));
   }
 
   /** Adds the requested nodes and overrides to the layout of an existing cluster. */
@@ -76,6 +82,10 @@ public final class ClusterSize {
     checkUnchanged("--base-port", basePort, existing.basePort());
     if (usesTls && !existing.tls()) {
       throw new UsageException("--tls: the existing cluster has no TLS; use another --dir");
+    }
+    if (hasSites && existing.nodes().getFirst().site() == null) {
+      throw new UsageException(
+          "--three-sites: the existing cluster has no sites; use another --dir");
     }
     checkUnchanged("--standbys", standbyCount, existing.findShardNodes(0).size() - 1);
     checkUnchanged("--brokers", brokerCount, existing.findNodes(Role.LOG).size());
@@ -91,8 +101,16 @@ public final class ClusterSize {
     return layout.addOverrides(overrides.toSettings());
   }
 
-  private int selectCount(@Nullable Integer requested, int defaultCount, int smallCount) {
-    return requested != null ? requested : isSmall ? smallCount : defaultCount;
+  private int selectCount(@Nullable Integer requested, int defaultCount) {
+    return requested != null ? requested : hasSites ? SITE_COUNT : isSmall ? 1 : defaultCount;
+  }
+
+  private ClusterLayout addNode(ClusterLayout layout, Role role, int shard, boolean isRelay) {
+    boolean needsSite =
+        !isRelay
+            && (layout.nodes().isEmpty() ? hasSites : layout.nodes().getFirst().site() != null);
+    String site = needsSite ? "site-" + (layout.findNodes(role).size() % SITE_COUNT + 1) : null;
+    return layout.addNode(role, TestNetwork.selectHost(layout), shard, isRelay, site, Map.of());
   }
 
   private ClusterLayout growRole(
@@ -108,12 +126,12 @@ public final class ClusterSize {
     }
     for (int index = existingCount; index < count; index++) {
       boolean isRelay = role == Role.EDGE && index >= rootEdgeCount;
-      layout = layout.addNode(role, TestNetwork.selectHost(layout), 0, isRelay, Map.of());
+      layout = addNode(layout, role, 0, isRelay);
     }
     return layout;
   }
 
-  private static ClusterLayout growShards(ClusterLayout layout, int shards, int standbys) {
+  private ClusterLayout growShards(ClusterLayout layout, int shards, int standbys) {
     int minShards = Math.max(1, layout.countShards());
     if (shards < minShards || shards > 64 || (standbys != 0 && standbys != 2)) {
       throw new UsageException(
@@ -122,8 +140,7 @@ public final class ClusterSize {
     }
     for (int shard = layout.countShards(); shard < shards; shard++) {
       for (int member = 0; member <= standbys; member++) {
-        layout =
-            layout.addNode(Role.DATABASE, TestNetwork.selectHost(layout), shard, false, Map.of());
+        layout = addNode(layout, Role.DATABASE, shard, false);
       }
     }
     return layout;

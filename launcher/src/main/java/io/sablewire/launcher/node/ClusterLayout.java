@@ -12,13 +12,16 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.common.Uuid;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Every node of a cluster, with its address. Each node's configuration is derived from this.
  *
  * @param small whether nodes get the least memory that works, for tests and trials
  * @param tls whether all traffic uses TLS
+ * @param controllers the numbers of the brokers that are controllers; null for the first three
  */
 public record ClusterLayout(
     String clusterId,
@@ -26,17 +29,20 @@ public record ClusterLayout(
     boolean small,
     boolean tls,
     NodeSettings overrides,
-    List<NodeSpec> nodes) {
+    List<NodeSpec> nodes,
+    @Nullable List<Integer> controllers) {
   public static final String FILE_NAME = "layout.json";
   public static final int PORT_COUNT = 1000;
   public static final String LOOPBACK_HOST = "127.0.0.1";
+
+  private static final int CONTROLLER_COUNT = 3;
 
   public static ClusterLayout createEmpty(int basePort, boolean small, boolean tls) {
     if (basePort < 1024 || basePort + PORT_COUNT > 65536) {
       throw new UsageException("--base-port=%d must be between 1024 and 64536", basePort);
     }
     return new ClusterLayout(
-        Uuid.randomUuid().toString(), basePort, small, tls, NodeSettings.NONE, List.of());
+        Uuid.randomUuid().toString(), basePort, small, tls, NodeSettings.NONE, List.of(), null);
   }
 
   public static ClusterLayout read(Path clusterDirectory) {
@@ -49,7 +55,12 @@ public record ClusterLayout(
 
   /** Adds a node on {@code fixedPorts} and, for its other ports, the host's next unused ones. */
   public ClusterLayout addNode(
-      Role role, String host, int shard, boolean relay, Map<String, Integer> fixedPorts) {
+      Role role,
+      String host,
+      int shard,
+      boolean relay,
+      @Nullable String site,
+      Map<String, Integer> fixedPorts) {
     Set<Integer> usedPorts =
         nodes.stream()
             .filter(node -> node.host().equals(host))
@@ -72,17 +83,48 @@ public record ClusterLayout(
       ports.put(portName, port);
     }
     List<NodeSpec> allNodes = new ArrayList<>(nodes);
-    allNodes.add(new NodeSpec(role, findNodes(role).size() + 1, host, ports, shard, relay));
-    return new ClusterLayout(clusterId, basePort, small, tls, overrides, allNodes);
+    allNodes.add(new NodeSpec(role, findNodes(role).size() + 1, host, ports, shard, relay, site));
+    return new ClusterLayout(clusterId, basePort, small, tls, overrides, allNodes, controllers);
   }
 
   public ClusterLayout addOverrides(NodeSettings later) {
-    return new ClusterLayout(clusterId, basePort, small, tls, overrides.append(later), nodes);
+    return new ClusterLayout(
+        clusterId, basePort, small, tls, overrides.append(later), nodes, controllers);
   }
 
   public ClusterLayout removeOverride(String name) {
     return new ClusterLayout(
-        clusterId, basePort, small, tls, overrides.removeOverride(name), nodes);
+        clusterId, basePort, small, tls, overrides.removeOverride(name), nodes, controllers);
+  }
+
+  /** Makes the first broker of each of three sites a controller, if there are that many sites. */
+  public ClusterLayout spreadControllers() {
+    Map<@Nullable String, Integer> firstNumbers = new LinkedHashMap<>();
+    findNodes(Role.LOG).forEach(node -> firstNumbers.putIfAbsent(node.site(), node.number()));
+    List<Integer> numbers = firstNumbers.values().stream().limit(CONTROLLER_COUNT).toList();
+    return numbers.size() < CONTROLLER_COUNT
+        ? this
+        : new ClusterLayout(clusterId, basePort, small, tls, overrides, nodes, numbers);
+  }
+
+  public List<NodeSpec> findControllers() {
+    return findNodes(Role.LOG).stream()
+        .filter(node -> controllers == null || controllers.contains(node.number()))
+        .limit(CONTROLLER_COUNT)
+        .toList();
+  }
+
+  public List<NodeSpec> findRoots() {
+    return findNodes(Role.EDGE).stream().filter(node -> !node.relay()).toList();
+  }
+
+  /** Returns the addresses of the database nodes, brokers and roots in {@code site}. */
+  List<String> listSiteServers(String site) {
+    return Stream.of(findNodes(Role.DATABASE), findNodes(Role.LOG), findRoots())
+        .flatMap(List::stream)
+        .filter(node -> site.equals(node.site()))
+        .map(node -> node.formatAddress(node.role() == Role.EDGE ? "store" : "client"))
+        .toList();
   }
 
   public List<NodeSpec> findNodes(Role role) {
@@ -114,10 +156,7 @@ public record ClusterLayout(
   }
 
   public List<String> listRootStoreAddresses() {
-    return findNodes(Role.EDGE).stream()
-        .filter(node -> !node.relay())
-        .map(node -> node.formatAddress("store"))
-        .toList();
+    return findRoots().stream().map(node -> node.formatAddress("store")).toList();
   }
 
   public String formatKafkaBootstrap() {

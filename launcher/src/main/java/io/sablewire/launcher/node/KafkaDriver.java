@@ -23,7 +23,7 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.QuorumInfo;
 import org.apache.kafka.common.Uuid;
 
-/** Runs a Kafka broker. The first three brokers are also the controllers. */
+/** Runs a Kafka broker. Up to three brokers are also the controllers. */
 public record KafkaDriver(NodeContext context) implements RoleDriver {
   private static final String LOGIN_MODULE =
       "org.apache.kafka.common.security.plain.PlainLoginModule required"
@@ -166,6 +166,9 @@ public record KafkaDriver(NodeContext context) implements RoleDriver {
     String protocol = context.layout().tls() ? "SASL_SSL" : "PLAINTEXT";
     Map<String, Object> properties = new LinkedHashMap<>();
     properties.put("node.id", node.number());
+    if (node.site() != null) {
+      properties.put("broker.rack", node.site());
+    }
     properties.put("process.roles", isController() ? "broker,controller" : "broker");
     properties.put("listeners", listeners);
     properties.put("advertised.listeners", listeners);
@@ -265,7 +268,7 @@ public record KafkaDriver(NodeContext context) implements RoleDriver {
   }
 
   List<NodeSpec> findControllers() {
-    return context.layout().findNodes(Role.LOG).stream().limit(3).toList();
+    return context.layout().findControllers();
   }
 
   boolean isController() {

@@ -1,6 +1,7 @@
 package io.sablewire.launcher.node;
 
 import com.sun.management.OperatingSystemMXBean;
+import io.sablewire.runtime.LocalSite;
 import io.sablewire.runtime.Timeouts;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -109,6 +110,10 @@ public record NodeContext(ClusterLayout layout, NodeSpec node, Path clusterDirec
     options.add("-Xms" + (isCompact ? 32 : hasSpareCores ? maxHeap : maxHeap / 2) + "m");
     options.add("-XX:+PerfDisableSharedMem");
     options.add("-D" + Timeouts.FACTOR_PROPERTY + "=" + computeTimeoutFactor());
+    if (node.site() != null && node.role().isApplication() && !node.relay()) {
+      String servers = String.join(",", layout.listSiteServers(node.site()));
+      options.add("-D" + LocalSite.SERVERS_PROPERTY + "=" + servers);
+    }
     if (overrides.stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
       options.addAll(CollectorOptions.selectOptions(node.role(), hasSpareCores, maxHeap));
     }

@@ -10,7 +10,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class BrokerRegistrationTest {
-  private static final NodeSpec OWN = new NodeSpec(Role.LOG, 4, "own", Map.of(), 0, false);
+  private static final NodeSpec OWN = new NodeSpec(Role.LOG, 4, "own", Map.of(), 0, false, null);
 
   @ParameterizedTest
   @ValueSource(strings = {"own", "predecessor"})
