@@ -24,6 +24,7 @@ public final class ThreadPriority {
   private static final int URGENT_NICE_VALUE = -15;
 
   private static final int SCHED_OTHER = 0;
+  private static final int SCHED_BATCH = 3;
   private static final int SCHED_IDLE = 5;
 
   private static final MethodHandle SET_PRIORITY =
@@ -36,6 +37,14 @@ public final class ThreadPriority {
   /** Lets the calling platform thread run mainly when no other needs its core. */
   public static void lowerCurrentThread() {
     trySetNiceValue(CURRENT_THREAD, BACKGROUND_NICE_VALUE);
+  }
+
+  /**
+   * Gives the calling platform thread the policy {@code SCHED_BATCH}: it keeps its share of a busy
+   * core, but preempts no other thread when it wakes.
+   */
+  public static void makeCurrentThreadBatch() {
+    setPolicy(CURRENT_THREAD, SCHED_BATCH);
   }
 
   /**

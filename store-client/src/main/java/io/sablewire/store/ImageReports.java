@@ -5,7 +5,9 @@ import io.sablewire.core.keys.KeyValue;
 import io.sablewire.store.format.StoreCodec;
 import io.sablewire.store.proto.StoreRpc.MissingImages;
 import io.sablewire.store.proto.StoreRpc.Site;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * What the serving, reachable {@code sites} last reported about their images.
@@ -14,12 +16,21 @@ import java.util.List;
  */
 record ImageReports(List<Site> sites, long logId, boolean isMembershipSettled) {
   ImageAvailability getAvailability(ImagePointer pointer, long position) {
-    long completeCount =
-        sites.stream()
-            .filter(site -> site.getLogId() == logId && site.getPosition() >= position)
-            .filter(site -> hasFile(site, pointer))
-            .count();
-    return new ImageAvailability(sites.size(), (int) completeCount, isLost(pointer));
+    int completeCount = 0;
+    Map<String, Double> progressBySite = new HashMap<>();
+    for (Site site : sites) {
+      if (site.getLogId() == logId && site.getPosition() >= position && hasFile(site, pointer)) {
+        completeCount++;
+      } else {
+        progressBySite.put(site.getName(), getProgress(site.getMissingStagedImages(), pointer));
+      }
+    }
+    return new ImageAvailability(sites.size(), completeCount, progressBySite, isLost(pointer));
+  }
+
+  private static double getProgress(MissingImages missing, ImagePointer pointer) {
+    int index = missing.getImageIdsList().indexOf(pointer.imageId());
+    return index >= 0 && index < missing.getProgressCount() ? missing.getProgress(index) : 0;
   }
 
   List<ImagePointer> listLostImages() {

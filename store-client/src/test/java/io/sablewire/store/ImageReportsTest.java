@@ -6,6 +6,7 @@ import io.sablewire.core.keys.ImagePointer;
 import io.sablewire.store.proto.StoreRpc.MissingImages;
 import io.sablewire.store.proto.StoreRpc.Site;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 final class ImageReportsTest {
@@ -28,7 +29,27 @@ final class ImageReportsTest {
             COMPLETE.toBuilder().setLogId(LOG_ID - 1).build(),
             COMPLETE.toBuilder().clearMissingStagedImages().build());
 
-    assertThat(getAvailability(true, sites)).isEqualTo(new ImageAvailability(7, 2, false));
+    assertThat(getAvailability(true, sites))
+        .isEqualTo(new ImageAvailability(7, 2, Map.of("", 0.0), false));
+  }
+
+  @Test
+  void listsTheProgressOfEachNodeThatLacksTheFile() {
+    Site downloading =
+        createSite(
+            MissingImages.newBuilder()
+                .addImageIds(5)
+                .addProgress(0.5f)
+                .addImageIds(7)
+                .addProgress(0.25f));
+    List<Site> sites =
+        List.of(
+            COMPLETE,
+            downloading.toBuilder().setName("downloading").build(),
+            LACKING.toBuilder().setName("previous-release").build());
+
+    assertThat(getAvailability(true, sites).progressBySite())
+        .isEqualTo(Map.of("downloading", 0.25, "previous-release", 0.0));
   }
 
   @Test

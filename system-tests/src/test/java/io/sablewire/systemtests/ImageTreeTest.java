@@ -23,7 +23,6 @@ import io.sablewire.launcher.node.Role;
 import io.sablewire.launcher.node.Secret;
 import io.sablewire.runtime.Token;
 import io.sablewire.store.EdgeLogWriter;
-import io.sablewire.store.ImageAvailability;
 import io.sablewire.store.ImageUpload;
 import io.sablewire.store.KafkaLogWriter;
 import io.sablewire.store.StoreClient;
@@ -223,8 +222,13 @@ final class ImageTreeTest {
   }
 
   private static void waitForAvailability(ImagePointer pointer, long position, int completeCount) {
-    ImageAvailability expected = new ImageAvailability(EDGE_COUNT, completeCount, false);
-    awaitCondition().until(() -> store.getAvailability(pointer, position), expected::equals);
+    awaitCondition()
+        .until(
+            () -> store.getAvailability(pointer, position),
+            availability ->
+                availability.servingCount() == EDGE_COUNT
+                    && availability.completeCount() == completeCount
+                    && !availability.isLost());
   }
 
   private static void setFileSizeLimit(String limit) throws Exception {

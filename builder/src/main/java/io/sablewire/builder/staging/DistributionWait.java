@@ -2,22 +2,37 @@ package io.sablewire.builder.staging;
 
 import io.sablewire.store.ImageAvailability;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
 
 /**
  * Decides when enough nodes have a staged image. A node that lacks it at the switch answers from
- * the previous version meanwhile, so one that is far slower than the rest is not awaited.
+ * the previous version meanwhile, which delays the zone's edits there. So a node is awaited unless
+ * it has stalled or would finish far later than the rest (journal/distribution-tail.md).
  */
 final class DistributionWait {
-  private static final Duration MIN_GRACE_TIME = Duration.ofSeconds(2);
+  /** A node's rate is measured over the time that the faster half took, within these bounds. */
+  private static final Duration MIN_RATE_PERIOD = Duration.ofSeconds(2);
+
+  private static final Duration MAX_RATE_PERIOD = Duration.ofSeconds(10);
+
+  /** The other nodes get this multiple of that time, and at least {@link #MIN_GRACE_TIME}. */
+  private static final int GRACE_FACTOR = 8;
+
+  private static final Duration MIN_GRACE_TIME = Duration.ofSeconds(10);
   private static final Duration RECONNECT_TIME = Duration.ofSeconds(10);
   private static final Duration CHECK_INTERVAL = Duration.ofMillis(500);
 
   /** The rate of a slow link. All nodes download at once, so none may finish for that long. */
   private static final long MIN_BYTES_PER_SECOND = 1_000_000;
 
+  private record Sample(double progress, long nanos) {}
+
   final long imageId;
   final long position;
   private final long startNanos;
+  // For each node that lacks the image, when its rate last sufficed.
+  private final Map<String, Sample> samplesBySite = new HashMap<>();
   private long majorityNanos;
   private boolean hasMajority;
   private long checkNanos;
@@ -53,11 +68,12 @@ final class DistributionWait {
   }
 
   /**
-   * The other nodes get as long again as the faster half took.
+   * Returns whether half of the nodes have the image, and none of the others is on schedule.
    *
    * @param knownCount includes the unreachable nodes. After a root's restart they are the majority.
+   * @param timeout the longest wait for the others
    */
-  boolean isOver(ImageAvailability availability, int knownCount, long nowNanos) {
+  boolean isOver(ImageAvailability availability, int knownCount, Duration timeout, long nowNanos) {
     if (2 * availability.completeCount() < availability.servingCount()) {
       hasMajority = false;
       return false;
@@ -65,13 +81,37 @@ final class DistributionWait {
     if (!hasMajority) {
       hasMajority = true;
       majorityNanos = nowNanos;
+      samplesBySite.clear();
     }
     if (2 * availability.completeCount() < knownCount
         && nowNanos - majorityNanos < RECONNECT_TIME.toNanos()) {
       return false;
     }
-    return availability.isComplete()
-        || nowNanos - majorityNanos
-            >= Math.max(majorityNanos - startNanos, MIN_GRACE_TIME.toNanos());
+    long halfNanos = majorityNanos - startNanos;
+    long graceNanos =
+        Math.min(timeout.toNanos(), Math.max(MIN_GRACE_TIME.toNanos(), GRACE_FACTOR * halfNanos));
+    long periodNanos = Math.clamp(halfNanos, MIN_RATE_PERIOD.toNanos(), MAX_RATE_PERIOD.toNanos());
+    long deadlineNanos = majorityNanos + graceNanos;
+    // With no serving node, the wait lasts one period.
+    boolean isAnyAwaited =
+        availability.servingCount() == 0 && nowNanos - majorityNanos < periodNanos;
+    for (Map.Entry<String, Double> site : availability.progressBySite().entrySet()) {
+      Sample sample =
+          samplesBySite.merge(
+              site.getKey(),
+              new Sample(site.getValue(), nowNanos),
+              (last, next) -> isOnSchedule(last, next, periodNanos, deadlineNanos) ? next : last);
+      isAnyAwaited |= nowNanos - sample.nanos() < periodNanos;
+    }
+    return !isAnyAwaited || nowNanos - deadlineNanos >= 0;
+  }
+
+  /** Returns whether a node would meet the deadline with this much progress in every period. */
+  private static boolean isOnSchedule(
+      Sample last, Sample next, long periodNanos, long deadlineNanos) {
+    double gain = next.progress() - last.progress();
+    long elapsedNanos = Math.max(periodNanos, next.nanos() - last.nanos());
+    return gain > 0
+        && gain * (deadlineNanos - next.nanos()) >= (1 - next.progress()) * elapsedNanos;
   }
 }

@@ -224,7 +224,7 @@ public final class StagingScheduler {
         return submitStep(work, new ZoneStep.Discard(work.zoneId, staging.id()));
       }
       int knownCount = store.awaitPosition(0, Duration.ZERO).join().totalCount();
-      if (!wait.isOver(availability, knownCount, System.nanoTime())) {
+      if (!wait.isOver(availability, knownCount, distributionTimeout, System.nanoTime())) {
         if (wait.isStalled(
             availability, staging.file().sizeBytes(), distributionTimeout, System.nanoTime())) {
           return discardStalledImage(work, staging, availability);

@@ -42,6 +42,7 @@ public final class ImageDirectory {
   // Those of all open snapshots of all replicas.
   private final Set<ZoneImages> openImages = ConcurrentHashMap.newKeySet();
   final Set<ImageFile> suspectFiles = ConcurrentHashMap.newKeySet();
+  private final Map<ImageFile, Double> downloadProgress = new ConcurrentHashMap<>();
   // Guarded by this, like all changes of readers and of the directory.
   private final Map<ImageFile, Long> retentionEndNanos = new HashMap<>();
   // Invariant: no snapshot has named these files since markUnusedFiles.
@@ -133,6 +134,24 @@ public final class ImageDirectory {
     if (hasFile(file)) {
       suspectFiles.add(file);
     }
+  }
+
+  /** Records that a running download has {@code fraction} of {@code file}. */
+  public void recordProgress(ImageFile file, double fraction) {
+    downloadProgress.put(file, fraction);
+  }
+
+  public void clearProgress(ImageFile file) {
+    downloadProgress.remove(file);
+  }
+
+  /** Returns the last fraction of {@link #recordProgress}, or 0. */
+  public double getProgress(ImageFile file) {
+    return downloadProgress.getOrDefault(file, 0.0);
+  }
+
+  boolean isDownloading() {
+    return downloadProgress.values().stream().anyMatch(fraction -> fraction > 0);
   }
 
   public long getTotalBytes() {

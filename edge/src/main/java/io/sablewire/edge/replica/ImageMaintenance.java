@@ -83,7 +83,8 @@ public final class ImageMaintenance {
       long dueNanos =
           scrubDueNanos.computeIfAbsent(
               file, _ -> nowNanos + ThreadLocalRandom.current().nextLong(SCRUB_PERIOD.toNanos()));
-      if (nowNanos - dueNanos > 0) {
+      // A download needs the disk, but defers a scrub by at most one period.
+      if (nowNanos - dueNanos > (images.isDownloading() ? SCRUB_PERIOD.toNanos() : 0)) {
         scrubDueNanos.put(file, nowNanos + SCRUB_PERIOD.toNanos());
         images.suspectFiles.add(file);
       }

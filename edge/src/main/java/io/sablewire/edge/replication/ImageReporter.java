@@ -2,6 +2,7 @@ package io.sablewire.edge.replication;
 
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
+import io.sablewire.core.keys.ImageFile;
 import io.sablewire.core.keys.ImagePointer;
 import io.sablewire.core.keys.KeyValue;
 import io.sablewire.edge.replica.ImageStatus;
@@ -15,6 +16,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.ToDoubleFunction;
 
 /** Encodes a node's {@link ImageStatus} for its reports, within their limits. Immutable. */
 final class ImageReporter {
@@ -26,13 +28,15 @@ final class ImageReporter {
   final ImageStatus status;
   final List<IncompleteDomain> incompleteDomains = new ArrayList<>();
 
+  private final List<ImagePointer> stagedPointers;
   private final MissingImages stagedImages;
   private final MissingImages liveImages;
 
   ImageReporter(ImageStatus status, boolean isRoot) {
     this.status = status;
-    stagedImages = encodeImages(status, false, MAX_STAGED_IMAGES, false);
-    liveImages = encodeImages(status, true, MAX_LIVE_IMAGES, isRoot);
+    stagedPointers = listPointers(status, false);
+    stagedImages = encodeImages(stagedPointers, MAX_STAGED_IMAGES, false);
+    liveImages = encodeImages(listPointers(status, true), MAX_LIVE_IMAGES, isRoot);
     status
         .incompleteDomains()
         .forEach(
@@ -40,20 +44,23 @@ final class ImageReporter {
                 incompleteDomains.add(encodeDomain(StoreCodec.encodeDomain(domain), position)));
   }
 
-  Site addMissingImages(Site site) {
-    return site.toBuilder()
-        .setMissingStagedImages(stagedImages)
-        .setMissingLiveImages(liveImages)
-        .build();
+  Site addMissingImages(Site site, ToDoubleFunction<ImageFile> progress) {
+    MissingImages.Builder staged = stagedImages.toBuilder();
+    for (ImagePointer pointer : stagedPointers.subList(0, staged.getImageIdsCount())) {
+      staged.addProgress((float) progress.applyAsDouble(pointer.file()));
+    }
+    return site.toBuilder().setMissingStagedImages(staged).setMissingLiveImages(liveImages).build();
+  }
+
+  private static List<ImagePointer> listPointers(ImageStatus status, boolean isLive) {
+    return status.missingImages().stream()
+        .filter(pointer -> pointer.isLive() == isLive)
+        .sorted(Comparator.comparingLong(ImagePointer::imageId))
+        .toList();
   }
 
   private static MissingImages encodeImages(
-      ImageStatus status, boolean isLive, int maxCount, boolean includesPointers) {
-    List<ImagePointer> pointers =
-        status.missingImages().stream()
-            .filter(pointer -> pointer.isLive() == isLive)
-            .sorted(Comparator.comparingLong(ImagePointer::imageId))
-            .toList();
+      List<ImagePointer> pointers, int maxCount, boolean includesPointers) {
     List<ImagePointer> listed = pointers.subList(0, Math.min(maxCount, pointers.size()));
     MissingImages.Builder images =
         MissingImages.newBuilder()

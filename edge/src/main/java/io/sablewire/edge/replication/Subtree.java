@@ -340,7 +340,9 @@ public final class Subtree {
   synchronized Collection<Site> listSites() {
     Map<String, Site> sites = new LinkedHashMap<>();
     Site localSite = status.createSite(hasFreeSlot());
-    sites.put(status.name, getImageReporter().addMissingImages(localSite));
+    sites.put(
+        status.name,
+        getImageReporter().addMissingImages(localSite, status.store.getImages()::getProgress));
     for (Child child : children.values()) {
       child.sites.forEach(site -> sites.putIfAbsent(site.getName(), site));
     }

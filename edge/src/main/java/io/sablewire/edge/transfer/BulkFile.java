@@ -14,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -84,6 +85,11 @@ final class BulkFile implements DownloadTarget {
 
   /** Returns a stream that writes from offset 0. */
   OutputStream openStream() {
+    return openStream(_ -> {});
+  }
+
+  /** {@code lengthListener} receives the stream's length after each write. */
+  OutputStream openStream(LongConsumer lengthListener) {
     return new OutputStream() {
       private long position;
 
@@ -96,6 +102,7 @@ final class BulkFile implements DownloadTarget {
       public void write(byte[] bytes, int offset, int length) throws IOException {
         writeBytes(position, ByteBuffer.wrap(bytes, offset, length));
         position += length;
+        lengthListener.accept(position);
       }
     };
   }

@@ -32,8 +32,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Serves slices of complete files, and of those that this node is downloading. One thread of low
- * priority serves all peers, under one rate limit.
+ * Serves slices of complete files, and of those that this node is downloading. One thread serves
+ * all peers, under one rate limit.
  */
 final class ChunkServer {
   private static final Logger LOG = LoggerFactory.getLogger(ChunkServer.class);
@@ -102,7 +102,7 @@ final class ChunkServer {
    * take its wait for the others' chunks for congestion, and stay small.
    */
   void runSender() throws InterruptedException {
-    ThreadPriority.lowerCurrentThread();
+    ThreadPriority.makeCurrentThreadBatch();
     long minServedBytes = 0;
     while (!Thread.interrupted()) {
       wakeups.drainPermits();

@@ -4,6 +4,7 @@ import io.sablewire.core.keys.ImageFile;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.function.BooleanSupplier;
+import java.util.function.DoubleConsumer;
 import java.util.function.IntConsumer;
 
 /**
@@ -24,13 +25,21 @@ record FileExchange(
    * Completes {@code file} at {@code path}. After a {@link Download.NoSourceException} or an
    * interrupt, a later call resumes. Any other failure deletes the path, to free the disk.
    */
-  void downloadFile(ImageFile file, Path path, BooleanSupplier isCancelled, Installer installer)
+  void downloadFile(
+      ImageFile file,
+      Path path,
+      BooleanSupplier isCancelled,
+      DoubleConsumer progressListener,
+      Installer installer)
       throws IOException, InterruptedException {
     try (BulkFile output = workDirectory.openFile(path)) {
       PartialFile partial = new PartialFile(file, output);
       workDirectory.reserve.checkSpace(partial.estimateMissingBytes());
       try (var _ = server.offerFile(partial)) {
-        new Download(partial, topology, channels, receivedBytesListener).fetchPieces(isCancelled);
+        IntConsumer listener =
+            receivedBytesListener.andThen(
+                _ -> progressListener.accept(partial.getVerifiedFraction()));
+        new Download(partial, topology, channels, listener).fetchPieces(isCancelled);
         installer.installFile(output);
       }
     } catch (IOException e) {

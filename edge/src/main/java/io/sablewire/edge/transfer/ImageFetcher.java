@@ -126,7 +126,8 @@ final class ImageFetcher {
   }
 
   private void runTask(ImagePointer pointer) {
-    ThreadPriority.lowerCurrentThread();
+    // An import waits for this download, or a pin does. Digests and compaction yield to it.
+    ThreadPriority.makeCurrentThreadBatch();
     ImageFile file = pointer.file();
     BooleanSupplier isCancelled = () -> !neededFiles.contains(file);
     Stopwatch stopwatch = Stopwatch.createStarted();
@@ -151,6 +152,8 @@ final class ImageFetcher {
       }
     } catch (InterruptedException e) {
       LOG.debug("Stopped fetching the image hash={}", file.hash());
+    } finally {
+      images.clearProgress(file);
     }
   }
 
@@ -167,6 +170,7 @@ final class ImageFetcher {
         file,
         path,
         isCancelled,
+        fraction -> images.recordProgress(file, fraction),
         output -> {
           output.syncFile();
           images.installFile(path, file);

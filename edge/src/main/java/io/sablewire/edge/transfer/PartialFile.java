@@ -80,6 +80,10 @@ final class PartialFile {
     return verifiedCount == chunkCount;
   }
 
+  double getVerifiedFraction() {
+    return (double) verifiedCount / chunkCount;
+  }
+
   long estimateMissingBytes() {
     return Math.min(file.sizeBytes(), ImageManifest.getChunkOffset(chunkCount - verifiedCount));
   }

@@ -14,6 +14,7 @@ import io.sablewire.store.proto.TransferGrpc;
 import io.sablewire.store.proto.TransferRpc.PatchReply;
 import io.sablewire.store.proto.TransferRpc.PatchRequest;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.function.BooleanSupplier;
@@ -49,7 +50,7 @@ record PatchFetcher(ImageDirectory images, PatchCatalog catalog, FileExchange ex
     }
     try {
       ImageFile patch = FileIds.decode(reply.getPatch());
-      applyPatch(base, patch, fetchPatch(patch, isCancelled), target);
+      applyPatch(base, patch, fetchPatch(patch, target, isCancelled), target);
       return true;
     } catch (IOException | RuntimeException e) {
       // The patch comes from a peer, so decoding it may fail in any way.
@@ -90,11 +91,16 @@ record PatchFetcher(ImageDirectory images, PatchCatalog catalog, FileExchange ex
     }
   }
 
-  private Path fetchPatch(ImageFile patch, BooleanSupplier isCancelled)
+  private Path fetchPatch(ImageFile patch, ImageFile target, BooleanSupplier isCancelled)
       throws IOException, InterruptedException {
     Path path = exchange.workDirectory().createTemporaryPath();
     try {
-      exchange.downloadFile(patch, path, isCancelled, _ -> catalog.addPatchFile(patch, path));
+      exchange.downloadFile(
+          patch,
+          path,
+          isCancelled,
+          fraction -> images.recordProgress(target, fraction / 2),
+          _ -> catalog.addPatchFile(patch, path));
       return path;
     } catch (IOException e) {
       WorkDirectory.deleteFile(path);
@@ -113,7 +119,11 @@ record PatchFetcher(ImageDirectory images, PatchCatalog catalog, FileExchange ex
     try (ImageReader baseReader = new ImageReader(basePath, base);
         ImageReader patchReader = new ImageReader(patchPath, patch);
         BulkFile output = exchange.workDirectory().openFile(path)) {
-      ImageFile result = ImagePatch.applyPatch(baseReader, patchReader, output.openStream());
+      // The patch's download was the first half of the progress.
+      OutputStream stream =
+          output.openStream(
+              length -> images.recordProgress(target, 0.5 + 0.5 * length / target.sizeBytes()));
+      ImageFile result = ImagePatch.applyPatch(baseReader, patchReader, stream);
       if (!result.equals(target)) {
         throw new IOException("The patched image has hash=" + result.hash());
       }

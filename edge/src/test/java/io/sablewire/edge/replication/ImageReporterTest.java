@@ -53,10 +53,11 @@ final class ImageReporterTest {
     Site empty = Site.getDefaultInstance();
 
     Site root =
-        new ImageReporter(new ImageStatus(pointers, Map.of()), true).addMissingImages(empty);
+        new ImageReporter(new ImageStatus(pointers, Map.of()), true)
+            .addMissingImages(empty, _ -> 0.25);
     Site relay =
         new ImageReporter(new ImageStatus(pointers.reversed(), Map.of()), false)
-            .addMissingImages(empty);
+            .addMissingImages(empty, _ -> 0.25);
 
     MissingImages live = root.getMissingLiveImages();
     assertThat(live.getIsTruncated()).isTrue();

@@ -1,0 +1,66 @@
+package io.sablewire.builder.staging;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sablewire.store.ImageAvailability;
+import java.time.Duration;
+import java.util.Map;
+import java.util.function.DoubleUnaryOperator;
+import org.junit.jupiter.api.Test;
+
+/** Nine sites get an image at the same time, and the tenth is slower. */
+final class DistributionWaitTest {
+  private static final int SITE_COUNT = 10;
+  private static final Duration TIMEOUT = Duration.ofMinutes(2);
+
+  @Test
+  void waitsForASiteThatIsSixTimesSlower() {
+    assertThat(computeCommitSeconds(20, seconds -> seconds / 120)).isEqualTo(120);
+  }
+
+  @Test
+  void waitsForASiteThatStartsLateAndPausesRepeatedly() {
+    assertThat(computeCommitSeconds(20, seconds -> Math.max(0, Math.floor(seconds / 8) - 2) / 4))
+        .isEqualTo(48);
+  }
+
+  @Test
+  void waitsOnePeriodForASiteThatHasStalled() {
+    assertThat(computeCommitSeconds(20, _ -> 0.9)).isEqualTo(30);
+    assertThat(computeCommitSeconds(20, seconds -> Math.min(seconds, 40) / 50))
+        .isBetween(49.0, 50.0);
+    assertThat(computeCommitSeconds(0.5, _ -> 0)).isEqualTo(2.5);
+  }
+
+  @Test
+  void waitsOnePeriodForASiteThatWouldMissTheDeadline() {
+    assertThat(computeCommitSeconds(20, seconds -> seconds / 800)).isEqualTo(30);
+    assertThat(computeCommitSeconds(0.5, seconds -> seconds / 60)).isEqualTo(2.5);
+  }
+
+  @Test
+  void waitsOnePeriodForASiteWhoseDownloadRestartsRepeatedly() {
+    assertThat(computeCommitSeconds(20, seconds -> seconds % 5 / 10)).isBetween(30.0, 35.0);
+  }
+
+  @Test
+  void endsAtTheTimeoutForASiteThatKeepsSlowingDown() {
+    assertThat(computeCommitSeconds(20, seconds -> 1 - Math.exp(-seconds / 5)))
+        .isLessThanOrEqualTo(140);
+  }
+
+  /** {@code progress} maps the seconds since the announcement to the last site's progress. */
+  private static double computeCommitSeconds(double majoritySeconds, DoubleUnaryOperator progress) {
+    DistributionWait wait = new DistributionWait(1, 1, 0);
+    for (double seconds = 0; ; seconds += 0.25) {
+      double fraction = progress.applyAsDouble(seconds);
+      Map<String, Double> incomplete = fraction < 1 ? Map.of("slow", fraction) : Map.of();
+      int completeCount = seconds < majoritySeconds ? 1 : SITE_COUNT - incomplete.size();
+      ImageAvailability availability =
+          new ImageAvailability(SITE_COUNT, completeCount, incomplete, false);
+      if (wait.isOver(availability, SITE_COUNT, TIMEOUT, (long) (seconds * 1e9))) {
+        return seconds;
+      }
+    }
+  }
+}
