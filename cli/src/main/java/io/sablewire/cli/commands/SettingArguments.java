@@ -51,7 +51,7 @@ final class SettingArguments {
               .getOrDefault(Ascii.toLowerCase(text), text);
       case NAME_LIST -> Splitter.on(',').trimResults().splitToList(text);
       case ADDRESS_LIST -> Splitter.on(',').trimResults().omitEmptyStrings().splitToList(text);
-      case NAME, TEXT, KEY_SET -> text;
+      case NAME, TEXT, KEY_SET, ARRAY -> text;
     };
   }
 }

@@ -56,6 +56,7 @@ public final class Compiler {
     return new ZoneMetadata(
             traits,
             query.flattenCnames(),
+            query.isExpired(),
             query.minTtl(),
             apex.negativeTtl(),
             keys == null ? ZoneMetadata.UNSIGNED : ApexKeys.computeFingerprint(keys),

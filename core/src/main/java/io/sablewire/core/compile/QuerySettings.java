@@ -1,13 +1,15 @@
 package io.sablewire.core.compile;
 
+import io.sablewire.core.model.SecondarySettings;
 import io.sablewire.core.model.Setting;
 import io.sablewire.core.model.ZoneSettings;
 
 /** The settings that edge nodes apply at query time. */
-public record QuerySettings(int minTtl, boolean flattenCnames) {
+public record QuerySettings(int minTtl, boolean flattenCnames, boolean isExpired) {
   public static QuerySettings from(ZoneSettings settings) {
     return new QuerySettings(
         settings.getValue(Setting.MIN_TTL, Setting.Input.QUERY).intValue(),
-        settings.getValue(Setting.FLATTEN_CNAMES, Setting.Input.QUERY).booleanValue());
+        settings.getValue(Setting.FLATTEN_CNAMES, Setting.Input.QUERY).booleanValue(),
+        SecondarySettings.isExpired(settings));
   }
 }

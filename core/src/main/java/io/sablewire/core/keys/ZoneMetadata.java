@@ -8,6 +8,7 @@ import java.nio.ByteBuffer;
  * The value of a zone metadata key: a flag byte, {@code minTtl}, {@code negativeTtl}, {@code
  * keyFingerprint} if the zone is signed, then {@code soaRdata}.
  *
+ * @param isExpired whether the zone is a secondary without current data
  * @param negativeTtl the TTL of the SOA in a negative answer (RFC 2308 section 3)
  * @param keyFingerprint identifies the signing keys in the apex key, or is {@link #UNSIGNED}
  * @param soaRdata the apex SOA with serial 0, so that a negative answer need not read the apex
@@ -15,6 +16,7 @@ import java.nio.ByteBuffer;
 public record ZoneMetadata(
     ZoneTraits traits,
     boolean flattenCnames,
+    boolean isExpired,
     int minTtl,
     int negativeTtl,
     long keyFingerprint,
@@ -27,6 +29,7 @@ public record ZoneMetadata(
   private static final int DNAME = 4;
   private static final int FLATTEN = 8;
   private static final int SIGNED = 16;
+  private static final int EXPIRED = 32;
 
   public boolean isSigned() {
     return keyFingerprint != UNSIGNED;
@@ -38,6 +41,7 @@ public record ZoneMetadata(
             | (traits.hasDelegation() ? DELEGATION : 0)
             | (traits.hasDname() ? DNAME : 0)
             | (flattenCnames ? FLATTEN : 0)
+            | (isExpired ? EXPIRED : 0)
             | (isSigned() ? SIGNED : 0);
     ByteBuffer buffer =
         ByteBuffer.allocate(HEADER_BYTES + (isSigned() ? Long.BYTES : 0) + soaRdata.length())
@@ -58,6 +62,7 @@ public record ZoneMetadata(
     return new ZoneMetadata(
         traits,
         (flags & FLATTEN) != 0,
+        (flags & EXPIRED) != 0,
         buffer.getInt(),
         buffer.getInt(),
         (flags & SIGNED) != 0 ? buffer.getLong() : UNSIGNED,

@@ -32,7 +32,13 @@ public enum Setting {
   /** The client's intent. A write that changes it also changes {@link #DNSSEC_KEYS}. */
   DNSSEC(Input.NONE, Format.BOOLEAN, "false"),
   /** Holds a {@code KeySet}. Clients can neither read nor write it. */
-  DNSSEC_KEYS(Input.APEX, Format.KEY_SET, "null");
+  DNSSEC_KEYS(Input.APEX, Format.KEY_SET, "null"),
+  /** The primaries of a secondary zone, with their encrypted keys. Hidden, as are the next two. */
+  TRANSFER_PRIMARIES(Input.NONE, Format.ARRAY, "[]"),
+  /** Present once a transfer has replaced the records. */
+  TRANSFER_LOADED(Input.NONE, Format.BOOLEAN, "false"),
+  /** Queries get SERVFAIL: the zone has expired, or is new and awaits its first transfer. */
+  TRANSFER_EXPIRED(Input.QUERY, Format.BOOLEAN, "false");
 
   public static final int MAX_NAMESERVERS = 32;
   public static final int MAX_ADDRESSES = 16;
@@ -51,6 +57,7 @@ public enum Setting {
     SERIAL("an integer from 0 to " + Serials.MAX_SERIAL),
     BOOLEAN("true or false"),
     KEY_SET("an object"),
+    ARRAY("an array"),
     NAME("a DNS name"),
     NAME_LIST("an array of 1 to " + MAX_NAMESERVERS + " DNS names"),
     ADDRESS_LIST("an array of at most " + MAX_ADDRESSES + " strings HOST:PORT"),
@@ -86,7 +93,10 @@ public enum Setting {
   }
 
   public boolean isPublic() {
-    return this != DNSSEC_KEYS;
+    return switch (this) {
+      case DNSSEC_KEYS, TRANSFER_PRIMARIES, TRANSFER_LOADED, TRANSFER_EXPIRED -> false;
+      default -> true;
+    };
   }
 
   public Input getInput() {
@@ -113,6 +123,7 @@ public enum Setting {
                   && value.longValue() == Serials.wrapNumber(value.longValue());
           case BOOLEAN -> value.isBoolean();
           case KEY_SET -> value.isObject();
+          case ARRAY -> value.isArray();
           case NAME -> value.isTextual();
           case NAME_LIST ->
               value.isArray()
@@ -135,7 +146,7 @@ public enum Setting {
               .formatted(this, Ascii.truncate(value.toString(), 100, "..."), format.description));
     }
     return switch (format) {
-      case SECONDS, SERIAL, BOOLEAN, KEY_SET, ADDRESS_LIST, TEXT -> value;
+      case SECONDS, SERIAL, BOOLEAN, KEY_SET, ARRAY, ADDRESS_LIST, TEXT -> value;
       case NAME -> normalizeName(value);
       case NAME_LIST ->
           JsonNodeFactory.instance

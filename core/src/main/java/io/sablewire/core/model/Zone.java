@@ -3,7 +3,8 @@ package io.sablewire.core.model;
 /**
  * A zone that is not deleted. Its records are the rows of {@code generation}.
  *
- * @param serial its SOA serial, which changes to other zones of the domain do not move
+ * @param serial its SOA serial, which changes to other zones of the domain do not move. A secondary
+ *     zone has its primary's, whatever number a write or a restore has computed.
  */
 public record Zone(
     long id,
@@ -13,7 +14,10 @@ public record Zone(
     long generation,
     long serial) {
   public Zone {
-    serial = Serials.wrapNumber(serial);
+    serial =
+        SecondarySettings.isTransferred(settings)
+            ? settings.getValue(Setting.SOA_SERIAL, Setting.Input.NONE).longValue()
+            : Serials.wrapNumber(serial);
   }
 
   public Zone withState(ZoneStatus newStatus, ZoneSettings newSettings) {

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The settings stored for a zone, which may include names that this program does not know. */
@@ -23,6 +24,12 @@ public final class ZoneSettings {
   private static final Pattern EMAIL_ADDRESS = Pattern.compile("([^@\\\\]+)@([^@]+)");
   private static final Map<Setting, JsonNode> DEFAULT_VALUES =
       Maps.toMap(List.of(Setting.values()), setting -> readJson(setting.getDefaultJson()));
+  private static final List<String> HIDDEN_NAMES =
+      Stream.of(Setting.values())
+          .filter(setting -> !setting.isPublic())
+          .map(Setting::toString)
+          .toList();
+
   public static final ZoneSettings DEFAULTS = new ZoneSettings(MAPPER.createObjectNode());
 
   private final ObjectNode stored;
@@ -105,12 +112,16 @@ public final class ZoneSettings {
         : setting.normalize(value);
   }
 
+  boolean hasValue(Setting setting) {
+    return !stored.isEmpty() && stored.hasNonNull(setting.toString());
+  }
+
   /** Returns every public setting, defaults included, and any stored unknown one. */
   public ObjectNode toEffectiveJson() {
     ObjectNode effective = MAPPER.createObjectNode();
     DEFAULT_VALUES.forEach((setting, value) -> effective.set(setting.toString(), value.deepCopy()));
     effective.setAll(stored.deepCopy().removeNulls());
-    return effective.without(Setting.DNSSEC_KEYS.toString());
+    return effective.without(HIDDEN_NAMES);
   }
 
   @Override

@@ -281,7 +281,7 @@ final class HistoryGenerator {
         name,
         switch (setting.getFormat()) {
           case SECONDS, SERIAL -> number * 200;
-          case ADDRESS_LIST -> List.of("n" + number + ".example:53");
+          case ADDRESS_LIST, ARRAY -> List.of("n" + number + ".example:53");
           case BOOLEAN -> number != 0;
           case KEY_SET -> KeyOracle.createSetting(number);
           case NAME, TEXT -> "n" + number + ".example.";

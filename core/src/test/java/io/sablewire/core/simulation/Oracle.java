@@ -78,7 +78,8 @@ final class Oracle {
     keys.put(encodeKey(zone, 1), encodeRRsets(apex.values()));
 
     ByteArrayDataOutput metadata = ByteStreams.newDataOutput();
-    metadata.writeByte(flags | (keySet == null ? 0 : 16));
+    metadata.writeByte(
+        flags | (keySet == null ? 0 : 16) | (getSetting(zone, "transfer_expired", false) ? 32 : 0));
     metadata.writeInt(getSetting(zone, "min_ttl", 0));
     metadata.writeInt(Math.min(soaTtl, minimum));
     metadata.write(fingerprint);

@@ -45,7 +45,14 @@ class RandomHistoryTest {
     return ScopeMinimalityTest.listRules().stream()
         .filter(
             rule ->
-                !Set.of("edit_records", "description", "soa_serial", "notify_targets", "dnssec")
+                !Set.of(
+                        "edit_records",
+                        "description",
+                        "soa_serial",
+                        "notify_targets",
+                        "dnssec",
+                        "transfer_primaries",
+                        "transfer_loaded")
                     .contains(rule));
   }
 

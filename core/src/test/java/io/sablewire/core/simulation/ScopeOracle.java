@@ -67,8 +67,14 @@ final class ScopeOracle {
 
   private static ScopeKind getDocumentedKind(String settingName) {
     return switch (settingName) {
-      case "description", "soa_serial", "notify_targets", "dnssec" -> ScopeKind.NAMES;
-      case "min_ttl", "flatten_cnames" -> ScopeKind.NAMES_AND_METADATA;
+      case "description",
+          "soa_serial",
+          "notify_targets",
+          "dnssec",
+          "transfer_primaries",
+          "transfer_loaded" ->
+          ScopeKind.NAMES;
+      case "min_ttl", "flatten_cnames", "transfer_expired" -> ScopeKind.NAMES_AND_METADATA;
       case HistoryGenerator.UNKNOWN_SETTING -> ScopeKind.FULL;
       default -> ScopeKind.APEX_AND_METADATA;
     };

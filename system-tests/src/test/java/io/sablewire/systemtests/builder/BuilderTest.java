@@ -94,7 +94,7 @@ class BuilderTest {
       Object value =
           switch (setting.getFormat()) {
             case SECONDS, SERIAL -> 77;
-            case ADDRESS_LIST -> List.of();
+            case ADDRESS_LIST, ARRAY -> List.of();
             case BOOLEAN -> true;
             case NAME, TEXT, KEY_SET -> "changed.example.";
             case NAME_LIST -> List.of("changed.example.");
