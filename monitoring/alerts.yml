@@ -116,6 +116,13 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "More than 1% of DNS responses are SERVFAIL"
+      - alert: SablewireDnsLimited
+        expr: >-
+          rate(sablewire_dns_limited_responses_total[5m]) > 100
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The {{ $labels.limit }} limit of {{ $labels.instance }} refuses over 100 UDP answers a second"
       - alert: SablewireCertificateExpiring
         expr: >-
           sablewire_tls_expiry_timestamp_seconds - time() < 30 * 86400

@@ -308,6 +308,22 @@ tests:
       - expr: count(ALERTS{alertname="SablewireDnsFailures", alertstate="firing"})
         eval_time: 25m
         exp_samples: []
+  - name: DnsLimited fires
+    interval: 1m
+    input_series:
+      - {series: 'sablewire_dns_limited_responses_total{limit="rate"}', values: 0+7000x30}
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="SablewireDnsLimited", alertstate="firing"})
+        eval_time: 25m
+        exp_samples: [{value: 1}]
+  - name: DnsLimited is inactive
+    interval: 1m
+    input_series:
+      - {series: 'sablewire_dns_limited_responses_total{limit="rate"}', values: 0+5000x30}
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="SablewireDnsLimited", alertstate="firing"})
+        eval_time: 25m
+        exp_samples: []
   - name: CertificateExpiring fires
     interval: 1m
     input_series:

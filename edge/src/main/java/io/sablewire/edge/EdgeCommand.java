@@ -1,5 +1,6 @@
 package io.sablewire.edge;
 
+import com.google.common.base.Ticker;
 import io.grpc.BindableService;
 import io.grpc.Server;
 import io.sablewire.edge.dns.DnsResponder;
@@ -38,6 +39,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -85,7 +87,14 @@ public final class EdgeCommand implements Callable<Integer> {
                 || !store.getImageStatus().incompleteDomains().containsValue(ImageStatus.NO_PIN));
     new DomainRoutes(store).registerRoutes(node);
     DnsResponder responder =
-        new DnsResponder(store, nodeOptions.readDnssecCipher(), node.getMetrics());
+        new DnsResponder(
+            store,
+            nodeOptions.getName(),
+            nodeOptions.readDnssecCipher(),
+            options.createRateLimiter(),
+            InstantSource.system(),
+            Ticker.systemTicker(),
+            node.getMetrics());
     startDnsServer(node, responder);
 
     EdgeMetrics metrics = new EdgeMetrics(node.getMetrics());

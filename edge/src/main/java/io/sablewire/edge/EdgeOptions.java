@@ -1,8 +1,11 @@
 package io.sablewire.edge;
 
+import com.google.common.base.Ticker;
 import com.google.common.net.HostAndPort;
 import com.google.common.net.InetAddresses;
+import io.sablewire.edge.dns.ResponseRateLimiter;
 import io.sablewire.runtime.AddressConverter;
+import io.sablewire.runtime.IpNetwork;
 import io.sablewire.runtime.UsageException;
 import io.sablewire.runtime.dns.DnsServerLimits;
 import java.nio.file.Path;
@@ -124,6 +127,21 @@ final class EdgeOptions {
       description = "Threads that answer DNS queries. Default: ${DEFAULT-VALUE}.")
   int dnsThreadCount = DnsServerLimits.createDefault().threadCount();
 
+  @Option(
+      names = "--rate-limit-kilobytes-per-second",
+      paramLabel = "KIB",
+      description =
+          "UDP response bytes, beyond three times each query's size, that one /24 or /56 gets without cookies. Default: ${DEFAULT-VALUE}.")
+  int rateLimitKilobytesPerSecond = 128;
+
+  @Option(
+      names = "--rate-limit-exempt",
+      split = ",",
+      paramLabel = "CIDR",
+      description =
+          "Networks without a response rate limit, or 'none'. Default: 127.0.0.0/8,::1/128.")
+  List<String> rateLimitExemptNetworks = List.of("127.0.0.0/8", "::1/128");
+
   /** Throws a {@link UsageException} for flags that are inconsistent or out of range. */
   void validate(boolean isRoot) {
     if (isRoot != parents.isEmpty()) {
@@ -145,11 +163,26 @@ final class EdgeOptions {
     checkMinimum("--digest-interval-seconds", digestIntervalSeconds, 1);
     checkMinimum("--append-interval-millis", appendIntervalMillis, 0);
     checkMinimum("--dns-threads", dnsThreadCount, 1);
+    checkMinimum("--rate-limit-kilobytes-per-second", rateLimitKilobytesPerSecond, 1);
   }
 
   private static void checkMinimum(String flag, long value, long minimum) {
     if (value < minimum) {
       throw new UsageException("%s=%d must be at least %d", flag, value, minimum);
+    }
+  }
+
+  ResponseRateLimiter createRateLimiter() {
+    try {
+      return new ResponseRateLimiter(
+          (long) rateLimitKilobytesPerSecond << 10,
+          rateLimitExemptNetworks.stream()
+              .filter(network -> !network.strip().equalsIgnoreCase("none"))
+              .map(IpNetwork::parse)
+              .toList(),
+          Ticker.systemTicker());
+    } catch (IllegalArgumentException e) {
+      throw new UsageException("Invalid --rate-limit-exempt: %s", String.valueOf(e.getMessage()));
     }
   }
 

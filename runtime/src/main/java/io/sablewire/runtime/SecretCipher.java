@@ -125,10 +125,17 @@ public final class SecretCipher {
 
   /** Returns the key file of {@link #deriveDnssecCipher}: a hash of each key, in the same order. */
   public String formatDnssecKeyFile() {
-    return keysById.values().stream()
-        .map(key -> "dnssec:" + HEX.formatHex(key.getEncoded()))
-        .map(input -> Hashing.sha256().hashString(input, UTF_8) + "\n")
+    return deriveSecrets("dnssec").stream()
+        .map(secret -> HEX.formatHex(secret) + "\n")
         .collect(Collectors.joining());
+  }
+
+  /** Returns, for each key in order, the SHA-256 hash of the text {@code purpose:KEY}. */
+  public List<byte[]> deriveSecrets(String purpose) {
+    return keysById.values().stream()
+        .map(key -> purpose + ":" + HEX.formatHex(key.getEncoded()))
+        .map(input -> Hashing.sha256().hashString(input, UTF_8).asBytes())
+        .toList();
   }
 
   /** Returns, for each key, the first 16 digits of the SHA-256 hash of its lower-case line. */

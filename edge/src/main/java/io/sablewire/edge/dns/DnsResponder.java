@@ -2,8 +2,8 @@ package io.sablewire.edge.dns;
 
 import static io.sablewire.runtime.Counters.registerCounter;
 
+import com.google.common.base.Ticker;
 import com.google.common.util.concurrent.RateLimiter;
-import io.prometheus.metrics.core.datapoints.CounterDataPoint;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.sablewire.runtime.SecretCipher;
@@ -11,9 +11,7 @@ import io.sablewire.runtime.dns.DnsExchange;
 import io.sablewire.runtime.dns.DnsHandler;
 import io.sablewire.runtime.dns.ReadScheduler;
 import java.time.InstantSource;
-import java.util.Map;
 import java.util.concurrent.ArrayBlockingQueue;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -28,8 +26,6 @@ import org.xbill.DNS.Type;
 /** Answers each query authoritatively from one store snapshot. It never recurses. Thread-safe. */
 public final class DnsResponder implements DnsHandler {
   private static final Logger LOG = LoggerFactory.getLogger(DnsResponder.class);
-  private static final ThreadLocal<ResponseEncoder> ENCODER =
-      ThreadLocal.withInitial(ResponseEncoder::new);
 
   private static final int SLOW_QUERY_THREAD_COUNT = 2;
   private static final int MAX_SLOW_QUERY_COUNT = 16_384;
@@ -44,33 +40,34 @@ public final class DnsResponder implements DnsHandler {
           TimeUnit.SECONDS,
           new ArrayBlockingQueue<>(MAX_SLOW_QUERY_COUNT),
           Thread.ofPlatform().name("dns-slow-", 1).daemon().factory());
-  private final Counter responses;
+  private final ResponseSender sender;
   private final Counter discardedQueries;
-  private final Map<Integer, CounterDataPoint> responseCounters = new ConcurrentHashMap<>();
   private final AtomicLong udpCpuNanos = new AtomicLong();
   private final RateLimiter logLimiter = RateLimiter.create(1);
   private volatile boolean isPriorityAllowed = true;
 
-  /** {@code cipher} decrypts the keys of signed zones. */
-  public DnsResponder(DnsStore store, SecretCipher cipher, PrometheusRegistry metrics) {
-    this(store, cipher, InstantSource.system(), metrics);
-  }
-
-  DnsResponder(
-      DnsStore store, SecretCipher cipher, InstantSource clock, PrometheusRegistry metrics) {
+  /** {@code cipher} decrypts the keys of signed zones, and yields the secrets of DNS cookies. */
+  public DnsResponder(
+      DnsStore store,
+      String nodeName,
+      SecretCipher cipher,
+      ResponseRateLimiter rateLimiter,
+      InstantSource clock,
+      Ticker ticker,
+      PrometheusRegistry metrics) {
     this.store = store;
-    signer = new ResponseSigner(new RRsetSigner(cipher, clock, metrics));
+    sender =
+        new ResponseSender(
+            nodeName,
+            new ServerCookies(cipher.deriveSecrets("dns-cookie"), clock),
+            rateLimiter,
+            metrics);
+    signer = new ResponseSigner(new RRsetSigner(cipher, clock, ticker, metrics));
     // Threads that a UDP thread starts would inherit its priority and affinity.
     slowQueries.prestartAllCoreThreads();
-    responses =
-        registerCounter(
-            metrics, "sablewire_dns_responses_total", "DNS responses by response code", "rcode");
     discardedQueries =
         registerCounter(
             metrics, "sablewire_dns_discarded_queries_total", "UDP queries dropped under overload");
-    // A rate misses the first increase of a series that did not exist before it.
-    responses.initLabelValues(Rcode.string(Rcode.NOERROR));
-    responses.initLabelValues(Rcode.string(Rcode.SERVFAIL));
   }
 
   @Override
@@ -109,7 +106,7 @@ public final class DnsResponder implements DnsHandler {
     } catch (RejectedExecutionException e) {
       // A resolver repeats a lost datagram, but may cache SERVFAIL.
       if (exchange.isTcp()) {
-        sendResponse(query, Response.createError(Rcode.SERVFAIL), exchange);
+        sender.sendResponse(query, Response.createError(Rcode.SERVFAIL), exchange);
       }
       exchange.complete();
     }
@@ -125,23 +122,16 @@ public final class DnsResponder implements DnsHandler {
 
   private void sendAnswer(Query query, DnsExchange exchange, boolean mayBlock) {
     try {
-      sendResponse(query, answerQuery(query, mayBlock), exchange);
+      sender.sendResponse(query, answerQuery(query, exchange, mayBlock), exchange);
+    } catch (SigningLimitException e) {
+      sender.sendSigningLimited(query, exchange);
     } catch (SlowReadException e) {
       throw e;
     } catch (RuntimeException e) {
       logFailure("Cannot answer a DNS query; replying with SERVFAIL", e);
-      sendResponse(query, Response.createError(Rcode.SERVFAIL), exchange);
+      sender.sendResponse(query, Response.createError(Rcode.SERVFAIL), exchange);
     }
     exchange.complete();
-  }
-
-  private void sendResponse(Query query, Response response, DnsExchange exchange) {
-    ResponseEncoder encoder = ENCODER.get();
-    int length = encoder.encodeResponse(query, response, exchange.isTcp());
-    responseCounters
-        .computeIfAbsent(response.rcode, rcode -> responses.labelValues(Rcode.string(rcode)))
-        .inc();
-    exchange.sendMessage(encoder.getBuffer(), length);
   }
 
   private void logFailure(String message, RuntimeException failure) {
@@ -150,7 +140,7 @@ public final class DnsResponder implements DnsHandler {
     }
   }
 
-  private Response answerQuery(Query query, boolean mayBlock) {
+  private Response answerQuery(Query query, DnsExchange exchange, boolean mayBlock) {
     if (!store.canAnswer()) {
       return Response.createError(Rcode.SERVFAIL);
     }
@@ -160,9 +150,20 @@ public final class DnsResponder implements DnsHandler {
     if (query.getOpcode() != Opcode.QUERY) {
       return Response.createError(Rcode.NOTIMP);
     }
+    byte[] cookie = query.getCookie();
+    if (!query.isWellFormed() || (cookie != null && !ServerCookies.isWellFormed(cookie))) {
+      return Response.createError(Rcode.FORMERR);
+    }
     Query.Question question = query.question();
     if (question == null) {
-      return Response.createError(Rcode.FORMERR);
+      if (cookie == null) {
+        return Response.createError(Rcode.FORMERR);
+      }
+      // A query for a server cookie (RFC 7873 section 5.4).
+      boolean isAccepted =
+          cookie.length == ServerCookies.CLIENT_COOKIE_BYTES
+              || sender.hasValidCookie(query, exchange);
+      return Response.createError(isAccepted ? Rcode.NOERROR : Rcode.BADCOOKIE);
     }
     int rcode =
         switch (question.type()) {
@@ -180,7 +181,8 @@ public final class DnsResponder implements DnsHandler {
           snapshot,
           question,
           query.requestsDnssec()
-              ? (response, zone) -> signer.signResponse(query, response, zone, mayBlock)
+              ? (response, zone) ->
+                  signer.signResponse(query, response, zone, mayBlock, exchange.isOverloaded())
               : null);
     }
   }

@@ -3,6 +3,7 @@ package io.sablewire.edge.dns;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
+import org.xbill.DNS.EDNSOption;
 import org.xbill.DNS.ExtendedFlags;
 import org.xbill.DNS.Type;
 
@@ -13,7 +14,13 @@ import org.xbill.DNS.Type;
  * @param question null if the message is malformed or does not have exactly one question
  * @param edns null if no OPT record was found
  */
-record Query(int id, int flags, @Nullable Question question, @Nullable Edns edns) {
+record Query(
+    int id,
+    int flags,
+    int byteCount,
+    boolean isWellFormed,
+    @Nullable Question question,
+    @Nullable Edns edns) {
   static final int HEADER_BYTES = 12;
   static final int MAX_NAME_BYTES = 255;
   static final int RESPONSE_FLAG = 0x8000;
@@ -28,7 +35,10 @@ record Query(int id, int flags, @Nullable Question question, @Nullable Edns edns
   @SuppressWarnings("ArrayRecordComponent") // Never compared or modified.
   record Question(byte[] name, int type, int queryClass) {}
 
-  record Edns(int payloadBytes, int version, int flags) {}
+  /** {@code cookie} is the value of the first COOKIE option. */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared or modified.
+  record Edns(
+      int payloadBytes, int version, int flags, boolean requestsNsid, byte @Nullable [] cookie) {}
 
   /** Returns null if {@code message} must get no reply: it lacks a header or is a response. */
   static @Nullable Query decode(byte[] message) {
@@ -49,6 +59,10 @@ record Query(int id, int flags, @Nullable Question question, @Nullable Edns edns
     return edns != null && (edns.flags() & COMPACT_ANSWERS_FLAG) != 0;
   }
 
+  byte @Nullable [] getCookie() {
+    return edns == null ? null : edns.cookie();
+  }
+
   int getOpcode() {
     return flags >> 11 & 0xf;
   }
@@ -57,7 +71,7 @@ record Query(int id, int flags, @Nullable Question question, @Nullable Edns edns
     int questionCount = buffer.getChar();
     int firstAdditionalIndex = buffer.getChar() + buffer.getChar();
     int recordCount = firstAdditionalIndex + buffer.getChar();
-    boolean isValid = questionCount == 1;
+    boolean isValid = questionCount <= 1;
     Question question = null;
     Edns edns = null;
     try {
@@ -77,18 +91,33 @@ record Query(int id, int flags, @Nullable Question question, @Nullable Edns edns
         ByteBuffer rdata = readLengthPrefixed(buffer);
         if (type == Type.OPT) {
           isValid &= edns == null && index >= firstAdditionalIndex && buffer.get(ownerStart) == 0;
-          edns = new Edns(recordClass, ttl >> 16 & 0xff, ttl & 0xffff);
+          edns = new Edns(recordClass, ttl >> 16 & 0xff, ttl & 0xffff, false, null);
           // Another EDNS version may define another option format.
-          while (edns.version() == 0 && rdata.hasRemaining()) {
-            rdata.getChar();
-            readLengthPrefixed(rdata);
+          if (edns.version() == 0 && rdata.hasRemaining()) {
+            edns = decodeOptions(edns, rdata);
           }
         }
       }
     } catch (BufferUnderflowException e) {
       isValid = false;
     }
-    return new Query(id, flags, isValid && !buffer.hasRemaining() ? question : null, edns);
+    isValid &= !buffer.hasRemaining();
+    return new Query(id, flags, buffer.limit(), isValid, isValid ? question : null, edns);
+  }
+
+  private static Edns decodeOptions(Edns header, ByteBuffer options) {
+    boolean requestsNsid = false;
+    byte[] cookie = null;
+    while (options.hasRemaining()) {
+      int code = options.getChar();
+      ByteBuffer value = readLengthPrefixed(options);
+      requestsNsid |= code == EDNSOption.Code.NSID;
+      if (code == EDNSOption.Code.COOKIE && cookie == null) {
+        cookie = new byte[value.remaining()];
+        value.get(cookie);
+      }
+    }
+    return new Edns(header.payloadBytes(), header.version(), header.flags(), requestsNsid, cookie);
   }
 
   /** Skips a name and returns whether it is uncompressed and at most 255 bytes long. */

@@ -4,6 +4,7 @@ import static io.sablewire.runtime.Counters.registerCounter;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.base.Ticker;
 import com.google.common.hash.Hashing;
 import io.prometheus.metrics.core.datapoints.CounterDataPoint;
 import io.prometheus.metrics.core.metrics.Counter;
@@ -35,6 +36,11 @@ final class RRsetSigner {
   /** A parsed key takes about 1 KiB of native memory. */
   private static final int MAX_CACHED_KEY_COUNT = 32_768;
 
+  // The new signatures of an overloaded node: about a tenth of a core, and a tenth of that a zone.
+  private static final int MAX_OVERLOAD_SIGNATURES_PER_SECOND = 4000;
+  private static final int MAX_OVERLOAD_ZONE_SIGNATURES_PER_SECOND = 400;
+  private static final int ZONE_BUCKET_COUNT = 4096;
+
   private static final int RRSIG_HEADER_BYTES = 18;
   private static final int EXPIRATION_OFFSET = 8;
   private static final int INCEPTION_OFFSET = 12;
@@ -52,6 +58,9 @@ final class RRsetSigner {
   private final CounterDataPoint signedCounter;
   private final CounterDataPoint cachedCounter;
 
+  private final TokenBuckets nodeBudget;
+  private final TokenBuckets zoneBudgets;
+
   private final SignatureCache signatures =
       new SignatureCache(MAX_CACHE_BYTES, KEY_COUNT_OFFSET + 1);
 
@@ -59,7 +68,10 @@ final class RRsetSigner {
   private final Cache<KeyAddress, List<SigningKey>> keys =
       Caffeine.newBuilder().executor(Runnable::run).maximumSize(MAX_CACHED_KEY_COUNT).build();
 
-  RRsetSigner(SecretCipher cipher, InstantSource clock, PrometheusRegistry metrics) {
+  RRsetSigner(SecretCipher cipher, InstantSource clock, Ticker ticker, PrometheusRegistry metrics) {
+    nodeBudget = new TokenBuckets(1, MAX_OVERLOAD_SIGNATURES_PER_SECOND, ticker);
+    zoneBudgets =
+        new TokenBuckets(ZONE_BUCKET_COUNT, MAX_OVERLOAD_ZONE_SIGNATURES_PER_SECOND, ticker);
     this.cipher = cipher;
     this.clock = clock;
     Counter counter =
@@ -72,8 +84,11 @@ final class RRsetSigner {
     cachedCounter = counter.labelValues("cache");
   }
 
-  /** Returns the RRSIG RRset for {@code rrset} with {@code ttl}, at the canonical {@code owner}. */
-  RRset signRRset(ZoneReader zone, byte[] owner, RRset rrset, int ttl) {
+  /**
+   * Returns the RRSIG RRset for {@code rrset} with {@code ttl}, at the canonical {@code owner}.
+   * Throws {@link SigningLimitException} only if {@code isOverloaded}.
+   */
+  RRset signRRset(ZoneReader zone, byte[] owner, RRset rrset, int ttl, boolean isOverloaded) {
     byte[] signerName = zone.getDomain().key().toWire();
     int nowSecond = (int) (clock.millis() / 1000);
     List<Bytes> records = new ArrayList<>(1);
@@ -82,6 +97,9 @@ final class RRsetSigner {
       byte[] value = signatures.findValue(digest);
       if (value != null && isReusable(value, nowSecond)) {
         cachedCounter.inc();
+      } else if (isOverloaded
+          && !(zoneBudgets.tryAcquire(zone.getZoneId(), 1) && nodeBudget.tryAcquire(0, 1))) {
+        throw new SigningLimitException();
       } else {
         value = createValue(zone, owner, rrset, ttl, keyIndex, nowSecond);
         signatures.putValue(digest, value);

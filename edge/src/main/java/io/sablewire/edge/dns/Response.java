@@ -48,7 +48,16 @@ final class Response {
   int rcode = Rcode.NOERROR;
   boolean isAuthoritative;
   boolean isSigned;
+  boolean isTruncated;
   @Nullable Denial denial;
+
+  /** Returns an empty response that makes the client repeat its query over TCP. */
+  static Response createTruncated() {
+    Response response = new Response();
+    response.isAuthoritative = true;
+    response.isTruncated = true;
+    return response;
+  }
 
   static Response createError(int rcode) {
     Response response = new Response();

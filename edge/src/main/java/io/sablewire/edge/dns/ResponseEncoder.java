@@ -44,8 +44,10 @@ final class ResponseEncoder {
     return buffer.array();
   }
 
-  /** Encodes the response to {@code query} and returns its length. */
-  int encodeResponse(Query query, Response response, boolean isTcp) {
+  /**
+   * Encodes the response to {@code query}, with the EDNS {@code options}, and returns its length.
+   */
+  int encodeResponse(Query query, Response response, byte[] options, boolean isTcp) {
     buffer.position(Query.HEADER_BYTES);
     Arrays.fill(recordCounts, 0);
     targetCount = 0;
@@ -57,14 +59,17 @@ final class ResponseEncoder {
     }
     int flags = Query.RESPONSE_FLAG | (query.flags() & COPIED_FLAGS) | (response.rcode & 0xf);
     flags |= response.isAuthoritative ? AUTHORITATIVE_FLAG : 0;
+    flags |= response.isTruncated ? TRUNCATED_FLAG : 0;
     Query.Edns edns = query.edns();
     int maxBytes =
         isTcp
             ? MAX_TCP_BYTES
             : Math.clamp(edns == null ? 0 : edns.payloadBytes(), MIN_UDP_BYTES, MAX_UDP_BYTES);
+    // The largest RRset leaves no room for options over TCP, so there they are omitted instead.
+    int reservedBytes = edns == null ? 0 : OPT_BYTES + (isTcp ? 0 : options.length);
     int questionEnd = buffer.position();
     for (Response.Entry entry : response.entries) {
-      if (!writeEntry(entry, maxBytes - (edns == null ? 0 : OPT_BYTES))) {
+      if (!writeEntry(entry, maxBytes - reservedBytes)) {
         // Any one RRset fits over TCP. What follows it is an alias target or glue, which the
         // client can query separately. That does not hold for signatures and proofs.
         boolean lacksProof =
@@ -82,7 +87,9 @@ final class ResponseEncoder {
       buffer.put((byte) 0).putChar((char) Type.OPT).putChar((char) MAX_UDP_BYTES);
       int echoedFlags = ExtendedFlags.DO | (response.isSigned ? Query.COMPACT_ANSWERS_FLAG : 0);
       buffer.putInt((response.rcode >> 4) << 24 | (edns.flags() & echoedFlags));
-      buffer.putChar((char) 0);
+      boolean fits = buffer.position() + Character.BYTES + options.length <= maxBytes;
+      int optionBytes = fits ? options.length : 0;
+      buffer.putChar((char) optionBytes).put(options, 0, optionBytes);
       recordCounts[Section.ADDITIONAL]++;
     }
     int length = buffer.position();

@@ -22,8 +22,10 @@ final class ResponseSigner {
 
   /**
    * Throws {@link SlowReadException} instead of loading the provider, unless it {@code mayBlock}.
+   * Throws {@link SigningLimitException} only if {@code isOverloaded}.
    */
-  void signResponse(Query query, Response response, ZoneReader zone, boolean mayBlock) {
+  void signResponse(
+      Query query, Response response, ZoneReader zone, boolean mayBlock, boolean isOverloaded) {
     if (!isProviderLoaded) {
       if (!mayBlock) {
         throw new SlowReadException();
@@ -33,17 +35,26 @@ final class ResponseSigner {
     }
     response.isSigned = true;
     if (response.denial != null) {
-      addProof(query, response, zone, response.denial);
+      addProof(query, response, zone, response.denial, isOverloaded);
     }
     response.entries.replaceAll(
-        entry -> entry.isAuthoritative() ? entry.withSignatures(signEntry(zone, entry)) : entry);
+        entry ->
+            entry.isAuthoritative()
+                ? entry.withSignatures(signEntry(zone, entry, isOverloaded))
+                : entry);
   }
 
-  private RRset signEntry(ZoneReader zone, Entry entry) {
-    return signer.signRRset(zone, WireName.toLowerCase(entry.owner()), entry.rrset(), entry.ttl());
+  private RRset signEntry(ZoneReader zone, Entry entry, boolean isOverloaded) {
+    return signer.signRRset(
+        zone, WireName.toLowerCase(entry.owner()), entry.rrset(), entry.ttl(), isOverloaded);
   }
 
-  private void addProof(Query query, Response response, ZoneReader zone, Response.Denial denial) {
+  private void addProof(
+      Query query,
+      Response response,
+      ZoneReader zone,
+      Response.Denial denial,
+      boolean isOverloaded) {
     int ttl = zone.getMetadata().negativeTtl();
     RRset nsec =
         CompactDenial.createNsec(
@@ -66,7 +77,8 @@ final class ResponseSigner {
     if (isNodata && queryType == Type.NSEC) {
       entries.set(index - 1, new Entry(Section.ANSWER, denial.owner(), nsec, ttl, true));
     } else if (isNodata && queryType == Type.RRSIG) {
-      RRset rrsig = signer.signRRset(zone, WireName.toLowerCase(denial.owner()), nsec, ttl);
+      RRset rrsig =
+          signer.signRRset(zone, WireName.toLowerCase(denial.owner()), nsec, ttl, isOverloaded);
       entries.set(
           index - 1,
           new Entry(Section.ANSWER, denial.owner(), rrsig, ttl, true).withoutAuthority());

@@ -2,8 +2,11 @@ package io.sablewire.edge.dns;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Ticker;
+import com.google.common.net.InetAddresses;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.sablewire.core.model.ZoneStatus;
+import io.sablewire.runtime.IpNetwork;
 import io.sablewire.runtime.SecretCipher;
 import io.sablewire.runtime.dns.DnsExchange;
 import java.io.IOException;
@@ -19,12 +22,32 @@ import org.xbill.DNS.Section;
 /** Calls a responder over a {@link MemoryDnsStore} without sockets. */
 final class ResponderFixture {
   static final long VERSION = 7;
+  static final String NODE_NAME = "edge-7";
+  static final int RATE_LIMIT_BYTES_PER_SECOND = 10_000;
 
   final MemoryDnsStore store = new MemoryDnsStore();
   final SecretCipher cipher = SecretCipher.parseKeyFile("key", SecretCipher.generateKeyFile());
   final PrometheusRegistry metrics = new PrometheusRegistry();
   Instant now = Instant.now();
-  private final DnsResponder responder = new DnsResponder(store, cipher, () -> now, metrics);
+  String clientAddress = "127.0.0.1";
+  boolean isOverloaded;
+  private final Ticker ticker =
+      new Ticker() {
+        @Override
+        public long read() {
+          return now.toEpochMilli() * 1_000_000;
+        }
+      };
+  private final DnsResponder responder =
+      new DnsResponder(
+          store,
+          NODE_NAME,
+          cipher,
+          new ResponseRateLimiter(
+              RATE_LIMIT_BYTES_PER_SECOND, List.of(IpNetwork.parse("127.0.0.0/8")), ticker),
+          () -> now,
+          ticker,
+          metrics);
 
   /** The first signed response of a responder is deferred. */
   boolean allowsDeferral;
@@ -64,7 +87,7 @@ final class ResponderFixture {
         .toList();
   }
 
-  private static final class RecordingExchange implements DnsExchange {
+  private final class RecordingExchange implements DnsExchange {
     private final boolean isTcp;
     private byte[] reply;
     private int completionCount;
@@ -81,7 +104,12 @@ final class ResponderFixture {
 
     @Override
     public InetSocketAddress getRemoteAddress() {
-      throw new UnsupportedOperationException();
+      return new InetSocketAddress(InetAddresses.forString(clientAddress), 5300);
+    }
+
+    @Override
+    public boolean isOverloaded() {
+      return isOverloaded && !isTcp;
     }
 
     @Override

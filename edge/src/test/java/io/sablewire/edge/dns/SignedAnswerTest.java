@@ -82,6 +82,30 @@ class SignedAnswerTest {
   }
 
   @Test
+  void limitsNewSignaturesOfOneZoneUnderOverload() throws Exception {
+    addSignedZone("z.test", "", ZONE);
+    addSignedZone("other.test", "", ZONE);
+    assertThat(isTruncated("www.z.test.")).isFalse();
+    fixture.isOverloaded = true;
+    // The fixture's clock stands still, so no budget is refilled.
+    int nameIndex = 0;
+    while (nameIndex < 1000 && !isTruncated("n" + nameIndex + ".z.test.")) {
+      nameIndex++;
+    }
+    assertThat(nameIndex).isEqualTo(399);
+    assertThat(isTruncated("www.z.test.")).isFalse();
+    assertThat(isTruncated("absent.other.test.")).isFalse();
+    assertThat(summarizeReply(querySigned("tcp.z.test.", Type.A))).contains("NSEC+1");
+  }
+
+  private boolean isTruncated(String name) throws IOException {
+    return fixture
+        .sendQuery(createQuery(name, Type.A, ExtendedFlags.DO, 1232), false)
+        .getHeader()
+        .getFlag(Flags.TC);
+  }
+
+  @Test
   void deniesWithOneNsecAtTheName() throws Exception {
     addSignedZone("z.test", "", ZONE);
     assertProof("AbSent.z.test.", Type.A, "AbSent.z.test. \\000.absent.z.test. [46, 47, 128]");

@@ -24,6 +24,11 @@ public interface DnsExchange {
     return 0;
   }
 
+  /** Returns whether hundreds of datagrams wait in the UDP socket's queue. False for TCP. */
+  default boolean isOverloaded() {
+    return false;
+  }
+
   /**
    * Sends a copy of the first {@code length} bytes of {@code message}. A UDP reply is dropped if
    * the socket's send queue is full.

@@ -29,6 +29,7 @@ final class NativeUdpSocket {
   private static final int SO_SNDBUF = 7;
   private static final int SO_RCVBUF = 8;
   private static final int SO_RCVBUFFORCE = 33;
+  private static final int SO_MEMINFO = 55;
   private static final int IPPROTO_IP = 0;
   private static final int IP_PKTINFO = 8;
   private static final int IPPROTO_IPV6 = 41;
@@ -106,6 +107,23 @@ final class NativeUdpSocket {
       return Math.max(0, (int) SENDMMSG.invokeExact(descriptor, headers, count, MSG_DONTWAIT));
     } catch (Throwable e) {
       throw new LinkageError("Cannot call sendmmsg", e);
+    }
+  }
+
+  /**
+   * Returns whether the queued datagrams, about 1 KiB each, take more kernel memory than {@code
+   * maxBytes} or than half the receive buffer.
+   */
+  boolean isQueueLongerThan(int maxBytes) {
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment errno = arena.allocate(Linker.Option.captureStateLayout());
+      // SK_MEMINFO_RMEM_ALLOC and SK_MEMINFO_RCVBUF.
+      MemorySegment values = arena.allocate(JAVA_INT, 2);
+      MemorySegment length = arena.allocateFrom(JAVA_INT, (int) values.byteSize());
+      return callFunction(GETSOCKOPT, errno, descriptor, SOL_SOCKET, SO_MEMINFO, values, length)
+              == 0
+          && values.getAtIndex(JAVA_INT, 0)
+              > Math.min(maxBytes, values.getAtIndex(JAVA_INT, 1) / 2);
     }
   }
 

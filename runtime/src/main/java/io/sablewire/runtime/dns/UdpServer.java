@@ -27,6 +27,11 @@ final class UdpServer implements AutoCloseable {
   private static final int DATAGRAMS_PER_READ = 16;
   private static final long NO_LAG = Long.MIN_VALUE;
 
+  /** About 600 queries. A client that keeps 250 outstanding cannot overload the server. */
+  private static final int OVERLOAD_QUEUE_BYTES = 512 << 10;
+
+  private static final long OVERLOAD_CHECK_INTERVAL_NANOS = Duration.ofMillis(2).toNanos();
+
   private final NativeUdpSocket socket;
   private final DnsHandler handler;
   private final List<Thread> threads = new ArrayList<>();
@@ -35,6 +40,7 @@ final class UdpServer implements AutoCloseable {
   private volatile boolean isClosed;
   // When the first of the consecutive full reads ended.
   private volatile long lagStartNanos = NO_LAG;
+  private volatile boolean isOverloaded;
 
   UdpServer(InetSocketAddress address, DnsServerLimits limits, DnsHandler handler)
       throws IOException {
@@ -57,6 +63,7 @@ final class UdpServer implements AutoCloseable {
       DatagramBatch replies =
           new DatagramBatch(socket, arena, DATAGRAMS_PER_READ, MAX_BATCHED_REPLY_BYTES);
       boolean isFull = false;
+      long overloadCheckNanos = System.nanoTime();
       while (!isClosed) {
         // The read after a full one must not block, so that it ends the lag.
         int count = requests.receiveDatagrams(!isFull);
@@ -64,6 +71,10 @@ final class UdpServer implements AutoCloseable {
         isFull = count == DATAGRAMS_PER_READ;
         if (isFull == (lagStartNanos == NO_LAG)) {
           lagStartNanos = isFull ? readNanos : NO_LAG;
+        }
+        if (readNanos - overloadCheckNanos >= OVERLOAD_CHECK_INTERVAL_NANOS) {
+          overloadCheckNanos = readNanos;
+          isOverloaded = isFull && socket.isQueueLongerThan(OVERLOAD_QUEUE_BYTES);
         }
         if (!scheduler.shouldDiscardRead(count, isFull ? getLagNanos(readNanos) : 0, readNanos)) {
           serveBatch(requests, count, replies);
@@ -149,6 +160,11 @@ final class UdpServer implements AutoCloseable {
     @Override
     public long getQueueLagNanos() {
       return getLagNanos(System.nanoTime());
+    }
+
+    @Override
+    public boolean isOverloaded() {
+      return isOverloaded;
     }
 
     @Override
