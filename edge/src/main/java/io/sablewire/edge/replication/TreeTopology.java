@@ -9,6 +9,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
 
 /**
  * Takes the peers of file transfers from the relay tree. As in {@link ParentSelector}, nodes with
@@ -54,7 +55,8 @@ public record TreeTopology(NodeStatus status, Subtree subtree, Upstream upstream
       }
     }
     Set<HostAndPort> addresses = new LinkedHashSet<>();
-    Topology.selectSimilarPeers(delayMicrosByAddress, pathDelayMicros, MAX_LISTED_SITES)
+    Topology.selectSimilarPeers(
+            delayMicrosByAddress, pathDelayMicros, MAX_LISTED_SITES, ThreadLocalRandom.current())
         .forEach(address -> addresses.add(HostAndPort.fromString(address)));
     addresses.addAll(upstream.listSourceAddresses());
     addresses.addAll(upstream.listRootAddresses());

@@ -28,6 +28,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -235,7 +236,10 @@ final class CheckpointSource implements SharedFiles {
               .setHashedChunkCount(hashedChunkCount.get())
               .addAllPeerAddresses(
                   Topology.selectSimilarPeers(
-                      peerDelayMicros, request.getLinkDelayMicros(), MAX_LISTED_PEERS));
+                      peerDelayMicros,
+                      request.getLinkDelayMicros(),
+                      MAX_LISTED_PEERS,
+                      ThreadLocalRandom.current()));
       if (hashing.state() == Future.State.SUCCESS) {
         reply.setId(FileIds.encode(hashing.resultNow()));
       }

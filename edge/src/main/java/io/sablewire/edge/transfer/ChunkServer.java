@@ -2,7 +2,7 @@ package io.sablewire.edge.transfer;
 
 import com.google.common.collect.Lists;
 import com.google.common.net.HostAndPort;
-import com.google.common.util.concurrent.RateLimiter;
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.UnsafeByteOperations;
 import io.grpc.Status;
 import io.grpc.stub.ServerCallStreamObserver;
@@ -39,19 +39,15 @@ final class ChunkServer {
   private static final Logger LOG = LoggerFactory.getLogger(ChunkServer.class);
   private static final int MAX_SESSIONS = 1024;
   private static final int MAX_QUEUED_REQUESTS = 64;
-  private static final int LAGGING_RATE_DIVISOR = 8;
   private static final Duration ANNOUNCEMENT_INTERVAL = Duration.ofMillis(20);
   private static final Duration IDLE_POLL_TIMEOUT = Duration.ofMinutes(1);
-
-  /** Without it, the limiter would allow a burst of one second's bytes after an idle time. */
-  private static final Duration RAMP_UP_PERIOD = Duration.ofMillis(200);
 
   /** The downloads of this node, whose verified chunks it serves. */
   private final Map<ImageFile, PartialFile> partialFiles = new ConcurrentHashMap<>();
 
   private final List<SharedFiles> catalogs;
   private final Topology topology;
-  private final RateLimiter bytesLimiter;
+  private final UploadPacer pacer;
   private final BooleanSupplier isLagging;
   private final ObjIntConsumer<SliceReader> sentBytesListener;
   private final Set<Session> sessions = ConcurrentHashMap.newKeySet();
@@ -67,7 +63,7 @@ final class ChunkServer {
     this.topology = topology;
     this.isLagging = isLagging;
     this.sentBytesListener = sentBytesListener;
-    bytesLimiter = RateLimiter.create((double) bytesPerSecond, RAMP_UP_PERIOD);
+    pacer = new UploadPacer(bytesPerSecond, System.nanoTime());
   }
 
   /** Serves the verified chunks of {@code partial} until the result is closed. */
@@ -231,8 +227,8 @@ final class ChunkServer {
       }
       // A node that downloads a checkpoint lags, but receives no frames.
       boolean hasFrames = partial == null || !reader.isCheckpoint();
-      bytesLimiter.acquire(
-          hasFrames && isLagging.getAsBoolean() ? LAGGING_RATE_DIVISOR * length : length);
+      Uninterruptibles.sleepUninterruptibly(
+          pacer.reserveBytes(length, hasFrames && isLagging.getAsBoolean(), System.nanoTime()));
       servedBytes += length;
       byte[] slice = reader.readBytes(offset, length);
       sentBytesListener.accept(reader, length);

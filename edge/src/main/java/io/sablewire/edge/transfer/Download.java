@@ -1,69 +1,50 @@
 package io.sablewire.edge.transfer;
 
+import com.google.common.base.Stopwatch;
+import com.google.common.base.Ticker;
 import com.google.common.net.HostAndPort;
+import io.grpc.Status;
+import io.grpc.stub.ClientCallStreamObserver;
+import io.grpc.stub.ClientResponseObserver;
 import io.sablewire.runtime.Timeouts;
-import io.sablewire.store.format.FormatException;
+import io.sablewire.store.proto.TransferGrpc;
 import io.sablewire.store.proto.TransferRpc.ExchangeReply;
+import io.sablewire.store.proto.TransferRpc.ExchangeRequest;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
+import java.util.SplittableRandom;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 
-/**
- * Fetches the missing pieces of one file from several peers at once, on the calling thread. The
- * upstream nodes are always among the peers, which connects every node to the roots. They name the
- * other candidates (journal/image-distribution.md).
- */
-final class Download {
+/** Runs a {@link Swarm} over gRPC, on the calling thread. */
+final class Download implements PeerCall.Connector {
   private static final Logger LOG = LoggerFactory.getLogger(Download.class);
-  private static final Duration POLL_TIMEOUT = Duration.ofMillis(20);
-
-  /** Each new peer costs both nodes a TLS handshake. */
-  private static final Duration CONNECT_INTERVAL = Duration.ofMillis(100);
-
-  /** After this time without a slice, any node may become a peer, and peers are rotated. */
-  private static final Duration STALL_TIMEOUT = Timeouts.scaleMillis(1000);
-
+  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+  private static final Duration MIN_LOGGED_DURATION = Duration.ofSeconds(1);
   private static final Duration PROGRESS_TIMEOUT = Timeouts.scaleMillis(10_000);
-  private static final Duration FAILURE_RETRY_DELAY = Duration.ofSeconds(1);
-  private static final Duration REPLACED_RETRY_DELAY = Duration.ofSeconds(5);
-  private static final Duration WRONG_BYTES_RETRY_DELAY = Duration.ofSeconds(30);
-  private static final int MAX_PEERS = 10;
-  private static final int MAX_CANDIDATES = 1024;
+  private static final int MAX_QUEUED_REPLIES = 64;
 
-  /** Far peers and roots are replaced until this many sessions have been opened. */
-  private static final int MAX_SEARCH_SESSIONS = 24;
-
-  /** A smaller file comes from the upstream nodes alone, unless they stall. */
-  private static final int MIN_SWARM_CHUNKS = 8;
+  /** A reply, or else the end of the call. */
+  private record Event(Call call, @Nullable ExchangeReply reply, Status status) {}
 
   private final PartialFile partial;
-  private final Topology topology;
   private final PeerChannels channels;
   private final IntConsumer receivedBytesListener;
-  private final PieceSelector selector;
-  // Flow control bounds the events of each session.
-  private final BlockingQueue<PeerSession.Event> events = new LinkedBlockingQueue<>();
-  // The oldest is first.
-  private final Map<HostAndPort, PeerSession> sessions = new LinkedHashMap<>();
-  // When each known node may be connected next. The least recently dropped is first.
-  private final Map<HostAndPort, Long> retryNanos = new LinkedHashMap<>();
-  private final List<PeerSession> rejectedSessions = new ArrayList<>();
-  private int openedSessionCount;
-  private long progressNanos = System.nanoTime();
-  private long nextConnectNanos = progressNanos;
-  private String lastFailure = "none";
+  private final Swarm swarm;
+  // Flow control bounds the events of each call.
+  private final BlockingQueue<Event> events = new LinkedBlockingQueue<>();
 
   Download(
       PartialFile partial,
@@ -71,174 +52,125 @@ final class Download {
       PeerChannels channels,
       IntConsumer receivedBytesListener) {
     this.partial = partial;
-    this.topology = topology;
     this.channels = channels;
     this.receivedBytesListener = receivedBytesListener;
-    selector = new PieceSelector(partial, sessions.values());
+    swarm = new Swarm(partial, topology, this, Ticker.systemTicker(), new SplittableRandom());
   }
 
   /**
-   * Completes the file.
+   * Completes the file, and logs what limited the download.
    *
    * @throws NoSourceException if no peer sends a missing piece for {@link #PROGRESS_TIMEOUT}, or
    *     {@code isCancelled} becomes true
    */
   void fetchPieces(BooleanSupplier isCancelled) throws IOException, InterruptedException {
+    Stopwatch stopwatch = Stopwatch.createStarted();
+    long startCpuNanos = THREADS.getCurrentThreadCpuTime();
+    long idleNanos = 0;
+    long timerDueNanos = System.nanoTime();
     try {
       while (!partial.isComplete()) {
         if (isCancelled.getAsBoolean()
-            || System.nanoTime() - progressNanos > PROGRESS_TIMEOUT.toNanos()) {
-          throw new NoSourceException(
-              "None of peerCount=%d has sent a missing chunk; the last failure was: %s"
-                  .formatted(retryNanos.size(), lastFailure));
+            || swarm.getTimeSinceProgress().compareTo(PROGRESS_TIMEOUT) > 0) {
+          throw new NoSourceException(swarm.describeStall());
         }
-        maintainSessions();
-        List<PeerSession.Event> batch = new ArrayList<>();
-        Optional.ofNullable(events.poll(POLL_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS))
+        List<Event> batch = new ArrayList<>();
+        long pollNanos = System.nanoTime();
+        Optional.ofNullable(events.poll(timerDueNanos - pollNanos, TimeUnit.NANOSECONDS))
             .ifPresent(batch::add);
         long drainNanos = System.nanoTime();
+        idleNanos += drainNanos - pollNanos;
         events.drainTo(batch);
-        for (PeerSession.Event event : batch) {
+        for (Event event : batch) {
           handleEvent(event);
         }
-        for (PeerSession session : List.copyOf(sessions.values())) {
-          // A slow write of this node is no timeout of a peer.
-          if (session.hasTimedOut(drainNanos)) {
-            failSession(session, "timeout");
-          } else {
-            requestSlices(session);
-          }
+        if (drainNanos - timerDueNanos >= 0) {
+          timerDueNanos = drainNanos + Swarm.TIMER_INTERVAL.toNanos();
+          swarm.runTimers(drainNanos);
         }
       }
     } finally {
-      sessions.values().forEach(PeerSession::cancelCall);
-      rejectedSessions.forEach(PeerSession::cancelCall);
+      swarm.cancelCalls();
     }
+    LOG.atLevel(stopwatch.elapsed().compareTo(MIN_LOGGED_DURATION) < 0 ? Level.DEBUG : Level.INFO)
+        .log(
+            "Downloaded hash={}: elapsedMs={} {} idleMs={} cpuMs={}",
+            partial.file.hash(),
+            stopwatch.elapsed().toMillis(),
+            swarm.statistics,
+            idleNanos / 1_000_000,
+            (THREADS.getCurrentThreadCpuTime() - startCpuNanos) / 1_000_000);
   }
 
-  private void requestSlices(PeerSession session) {
-    session.requestSlices(() -> selector.selectPiece(session));
-  }
-
-  private void handleEvent(PeerSession.Event event) throws IOException {
-    PeerSession session = event.session();
+  private void handleEvent(Event event) throws IOException {
     ExchangeReply reply = event.reply();
-    if (!session.equals(sessions.get(session.address))) {
-      rejectedSessions.removeIf(rejected -> reply == null && rejected.equals(session));
-      return;
-    }
     if (reply == null) {
-      failSession(session, event.status().getCode() + ": " + event.status().getDescription());
-      return;
-    }
-    receivedBytesListener.accept(reply.getSlice().size());
-    PeerSession.ReceivedPiece piece;
-    try {
-      piece = session.handleReply(reply, topology.getFrameDelay());
-      // The nodes of the tree do not have a checkpoint.
-      if (!partial.output.isCheckpoint()) {
-        reply.getPeerAddressesList().forEach(peer -> addCandidate(HostAndPort.fromString(peer)));
-      }
-    } catch (FormatException | IllegalArgumentException e) {
-      rejectSession(session, String.valueOf(e.getMessage()));
-      return;
-    }
-    if (piece != null
-        && partial.needsPiece(piece.index())
-        && !partial.tryAddPiece(piece.index(), piece.bytes().asReadOnlyByteBuffer())) {
-      rejectSession(session, "pieceIndex=%d does not match its hash".formatted(piece.index()));
+      swarm.handleEnd(
+          event.call(), event.status().getCode() + ": " + event.status().getDescription());
     } else {
-      requestSlices(session);
-    }
-    // Checking an earlier download's chunks can take longer than the timeout.
-    progressNanos = reply.getSlice().isEmpty() ? progressNanos : System.nanoTime();
-  }
-
-  private void addCandidate(HostAndPort address) {
-    if (retryNanos.size() < MAX_CANDIDATES
-        && address.hasPort()
-        && !address.equals(topology.getAddress())) {
-      retryNanos.putIfAbsent(address, System.nanoTime());
+      event.call().requests.request(1);
+      swarm.handleReply(event.call(), reply);
+      receivedBytesListener.accept(reply.getSlice().size());
     }
   }
 
-  private void maintainSessions() {
-    if (System.nanoTime() - nextConnectNanos < 0) {
-      return;
+  @Override
+  public PeerCall openCall(HostAndPort address) {
+    return new Call(address);
+  }
+
+  @Override
+  public void discardConnection(HostAndPort address) {
+    channels.discardChannel(address);
+  }
+
+  /** Its callbacks run on an event loop. */
+  private final class Call
+      implements PeerCall, ClientResponseObserver<ExchangeRequest, ExchangeReply> {
+    private final HostAndPort address;
+    private final ClientCallStreamObserver<ExchangeRequest> requests;
+
+    Call(HostAndPort address) {
+      this.address = address;
+      requests =
+          (ClientCallStreamObserver<ExchangeRequest>)
+              TransferGrpc.newStub(channels.getChannel(address)).exchange(this);
     }
-    nextConnectNanos = System.nanoTime() + CONNECT_INTERVAL.toNanos();
-    List<HostAndPort> upstream = topology.listUpstreamAddresses();
-    upstream.forEach(this::addCandidate);
-    topology.pollNewPeers().forEach(this::addCandidate);
-    upstream.stream().filter(this::canConnect).forEach(this::openSession);
-    boolean isStalled = System.nanoTime() - progressNanos > STALL_TIMEOUT.toNanos();
-    if (isStalled) {
-      topology.listPeerAddresses(topology.getPathDelayMicros()).forEach(this::addCandidate);
-    } else if (topology.isRoot() || partial.chunkCount < MIN_SWARM_CHUNKS) {
-      return;
+
+    @Override
+    public HostAndPort getAddress() {
+      return address;
     }
-    Optional<HostAndPort> candidate =
-        retryNanos.keySet().stream().filter(this::canConnect).findFirst();
-    if (candidate.isPresent()
-        && (sessions.size() < MAX_PEERS || tryDropWorstSession(upstream, isStalled))) {
-      openSession(candidate.get());
+
+    @Override
+    public void sendRequest(ExchangeRequest request) {
+      requests.onNext(request);
     }
-  }
 
-  private boolean canConnect(HostAndPort address) {
-    Long dueNanos = retryNanos.get(address);
-    return dueNanos != null && System.nanoTime() - dueNanos >= 0 && !sessions.containsKey(address);
-  }
+    @Override
+    public void cancelCall() {
+      requests.cancel("The download no longer needs this peer", null);
+    }
 
-  private boolean tryDropWorstSession(List<HostAndPort> upstream, boolean isStalled) {
-    List<PeerSession> optional =
-        sessions.values().stream()
-            .filter(session -> session.window.isMeasured() && !upstream.contains(session.address))
-            .toList();
-    Optional<PeerSession> worst =
-        isStalled
-            ? optional.stream().filter(session -> session.requestedPieces.isEmpty()).findFirst()
-            : optional.stream()
-                .filter(_ -> openedSessionCount < MAX_SEARCH_SESSIONS)
-                .filter(session -> selector.computeCost(session) > 0)
-                .max(Comparator.comparingLong(session -> session.window.getBaseRoundTripNanos()));
-    worst.ifPresent(
-        session -> {
-          removeSession(session, REPLACED_RETRY_DELAY);
-          session.cancelCall();
-        });
-    return worst.isPresent();
-  }
+    @Override
+    public void beforeStart(ClientCallStreamObserver<ExchangeRequest> stream) {
+      stream.disableAutoRequestWithInitial(MAX_QUEUED_REPLIES);
+    }
 
-  private void openSession(HostAndPort address) {
-    openedSessionCount++;
-    sessions.put(
-        address,
-        new PeerSession(
-            address, channels.getChannel(address), partial, topology.getPathDelayMicros(), events));
-  }
+    @Override
+    public void onNext(ExchangeReply reply) {
+      events.add(new Event(this, reply, Status.OK));
+    }
 
-  private void failSession(PeerSession session, String reason) {
-    lastFailure = "address=%s: %s".formatted(session.address, reason);
-    LOG.debug("Leaving the peer at {}", lastFailure);
-    removeSession(session, FAILURE_RETRY_DELAY);
-    session.cancelCall();
-    channels.discardChannel(session.address);
-  }
+    @Override
+    public void onError(Throwable error) {
+      events.add(new Event(this, null, Status.fromThrowable(error)));
+    }
 
-  /** The peer ends the call. A cancellation could discard the report. */
-  private void rejectSession(PeerSession session, String reason) {
-    lastFailure = "address=%s: %s".formatted(session.address, reason);
-    LOG.warn("Wrong data for hash={} from the peer at {}", partial.file.hash(), lastFailure);
-    removeSession(session, WRONG_BYTES_RETRY_DELAY);
-    session.reportWrongBytes();
-    rejectedSessions.add(session);
-  }
-
-  private void removeSession(PeerSession session, Duration retryDelay) {
-    sessions.remove(session.address);
-    retryNanos.remove(session.address);
-    retryNanos.put(session.address, System.nanoTime() + retryDelay.toNanos());
+    @Override
+    public void onCompleted() {
+      events.add(new Event(this, null, Status.OK));
+    }
   }
 
   /** The download has ended without a source. Its pieces remain valid. */

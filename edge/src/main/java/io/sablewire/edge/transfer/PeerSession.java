@@ -1,22 +1,17 @@
 package io.sablewire.edge.transfer;
 
+import com.google.common.base.Ticker;
 import com.google.common.net.HostAndPort;
 import com.google.protobuf.ByteString;
-import io.grpc.Channel;
-import io.grpc.Status;
-import io.grpc.stub.ClientCallStreamObserver;
-import io.grpc.stub.ClientResponseObserver;
 import io.sablewire.runtime.Timeouts;
 import io.sablewire.store.format.FileIds;
 import io.sablewire.store.format.FormatException;
-import io.sablewire.store.proto.TransferGrpc;
 import io.sablewire.store.proto.TransferRpc.ExchangeReply;
 import io.sablewire.store.proto.TransferRpc.ExchangeRequest;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.Deque;
-import java.util.Queue;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -25,16 +20,15 @@ final class PeerSession {
   static final int NO_PIECE = -1;
 
   private static final Duration REPLY_TIMEOUT = Timeouts.scaleMillis(3000);
-  private static final int MAX_QUEUED_REPLIES = 64;
-
-  /** A reply, or else the end of the stream. */
-  record Event(PeerSession session, @Nullable ExchangeReply reply, Status status) {}
+  private static final Duration MIN_RAMP_UP_TIME = Duration.ofSeconds(1);
+  private static final int RAMP_UP_ROUND_TRIPS = 12;
 
   /** The bytes of a piece, all from this peer and not yet verified. */
   record ReceivedPiece(int index, ByteString bytes) {}
 
   private record Slice(int piece, int start, int length, long requestNanos) {}
 
+  final PeerCall call;
   final HostAndPort address;
   final RequestWindow window;
 
@@ -46,29 +40,32 @@ final class PeerSession {
 
   boolean isRoot;
 
-  private final PartialFile partial;
-  private final ClientCallStreamObserver<ExchangeRequest> requests;
+  /** The bytes that the peer has sent, halved in each rotation of the peers. */
+  long recentBytes;
+
+  /** Whether the peer had no piece to send when the window last had room. */
+  boolean isIdle = true;
+
+  private final Pieces partial;
+  private final Ticker clock;
+  private final long openNanos;
   private final Deque<Slice> openSlices = new ArrayDeque<>();
   private int currentPiece = NO_PIECE;
   private int currentStart;
   private ByteString receivedBytes = ByteString.EMPTY;
   private boolean hasReplied;
-  private long progressNanos = System.nanoTime();
+  private long progressNanos;
 
-  /** Subscribes, and then adds what the peer sends to {@code events}, on an event loop. */
-  PeerSession(
-      HostAndPort address,
-      Channel channel,
-      PartialFile partial,
-      int pathDelayMicros,
-      Queue<Event> events) {
-    this.address = address;
+  /** Subscribes to the file. */
+  PeerSession(PeerCall call, Pieces partial, int pathDelayMicros, Ticker clock) {
+    this.call = call;
     this.partial = partial;
+    this.clock = clock;
+    address = call.getAddress();
+    progressNanos = clock.read();
+    openNanos = progressNanos;
     window = new RequestWindow(progressNanos);
-    requests =
-        (ClientCallStreamObserver<ExchangeRequest>)
-            TransferGrpc.newStub(channel).exchange(new Receiver(events));
-    requests.onNext(
+    call.sendRequest(
         ExchangeRequest.newBuilder()
             .setSubscription(
                 ExchangeRequest.Subscription.newBuilder()
@@ -84,7 +81,8 @@ final class PeerSession {
       if (currentPiece == NO_PIECE || !partial.needsPiece(currentPiece)) {
         currentPiece = pieceSelector.getAsInt();
         currentStart = 0;
-        if (currentPiece == NO_PIECE) {
+        isIdle = currentPiece == NO_PIECE;
+        if (isIdle) {
           return;
         }
         requestedPieces.set(currentPiece);
@@ -98,11 +96,11 @@ final class PeerSession {
   }
 
   private void sendRequest(int piece, int start, int length) {
-    long nowNanos = System.nanoTime();
+    long nowNanos = clock.read();
     progressNanos = openSlices.isEmpty() ? nowNanos : progressNanos;
     openSlices.add(new Slice(piece, start, length, nowNanos));
     window.recordRequest(length);
-    requests.onNext(
+    call.sendRequest(
         ExchangeRequest.newBuilder()
             .setOffset(partial.getOffset(piece) + start)
             .setLength(length)
@@ -115,7 +113,6 @@ final class PeerSession {
    * @throws FormatException if the reply violates the protocol
    */
   @Nullable ReceivedPiece handleReply(ExchangeReply reply, Duration frameDelay) {
-    requests.request(1);
     if (!hasReplied) {
       hasReplied = true;
       isRoot = reply.getIsRoot();
@@ -130,8 +127,9 @@ final class PeerSession {
     if (slice == null || slice.length() != reply.getSlice().size()) {
       throw new FormatException("no slice of length=%d was due".formatted(reply.getSlice().size()));
     }
-    progressNanos = System.nanoTime();
+    progressNanos = clock.read();
     window.recordReply(slice.length(), slice.requestNanos(), progressNanos, frameDelay.toNanos());
+    recentBytes += slice.length();
     receivedBytes = slice.start() == 0 ? reply.getSlice() : receivedBytes.concat(reply.getSlice());
     if (receivedBytes.size() < partial.getLength(slice.piece())) {
       return null;
@@ -153,6 +151,13 @@ final class PeerSession {
     }
   }
 
+  /** Returns whether the window has had time to grow, so that {@link #recentBytes} is fair. */
+  boolean isRampedUp() {
+    return window.isMeasured()
+        && clock.read() - openNanos
+            > MIN_RAMP_UP_TIME.toNanos() + RAMP_UP_ROUND_TRIPS * window.getBaseRoundTripNanos();
+  }
+
   boolean hasTimedOut(long nowNanos) {
     return (!hasReplied || !openSlices.isEmpty())
         && nowNanos - progressNanos > REPLY_TIMEOUT.toNanos();
@@ -160,38 +165,6 @@ final class PeerSession {
 
   /** Makes the peer check its copy. */
   void reportWrongBytes() {
-    requests.onNext(ExchangeRequest.newBuilder().setReportsWrongBytes(true).build());
-  }
-
-  void cancelCall() {
-    requests.cancel("The download no longer needs this peer", null);
-  }
-
-  private final class Receiver implements ClientResponseObserver<ExchangeRequest, ExchangeReply> {
-    private final Queue<Event> events;
-
-    Receiver(Queue<Event> events) {
-      this.events = events;
-    }
-
-    @Override
-    public void beforeStart(ClientCallStreamObserver<ExchangeRequest> stream) {
-      stream.disableAutoRequestWithInitial(MAX_QUEUED_REPLIES);
-    }
-
-    @Override
-    public void onNext(ExchangeReply reply) {
-      events.add(new Event(PeerSession.this, reply, Status.OK));
-    }
-
-    @Override
-    public void onError(Throwable error) {
-      events.add(new Event(PeerSession.this, null, Status.fromThrowable(error)));
-    }
-
-    @Override
-    public void onCompleted() {
-      events.add(new Event(PeerSession.this, null, Status.OK));
-    }
+    call.sendRequest(ExchangeRequest.newBuilder().setReportsWrongBytes(true).build());
   }
 }

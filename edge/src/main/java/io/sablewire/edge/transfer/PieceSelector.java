@@ -1,9 +1,10 @@
 package io.sablewire.edge.transfer;
 
+import com.google.common.base.Ticker;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.Collection;
-import java.util.concurrent.ThreadLocalRandom;
+import java.util.random.RandomGenerator;
 
 /**
  * Chooses the piece to request from a peer: the rarest one that no cheaper peer offers. So a root
@@ -23,12 +24,17 @@ final class PieceSelector {
 
   private static final int HEDGE_FACTOR = 4;
 
-  private final PartialFile partial;
+  private final Pieces partial;
   private final Collection<PeerSession> sessions;
+  private final Ticker clock;
+  private final RandomGenerator random;
   private final long[] requestNanos;
 
   /** {@code sessions} is a view of the open sessions. */
-  PieceSelector(PartialFile partial, Collection<PeerSession> sessions) {
+  PieceSelector(
+      Pieces partial, Collection<PeerSession> sessions, Ticker clock, RandomGenerator random) {
+    this.clock = clock;
+    this.random = random;
     this.partial = partial;
     this.sessions = sessions;
     requestNanos = new long[partial.chunkCount + 1];
@@ -59,7 +65,7 @@ final class PieceSelector {
     int piece = selectRarestPiece(session, needed);
     piece = piece == PeerSession.NO_PIECE ? selectOverduePiece(session, requested) : piece;
     if (piece != PeerSession.NO_PIECE) {
-      requestNanos[piece] = System.nanoTime();
+      requestNanos[piece] = clock.read();
     }
     return piece;
   }
@@ -85,7 +91,7 @@ final class PieceSelector {
       }
     }
     BitSet rarest = preferAbsent(preferAbsent(candidates, offeredTwice), offeredOnce);
-    int piece = rarest.nextSetBit(ThreadLocalRandom.current().nextInt(partial.chunkCount));
+    int piece = rarest.nextSetBit(random.nextInt(partial.chunkCount));
     return piece >= 0 ? piece : rarest.nextSetBit(0);
   }
 
@@ -97,7 +103,7 @@ final class PieceSelector {
   }
 
   private int selectOverduePiece(PeerSession session, BitSet requested) {
-    long nowNanos = System.nanoTime();
+    long nowNanos = clock.read();
     for (int piece = requested.nextSetBit(0); piece >= 0; piece = requested.nextSetBit(piece + 1)) {
       double expectedNanos =
           session.window.getRoundTripNanos()

@@ -5,7 +5,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ThreadLocalRandom;
+import java.util.random.RandomGenerator;
 
 /** What a node knows of the nodes with which it can exchange files. Thread-safe. */
 public interface Topology {
@@ -35,14 +35,15 @@ public interface Topology {
 
   /** Returns up to {@code limit} addresses whose delay is most like {@code delayMicros}. */
   static List<String> selectSimilarPeers(
-      Map<String, Integer> delayMicrosByAddress, int delayMicros, int limit) {
+      Map<String, Integer> delayMicrosByAddress,
+      int delayMicros,
+      int limit,
+      RandomGenerator random) {
     Map<String, Long> distances = new HashMap<>();
     delayMicrosByAddress.forEach(
         (address, micros) ->
             distances.put(
-                address,
-                Math.abs((long) micros - delayMicros)
-                    + ThreadLocalRandom.current().nextInt(JITTER_MICROS)));
+                address, Math.abs((long) micros - delayMicros) + random.nextInt(JITTER_MICROS)));
     return distances.entrySet().stream()
         .sorted(Map.Entry.comparingByValue())
         .limit(limit)
